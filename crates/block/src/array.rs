@@ -1,0 +1,50 @@
+//! What the state machines ask of the array.
+
+use crate::{Block, BlockAddr, BlockRange};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// An image's or a disk's volume has the image's or the disk's name.
+pub type VolumeName = Arc<str>;
+
+/// The volume that holds every clone's diverged bitmap.
+pub const METADATA_VOLUME: &str = "_blockpool-metadata";
+
+/// The unit of fencing (R12). Chosen by the array's back end, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// Every operation gets exactly one result, however long that takes. If a volume ends inside a block, the rest of
+/// that block reads as zeros and is not written.
+#[derive(Clone, Debug)]
+pub enum ArrayOp {
+    /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
+    Read { volume: VolumeName, range: BlockRange },
+    /// Never retried by the driver: after an error the outcome is unknown until the session is fenced (R6).
+    Write { session: SessionId, volume: VolumeName, start: BlockAddr, blocks: Vec<Block> },
+    /// A write after which the range reads as zeros, and may take no space.
+    Discard { session: SessionId, volume: VolumeName, range: BlockRange },
+    /// Fails if the session was fenced, or may have lost a completed write.
+    Flush { session: SessionId, volume: VolumeName },
+    /// Gives `Session`.
+    OpenSession,
+    /// Succeeds once none of the session's writes can land any more, also if it was fenced before.
+    Fence { session: SessionId },
+}
+
+#[derive(Clone, Debug)]
+pub enum ArrayReply {
+    Done,
+    Blocks(Vec<Block>),
+    Session(SessionId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArrayError {
+    #[error("the session has been fenced")]
+    Fenced,
+    #[error("{0}")]
+    Failed(String),
+}
+
+pub type ArrayResult = Result<ArrayReply, ArrayError>;

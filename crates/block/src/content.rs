@@ -1,0 +1,107 @@
+//! Blocks and their fingerprints.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::fmt;
+use std::ops::{Deref, Range};
+use std::rc::Rc;
+
+pub const BLOCK_BYTES: usize = 4096;
+
+/// A block's place in a volume, counted in blocks.
+pub type BlockAddr = u64;
+pub type BlockRange = Range<BlockAddr>;
+
+/// The BLAKE3-256 hash of a block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 32]);
+
+impl Fingerprint {
+    /// Stands for the block of zeros, which is never hashed, stored or sent.
+    pub const ZERO: Fingerprint = Fingerprint([0; 32]);
+}
+
+impl fmt::Debug for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+/// 4 KiB of content, cheap to clone. The only way to make one, also from the wire, is to hash its bytes, so its
+/// fingerprint is always true.
+#[derive(Clone)]
+pub struct Block(Option<Rc<Content>>);
+
+struct Content {
+    fingerprint: Fingerprint,
+    bytes: [u8; BLOCK_BYTES],
+}
+
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+
+impl Block {
+    pub const ZERO: Block = Block(None);
+
+    pub fn new(bytes: &[u8; BLOCK_BYTES]) -> Block {
+        if *bytes == ZEROS {
+            return Block::ZERO;
+        }
+        Block(Some(Rc::new(Content { fingerprint: Fingerprint(blake3::hash(bytes).into()), bytes: *bytes })))
+    }
+
+    /// Cuts bytes into blocks, filling the last with zeros.
+    pub fn split(bytes: &[u8]) -> Vec<Block> {
+        let (whole, rest) = bytes.as_chunks();
+        let mut blocks: Vec<Block> = whole.iter().map(Block::new).collect();
+        if !rest.is_empty() {
+            let mut last = ZEROS;
+            last[..rest.len()].copy_from_slice(rest);
+            blocks.push(Block::new(&last));
+        }
+        blocks
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.0.as_ref().map_or(Fingerprint::ZERO, |content| content.fingerprint)
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8; BLOCK_BYTES];
+
+    fn deref(&self) -> &Self::Target {
+        self.0.as_ref().map_or(&ZEROS, |content| &content.bytes)
+    }
+}
+
+impl PartialEq for Block {
+    fn eq(&self, other: &Block) -> bool {
+        self.fingerprint() == other.fingerprint()
+    }
+}
+
+impl Eq for Block {}
+
+impl fmt::Debug for Block {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Block({:?})", self.fingerprint())
+    }
+}
+
+impl Serialize for Block {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(if self.is_zero() { &[] } else { &self[..] })
+    }
+}
+
+impl<'de> Deserialize<'de> for Block {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Block, D::Error> {
+        match <&[u8]>::deserialize(deserializer)? {
+            [] => Ok(Block::ZERO),
+            bytes => bytes.try_into().map(Block::new).map_err(|_| de::Error::invalid_length(bytes.len(), &"a block")),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The names of hosts, images and disks.
+
+use crate::VolumeName;
+use serde::{Deserialize, Serialize};
+
+/// A host's number, given once to its name and kept across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u32);
+
+/// One run of a host's process. A restarted host is a new incarnation that holds nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub host: HostId,
+    /// Greater at every start.
+    pub run: u32,
+}
+
+/// An incarnation that etcd believes alive. Only a hint: safety never rests on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: Incarnation,
+    /// Hosts that may fail together, such as a rack, share a failure domain.
+    pub domain: String,
+    pub memory_bytes: u64,
+    /// It is being stopped or evacuated, and should be given nothing new to hold.
+    pub leaving: bool,
+}
+
+/// Unique for all time, so a reused name inherits nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ImageId(pub u64);
+
+/// Unique for all time, so a reused name inherits nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// A volume that never changes again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub id: ImageId,
+    pub volume: VolumeName,
+    pub size_bytes: u64,
+}

@@ -1,0 +1,20 @@
+//! The words that every other crate uses, and the content store. No I/O.
+
+mod array;
+mod content;
+mod ids;
+mod random;
+mod store;
+mod time;
+
+pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
+pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
+pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
+pub use random::{Random, mix};
+pub use store::{Pinned, Store};
+pub use time::Time;
+
+/// A hash map whose order is the same in every run, so that a simulation replays exactly.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// See [`Map`].
+pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

@@ -1,0 +1,90 @@
+//! Everything that goes into a host, and everything that comes out.
+
+use crate::Message;
+use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Member};
+use blockpool_log::{ConnectionId, DrainError, EtcdOp, EtcdReply, Reply, Request, RequestId, Revised};
+
+#[derive(Clone, Debug)]
+pub enum Export {
+    Image(Image),
+    /// As read from etcd during the handshake (R10). With etcd down, an older reading is safe.
+    Disk(Box<Revised>),
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Connect {
+        connection: ConnectionId,
+        export: Export,
+    },
+    /// Before a connection's first write, the driver must look for hung-up connections of the same disk, and
+    /// disconnect them (R10). It sends no write for an image.
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    /// Drops the connection's unnumbered writes. Replies to it may still come out, and are to be ignored.
+    Disconnect {
+        connection: ConnectionId,
+    },
+    /// Messages may be lost, repeated or reordered.
+    Message {
+        from: Incarnation,
+        message: Message,
+    },
+    /// The link broke or could not be made, or another incarnation answered. A hint that saves a timeout.
+    LinkDown {
+        peer: Incarnation,
+    },
+    /// All members, whenever they change. While etcd is unreachable, the last list stands.
+    Members(Vec<Member>),
+    Array {
+        tag: u64,
+        result: ArrayResult,
+    },
+    Etcd {
+        tag: u64,
+        reply: EtcdReply,
+    },
+    /// Flush all that was acknowledged so far, taking the disk over first if it has no live owner. The owner reads
+    /// the record again, so this also makes it see an operator's change.
+    Drain {
+        tag: u64,
+        disk: Box<Revised>,
+    },
+    /// Hand over or destage all that this host holds. The driver has disconnected every client, and accepts no more.
+    Leave,
+    /// The time that `poll_timeout` gave has come.
+    Timeout,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
+    /// Close the connection, leaving its open requests unanswered (R10). No `Disconnect` is needed.
+    Close {
+        connection: ConnectionId,
+    },
+    /// Never to this host itself. `to` need not be a member. The driver may drop it if the link is down or full.
+    Send {
+        to: Incarnation,
+        message: Message,
+    },
+    Array {
+        tag: u64,
+        op: ArrayOp,
+    },
+    Etcd {
+        tag: u64,
+        op: EtcdOp,
+    },
+    Drained {
+        tag: u64,
+        result: Result<(), DrainError>,
+    },
+    /// After `Leave`: nothing depends on this host any more.
+    Left,
+}
