@@ -1,0 +1,167 @@
+//! The one TOML file that the daemon and the operator's commands read.
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+pub const DEFAULT_PATH: &str = "/etc/blockpool/blockpool.toml";
+
+/// Less leaves no room for a guest's largest request beside the daemon's own buffers.
+const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+
+pub type ArrayConfig = toml::Table;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// N: how many peers mirror each write. The same on every host.
+    #[serde(default = "one")]
+    pub replicas: usize,
+    pub etcd: EtcdConfig,
+    pub tls: TlsConfig,
+    pub array: ArrayConfig,
+    /// Only the daemon needs it.
+    pub host: Option<HostConfig>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdConfig {
+    pub endpoints: Vec<String>,
+}
+
+/// PEM files. The same certificate is shown to hosts and to etcd.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    pub name: String,
+    /// The failure domain, such as a rack. Without one, the host is its own.
+    pub domain: Option<String>,
+    #[serde(with = "size")]
+    pub memory: u64,
+    /// For other hosts and the operator's commands.
+    pub listen: SocketAddr,
+    /// Where they reach it, if not at `listen`.
+    pub advertise: Option<SocketAddr>,
+    pub nbd_socket: PathBuf,
+    /// NBD over TCP as well. Beyond loopback it requires TLS with client certificates.
+    pub nbd_listen: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
+    /// Off, this host's read cache is its own.
+    #[serde(default = "yes")]
+    pub sharing: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("can't read {0}: {1}; name the configuration with --config or BLOCKPOOL_CONFIG")]
+    Unreadable(PathBuf, String),
+    #[error("{0}: {1}")]
+    Invalid(PathBuf, String),
+    #[error("the configuration has no [host] section; add one to run the daemon")]
+    NoHost,
+}
+
+impl Config {
+    /// Relative paths in the file count from its folder.
+    pub fn load(path: &Path) -> Result<Config, ConfigError> {
+        let text = std::fs::read_to_string(path).map_err(|e| ConfigError::Unreadable(path.into(), e.to_string()))?;
+        let mut config = Config::parse(&text).map_err(|why| ConfigError::Invalid(path.into(), why))?;
+        let TlsConfig { ca, certificate, key } = &mut config.tls;
+        for file in [ca, certificate, key].into_iter().chain(config.host.as_mut().map(|host| &mut host.nbd_socket)) {
+            *file = path.parent().unwrap_or(Path::new("")).join(&file);
+        }
+        Ok(config)
+    }
+
+    pub fn host(&self) -> Result<&HostConfig, ConfigError> {
+        self.host.as_ref().ok_or(ConfigError::NoHost)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    fn parse(text: &str) -> Result<Config, String> {
+        let config: Config = toml::from_str(text).map_err(|error| {
+            let line = 1 + text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
+            format!("line {line}: {}", error.message().replace('\n', "; "))
+        })?;
+        if config.replicas == 0 {
+            return Err("replicas must be at least 1, or one crash would lose acknowledged writes".into());
+        }
+        config.etcd.check()?;
+        config.host.as_ref().map_or(Ok(()), HostConfig::check)?;
+        Ok(config)
+    }
+}
+
+impl EtcdConfig {
+    fn check(&self) -> Result<(), String> {
+        if self.endpoints.is_empty() {
+            return Err("etcd.endpoints is empty; list at least one, as \"https://HOST:2379\"".into());
+        }
+        let is_local = |url: &str| {
+            let address = url.strip_prefix("http://").and_then(|rest| rest.parse::<SocketAddr>().ok());
+            address.is_some_and(|address| address.ip().is_loopback())
+        };
+        match self.endpoints.iter().find(|url| !url.starts_with("https://") && !is_local(url)) {
+            Some(url) => Err(format!("etcd endpoint {url:?} must begin with https:// (http:// only on loopback)")),
+            None => Ok(()),
+        }
+    }
+}
+
+impl HostConfig {
+    pub fn domain(&self) -> &str {
+        self.domain.as_deref().unwrap_or(&self.name)
+    }
+
+    pub fn advertised(&self) -> SocketAddr {
+        self.advertise.unwrap_or(self.listen)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.name.is_empty() || !self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c)) {
+            return Err(format!("host.name {:?} must be made of letters, digits, '-', '.' and '_'", self.name));
+        }
+        if self.memory < MIN_MEMORY.0 {
+            return Err(format!("host.memory must be at least {MIN_MEMORY}; give a unit, as in \"8GiB\""));
+        }
+        let address = self.advertised();
+        if address.ip().is_unspecified() || address.port() == 0 {
+            return Err(format!("other hosts can't connect to {address}; set host.advertise to this host's address"));
+        }
+        Ok(())
+    }
+}
+
+fn one() -> usize {
+    1
+}
+
+fn yes() -> bool {
+    true
+}
+
+/// A number of bytes, or text such as "8GiB".
+mod size {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u64(*bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        bytesize::ByteSize::deserialize(deserializer).map(|size| size.0)
+    }
+}

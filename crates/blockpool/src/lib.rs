@@ -1,0 +1,5 @@
+//! The daemon that drives a host's state machines, and the operator's commands.
+
+pub mod commands;
+pub mod config;
+pub mod daemon;

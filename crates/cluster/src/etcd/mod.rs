@@ -1,0 +1,1 @@
+//! Records, membership and the catalog of names, in etcd.
