@@ -1,0 +1,216 @@
+//! Generated content: what the images hold and what desktops write.
+//!
+//! A block is a pure function of a 64-bit [`Pattern`], so nothing has to be stored to check a read, and the stand-in
+//! array can keep eight bytes in place of a block. No block is zero, and none compresses.
+
+use blockpool_block::mix;
+
+pub const BLOCK_BYTES: usize = 4096;
+/// The unit in which images are shuffled and traces are sampled.
+pub const REGION_BYTES: u64 = 512 << 10;
+pub const IMAGE_BYTES: u64 = 40 << 30;
+pub const IMAGES: u32 = 6;
+
+const WORDS: usize = BLOCK_BYTES / 8;
+const REGION_BLOCKS: u64 = REGION_BYTES / BLOCK_BYTES as u64;
+/// Images share content in runs of 64 KiB, as they would share files and not scattered blocks.
+const SHARED_RUN_BLOCKS: u64 = 16;
+/// An image's regions, laid out as a grid for the shuffle.
+const ROWS: u64 = 320;
+const COLUMNS: u64 = 256;
+const SHUFFLE_ROUNDS: u64 = 3;
+const _: () = assert!(ROWS * COLUMNS * REGION_BYTES == IMAGE_BYTES);
+
+/// Fixed random words, which each block scrambles with keys of its own.
+static NOISE: [u64; WORDS] = {
+    let mut noise = [0; WORDS];
+    let mut state: u64 = 0x2545_f491_4f6c_dd1d;
+    let mut i = 0;
+    while i < WORDS {
+        state = state.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(0x1405_7b7e_f767_814f);
+        noise[i] = (state ^ (state >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32);
+        i += 1;
+    }
+    noise
+};
+
+/// Names the content of one block, and is its first eight bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Pattern(pub u64);
+
+impl Pattern {
+    /// The pattern named by a path of numbers, such as a seed, a desktop, a write and a block.
+    pub fn of(path: &[u64]) -> Pattern {
+        Pattern(hash(path))
+    }
+
+    /// The pattern that generates exactly these bytes, if one does.
+    pub fn recognise(block: &[u8]) -> Option<Pattern> {
+        let pattern = Pattern(u64::from_le_bytes(*block.first_chunk()?));
+        (block.len() == BLOCK_BYTES && pattern.matches(0, block)).then_some(pattern)
+    }
+
+    /// Writes the block's bytes from `start` on into `out`, which must end within the block.
+    pub fn fill(self, start: usize, out: &mut [u8]) {
+        if out.len() == BLOCK_BYTES {
+            return self.fill_whole(out);
+        }
+        let mut block = [0; BLOCK_BYTES];
+        self.fill_whole(&mut block);
+        out.copy_from_slice(&block[start..start + out.len()]);
+    }
+
+    /// Whether `bytes` are the block's bytes from `start` on.
+    pub fn matches(self, start: usize, bytes: &[u8]) -> bool {
+        if bytes.len() < BLOCK_BYTES {
+            let mut block = [0; BLOCK_BYTES];
+            self.fill_whole(&mut block);
+            return *bytes == block[start..start + bytes.len()];
+        }
+        let (words, _) = bytes.as_chunks::<8>();
+        let word = self.scrambler();
+        // No early exit, so that the loop is vectorised.
+        let rest = words[1..].iter().zip(&NOISE[1..]);
+        let differences = rest.fold(0, |bits, (seen, noise)| bits | (u64::from_le_bytes(*seen) ^ word(*noise)));
+        differences == 0 && words[0] == self.0.to_le_bytes()
+    }
+
+    fn fill_whole(self, block: &mut [u8]) {
+        let (words, _) = block.as_chunks_mut::<8>();
+        let word = self.scrambler();
+        for (out, noise) in words.iter_mut().zip(&NOISE) {
+            *out = word(*noise).to_le_bytes();
+        }
+        words[0] = self.0.to_le_bytes();
+    }
+
+    /// One-to-one, so a block's words all differ and at most one of them is zero.
+    fn scrambler(self) -> impl Fn(u64) -> u64 {
+        let (first, second) = (mix(self.0), mix(!self.0));
+        move |noise| (noise ^ first).wrapping_add(second)
+    }
+}
+
+/// Fills `out` with a volume's bytes from `offset` on, given the pattern of each block by its number.
+pub fn fill(offset: u64, out: &mut [u8], pattern_of: impl Fn(u64) -> Pattern) {
+    for (block, start, range) in pieces(offset, out.len()) {
+        pattern_of(block).fill(start, &mut out[range]);
+    }
+}
+
+/// Cuts `length` bytes at `offset` along blocks: each block's number, where the piece starts within the block, and
+/// where it lies within the bytes.
+pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, std::ops::Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let at = offset + done as u64;
+        let start = (at % BLOCK_BYTES as u64) as usize;
+        let range = done..length.min(done + BLOCK_BYTES - start);
+        done = range.end;
+        (!range.is_empty()).then_some((at / BLOCK_BYTES as u64, start, range))
+    })
+}
+
+/// One of a run's generated images, of [`IMAGE_BYTES`].
+///
+/// All images hold the same *logical* regions, each in an order of its own. Half of the runs in a logical region
+/// have the same content as in exactly one other image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Image {
+    pub seed: u64,
+    /// Below [`IMAGES`].
+    pub index: u32,
+}
+
+impl Image {
+    pub fn new(seed: u64, index: u32) -> Image {
+        Image { seed, index }
+    }
+
+    /// The content of the block with this number.
+    pub fn pattern(&self, block: u64) -> Pattern {
+        let logical = self.logical_region(block / REGION_BLOCKS) * REGION_BLOCKS + block % REGION_BLOCKS;
+        let draw = hash(&[self.seed, logical / SHARED_RUN_BLOCKS]);
+        let (index, images) = (u64::from(self.index), u64::from(IMAGES));
+        // A shared run pairs each image with the one before it or the one after it.
+        let origin = if draw & 1 == 0 { index } else { images + (index + (draw >> 1 & 1)) % images / 2 };
+        Pattern::of(&[self.seed, origin, logical])
+    }
+
+    /// Fills `out` with the image's bytes from `offset` on.
+    pub fn fill(&self, offset: u64, out: &mut [u8]) {
+        fill(offset, out, |block| self.pattern(block));
+    }
+
+    /// Where this image keeps the byte at a logical offset.
+    pub fn place(&self, logical_offset: u64) -> u64 {
+        let region = logical_offset / REGION_BYTES;
+        let (mut row, mut column) = (region / COLUMNS, region % COLUMNS);
+        for round in 0..SHUFFLE_ROUNDS {
+            row = (row + self.step(2 * round, column) % ROWS) % ROWS;
+            column = (column + self.step(2 * round + 1, row) % COLUMNS) % COLUMNS;
+        }
+        (row * COLUMNS + column) * REGION_BYTES + logical_offset % REGION_BYTES
+    }
+
+    /// Undoes the Feistel network of [`Image::place`].
+    fn logical_region(&self, region: u64) -> u64 {
+        let (mut row, mut column) = (region / COLUMNS, region % COLUMNS);
+        for round in (0..SHUFFLE_ROUNDS).rev() {
+            column = (column + COLUMNS - self.step(2 * round + 1, row) % COLUMNS) % COLUMNS;
+            row = (row + ROWS - self.step(2 * round, column) % ROWS) % ROWS;
+        }
+        row * COLUMNS + column
+    }
+
+    fn step(&self, round: u64, half: u64) -> u64 {
+        mix(self.seed ^ mix(u64::from(self.index) << 32 | round << 16 | half))
+    }
+}
+
+fn hash(path: &[u64]) -> u64 {
+    path.iter().fold(0, |state: u64, part| mix(state.wrapping_add(0x9e37_79b9_7f4a_7c15) ^ part))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_recognised_unless_any_byte_is_changed() {
+        let pattern = Pattern::of(&[1, 2, 3]);
+        let mut block = [0; BLOCK_BYTES];
+        pattern.fill(0, &mut block);
+        assert_eq!(Pattern::recognise(&block), Some(pattern));
+        assert!(pattern.matches(512, &block[512..1024]) && !pattern.matches(0, &block[512..1024]));
+        for at in 0..BLOCK_BYTES {
+            block[at] ^= 1;
+            assert_eq!(Pattern::recognise(&block), None);
+            assert!(!pattern.matches(0, &block));
+            block[at] ^= 1;
+        }
+        assert_eq!(Pattern::recognise(&[0; BLOCK_BYTES]), None);
+    }
+
+    #[test]
+    fn the_shuffle_is_one_to_one() {
+        let image = Image::new(7, 3);
+        for region in 0..ROWS * COLUMNS {
+            assert_eq!(image.logical_region(image.place(region * REGION_BYTES) / REGION_BYTES), region);
+        }
+    }
+
+    #[test]
+    fn half_of_the_blocks_occur_in_one_other_image() {
+        let at = |index, logical: u64| {
+            let image = Image::new(7, index);
+            image.pattern(image.place(logical * BLOCK_BYTES as u64) / BLOCK_BYTES as u64)
+        };
+        for index in 0..IMAGES {
+            let copies = |logical| (0..IMAGES).filter(|other| at(*other, logical) == at(index, logical)).count();
+            assert!((0..40_000).all(|logical| copies(logical) <= 2));
+            let shared = (0..40_000).filter(|logical| copies(*logical) == 2).count();
+            assert!((18_500..21_500).contains(&shared), "{shared}");
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! The stand-ins and the instruments: everything needed to run, measure and test a cluster without real hardware.
+
+pub mod content;

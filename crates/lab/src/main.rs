@@ -1,0 +1,35 @@
+//! `blockpool-lab`: the command line. Each subcommand's options and code live in its own module of the library.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
+#[derive(Parser)]
+#[command(name = "blockpool-lab", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// List the scenarios that `run` knows
+    Scenarios,
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Scenarios => Ok(()),
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("blockpool-lab: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
