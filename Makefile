@@ -1,0 +1,33 @@
+# Each target first installs what it needs, on Debian or Ubuntu: see scripts/install-tools.
+
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+
+.PHONY: build demo test lint deb guest
+
+# Leaves blockpool and blockpool-lab in target/release.
+build:
+	@scripts/install-tools build
+	cargo build --release -p blockpool -p blockpool-lab
+
+# A boot storm on the bare array and through blockpool, side by side.
+demo: build
+	$(TARGET)/release/blockpool-lab demo
+
+# The end-to-end tests run the programs themselves, so those are built first.
+test: guest
+	cargo build --workspace --all-targets
+	cargo test --workspace --no-fail-fast
+
+lint:
+	@scripts/install-tools lint
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+
+# Leaves the package in target/debian.
+deb: build
+	packaging/build-deb $(TARGET)/release/blockpool $(TARGET)/debian
+
+# The small Linux guest that the tests boot under QEMU.
+guest:
+	@scripts/install-tools test
+	@[ $(TARGET)/guest/disk.raw -nt scripts/build-guest ] || scripts/build-guest small $(TARGET)/guest
