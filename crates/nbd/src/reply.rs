@@ -1,0 +1,108 @@
+//! Replies on the wire.
+
+use crate::option::truncate;
+use crate::{ProtocolError, Request};
+use bytes::{Buf, BufMut};
+use std::fmt;
+
+const SIMPLE_MAGIC: u32 = 0x6744_6698;
+const STRUCTURED_MAGIC: u32 = 0x668e_33ef;
+const LAST_CHUNK: u16 = 1;
+const CHUNK_NONE: u16 = 0;
+const CHUNK_DATA: u16 = 1;
+const CHUNK_ERROR: u16 = 0x8001;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Errno(pub u32);
+
+impl Errno {
+    pub const PERMISSION: Errno = Errno(1);
+    pub const IO: Errno = Errno(5);
+    pub const NO_MEMORY: Errno = Errno(12);
+    pub const INVALID: Errno = Errno(22);
+    pub const NO_SPACE: Errno = Errno(28);
+    pub const OVERFLOW: Errno = Errno(75);
+    pub const NOT_SUPPORTED: Errno = Errno(95);
+    pub const SHUTDOWN: Errno = Errno(108);
+}
+
+impl fmt::Display for Errno {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        // NBD's numbers are Linux's.
+        std::io::Error::from_raw_os_error(self.0.cast_signed()).fmt(f)
+    }
+}
+
+/// The form of reply that a connection has negotiated. Each method appends one whole reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplyStyle {
+    Simple,
+    Structured,
+}
+
+impl ReplyStyle {
+    /// Success of anything but a read.
+    pub fn done(self, cookie: u64, out: &mut impl BufMut) {
+        SimpleReply { cookie, error: None }.encode(out);
+    }
+
+    /// Success of a read. The caller appends exactly `request.length` bytes.
+    pub fn data_header(self, request: &Request, out: &mut impl BufMut) {
+        match self {
+            ReplyStyle::Simple => self.done(request.cookie, out),
+            ReplyStyle::Structured if request.length == 0 => chunk_header(CHUNK_NONE, request.cookie, 0, out),
+            ReplyStyle::Structured => {
+                chunk_header(CHUNK_DATA, request.cookie, 8 + request.length, out);
+                out.put_u64(request.offset);
+            }
+        }
+    }
+
+    /// Failure of anything. Only a structured reply has room for the message.
+    pub fn error(self, cookie: u64, errno: Errno, message: &str, out: &mut impl BufMut) {
+        match self {
+            ReplyStyle::Simple => SimpleReply { cookie, error: Some(errno) }.encode(out),
+            ReplyStyle::Structured => {
+                let message = truncate(message);
+                chunk_header(CHUNK_ERROR, cookie, 6 + message.len() as u32, out);
+                out.put_u32(errno.0);
+                out.put_u16(message.len() as u16);
+                out.put_slice(message.as_bytes());
+            }
+        }
+    }
+}
+
+fn chunk_header(kind: u16, cookie: u64, length: u32, out: &mut impl BufMut) {
+    out.put_u32(STRUCTURED_MAGIC);
+    out.put_u16(LAST_CHUNK);
+    out.put_u16(kind);
+    out.put_u64(cookie);
+    out.put_u32(length);
+}
+
+/// The only reply that our client asks for. A successful read's bytes follow it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SimpleReply {
+    pub cookie: u64,
+    pub error: Option<Errno>,
+}
+
+impl SimpleReply {
+    pub const BYTES: usize = 16;
+
+    pub fn decode(header: &[u8; SimpleReply::BYTES]) -> Result<SimpleReply, ProtocolError> {
+        let mut header = &header[..];
+        if header.get_u32() != SIMPLE_MAGIC {
+            return Err(ProtocolError("a reply has the wrong magic number"));
+        }
+        let errno = header.get_u32();
+        Ok(SimpleReply { cookie: header.get_u64(), error: (errno != 0).then_some(Errno(errno)) })
+    }
+
+    fn encode(&self, out: &mut impl BufMut) {
+        out.put_u32(SIMPLE_MAGIC);
+        out.put_u32(self.error.map_or(0, |errno| errno.0));
+        out.put_u64(self.cookie);
+    }
+}
