@@ -1,3 +1,6 @@
 //! What joins hosts into a cluster: records and membership in etcd, and authenticated links.
 
 pub mod etcd;
+pub mod links;
+pub mod socket;
+pub mod tls;

@@ -1,0 +1,137 @@
+//! How a connection to a host's port begins: TLS, then a hello that says who is at each end.
+
+use super::frame::{read_json, write_json};
+use crate::tls::Role;
+use blockpool_block::Incarnation;
+use blockpool_host::{Message, PROTOCOL_VERSION};
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+const MAX_HELLO_BYTES: usize = 4096;
+
+/// Short of TCP's first retry, so that a healed partition is found by a new attempt and not by a backed-off one.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
+/// Long enough for a host that all others dial at once.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A link whose bytes go unacknowledged for this long is dropped, because TCP would retry ever more rarely.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Clears away idle links to machines that have vanished.
+const KEEPALIVE: Duration = Duration::from_secs(120);
+
+/// Each pair of hosts has a connection for each lane that it uses, so that the log's heartbeats and writes never
+/// queue behind the pool's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Log,
+    Pool,
+}
+
+impl Lane {
+    pub fn of(message: &Message) -> Lane {
+        if matches!(message, Message::Pool(_)) { Lane::Pool } else { Lane::Log }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    version: u32,
+    purpose: Purpose,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Purpose {
+    Link { from: Incarnation, to: Incarnation, lane: Lane },
+    Operator,
+}
+
+/// Otherwise the reason for the refusal.
+type Welcome = Result<(), String>;
+
+/// A connection whose other end is known to be one incarnation, for as long as it lasts.
+pub struct Greeted {
+    pub(super) peer: Incarnation,
+    pub(super) lane: Lane,
+    pub(super) stream: TlsStream<TcpStream>,
+}
+
+pub enum Caller {
+    Host(Greeted),
+    /// For [`serve_operator`](super::serve_operator).
+    Operator(TlsStream<TcpStream>),
+}
+
+/// Fails unless `to` itself answers.
+pub async fn dial(
+    tls: Arc<ClientConfig>,
+    address: SocketAddr,
+    from: Incarnation,
+    to: Incarnation,
+    lane: Lane,
+) -> io::Result<Greeted> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    tune_link(&socket)?;
+    Ok(Greeted { peer: to, lane, stream: greet(tls, socket, Purpose::Link { from, to, lane }).await? })
+}
+
+pub(super) async fn greet(
+    tls: Arc<ClientConfig>,
+    socket: TcpStream,
+    purpose: Purpose,
+) -> io::Result<TlsStream<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let exchange = async {
+        let mut stream = TlsConnector::from(tls).connect(Role::Host.server_name(), socket).await?;
+        write_json(&mut stream, &Hello { version: PROTOCOL_VERSION, purpose }).await?;
+        read_json::<Welcome>(&mut stream, MAX_HELLO_BYTES).await?.map_err(io::Error::other)?;
+        Ok(stream.into())
+    };
+    timeout(HELLO_TIMEOUT, exchange).await?
+}
+
+/// Admits hosts that ask for this very incarnation, and operators.
+pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) -> io::Result<Caller> {
+    socket.set_nodelay(true)?;
+    let exchange = async {
+        let mut stream = TlsAcceptor::from(tls).accept(socket).await?;
+        let hello: Hello = read_json(&mut stream, MAX_HELLO_BYTES).await?;
+        let chain = stream.get_ref().1.peer_certificates();
+        let welcome = judge(&hello, me, |role| role.is_held_by(chain));
+        write_json(&mut stream, &welcome).await?;
+        welcome.map_err(io::Error::other)?;
+        match hello.purpose {
+            Purpose::Operator => Ok(Caller::Operator(stream.into())),
+            Purpose::Link { from, lane, .. } => {
+                tune_link(stream.get_ref().0)?;
+                Ok(Caller::Host(Greeted { peer: from, lane, stream: stream.into() }))
+            }
+        }
+    };
+    timeout(HELLO_TIMEOUT, exchange).await?
+}
+
+fn judge(hello: &Hello, me: Incarnation, holds: impl Fn(Role) -> bool) -> Welcome {
+    match hello.purpose {
+        Purpose::Operator if holds(Role::Operator) || holds(Role::Host) => Ok(()),
+        Purpose::Operator => Err("the certificate is neither an operator's nor a host's".into()),
+        Purpose::Link { .. } if !holds(Role::Host) => Err("the certificate is not a host's".into()),
+        Purpose::Link { .. } if hello.version != PROTOCOL_VERSION => {
+            Err(format!("this host speaks protocol version {PROTOCOL_VERSION}, not {}", hello.version))
+        }
+        Purpose::Link { from, to, .. } if to != me || from == me => Err(format!("this is {me:?}, not {to:?}")),
+        Purpose::Link { .. } => Ok(()),
+    }
+}
+
+fn tune_link(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(STALL_TIMEOUT))
+}

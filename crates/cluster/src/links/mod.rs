@@ -1,0 +1,14 @@
+//! A host's port: links to other hosts over mutual TLS, and the operator's questions.
+//!
+//! Connections are dialled and answered by async code. Once greeted, a link moves to the thread that owns the host,
+//! so that no message crosses threads.
+
+mod frame;
+mod hello;
+mod operator;
+mod table;
+
+pub use frame::Splitter;
+pub use hello::{Caller, Greeted, Lane, answer, dial};
+pub use operator::{Answer, HostClient, HostStatus, Question, serve_operator};
+pub use table::{Dial, LinkStats, Links};

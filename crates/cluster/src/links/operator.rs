@@ -1,0 +1,147 @@
+//! What the operator's commands ask of a host, on the port that links use.
+
+use super::frame::{read_json, write_json};
+use super::hello::{Purpose, greet};
+use crate::tls::Credentials;
+use blockpool_block::Incarnation;
+use blockpool_log::{DrainError, Revised};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsStream;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_QUESTION_BYTES: usize = 1 << 20;
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+const MAX_OPEN_QUESTIONS: usize = 8192;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub name: String,
+    pub id: Incarnation,
+    pub version: String,
+    pub uptime: Duration,
+    pub leaving: bool,
+    /// How many members it knows of, itself included.
+    pub members: usize,
+    pub memory_bytes: u64,
+    pub rss_bytes: u64,
+    /// NBD connections, by export.
+    pub clients: BTreeMap<String, usize>,
+    pub host: blockpool_host::Status,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    Status,
+    Drain(Box<Revised>),
+    Leave,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Box<HostStatus>),
+    Drained(Result<(), DrainError>),
+    Left,
+}
+
+type Asked = (Question, oneshot::Sender<Answer>);
+
+/// One connection to a host, which takes many questions at once. None has a time limit: the caller sets its own.
+#[derive(Clone)]
+pub struct HostClient(mpsc::Sender<Asked>);
+
+impl HostClient {
+    pub async fn connect(address: SocketAddr, credentials: &Credentials) -> io::Result<HostClient> {
+        let tls = credentials.client().map_err(io::Error::other)?;
+        let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let stream = greet(tls, socket, Purpose::Operator).await?;
+        let (sender, questions) = mpsc::channel(64);
+        tokio::spawn(converse(stream, questions));
+        Ok(HostClient(sender))
+    }
+
+    pub async fn status(&self) -> io::Result<HostStatus> {
+        let Answer::Status(status) = self.ask(Question::Status).await? else { return Err(wrong_answer()) };
+        Ok(*status)
+    }
+
+    /// Returns once all that the disk had acknowledged is flushed on the array.
+    pub async fn drain(&self, disk: Revised) -> io::Result<Result<(), DrainError>> {
+        let question = Question::Drain(Box::new(disk));
+        let Answer::Drained(result) = self.ask(question).await? else { return Err(wrong_answer()) };
+        Ok(result)
+    }
+
+    /// As SIGTERM: returns once nothing depends on the host, whose process then ends.
+    pub async fn leave(&self) -> io::Result<()> {
+        let Answer::Left = self.ask(Question::Leave).await? else { return Err(wrong_answer()) };
+        Ok(())
+    }
+
+    async fn ask(&self, question: Question) -> io::Result<Answer> {
+        let (sender, answer) = oneshot::channel();
+        // If this fails it drops `sender`, which the next line reports.
+        let _ = self.0.send((question, sender)).await;
+        answer.await.map_err(|_| io::Error::new(io::ErrorKind::ConnectionAborted, "the host closed the connection"))
+    }
+}
+
+fn wrong_answer() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the host answered another question")
+}
+
+async fn converse(stream: TlsStream<TcpStream>, mut questions: mpsc::Receiver<Asked>) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let open = Mutex::new(HashMap::new());
+    let open = || open.lock().expect("nothing panics under this lock");
+    let ask = async {
+        for number in 0u64.. {
+            let Some((question, asker)) = questions.recv().await else { break };
+            open().insert(number, asker);
+            write_json(&mut writer, &(number, question)).await?;
+        }
+        Ok(())
+    };
+    let listen = async {
+        loop {
+            let (number, answer): (u64, Answer) = read_json(&mut reader, MAX_ANSWER_BYTES).await?;
+            if let Some(asker) = open().remove(&number) {
+                let _ = asker.send(answer);
+            }
+        }
+    };
+    tokio::select! { ended = ask => ended, ended = listen => ended }
+}
+
+/// The host's end. Runs until the operator hangs up, or `respond` has no answer.
+pub async fn serve_operator<F>(stream: TlsStream<TcpStream>, respond: impl Fn(Question) -> F) -> io::Result<()>
+where
+    F: Future<Output = Option<Answer>> + Send + 'static,
+{
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let (sender, mut answers) = mpsc::channel(MAX_OPEN_QUESTIONS);
+    let listen = async {
+        let mut open = JoinSet::new();
+        loop {
+            let (number, question): (u64, Question) = read_json(&mut reader, MAX_QUESTION_BYTES).await?;
+            let Ok(place) = sender.clone().reserve_owned().await else { return Ok(()) };
+            let answer = respond(question);
+            open.spawn(async move { drop(place.send((number, answer.await))) });
+            while open.try_join_next().is_some() {}
+        }
+    };
+    let reply = async {
+        while let Some((number, Some(answer))) = answers.recv().await {
+            write_json(&mut writer, &(number, answer)).await?;
+        }
+        Ok(())
+    };
+    tokio::select! { ended = listen => ended, ended = reply => ended }
+}

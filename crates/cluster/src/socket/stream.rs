@@ -1,0 +1,155 @@
+//! One connection's bytes.
+
+use super::{Interest, Poller};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use tokio::net::{TcpStream, UnixStream};
+use tokio_rustls::TlsStream;
+
+const RECEIVE_BYTES: usize = 256 << 10;
+
+/// Room to receive into. All sockets share it, so an idle one holds no memory.
+pub struct Buffers {
+    wire: Box<[u8]>,
+    decrypted: Vec<u8>,
+}
+
+impl Default for Buffers {
+    fn default() -> Buffers {
+        Buffers { wire: vec![0; RECEIVE_BYTES].into(), decrypted: Vec::new() }
+    }
+}
+
+/// A connection that has finished its handshakes and left the async runtime.
+pub struct Established {
+    raw: socket2::Socket,
+    tls: Option<Box<rustls::Connection>>,
+}
+
+impl TryFrom<UnixStream> for Established {
+    type Error = io::Error;
+
+    fn try_from(stream: UnixStream) -> io::Result<Established> {
+        Ok(Established { raw: stream.into_std()?.into(), tls: None })
+    }
+}
+
+impl TryFrom<TcpStream> for Established {
+    type Error = io::Error;
+
+    fn try_from(stream: TcpStream) -> io::Result<Established> {
+        Ok(Established { raw: stream.into_std()?.into(), tls: None })
+    }
+}
+
+impl TryFrom<TlsStream<TcpStream>> for Established {
+    type Error = io::Error;
+
+    fn try_from(stream: TlsStream<TcpStream>) -> io::Result<Established> {
+        fn parts(tcp: TcpStream, tls: impl Into<rustls::Connection>) -> io::Result<Established> {
+            let mut tls = tls.into();
+            tls.set_buffer_limit(None);
+            Ok(Established { tls: Some(Box::new(tls)), ..tcp.try_into()? })
+        }
+        match stream {
+            TlsStream::Client(stream) => {
+                let (tcp, tls) = stream.into_inner();
+                parts(tcp, tls)
+            }
+            TlsStream::Server(stream) => {
+                let (tcp, tls) = stream.into_inner();
+                parts(tcp, tls)
+            }
+        }
+    }
+}
+
+pub struct Socket {
+    raw: socket2::Socket,
+    tls: Option<Box<rustls::Connection>>,
+    poller: Poller,
+    token: u64,
+    interest: Interest,
+}
+
+impl Socket {
+    /// It starts out watched for reading.
+    pub fn new(Established { raw, tls }: Established, poller: &Poller, token: u64) -> io::Result<Socket> {
+        poller.add(&raw, token)?;
+        Ok(Socket { raw, tls, poller: poller.clone(), token, interest: Interest::READ })
+    }
+
+    pub fn watch(&mut self, interest: Interest) -> io::Result<()> {
+        if std::mem::replace(&mut self.interest, interest) == interest {
+            return Ok(());
+        }
+        self.poller.change(&self.raw, self.token, interest)
+    }
+
+    /// Reads once, at most `limit_bytes` from the wire, and may find nothing. The stream's end is an error.
+    pub fn receive<'a>(&mut self, buffers: &'a mut Buffers, limit_bytes: usize) -> io::Result<&'a [u8]> {
+        let Buffers { wire, decrypted } = buffers;
+        let received = match self.raw.read(&mut wire[..limit_bytes.min(RECEIVE_BYTES)]) {
+            Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection")),
+            outcome => &wire[..nothing_if_blocked(outcome)?],
+        };
+        let Some(tls) = &mut self.tls else { return Ok(received) };
+        decrypted.clear();
+        decrypt(tls, received, decrypted)?;
+        Ok(decrypted)
+    }
+
+    /// Says how many bytes it took. TLS takes all or, while it is holding earlier ones back, none.
+    pub fn send(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else {
+            return nothing_if_blocked(self.raw.send_vectored(slices));
+        };
+        if tls.wants_write() {
+            return Ok(0);
+        }
+        let taken = tls.writer().write_vectored(slices)?;
+        self.flush().map(|()| taken)
+    }
+
+    /// Whether it has taken bytes that wait for a [`flush`](Socket::flush) once the socket is writable.
+    pub fn is_holding_back(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return Ok(()) };
+        while tls.wants_write() && nothing_if_blocked(tls.write_tls(&mut self.raw))? > 0 {}
+        Ok(())
+    }
+
+    /// Whether the other end has stopped sending for good, even if what it sent is still unread.
+    pub fn has_hung_up(&self) -> bool {
+        let mut fds = [PollFd::new(&self.raw, PollFlags::RDHUP)];
+        let found = rustix::io::retry_on_intr(|| rustix::event::poll(&mut fds, Some(&Timespec::default())));
+        found != Ok(0)
+    }
+}
+
+fn decrypt(tls: &mut rustls::Connection, mut wire: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+    loop {
+        let state = tls.process_new_packets().map_err(io::Error::other)?;
+        let mut reader = tls.reader();
+        let wanted = out.len() + state.plaintext_bytes_to_read();
+        while out.len() < wanted {
+            let chunk = io::BufRead::fill_buf(&mut reader)?;
+            out.extend_from_slice(chunk);
+            let taken = chunk.len();
+            io::BufRead::consume(&mut reader, taken);
+        }
+        if wire.is_empty() || tls.read_tls(&mut wire)? == 0 {
+            return Ok(());
+        }
+    }
+}
+
+fn nothing_if_blocked(outcome: io::Result<usize>) -> io::Result<usize> {
+    match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(0),
+        outcome => outcome,
+    }
+}
