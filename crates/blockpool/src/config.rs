@@ -1,5 +1,7 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
+use blockpool_cluster::etcd::{Etcd, EtcdError};
+use blockpool_cluster::tls::Credentials;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -85,6 +87,14 @@ impl Config {
 
     pub fn host(&self) -> Result<&HostConfig, ConfigError> {
         self.host.as_ref().ok_or(ConfigError::NoHost)
+    }
+
+    pub fn credentials(&self) -> anyhow::Result<Credentials> {
+        Ok(Credentials::from_files(&self.tls.ca, &self.tls.certificate, &self.tls.key)?)
+    }
+
+    pub async fn connect_etcd(&self, credentials: &Credentials) -> Result<Etcd, EtcdError> {
+        Etcd::connect(&self.etcd.endpoints, credentials).await
     }
 
     pub fn to_toml(&self) -> String {

@@ -1,1 +1,18 @@
-//! Records, membership and the catalog of names, in etcd.
+//! Records, membership and the catalog of names, in etcd. Values are JSON, so that `etcdctl` can show them.
+
+mod catalog;
+mod client;
+mod endpoints;
+mod error;
+mod keys;
+mod lease;
+mod membership;
+mod records;
+mod registry;
+
+pub use catalog::{Claim, Claimed, Name, Named};
+pub use client::Etcd;
+pub use error::EtcdError;
+pub use membership::{LiveHost, Membership};
+pub use records::StoredRecord;
+pub use registry::{HostEntry, Registered};

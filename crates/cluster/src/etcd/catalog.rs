@@ -1,0 +1,198 @@
+//! The names of images and disks, and the slots of the metadata volume.
+//!
+//! A command first claims a name, then works on the array, then publishes the name or frees it. So a command that is
+//! interrupted leaves a claim, and never an export that is half made.
+
+use super::client::{decode, delete, encode, get, put, unchanged};
+use super::{Etcd, EtcdError, StoredRecord, keys};
+use blockpool_block::{DiskId, Image, ImageId};
+use blockpool_host::Export;
+use blockpool_log::{Record, Revised};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, SortOrder, SortTarget, TxnOp};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// What a name stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Named {
+    Image(Image),
+    Disk(DiskId),
+    Claimed(Claim),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Tells one command's claim from another's.
+    token: u64,
+    /// The volume is half made or condemned, so whoever clears the claim deletes it.
+    pub delete_volume: bool,
+    pub slot: Option<u32>,
+}
+
+impl Claim {
+    pub fn new(delete_volume: bool, slot: Option<u32>) -> Claim {
+        Claim { token: rand::random(), delete_volume, slot }
+    }
+}
+
+/// A name as it was read.
+#[derive(Clone, Debug)]
+pub struct Name {
+    pub name: String,
+    pub named: Named,
+    revision: i64,
+}
+
+/// A name that this command holds.
+#[derive(Clone, Debug)]
+pub struct Claimed {
+    pub name: String,
+    pub claim: Claim,
+}
+
+impl Claimed {
+    pub fn new_disk_id(&self) -> DiskId {
+        keys::disk_id(&self.name, rand::random())
+    }
+
+    pub fn new_image_id(&self) -> ImageId {
+        ImageId(rand::random())
+    }
+
+    fn value(&self) -> Vec<u8> {
+        encode(&Named::Claimed(self.claim.clone()))
+    }
+
+    fn is_held(&self) -> Compare {
+        Compare::value(keys::name(&self.name), CompareOp::Equal, self.value())
+    }
+}
+
+impl Name {
+    fn is_unchanged(&self) -> Compare {
+        unchanged(&keys::name(&self.name), self.revision)
+    }
+}
+
+impl Etcd {
+    /// What a client gets under this name, in one linearizable round trip.
+    pub async fn lookup(&self, name: &str) -> Result<Option<Export>, EtcdError> {
+        let newest = GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Descend).with_limit(1);
+        let gets = vec![get(&keys::name(name)), TxnOp::get(keys::records_named(name), Some(newest))];
+        let outcome = self.read(gets).await?;
+        let id = match outcome.first(0).map(decode).transpose()? {
+            None | Some(Named::Claimed(_)) => return Ok(None),
+            Some(Named::Image(image)) => return Ok(Some(Export::Image(image))),
+            Some(Named::Disk(id)) => id,
+        };
+        let stored = match outcome.first(1).map(|stored| self.decode_record(stored)).transpose()? {
+            Some(stored) if stored.revised.record.id == id => Some(stored),
+            _another_name_with_this_hash => self.record(id).await?,
+        };
+        let live = stored.filter(|stored| !stored.revised.record.deleted);
+        Ok(live.map(StoredRecord::trusted).transpose()?.map(Export::Disk))
+    }
+
+    pub async fn export_names(&self) -> Result<Vec<String>, EtcdError> {
+        let names = self.names().await?.into_iter();
+        Ok(names.filter(|name| !matches!(name.named, Named::Claimed(_))).map(|name| name.name).collect())
+    }
+
+    pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
+        self.read(vec![get(&keys::name(name))]).await?.first(0).map(decode_name).transpose()
+    }
+
+    /// In alphabetical order.
+    pub async fn names(&self) -> Result<Vec<Name>, EtcdError> {
+        self.list(keys::NAMES).await?.iter().map(decode_name).collect()
+    }
+
+    /// The slots in use, each with the image that its disk began as.
+    pub async fn slots(&self) -> Result<BTreeMap<u32, ImageId>, EtcdError> {
+        self.list(keys::SLOTS).await?.iter().map(decode).collect()
+    }
+
+    /// Gives `None` if the name is taken.
+    pub async fn claim(&self, name: &str, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
+        self.claim_when(name, Claim::new(delete_volume, None), vec![unchanged(&keys::name(name), 0)], vec![]).await
+    }
+
+    /// Claims a slot too, which keeps the image from being deleted. Gives `None` if the name or the slot is taken, or
+    /// the image is gone.
+    pub async fn claim_with_slot(
+        &self,
+        name: &str,
+        delete_volume: bool,
+        slot: u32,
+        image: &Image,
+    ) -> Result<Option<Claimed>, EtcdError> {
+        let image_exists =
+            Compare::value(keys::name(&image.volume), CompareOp::Equal, encode(&Named::Image(image.clone())));
+        let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), image_exists];
+        let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
+        self.claim_when(name, Claim::new(delete_volume, Some(slot)), when, vec![take_slot]).await
+    }
+
+    /// Takes the name of an image, or another command's claim. Gives `None` if it has changed since it was read.
+    pub async fn reclaim(&self, name: &Name, claim: Claim) -> Result<Option<Claimed>, EtcdError> {
+        self.claim_when(&name.name, claim, vec![name.is_unchanged()], vec![]).await
+    }
+
+    /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
+    pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
+        let key = keys::record(disk.record.id);
+        let tombstone = put(&key, self.stamp(Record { deleted: true, ..disk.record.clone() }));
+        let claim = Claim::new(delete_volume, disk.record.origin.as_ref().map(|origin| origin.bitmap_slot));
+        let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
+        self.claim_when(&disk.record.volume, claim, when, vec![tombstone]).await
+    }
+
+    /// Whether the claim still stood.
+    pub async fn publish_image(&self, claimed: &Claimed, image: Image) -> Result<bool, EtcdError> {
+        self.set_name(&claimed.name, Named::Image(image), vec![claimed.is_held()], vec![]).await
+    }
+
+    /// Whether the claim still stood.
+    pub async fn publish_disk(&self, claimed: &Claimed, record: &Record) -> Result<bool, EtcdError> {
+        let key = keys::record(record.id);
+        let when = vec![claimed.is_held(), unchanged(&key, 0)];
+        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, self.stamp(record))]).await
+    }
+
+    /// Frees the name and its slot, if the claim still stands.
+    pub async fn free(&self, claimed: &Claimed) -> Result<(), EtcdError> {
+        let mut deletes = vec![delete(&keys::name(&claimed.name))];
+        deletes.extend(claimed.claim.slot.map(|slot| delete(&keys::slot(slot))));
+        self.txn(vec![claimed.is_held()], deletes, vec![]).await.map(drop)
+    }
+
+    async fn claim_when(
+        &self,
+        name: &str,
+        claim: Claim,
+        when: Vec<Compare>,
+        also: Vec<TxnOp>,
+    ) -> Result<Option<Claimed>, EtcdError> {
+        let claimed = self.set_name(name, Named::Claimed(claim.clone()), when, also).await?;
+        Ok(claimed.then(|| Claimed { name: name.into(), claim }))
+    }
+
+    /// Whether the name now has this value, by this attempt or by an earlier one whose answer was lost.
+    async fn set_name(
+        &self,
+        name: &str,
+        named: Named,
+        when: Vec<Compare>,
+        mut also: Vec<TxnOp>,
+    ) -> Result<bool, EtcdError> {
+        let (key, value) = (keys::name(name), encode(&named));
+        also.push(put(&key, value.clone()));
+        let outcome = self.txn(when, also, vec![get(&key)]).await?;
+        Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
+    }
+}
+
+fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
+    let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
+    Ok(Name { name, named: decode(stored)?, revision: stored.mod_revision() })
+}

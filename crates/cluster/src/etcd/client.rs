@@ -1,0 +1,206 @@
+//! Linearizable transactions against one identity of etcd.
+//!
+//! A backup is older than what hosts have acted on, so a restored etcd must not pass for the one that was lost (R8).
+//! The identity is a random number, stored beside etcd's own cluster id, and drawn again when that id differs. A
+//! process keeps the one that it first saw, and every transaction checks it.
+
+use super::endpoints::{Endpoints, Patience};
+use super::{EtcdError, keys};
+use crate::tls::Credentials;
+use etcd_client::{Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+/// A host has better things to do than wait: the state machines try again by themselves.
+const HOST_PATIENCE: Patience = Patience { time: Duration::from_secs(4), rounds: 2 };
+/// A command outlasts an election.
+const COMMAND_PATIENCE: Patience = Patience { time: Duration::from_secs(20), rounds: 40 };
+/// Listings come whole.
+const MAX_REPLY_BYTES: usize = 1 << 30;
+
+#[derive(Clone)]
+pub struct Etcd {
+    pub(super) endpoints: Arc<Endpoints>,
+    identity: Identity,
+    highest_revision: Arc<AtomicI64>,
+    patience: Patience,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Identity {
+    cluster_id: u64,
+    number: u64,
+}
+
+/// A value that means nothing, or less, under another identity.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stamped<T> {
+    identity: u64,
+    #[serde(rename = "value")]
+    pub inner: T,
+}
+
+/// The result of a transaction.
+pub(super) struct Outcome {
+    pub held: bool,
+    pub revision: i64,
+    cluster_id: u64,
+    /// What each get found, in order.
+    pub found: Vec<Vec<KeyValue>>,
+}
+
+impl Etcd {
+    /// For a host: a request fails within a few seconds, and at once if etcd refuses connections.
+    pub async fn connect(urls: &[String], tls: &Credentials) -> Result<Etcd, EtcdError> {
+        Etcd::connect_with(urls, tls, HOST_PATIENCE).await
+    }
+
+    /// For an operator's command: a request keeps trying for longer.
+    pub async fn connect_patiently(urls: &[String], tls: &Credentials) -> Result<Etcd, EtcdError> {
+        Etcd::connect_with(urls, tls, COMMAND_PATIENCE).await
+    }
+
+    async fn connect_with(urls: &[String], tls: &Credentials, patience: Patience) -> Result<Etcd, EtcdError> {
+        if urls.is_empty() {
+            return Err(EtcdError::Unreachable("no endpoints".into()));
+        }
+        let endpoints = Arc::new(Endpoints::new(urls.to_vec(), tls));
+        let identity = endpoints.call(patience, learn_identity).await?;
+        Ok(Etcd { endpoints, identity, highest_revision: Arc::default(), patience })
+    }
+
+    pub(super) fn stamp<T: Serialize>(&self, inner: T) -> Vec<u8> {
+        encode(&Stamped { identity: self.identity.number, inner })
+    }
+
+    pub(super) fn is_from_backup<T>(&self, stamped: &Stamped<T>) -> bool {
+        stamped.identity != self.identity.number
+    }
+
+    pub(super) async fn read(&self, gets: Vec<TxnOp>) -> Result<Outcome, EtcdError> {
+        self.txn(Vec::new(), gets, Vec::new()).await
+    }
+
+    pub(super) async fn list(&self, prefix: &str) -> Result<Vec<KeyValue>, EtcdError> {
+        Ok(self.read(vec![get_all(prefix)]).await?.found.concat())
+    }
+
+    /// Must be safe to repeat, since a failed attempt may have applied.
+    pub(super) async fn txn(
+        &self,
+        mut when: Vec<Compare>,
+        mut then: Vec<TxnOp>,
+        mut otherwise: Vec<TxnOp>,
+    ) -> Result<Outcome, EtcdError> {
+        when.push(self.identity_holds());
+        then.push(get(keys::IDENTITY));
+        otherwise.push(get(keys::IDENTITY));
+        let txn = Txn::new().when(when).and_then(then).or_else(otherwise);
+        self.endpoints.call(self.patience, |client| self.attempt(client, txn.clone())).await
+    }
+
+    fn identity_holds(&self) -> Compare {
+        Compare::value(keys::IDENTITY, CompareOp::Equal, encode(&self.identity))
+    }
+
+    async fn attempt(&self, client: Client, txn: Txn) -> Result<Outcome, EtcdError> {
+        let seen_before = self.highest_revision.load(Ordering::SeqCst);
+        let mut outcome = send(&client, txn).await?;
+        let stored = outcome.found.pop().unwrap_or_default();
+        if outcome.cluster_id != self.identity.cluster_id
+            || stored.first().is_none_or(|stored| stored.value() != encode(&self.identity))
+        {
+            return Err(EtcdError::Restored);
+        }
+        if outcome.revision < seen_before {
+            return Err(self.explain_old_revision(&client, seen_before).await?);
+        }
+        self.highest_revision.fetch_max(outcome.revision, Ordering::SeqCst);
+        Ok(outcome)
+    }
+
+    /// Either one read was stale, or etcd was restored under its old cluster id. A write goes through etcd's log, so
+    /// its revision tells which. In the second case this ends the identity, for every host.
+    async fn explain_old_revision(&self, client: &Client, seen_before: i64) -> Result<EtcdError, EtcdError> {
+        if send(client, Txn::new().and_then([delete(keys::NOTHING)])).await?.revision >= seen_before {
+            return Ok(EtcdError::Unreachable("it gave a stale answer".into()));
+        }
+        tracing::error!("etcd has gone back in time, so no record in it can be trusted");
+        send(client, Txn::new().when([self.identity_holds()]).and_then([delete(keys::IDENTITY)])).await?;
+        Ok(EtcdError::Restored)
+    }
+}
+
+async fn learn_identity(client: Client) -> Result<Identity, EtcdError> {
+    let mut outcome = send(&client, Txn::new().and_then([get(keys::IDENTITY)])).await?;
+    loop {
+        let stored = outcome.first(0);
+        match stored.map(decode::<Identity>).transpose()? {
+            Some(identity) if identity.cluster_id == outcome.cluster_id => return Ok(identity),
+            _ => {}
+        }
+        let identity = Identity { cluster_id: outcome.cluster_id, number: rand::random() };
+        let replace = Txn::new()
+            .when([unchanged(keys::IDENTITY, stored.map_or(0, KeyValue::mod_revision))])
+            .and_then([put(keys::IDENTITY, encode(&identity)), get(keys::IDENTITY)])
+            .or_else([get(keys::IDENTITY)]);
+        outcome = send(&client, replace).await?;
+    }
+}
+
+async fn send(client: &Client, txn: Txn) -> Result<Outcome, EtcdError> {
+    let reply = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES).txn(txn).await?;
+    let header = reply.header().ok_or_else(|| EtcdError::Unreachable("its answer has no header".into()))?;
+    let found = reply.op_responses().into_iter().filter_map(|response| match response {
+        TxnOpResponse::Get(mut got) => Some(got.take_kvs()),
+        _ => None,
+    });
+    let (revision, cluster_id) = (header.revision(), header.cluster_id());
+    Ok(Outcome { held: reply.succeeded(), revision, cluster_id, found: found.collect() })
+}
+
+impl Outcome {
+    /// The first key that the get with this index found.
+    pub fn first(&self, get: usize) -> Option<&KeyValue> {
+        self.all(get).first()
+    }
+
+    pub fn all(&self, get: usize) -> &[KeyValue] {
+        self.found.get(get).map_or(&[], Vec::as_slice)
+    }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every value has a JSON form")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(stored: &KeyValue) -> Result<T, EtcdError> {
+    serde_json::from_slice(stored.value()).map_err(|error| EtcdError::Malformed {
+        key: String::from_utf8_lossy(stored.key()).into_owned(),
+        why: error.to_string(),
+    })
+}
+
+/// Revision 0 stands for an absent key.
+pub(super) fn unchanged(key: &str, revision: i64) -> Compare {
+    Compare::mod_revision(key, CompareOp::Equal, revision)
+}
+
+pub(super) fn get(key: &str) -> TxnOp {
+    TxnOp::get(key, None)
+}
+
+pub(super) fn get_all(prefix: &str) -> TxnOp {
+    TxnOp::get(prefix, Some(GetOptions::new().with_prefix()))
+}
+
+pub(super) fn put(key: &str, value: Vec<u8>) -> TxnOp {
+    TxnOp::put(key, value, None)
+}
+
+pub(super) fn delete(key: &str) -> TxnOp {
+    TxnOp::delete(key, None)
+}

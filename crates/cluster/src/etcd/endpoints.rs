@@ -1,0 +1,109 @@
+//! Connections to etcd's members: one in use, and the next when that fails.
+
+use super::EtcdError;
+use crate::tls::Credentials;
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use std::time::Duration;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Short enough to get past a silent member well within a lease. It doubles, so that a slow etcd still gets to answer.
+const FIRST_ATTEMPT: Duration = Duration::from_millis(800);
+const PAUSE_AFTER_ROUND: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    pub time: Duration,
+    /// How often each endpoint may fail.
+    pub rounds: usize,
+}
+
+pub(super) struct Endpoints {
+    urls: Vec<String>,
+    tls: TlsOptions,
+    /// Counts changes of connection. The endpoint in use is this, modulo their number.
+    turn: watch::Sender<usize>,
+    /// The connection of some turn.
+    client: Mutex<Option<(usize, Client)>>,
+}
+
+impl Endpoints {
+    pub fn new(urls: Vec<String>, credentials: &Credentials) -> Endpoints {
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&credentials.ca_pem))
+            .identity(Identity::from_pem(&credentials.cert_pem, &credentials.key_pem));
+        // Hosts spread over etcd's members.
+        let turn = watch::Sender::new(usize::from(rand::random::<u16>()));
+        Endpoints { urls, tls, turn, client: Mutex::new(None) }
+    }
+
+    /// Changes when a connection has failed, so that streams on it know to start again.
+    pub fn turns(&self) -> watch::Receiver<usize> {
+        self.turn.subscribe()
+    }
+
+    /// Tries `request` on one endpoint after another. It may thus be applied more than once, or late.
+    pub async fn call<T, F>(&self, patience: Patience, request: impl Fn(Client) -> F) -> Result<T, EtcdError>
+    where
+        F: Future<Output = Result<T, EtcdError>>,
+    {
+        let deadline = Instant::now() + patience.time;
+        let mut allowed = if self.urls.len() == 1 { patience.time } else { FIRST_ATTEMPT };
+        let mut failures = 0;
+        loop {
+            let (turn, client) = self.client().await?;
+            let why = match timeout(allowed.min(deadline - Instant::now()), request(client)).await {
+                Ok(Err(EtcdError::Unreachable(why))) => why,
+                Ok(result) => return result,
+                Err(_) => {
+                    allowed *= 2;
+                    "timed out".to_owned()
+                }
+            };
+            self.move_on(turn);
+            failures += 1;
+            if failures / self.urls.len() >= patience.rounds || Instant::now() + PAUSE_AFTER_ROUND >= deadline {
+                return Err(EtcdError::Unreachable(format!("{}: {why}", self.url(turn))));
+            }
+            if failures % self.urls.len() == 0 {
+                sleep(PAUSE_AFTER_ROUND).await;
+            }
+        }
+    }
+
+    /// For a stream that has gone silent.
+    pub fn give_up_current(&self) {
+        self.turn.send_modify(|turn| *turn += 1);
+    }
+
+    /// Many requests fail together, and must move on only once. Even a lone endpoint gets a new connection: after a
+    /// partition, the old one may sit in TCP's backoff for a long time.
+    fn move_on(&self, failed_turn: usize) {
+        self.turn.send_if_modified(|turn| {
+            let current = *turn == failed_turn;
+            *turn += usize::from(current);
+            current
+        });
+    }
+
+    fn url(&self, turn: usize) -> &str {
+        &self.urls[turn % self.urls.len()]
+    }
+
+    async fn client(&self) -> Result<(usize, Client), EtcdError> {
+        let mut cached = self.client.lock().await;
+        let turn = *self.turn.borrow();
+        if let Some(current) = cached.as_ref().filter(|(of_turn, _)| *of_turn == turn) {
+            return Ok(current.clone());
+        }
+        // This touches no network: the first request makes the connection.
+        let client = Client::connect([self.url(turn)], Some(self.options(self.url(turn)))).await?;
+        Ok(cached.insert((turn, client)).clone())
+    }
+
+    fn options(&self, url: &str) -> ConnectOptions {
+        // A member that is cut off from its leader then says so at once, and ends its watches.
+        let options = ConnectOptions::new().with_require_leader(true).with_connect_timeout(Duration::from_secs(3));
+        if url.starts_with("http://") { options } else { options.with_tls(self.tls.clone()) }
+    }
+}

@@ -1,0 +1,34 @@
+//! Why a request to etcd failed.
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum EtcdError {
+    /// A change may have applied, or may still (R5).
+    #[error("etcd doesn't answer ({0}); check that it runs, and the [etcd] and [tls] sections of the configuration")]
+    Unreachable(String),
+    #[error("etcd was restored from a backup after this process started; see docs/restoring-etcd.md")]
+    Restored,
+    #[error("disk {0} is waiting, because etcd was restored from a backup; see docs/restoring-etcd.md")]
+    RecordFromBackup(String),
+    #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
+    Malformed { key: String, why: String },
+    #[error("replicas is {mine} here but {agreed} on the running hosts; to change it, stop every host first")]
+    ReplicasDiffer { mine: usize, agreed: usize },
+    #[error("another daemon has registered under this host's name")]
+    Superseded,
+}
+
+impl EtcdError {
+    /// Whether etcd is to be treated as down, which disks in use outlive.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored)
+    }
+}
+
+impl From<etcd_client::Error> for EtcdError {
+    fn from(error: etcd_client::Error) -> EtcdError {
+        let etcd_client::Error::GRpcStatus(status) = &error else { return EtcdError::Unreachable(error.to_string()) };
+        // The outer errors only say "transport error".
+        let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
+        EtcdError::Unreachable(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))
+    }
+}

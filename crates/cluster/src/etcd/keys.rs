@@ -1,0 +1,66 @@
+//! Where everything is in etcd.
+
+use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
+
+pub const IDENTITY: &str = "/blockpool/identity";
+pub const REPLICAS: &str = "/blockpool/replicas";
+/// Its version is the last host number given out.
+pub const HOST_COUNTER: &str = "/blockpool/host-counter";
+pub const HOSTS: &str = "/blockpool/hosts/";
+pub const MEMBERS: &str = "/blockpool/members/";
+pub const NAMES: &str = "/blockpool/names/";
+pub const RECORDS: &str = "/blockpool/records/";
+pub const SLOTS: &str = "/blockpool/slots/";
+/// Never written.
+pub const NOTHING: &str = "/blockpool/nothing";
+
+pub fn host_number(name: &str) -> String {
+    format!("/blockpool/host-numbers/{name}")
+}
+
+pub fn host(host: HostId) -> String {
+    format!("{HOSTS}{}", host.0)
+}
+
+pub fn member(host: HostId) -> String {
+    format!("{MEMBERS}{}", host.0)
+}
+
+pub fn name(name: &str) -> String {
+    format!("{NAMES}{name}")
+}
+
+pub fn slot(slot: u32) -> String {
+    format!("{SLOTS}{slot}")
+}
+
+pub fn record(disk: DiskId) -> String {
+    format!("{RECORDS}{:016x}", disk.0)
+}
+
+/// A disk's id begins with a hash of its name, so that one request can read both a name and its record.
+pub fn disk_id(name: &str, unique: u32) -> DiskId {
+    DiskId(u64::from(name_hash(name)) << 32 | u64::from(unique))
+}
+
+/// The prefix of the records of every disk that ever had this name.
+pub fn records_named(name: &str) -> String {
+    format!("{RECORDS}{:08x}", name_hash(name))
+}
+
+pub fn sessions_of_host(host: HostId) -> String {
+    format!("/blockpool/sessions/{}/", host.0)
+}
+
+pub fn sessions(host: Incarnation) -> String {
+    format!("{}{}/", sessions_of_host(host.host), host.run)
+}
+
+pub fn session(host: Incarnation, session: SessionId) -> String {
+    format!("{}{}", sessions(host), session.0)
+}
+
+fn name_hash(name: &str) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+    u32::from_be_bytes([a, b, c, d])
+}

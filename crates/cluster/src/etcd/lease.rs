@@ -1,0 +1,125 @@
+//! Keeps one host's entry among the members, and puts it back whenever it has expired.
+
+use super::client::{Stamped, decode, encode, get, unchanged};
+use super::endpoints::Patience;
+use super::{Etcd, EtcdError, HostEntry, LiveHost, keys};
+use etcd_client::{Client, Compare, CompareOp, LeaseKeepAliveStream, LeaseKeeper, PutOptions, TxnOp};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+const LEASE_SECONDS: i64 = 3;
+const RENEW_EVERY: Duration = Duration::from_millis(700);
+/// Leaves time to try another of etcd's members before the lease ends.
+const RENEW_WITHIN: Duration = Duration::from_millis(700);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1 };
+
+type Renewals = (LeaseKeeper, LeaseKeepAliveStream);
+
+pub(super) struct Lease {
+    pub etcd: Etcd,
+    /// Every change, even to the same value, is announced.
+    pub entry: watch::Receiver<LiveHost>,
+    /// Since when every renewal has come in time.
+    pub steady_since: watch::Sender<Option<Instant>>,
+    /// 0 while there is none.
+    pub id: Arc<AtomicI64>,
+}
+
+impl Lease {
+    pub async fn keep(mut self) {
+        let mut complained = false;
+        loop {
+            let ended = self.hold().await;
+            complained &= self.steady_since.send_replace(None).is_none();
+            match ended {
+                Ok(()) => {
+                    tracing::warn!("this host's membership has expired, and it joins again");
+                    self.id.store(0, Ordering::SeqCst);
+                    continue;
+                }
+                Err(error @ EtcdError::Superseded) => return tracing::error!("{error}"),
+                Err(error) if !complained => tracing::warn!("can't renew this host's membership: {error}"),
+                Err(_) => {}
+            }
+            complained = true;
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Returns when the lease has expired.
+    async fn hold(&mut self) -> Result<(), EtcdError> {
+        if self.id.load(Ordering::SeqCst) == 0 {
+            let grant = |mut client: Client| async move { Ok(client.lease_grant(LEASE_SECONDS, None).await?.id()) };
+            self.id.store(self.etcd.endpoints.call(ONE_ROUND, grant).await?, Ordering::SeqCst);
+        }
+        let id = self.id.load(Ordering::SeqCst);
+        let Some((mut keeper, mut answers)) = self.etcd.endpoints.call(ONE_ROUND, |client| renew(client, id)).await?
+        else {
+            return Ok(());
+        };
+        self.announce(id).await?;
+        self.steady_since.send_replace(Some(Instant::now()));
+        loop {
+            tokio::select! {
+                () = sleep(RENEW_EVERY) => {}
+                Ok(()) = self.entry.changed() => self.announce(id).await?,
+            }
+            keeper.keep_alive().await?;
+            match timeout(RENEW_WITHIN, answers.message()).await {
+                Ok(answer) => match answer? {
+                    Some(answer) if answer.ttl() > 0 => {}
+                    Some(_) => return Ok(()),
+                    None => return Err(EtcdError::Unreachable("it closed the connection".into())),
+                },
+                Err(_) => {
+                    self.etcd.endpoints.give_up_current();
+                    return Err(EtcdError::Unreachable("timed out".into()));
+                }
+            }
+        }
+    }
+
+    /// Writes nothing if the entry is there already, since every write wakes every host.
+    async fn announce(&mut self, lease: i64) -> Result<(), EtcdError> {
+        let live = self.entry.borrow_and_update().clone();
+        let (host_key, key) = (keys::host(live.member.id.host), keys::member(live.member.id.host));
+        let value = self.etcd.stamp(&live);
+        let outcome = self.etcd.read(vec![get(&host_key), get(&key)]).await?;
+        let stored = outcome.first(0).ok_or(EtcdError::Superseded)?;
+        let entry = decode::<Stamped<HostEntry>>(stored)?.inner;
+        if entry.id != live.member.id {
+            return Err(EtcdError::Superseded);
+        }
+        if outcome.first(1).is_some_and(|stored| stored.lease() == lease && stored.value() == value) {
+            return Ok(());
+        }
+        let same_replicas = Compare::value(keys::REPLICAS, CompareOp::Equal, encode(&entry.replicas));
+        let join = TxnOp::put(key, value, Some(PutOptions::new().with_lease(lease)));
+        let when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
+        let outcome = self.etcd.txn(when, vec![join], vec![get(keys::REPLICAS)]).await?;
+        match outcome.first(0).map(decode).transpose()? {
+            _ if outcome.held => Ok(()),
+            Some(agreed) if agreed != entry.replicas => Err(EtcdError::ReplicasDiffer { mine: entry.replicas, agreed }),
+            _ => Err(EtcdError::Superseded),
+        }
+    }
+}
+
+/// Gives `None` if the lease has expired.
+async fn renew(mut client: Client, lease: i64) -> Result<Option<Renewals>, EtcdError> {
+    match client.lease_keep_alive(lease).await {
+        Ok(renewals) => Ok(Some(renewals)),
+        Err(etcd_client::Error::LeaseKeepAliveError(why)) if why.contains("not found") => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// If this fails, the lease expires by itself.
+pub(super) async fn revoke(etcd: &Etcd, lease: i64) {
+    let revoke = |mut client: Client| async move { Ok(client.lease_revoke(lease).await?) };
+    let _ = etcd.endpoints.call(ONE_ROUND, revoke).await;
+}

@@ -1,0 +1,101 @@
+//! Disks' records and hosts' array sessions: all that the log asks of etcd.
+
+use super::client::{Stamped, decode, delete, encode, get, get_all, put, unchanged};
+use super::{Etcd, EtcdError, keys};
+use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
+use blockpool_log::{EtcdOp, EtcdReply, Record, Revised, Revision};
+use etcd_client::{Compare, CompareOp, KeyValue};
+
+/// etcd allows 128 operations in a transaction.
+const GETS_PER_TXN: usize = 100;
+
+#[derive(Clone, Debug)]
+pub struct StoredRecord {
+    pub revised: Revised,
+    /// It was written before etcd was restored, so later owners and logs may be missing from it (R8).
+    pub from_backup: bool,
+}
+
+impl StoredRecord {
+    /// Hosts never get to see a record from a backup.
+    pub fn trusted(self) -> Result<Box<Revised>, EtcdError> {
+        match self.from_backup {
+            true => Err(EtcdError::RecordFromBackup(self.revised.record.volume.to_string())),
+            false => Ok(Box::new(self.revised)),
+        }
+    }
+}
+
+impl Etcd {
+    pub async fn execute(&self, op: EtcdOp) -> EtcdReply {
+        self.try_execute(op).await.unwrap_or_else(|error| {
+            tracing::debug!(%error, "a request to etcd has no known outcome");
+            EtcdReply::Unknown
+        })
+    }
+
+    async fn try_execute(&self, op: EtcdOp) -> Result<EtcdReply, EtcdError> {
+        let stored = match op {
+            EtcdOp::Read { disk } => self.record(disk).await?,
+            EtcdOp::Swap { expected, record } => self.swap(expected, &record).await?,
+            EtcdOp::RecordSession { host, session } => {
+                self.txn(vec![], vec![put(&keys::session(host, session), encode(&(host, session)))], vec![]).await?;
+                return Ok(EtcdReply::Done);
+            }
+            EtcdOp::ForgetSession { host, session } => {
+                self.forget_session(host, session).await?;
+                return Ok(EtcdReply::Done);
+            }
+            EtcdOp::ListSessions { hosts } => return Ok(EtcdReply::Sessions(self.sessions(&hosts).await?)),
+        };
+        stored.map_or(Ok(EtcdReply::Missing), |stored| stored.trusted().map(EtcdReply::Record))
+    }
+
+    pub async fn record(&self, disk: DiskId) -> Result<Option<StoredRecord>, EtcdError> {
+        let outcome = self.read(vec![get(&keys::record(disk))]).await?;
+        outcome.first(0).map(|stored| self.decode_record(stored)).transpose()
+    }
+
+    /// The record of every disk that has not been deleted.
+    pub async fn records(&self) -> Result<Vec<StoredRecord>, EtcdError> {
+        let all = self.list(keys::RECORDS).await?;
+        let mut records = all.iter().map(|stored| self.decode_record(stored)).collect::<Result<Vec<_>, _>>()?;
+        records.retain(|stored| !stored.revised.record.deleted);
+        Ok(records)
+    }
+
+    /// Gives the record as it is afterwards, whether or not the comparison held.
+    pub async fn swap(&self, expected: Revision, record: &Record) -> Result<Option<StoredRecord>, EtcdError> {
+        let key = keys::record(record.id);
+        let exists = Compare::create_revision(key.as_str(), CompareOp::Greater, 0);
+        let when = vec![exists, unchanged(&key, expected.0.cast_signed())];
+        let outcome = self.txn(when, vec![put(&key, self.stamp(record)), get(&key)], vec![get(&key)]).await?;
+        outcome.first(0).map(|stored| self.decode_record(stored)).transpose()
+    }
+
+    pub(super) fn decode_record(&self, stored: &KeyValue) -> Result<StoredRecord, EtcdError> {
+        let stamped: Stamped<Record> = decode(stored)?;
+        let from_backup = self.is_from_backup(&stamped);
+        let revision = Revision(stored.mod_revision().cast_unsigned());
+        Ok(StoredRecord { revised: Revised { revision, record: stamped.inner }, from_backup })
+    }
+
+    async fn sessions(&self, hosts: &[Incarnation]) -> Result<Vec<(Incarnation, SessionId)>, EtcdError> {
+        let mut found = Vec::new();
+        for hosts in hosts.chunks(GETS_PER_TXN) {
+            let gets = hosts.iter().map(|host| get_all(&keys::sessions(*host))).collect();
+            found.extend(self.read(gets).await?.found.concat());
+        }
+        found.iter().map(decode).collect()
+    }
+
+    /// Those of all its incarnations.
+    pub async fn sessions_of_host(&self, host: HostId) -> Result<Vec<(Incarnation, SessionId)>, EtcdError> {
+        self.list(&keys::sessions_of_host(host)).await?.iter().map(decode).collect()
+    }
+
+    /// Only for a session that can't write any more (R12).
+    pub async fn forget_session(&self, host: Incarnation, session: SessionId) -> Result<(), EtcdError> {
+        self.txn(vec![], vec![delete(&keys::session(host, session))], vec![]).await.map(drop)
+    }
+}

@@ -1,0 +1,102 @@
+//! Every host that ever joined, with its latest incarnation, and the N that they agree on.
+
+use super::client::{Stamped, decode, delete, encode, get, put, unchanged};
+use super::{Etcd, EtcdError, keys};
+use blockpool_block::{HostId, Incarnation};
+use etcd_client::KeyValue;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostEntry {
+    pub id: Incarnation,
+    pub name: String,
+    pub domain: String,
+    pub address: SocketAddr,
+    pub replicas: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Registered {
+    pub entry: HostEntry,
+    /// It has not started since etcd was restored.
+    pub from_backup: bool,
+}
+
+impl Etcd {
+    /// Starts a new incarnation of the host with this name, and ends the membership of the one before.
+    pub async fn register(
+        &self,
+        name: &str,
+        domain: &str,
+        address: SocketAddr,
+        replicas: usize,
+    ) -> Result<Incarnation, EtcdError> {
+        let host = self.host_number(name).await?;
+        self.agree_on_replicas(host, replicas).await?;
+        let key = keys::host(host);
+        loop {
+            let outcome = self.read(vec![get(&key)]).await?;
+            let before = outcome.first(0).map(decode::<Stamped<HostEntry>>).transpose()?;
+            // The clock keeps runs rising even if etcd was restored and has forgotten some.
+            let run = before.map_or(0, |before| before.inner.id.run + 1).max(unix_seconds());
+            let id = Incarnation { host, run };
+            let entry = HostEntry { id, name: name.into(), domain: domain.into(), address, replicas };
+            let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
+            if self.txn(when, vec![put(&key, self.stamp(entry)), delete(&keys::member(host))], vec![]).await?.held {
+                return Ok(id);
+            }
+        }
+    }
+
+    pub async fn host(&self, host: HostId) -> Result<Option<HostEntry>, EtcdError> {
+        let outcome = self.read(vec![get(&keys::host(host))]).await?;
+        outcome.first(0).map(|stored| Ok(decode::<Stamped<HostEntry>>(stored)?.inner)).transpose()
+    }
+
+    pub async fn hosts(&self) -> Result<Vec<Registered>, EtcdError> {
+        let registered = |stamped: Stamped<HostEntry>| Registered {
+            from_backup: self.is_from_backup(&stamped),
+            entry: stamped.inner,
+        };
+        self.list(keys::HOSTS).await?.iter().map(|stored| decode(stored).map(registered)).collect()
+    }
+
+    /// N, once a host has registered.
+    pub async fn replicas(&self) -> Result<Option<usize>, EtcdError> {
+        self.read(vec![get(keys::REPLICAS)]).await?.first(0).map(decode).transpose()
+    }
+
+    async fn host_number(&self, name: &str) -> Result<HostId, EtcdError> {
+        let key = keys::host_number(name);
+        loop {
+            // Counting by a key's version, a whole cluster can start at once without anyone having to try again.
+            let draw = vec![put(keys::HOST_COUNTER, Vec::new()), get(&key), get(keys::HOST_COUNTER)];
+            let outcome = self.txn(vec![unchanged(&key, 0)], draw, vec![get(&key)]).await?;
+            if let Some(stored) = outcome.first(0) {
+                return decode(stored);
+            }
+            let number = HostId(outcome.first(1).map_or(0, KeyValue::version) as u32);
+            if self.txn(vec![unchanged(&key, 0)], vec![put(&key, encode(&number))], vec![]).await?.held {
+                return Ok(number);
+            }
+        }
+    }
+
+    /// The first host to start sets N. Joining checks it again, in case two start at once.
+    async fn agree_on_replicas(&self, me: HostId, mine: usize) -> Result<(), EtcdError> {
+        match self.replicas().await? {
+            Some(agreed) if agreed == mine => return Ok(()),
+            Some(agreed) if self.members().await?.iter().any(|live| live.member.id.host != me) => {
+                return Err(EtcdError::ReplicasDiffer { mine, agreed });
+            }
+            _ => {}
+        }
+        self.txn(vec![], vec![put(keys::REPLICAS, encode(&mine))], vec![]).await.map(drop)
+    }
+}
+
+fn unix_seconds() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
+}
