@@ -1,7 +1,7 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
 use blockpool_cluster::etcd::{Etcd, EtcdError};
-use blockpool_cluster::tls::Credentials;
+use blockpool_cluster::tls::{Credentials, TlsError};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -33,13 +33,11 @@ pub struct EtcdConfig {
     pub endpoints: Vec<String>,
 }
 
-/// PEM files. The same certificate is shown to hosts and to etcd.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
-    pub ca: PathBuf,
-    pub certificate: PathBuf,
-    pub key: PathBuf,
+    /// What `blockpool ca enrol` wrote. The same certificate is shown to hosts and to etcd.
+    pub dir: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,8 +76,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let text = std::fs::read_to_string(path).map_err(|e| ConfigError::Unreadable(path.into(), e.to_string()))?;
         let mut config = Config::parse(&text).map_err(|why| ConfigError::Invalid(path.into(), why))?;
-        let TlsConfig { ca, certificate, key } = &mut config.tls;
-        for file in [ca, certificate, key].into_iter().chain(config.host.as_mut().map(|host| &mut host.nbd_socket)) {
+        let socket = config.host.as_mut().map(|host| &mut host.nbd_socket);
+        for file in [&mut config.tls.dir].into_iter().chain(socket) {
             *file = path.parent().unwrap_or(Path::new("")).join(&file);
         }
         Ok(config)
@@ -89,8 +87,8 @@ impl Config {
         self.host.as_ref().ok_or(ConfigError::NoHost)
     }
 
-    pub fn credentials(&self) -> anyhow::Result<Credentials> {
-        Ok(Credentials::from_files(&self.tls.ca, &self.tls.certificate, &self.tls.key)?)
+    pub fn credentials(&self) -> Result<Credentials, TlsError> {
+        Credentials::load(&self.tls.dir)
     }
 
     pub async fn connect_etcd(&self, credentials: &Credentials) -> Result<Etcd, EtcdError> {
