@@ -1,3 +1,4 @@
 //! The stand-ins and the instruments: everything needed to run, measure and test a cluster without real hardware.
 
+pub mod cluster;
 pub mod content;

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use blockpool_lab::cluster;
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -14,12 +15,21 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start etcd, the array and hosts, and return when they are ready
+    Up(cluster::cli::Up),
+    /// Start a host again, ending it first if it runs
+    Restart(cluster::cli::Restart),
+    /// End every process of a lab
+    Down(cluster::cli::Down),
     /// List the scenarios that `run` knows
     Scenarios,
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Up(up) => up.run(),
+        Command::Restart(restart) => restart.run(),
+        Command::Down(down) => down.run(),
         Command::Scenarios => Ok(()),
     }
 }

@@ -1,0 +1,180 @@
+//! Bringing a lab up, and taking it down.
+
+use super::layout::Layout;
+use super::ports::Ports;
+use super::process::Process;
+use super::{Lab, LabSpec, Node, replace_file, scrape};
+use anyhow::{Context, Result, bail, ensure};
+use std::fs::{self, DirBuilder};
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+/// Long enough for a hundred hosts on two busy cores.
+const READY_LIMIT: Duration = Duration::from_secs(120);
+
+/// The folders that a lab makes in its own, and that a new lab there replaces.
+const FOLDERS: [&str; 6] = ["config", "etcd", "logs", "run", "tls", "volumes"];
+
+impl Lab {
+    /// Starts a new cluster in `dir`, and returns when every host serves and sees all the others.
+    pub fn up(dir: &Path, spec: &LabSpec) -> Result<Lab> {
+        spec.check()?;
+        let programs = find_programs(spec)?;
+        clear(dir)?;
+        let ports = Ports::claim(Layout::ports_needed(spec))?;
+        let name = format!("blockpool-lab-{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as u64 >> 8);
+        let name = format!("{name}-{}", ports.range.start);
+        let layout =
+            Layout { dir: dir.canonicalize()?, name, spec: spec.clone(), programs, ports: ports.range.clone() };
+        FOLDERS.iter().try_for_each(|folder| DirBuilder::new().mode(0o700).create(dir.join(folder)))?;
+        replace_file(&Layout::file(dir), &layout)?;
+
+        // From here on, an error drops the lab, which ends whatever has started.
+        let lab = Lab { guardian: Some(Guardian::start(&layout)?), layout };
+        lab.start_all()?;
+        Ok(lab)
+    }
+
+    /// Leaves the cluster running after this program.
+    pub fn detach(mut self) {
+        if let Some(guardian) = self.guardian.take() {
+            guardian.dismiss();
+        }
+    }
+
+    /// Kills every process, with no drain. The lab's folder stays, with its logs and volumes.
+    pub fn down(&self) -> Result<()> {
+        let mut nodes = self.nodes();
+        nodes.reverse();
+        nodes.iter().for_each(|node| self.signal(*node, libc::SIGKILL));
+        nodes.iter().try_for_each(|node| self.kill(*node))?;
+        let _ = fs::remove_dir_all(self.layout.socket_dir());
+        self.layout.network().map_or(Ok(()), |network| network.remove(&nodes))
+    }
+
+    fn start_all(&self) -> Result<()> {
+        let layout = &self.layout;
+        DirBuilder::new().mode(0o700).recursive(true).create(layout.socket_dir())?;
+        layout.write_configuration()?;
+        if let Some(network) = layout.network() {
+            network.create(&self.nodes())?;
+        }
+        let services: Vec<Node> = layout.array().into_iter().chain(layout.etcd_members()).collect();
+        for nodes in [services, layout.hosts().collect()] {
+            nodes.iter().try_for_each(|node| self.spawn(*node))?;
+            nodes.iter().try_for_each(|node| self.wait_ready(*node, layout.spec.hosts))?;
+        }
+        layout.write_manifest()
+    }
+
+    pub(super) fn spawn(&self, node: Node) -> Result<()> {
+        let mut command = self.layout.command(node);
+        command.stdin(Ports::join(self.layout.ports.clone())?.as_stdin()?);
+        if let Some(network) = self.layout.network() {
+            network.place(&mut command, Some(node))?;
+        }
+        let advice = if matches!(node, Node::Etcd(_)) { "install etcd-server" } else { "run `make build`" };
+        let process = Process::spawn(&mut command, &self.layout.log(node));
+        let process = process.with_context(|| format!("can't start {node} ({advice})"))?;
+        replace_file(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
+    }
+
+    /// Waits until the node serves and, if it is a host, counts at least `members` hosts.
+    pub(super) fn wait_ready(&self, node: Node, members: usize) -> Result<()> {
+        let deadline = Instant::now() + READY_LIMIT;
+        self.within_network(|| {
+            while !self.is_ready(node, members) {
+                ensure!(self.is_running(node), "{node} ended as it started: {}", self.last_words(node));
+                ensure!(Instant::now() < deadline, "{node} isn't ready in {READY_LIMIT:?}: {}", self.last_words(node));
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            Ok(())
+        })
+    }
+
+    fn is_ready(&self, node: Node, members: usize) -> bool {
+        let metrics = || scrape(&self.layout.metrics_url(node));
+        match node {
+            // That etcd also has a leader shows when the hosts join.
+            Node::Etcd(_) => TcpStream::connect_timeout(&self.layout.address(node), Duration::from_secs(1)).is_ok(),
+            Node::Array => metrics().is_ok(),
+            Node::Host(_) => {
+                metrics().is_ok_and(|metrics| metrics.sum("blockpool_members") >= members as f64)
+                    && UnixStream::connect(self.layout.socket(node)).is_ok()
+            }
+        }
+    }
+
+    /// The last line of the node's log, and where the rest is.
+    pub fn last_words(&self, node: Node) -> String {
+        let path = self.layout.log(node);
+        let log = fs::read(&path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        format!("{} (see {})", log.trim_end().lines().next_back().unwrap_or("it printed nothing"), path.display())
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        if let Some(guardian) = self.guardian.take() {
+            if let Err(error) = self.down() {
+                eprintln!("can't take the lab in {} down: {error:#}", self.dir().display());
+            }
+            guardian.dismiss();
+        }
+    }
+}
+
+/// Takes the lab down if the program that owns it is interrupted or killed, which closes the guardian's input.
+pub(super) struct Guardian(Child);
+
+impl Guardian {
+    fn start(layout: &Layout) -> Result<Guardian> {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"read -r dismissed || exec "$0" down "$1""#]);
+        command.arg(layout.programs.join("blockpool-lab")).arg(&layout.dir).process_group(0);
+        Ok(Guardian(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
+    }
+
+    fn dismiss(mut self) {
+        if let Some(mut input) = self.0.stdin.take() {
+            let _ = input.write_all(b"\n");
+        }
+        let _ = self.0.wait();
+    }
+}
+
+/// Makes `dir` ready for a new lab. Deletes only what an earlier lab made.
+fn clear(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;
+    let mut present = FOLDERS.iter().map(|folder| dir.join(folder)).filter(|folder| folder.exists());
+    let Ok(earlier) = Lab::open(dir) else {
+        return present.next().map_or(Ok(()), |path| bail!("{} is in the way; choose another folder", path.display()));
+    };
+    // A copy of a lab's folder still names the original.
+    if earlier.dir() == dir.canonicalize()? {
+        let is_up = earlier.nodes().into_iter().any(|node| earlier.is_running(node));
+        ensure!(!is_up, "a lab is running in {0}; end it with `blockpool-lab down {0}`", dir.display());
+        earlier.down()?;
+    }
+    let _ = fs::remove_file(dir.join("lab.json"));
+    Ok(present.try_for_each(fs::remove_dir_all)?)
+}
+
+/// The programs lie beside the running one or, if that is a test, one folder up.
+fn find_programs(spec: &LabSpec) -> Result<PathBuf> {
+    let me = std::env::current_exe()?;
+    let beside = me.ancestors().skip(1).take(2).map(Path::to_owned);
+    let folders: Vec<PathBuf> = spec.programs.clone().map_or_else(|| beside.collect(), |folder| vec![folder]);
+    let needed: &[&str] = if spec.hosts == 0 { &["blockpool-lab"] } else { &["blockpool", "blockpool-lab"] };
+    match folders.iter().find(|folder| needed.iter().all(|program| folder.join(program).is_file())) {
+        Some(folder) => Ok(folder.canonicalize()?),
+        None => bail!("{} must be in {}; build them with `make build`", needed.join(" and "), folders[0].display()),
+    }
+}

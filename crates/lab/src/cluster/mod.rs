@@ -1,0 +1,129 @@
+//! A whole cluster on one machine: etcd, the array and the hosts, each a process of its own.
+//!
+//! All that is known of a lab is in its folder, so any program can pick it up where another left it.
+
+pub mod cli;
+mod configure;
+mod faults;
+mod layout;
+mod lifecycle;
+mod manifest;
+mod metrics;
+mod network;
+mod operator;
+mod ports;
+mod process;
+mod spec;
+
+pub use manifest::{ArrayInfo, EtcdInfo, HostInfo, Manifest};
+pub use metrics::{Metrics, scrape};
+pub use network::check_namespaces;
+pub use operator::DiskStatus;
+pub use spec::{ArraySpec, Backend, LabSpec};
+
+use anyhow::{Context, Result, bail};
+use layout::Layout;
+use lifecycle::Guardian;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+/// One process of a lab, across its restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Host(usize),
+    Etcd(usize),
+    Array,
+}
+
+/// A running cluster. One that came from `up` goes down when it is dropped or its program dies, unless detached.
+pub struct Lab {
+    layout: Layout,
+    guardian: Option<Guardian>,
+}
+
+impl Lab {
+    /// Picks up a lab that is running, and leaves it running.
+    pub fn open(dir: &Path) -> Result<Lab> {
+        Ok(Lab { layout: Layout::load(dir)?, guardian: None })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.layout.dir
+    }
+
+    pub fn spec(&self) -> &LabSpec {
+        &self.layout.spec
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        self.layout.nodes()
+    }
+
+    pub fn hosts(&self) -> Vec<HostInfo> {
+        self.layout.hosts().map(|host| self.layout.host_info(host)).collect()
+    }
+
+    pub fn host(&self, index: usize) -> HostInfo {
+        self.layout.host_info(Node::Host(index))
+    }
+
+    pub fn array(&self) -> Option<ArrayInfo> {
+        self.layout.array_info()
+    }
+
+    pub fn etcd(&self) -> Vec<EtcdInfo> {
+        self.layout.etcd_members().map(|member| self.layout.etcd_info(member)).collect()
+    }
+
+    /// The configuration for the operator's commands.
+    pub fn config_path(&self) -> PathBuf {
+        self.layout.operator_config()
+    }
+
+    /// The folder of the array's files.
+    pub fn volumes_dir(&self) -> PathBuf {
+        self.layout.volumes()
+    }
+
+    pub fn log_path(&self, node: Node) -> PathBuf {
+        self.layout.log(node)
+    }
+
+    pub fn metrics(&self, node: Node) -> Result<Metrics> {
+        self.within_network(|| scrape(&self.layout.metrics_url(node)))
+    }
+
+    /// Runs `work` where the lab's TCP addresses can be reached. Its unix sockets can be from anywhere.
+    pub fn within_network<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        match self.layout.network() {
+            Some(network) => network.within_hub(work),
+            None => work(),
+        }
+    }
+
+    /// The node called `name`, such as `host-0`, `etcd-0` or `array`.
+    pub fn node(&self, name: &str) -> Result<Node> {
+        match self.nodes().into_iter().find(|node| node.to_string() == name) {
+            Some(node) => Ok(node),
+            None => bail!("this lab has no {name:?}; its hosts are named in {}/lab.json", self.dir().display()),
+        }
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Node::Host(index) => write!(formatter, "host-{index}"),
+            Node::Etcd(index) => write!(formatter, "etcd-{index}"),
+            Node::Array => write!(formatter, "array"),
+        }
+    }
+}
+
+/// Writes JSON so that a reader sees the old file or the new, never a part.
+fn replace_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("new");
+    let written = std::fs::write(&draft, serde_json::to_string_pretty(value)? + "\n");
+    written.and_then(|()| std::fs::rename(&draft, path)).with_context(|| format!("can't write {}", path.display()))
+}

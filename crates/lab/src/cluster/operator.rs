@@ -1,0 +1,42 @@
+//! The operator's commands, run against a lab as a person would run them.
+
+use super::Lab;
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::process::{Command, Stdio};
+
+/// A row of `blockpool disk list --json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub name: String,
+    pub state: String,
+    pub owner: Option<String>,
+    pub peers: Vec<String>,
+    pub epoch: u64,
+    pub dirty_bytes: u64,
+}
+
+impl Lab {
+    /// `blockpool` with these arguments, set up for this lab.
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(self.layout.programs.join("blockpool"));
+        command.args(arguments).env("BLOCKPOOL_CONFIG", self.config_path()).stdin(Stdio::null());
+        if let Some(network) = self.layout.network() {
+            // If the lab is down, the command says that it can't reach etcd.
+            let _ = network.place(&mut command, None);
+        }
+        command
+    }
+
+    /// Runs `blockpool`, and gives what it printed. A failure carries its error line.
+    pub fn run(&self, arguments: &[&str]) -> Result<String> {
+        let output = self.command(arguments).output().context("can't run blockpool")?;
+        let error = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`blockpool {}` failed: {}", arguments.join(" "), error.trim());
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    pub fn disks(&self) -> Result<Vec<DiskStatus>> {
+        serde_json::from_str(&self.run(&["disk", "list", "--json"])?).context("can't parse the list of disks")
+    }
+}

@@ -1,0 +1,91 @@
+//! What a lab is made of.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LabSpec {
+    /// With none, the lab is only the array.
+    pub hosts: usize,
+    pub memory_bytes: u64,
+    pub replicas: usize,
+    pub array: ArraySpec,
+    pub backend: Backend,
+    pub etcd_members: usize,
+    /// Hosts are dealt to this many racks in turn. Without it, each host is its own failure domain.
+    pub failure_domains: Option<usize>,
+    /// Off, each host's read cache is its own.
+    pub sharing: bool,
+    /// Each process in a network namespace, so that it can be cut off. Needs root.
+    pub namespaces: bool,
+    /// Lines of TOML such as `host.sharing=false`, laid over every host's configuration.
+    pub settings: Vec<String>,
+    /// The folder of `blockpool` and `blockpool-lab`, if they are not beside the running program.
+    pub programs: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArraySpec {
+    pub iops: u64,
+    pub latency: Duration,
+    /// In bytes a second.
+    pub bandwidth: Option<u64>,
+    /// How many ops a write costs, where a read costs one.
+    pub write_cost: f64,
+    /// More for `blockpool-lab array`.
+    pub extra_args: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Backend {
+    /// The stand-in array, as a process.
+    StandIn,
+    /// Raw files in `DIR/volumes`, as on a shared mount.
+    Files,
+}
+
+impl Default for LabSpec {
+    fn default() -> LabSpec {
+        LabSpec {
+            hosts: 4,
+            memory_bytes: 256 << 20,
+            replicas: 1,
+            array: ArraySpec::default(),
+            backend: Backend::StandIn,
+            etcd_members: 1,
+            failure_domains: None,
+            sharing: true,
+            namespaces: false,
+            settings: Vec::new(),
+            programs: None,
+        }
+    }
+}
+
+impl Default for ArraySpec {
+    fn default() -> ArraySpec {
+        let latency = Duration::from_millis(5);
+        ArraySpec { iops: 20_000, latency, bandwidth: None, write_cost: 1.0, extra_args: Vec::new() }
+    }
+}
+
+impl LabSpec {
+    pub(super) fn check(&self) -> Result<()> {
+        let LabSpec { hosts, replicas, .. } = *self;
+        ensure!(
+            hosts > 0 || self.backend == Backend::StandIn,
+            "with no hosts and no stand-in array, nothing would run"
+        );
+        ensure!(replicas > 0, "--replicas must be at least 1, or one crash would lose acknowledged writes");
+        ensure!(
+            hosts == 0 || replicas < hosts,
+            "--replicas ({replicas}) must be less than --hosts ({hosts}): each write is mirrored to that many other hosts"
+        );
+        ensure!(matches!(self.etcd_members, 1 | 3 | 5), "--etcd-members must be 1, 3 or 5");
+        ensure!(self.failure_domains != Some(0), "--failure-domains must be at least 1");
+        ensure!(self.array.iops > 0, "--array-iops must be at least 1");
+        Ok(())
+    }
+}
