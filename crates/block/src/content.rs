@@ -18,6 +18,11 @@ pub struct Fingerprint(pub [u8; 32]);
 impl Fingerprint {
     /// Stands for the block of zeros, which is never hashed, stored or sent.
     pub const ZERO: Fingerprint = Fingerprint([0; 32]);
+
+    /// Short enough for tables and hints. Two blocks may share a key, so it never decides what a read returns.
+    pub fn key(&self) -> u64 {
+        u64::from_le_bytes(self.0.as_chunks().0[0])
+    }
 }
 
 impl fmt::Debug for Fingerprint {

@@ -2,16 +2,18 @@
 
 mod array;
 mod content;
+mod eviction;
 mod ids;
 mod random;
 mod store;
+mod table;
 mod time;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
 pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
 pub use random::{Random, mix};
-pub use store::{Pinned, Store};
+pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};
 pub use time::Time;
 
 /// A hash map whose order is the same in every run, so that a simulation replays exactly.

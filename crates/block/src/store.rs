@@ -1,23 +1,30 @@
 //! The content store: one copy of each block, whether dirty, mirrored or clean.
 
-use crate::{BLOCK_BYTES, Block, Fingerprint, Map};
+use crate::table::Table;
+use crate::{BLOCK_BYTES, Block, Fingerprint};
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
 
+/// What one stored block takes: its bytes, its fingerprint, the allocator's header, and its place in every table.
+pub const STORED_BLOCK_BYTES: usize = BLOCK_BYTES + 128;
+
+/// Why a clean block is in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The cluster's one kept copy, as far as this host knows.
+    Kept,
+    /// A disposable copy of a block that is kept elsewhere.
+    Copy,
+}
+
 /// A handle on one host's store. The pool and the log each hold one.
 #[derive(Clone)]
-pub struct Store(Rc<RefCell<Inner>>);
-
-struct Inner {
-    capacity_bytes: usize,
-    log_overhead_bytes: usize,
-    pinned: Map<Fingerprint, (Block, usize)>,
-}
+pub struct Store(Rc<RefCell<Table>>);
 
 impl Store {
     pub fn new(capacity_bytes: usize) -> Store {
-        Store(Rc::new(RefCell::new(Inner { capacity_bytes, log_overhead_bytes: 0, pinned: Map::default() })))
+        Store(Rc::new(RefCell::new(Table::new(capacity_bytes))))
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -29,31 +36,92 @@ impl Store {
         if *fingerprint == Fingerprint::ZERO {
             return Some(Block::ZERO);
         }
-        self.0.borrow().pinned.get(fingerprint).map(|(block, _)| block.clone())
+        let table = self.0.borrow();
+        table.find(fingerprint).map(|slot| table.block(slot).clone())
+    }
+
+    /// Like `peek`, and counts as a use. Uses in a row by one `user` count once: a guest that reads a block in two
+    /// halves has not made it popular.
+    pub fn get(&self, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
+        if *fingerprint == Fingerprint::ZERO {
+            return Some(Block::ZERO);
+        }
+        let mut table = self.0.borrow_mut();
+        let slot = table.find(fingerprint)?;
+        table.count_use(slot, user);
+        Some(table.block(slot).clone())
+    }
+
+    /// Adds a clean block. Returns whether it has just become kept. A kept block stays kept.
+    pub fn insert(&self, block: &Block, role: Role) -> bool {
+        !block.is_zero() && self.0.borrow_mut().insert(block, role)
+    }
+
+    /// Makes a kept block a disposable copy.
+    pub fn demote(&self, key: u64) {
+        self.0.borrow_mut().demote(key);
+    }
+
+    /// The kept blocks that were evicted since the last call. Whoever inserts kept blocks must keep calling this.
+    pub fn take_evicted(&self) -> Vec<Block> {
+        std::mem::take(&mut self.0.borrow_mut().evicted)
+    }
+
+    /// Walks the store in steps: the keys of the kept blocks in `count` slots from `start`. `None` is the end.
+    pub fn kept_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
+        self.0.borrow().kept_keys(start, count)
     }
 
     /// Holds the block until the pin is dropped. Never fails: clean blocks make way, and the log limits its pins.
     pub fn pin(&self, block: Block) -> Pinned {
-        let mut inner = self.0.borrow_mut();
-        let (block, pins) = inner.pinned.entry(block.fingerprint()).or_insert((block, 0));
-        *pins += 1;
-        Pinned { block: block.clone(), store: self.clone() }
+        if block.is_zero() {
+            return Pinned { block, slot: 0, store: self.clone() };
+        }
+        let mut table = self.0.borrow_mut();
+        let slot = table.find_or_add(&block);
+        table.pin(slot);
+        Pinned { block: table.block(slot).clone(), slot, store: self.clone() }
     }
 
     /// The memory taken by distinct pinned blocks.
     pub fn pinned_bytes(&self) -> usize {
-        self.0.borrow().pinned.len() * BLOCK_BYTES
+        self.0.borrow().pinned * BLOCK_BYTES
+    }
+
+    /// The content held in this role, and not pinned.
+    pub fn clean_bytes(&self, role: Role) -> usize {
+        self.0.borrow().clean(role) * BLOCK_BYTES
+    }
+
+    /// All that counts against the capacity.
+    pub fn used_bytes(&self) -> usize {
+        self.0.borrow().used_bytes()
+    }
+
+    /// How many more blocks could be kept before a kept one is evicted.
+    pub fn room_blocks(&self) -> usize {
+        self.0.borrow().room_blocks()
     }
 
     /// Says how much the log's own tables take now, so that clean blocks make way for them too.
     pub fn set_log_overhead_bytes(&self, bytes: usize) {
-        self.0.borrow_mut().log_overhead_bytes = bytes;
+        let mut table = self.0.borrow_mut();
+        table.log_overhead_bytes = bytes;
+        table.make_way();
+    }
+
+    /// The same for the pool's maps and directory.
+    pub fn set_pool_overhead_bytes(&self, bytes: usize) {
+        let mut table = self.0.borrow_mut();
+        table.pool_overhead_bytes = bytes;
+        table.make_way();
     }
 }
 
 /// A block that can't be evicted.
 pub struct Pinned {
     block: Block,
+    slot: u32,
     store: Store,
 }
 
@@ -67,18 +135,17 @@ impl Deref for Pinned {
 
 impl Clone for Pinned {
     fn clone(&self) -> Pinned {
-        self.store.pin(self.block.clone())
+        if !self.block.is_zero() {
+            self.store.0.borrow_mut().pin(self.slot);
+        }
+        Pinned { block: self.block.clone(), slot: self.slot, store: self.store.clone() }
     }
 }
 
 impl Drop for Pinned {
     fn drop(&mut self) {
-        let mut inner = self.store.0.borrow_mut();
-        let fingerprint = self.block.fingerprint();
-        let (_, pins) = inner.pinned.get_mut(&fingerprint).expect("a pinned block is in the store");
-        *pins -= 1;
-        if *pins == 0 {
-            inner.pinned.remove(&fingerprint);
+        if !self.block.is_zero() {
+            self.store.0.borrow_mut().unpin(self.slot);
         }
     }
 }

@@ -1,11 +1,35 @@
 //! The deduplicated read cache that hosts share. No I/O: events go in by `handle_*`, actions come out by `poll_*`.
+//!
+//! A read of an image starts in `asking`, which asks a page's `home` for what this host lacks. The home has the
+//! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
+//! blocks come in by `keeping`, and are found again by `search`.
 
-use blockpool_block::{
-    ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, BlockRange, Fingerprint, Image, ImageId, Incarnation, Member,
-    Store, Time,
-};
-use serde::{Deserialize, Serialize};
+mod asking;
+mod directory;
+mod home;
+mod keeping;
+mod maps;
+mod message;
+mod page;
+mod peers;
+mod placement;
+mod search;
+mod stats;
+mod waiting;
+
+pub use message::{Answer, Change, Message};
+pub use page::PageId;
+pub use stats::Stats;
+
+use blockpool_block::{ArrayOp, Block, Incarnation, Map, Random, Store, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
+const TICK: Duration = Duration::from_millis(100);
+/// The most of the memory that maps may take, and the directory.
+const MAP_SHARE: usize = 16;
+const DIRECTORY_SHARE: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -14,9 +38,6 @@ pub struct Config {
     pub sharing: bool,
     pub seed: u64,
 }
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {}
 
 #[derive(Debug)]
 pub enum Output {
@@ -35,75 +56,119 @@ pub enum Output {
     },
 }
 
-/// Counts since the start, and sizes now.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Stats {
-    pub blocks_from_local: u64,
-    pub blocks_from_remote: u64,
-    pub blocks_from_array: u64,
-    pub blocks_zero: u64,
-    /// Directory and fetch requests served to other hosts.
-    pub requests_served: u64,
-    /// Blocks of which this host has the cluster's one kept copy.
-    pub kept_bytes: u64,
-    /// Disposable copies of blocks that are kept elsewhere.
-    pub local_copy_bytes: u64,
-    pub map_bytes: u64,
-    pub directory_bytes: u64,
-}
-
 pub struct Pool {
+    config: Config,
+    store: Store,
+    maps: maps::Maps,
+    directory: directory::Directory,
+    peers: peers::Peers,
+    keeping: keeping::Keeping,
+    searches: search::Searches,
+    reads: Map<u64, asking::Read>,
+    open_pages: Map<PageId, waiting::OpenPage>,
+    array_reads: Map<u64, (PageId, page::Mask)>,
+    /// How many of the open pages' waiters are other hosts.
+    waiting_hosts: usize,
+
     outputs: VecDeque<Output>,
+    to_self: VecDeque<Message>,
+    now: Time,
+    next_tick: Option<Time>,
+    last_id: u64,
+    random: Random,
+    stats: Stats,
 }
 
 impl Pool {
-    pub fn new(_config: Config, _store: Store) -> Pool {
-        Pool { outputs: VecDeque::new() }
+    pub fn new(config: Config, store: Store) -> Pool {
+        Pool {
+            maps: maps::Maps::new(store.capacity_bytes() / MAP_SHARE),
+            directory: directory::Directory::new(store.capacity_bytes() / DIRECTORY_SHARE),
+            peers: peers::Peers::new(config.me),
+            keeping: keeping::Keeping::default(),
+            searches: search::Searches::default(),
+            reads: Map::default(),
+            open_pages: Map::default(),
+            array_reads: Map::default(),
+            waiting_hosts: 0,
+            outputs: VecDeque::new(),
+            to_self: VecDeque::new(),
+            now: Time::default(),
+            next_tick: None,
+            last_id: 0,
+            random: Random::new(config.seed),
+            stats: Stats::default(),
+            config,
+            store,
+        }
     }
 
-    /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
-    pub fn read_image(&mut self, _now: Time, tag: u64, _reader: u64, image: &Image, range: BlockRange) {
-        self.outputs.push_back(Output::Array { tag, op: ArrayOp::Read { volume: image.volume.clone(), range } });
+    pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
+        self.now = now;
+        let is_request = matches!(message, Message::Ask { .. } | Message::Locate { .. } | Message::Fetch { .. });
+        self.stats.requests_served += u64::from(is_request && from != self.config.me);
+        match message {
+            Message::Ask { image, page, mask } => self.handle_ask(from, &image, page, mask),
+            Message::Answer(answer) => self.handle_answer(from, answer),
+            Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
+            Message::Locate { request, keys } => self.handle_locate(from, request, &keys),
+            Message::Located { request, holders } => self.handle_located(from, request, &holders),
+            Message::Fetch { request, fingerprints, listed } => self.handle_fetch(from, request, &fingerprints, listed),
+            Message::Fetched { request, blocks } => self.handle_fetched(from, request, blocks),
+            Message::Update { changes, room } => self.handle_update(from, changes, room),
+            Message::Updated { duplicates, room } => self.handle_updated(from, &duplicates, room),
+            Message::Pass { blocks } => self.handle_pass(from, &blocks),
+            Message::Ping => self.send(from, Message::Pong),
+            Message::Pong => self.handle_pong(from),
+        }
     }
 
-    /// Looks for blocks in this host's and other hosts' memory, and answers in bounded time.
-    pub fn fetch(&mut self, _now: Time, tag: u64, fingerprints: Vec<Fingerprint>) {
-        self.outputs.push_back(Output::Found { tag, blocks: vec![None; fingerprints.len()] });
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.now = now;
+        if self.next_tick.take_if(|tick| *tick <= now).is_some() {
+            self.tick_probes();
+            self.tick_searches();
+            self.tick_asks();
+            self.tick_keeping();
+        }
     }
 
-    /// Offers a disk's own blocks, just destaged or read from the array, as clean cache.
-    pub fn keep(&mut self, _now: Time, _blocks: Vec<Block>) {}
-
-    /// An image's block, if both its fingerprint and its content are on this host.
-    pub fn peek(&self, _image: ImageId, _addr: BlockAddr) -> Option<Block> {
-        None
-    }
-
-    pub fn handle_members(&mut self, _now: Time, _members: &[Member]) {}
-
-    pub fn handle_message(&mut self, _now: Time, _from: Incarnation, _message: Message) {}
-
-    pub fn handle_link_down(&mut self, _now: Time, _peer: Incarnation) {}
-
-    pub fn handle_array(&mut self, _now: Time, tag: u64, result: ArrayResult) {
-        let blocks = match result {
-            Ok(ArrayReply::Blocks(blocks)) => blocks.into_iter().map(Some).collect(),
-            _ => vec![None],
-        };
-        self.outputs.push_back(Output::Found { tag, blocks });
-    }
-
-    pub fn handle_timeout(&mut self, _now: Time) {}
-
+    /// Ask after `poll_output` has given `None`. An idle pool needs no timer.
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.next_tick
     }
 
+    /// Call it also after the log has used the store, whose pins may have evicted kept blocks.
     pub fn poll_output(&mut self) -> Option<Output> {
+        while self.outputs.is_empty() {
+            self.collect_evicted();
+            let Some(message) = self.to_self.pop_front() else { break };
+            self.handle_message(self.now, self.config.me, message);
+        }
+        if self.next_tick.is_none() && !self.is_idle() {
+            self.next_tick = Some(self.now + TICK);
+        }
         self.outputs.pop_front()
     }
 
-    pub fn stats(&self) -> Stats {
-        Stats::default()
+    fn is_idle(&self) -> bool {
+        self.open_pages.is_empty() && self.searches.is_idle() && self.keeping.is_idle() && !self.peers.is_probing()
+    }
+
+    fn send(&mut self, to: Incarnation, message: Message) {
+        if to == self.config.me {
+            self.to_self.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Send { to, message });
+        }
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn charge_overhead(&self) {
+        self.store.set_pool_overhead_bytes(self.maps.bytes() + self.directory.bytes());
     }
 }

@@ -1,0 +1,193 @@
+//! Inside the content store: its slots, their index, and the division of memory.
+
+use crate::eviction::{Eviction, Slot, Standing};
+use crate::{Block, Fingerprint, Role, STORED_BLOCK_BYTES, mix};
+use hashbrown::HashTable;
+
+/// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
+const COPY_SHARE: usize = 8;
+/// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
+const MAX_RESERVED_SLOTS: usize = 16 << 20;
+
+struct Entry {
+    /// `Block::ZERO` in a free slot.
+    block: Block,
+    key: u64,
+    pins: u32,
+    last_user: u16,
+    /// `None` if the block is here only because it is pinned.
+    role: Option<Role>,
+}
+
+pub(crate) struct Table {
+    pub capacity_bytes: usize,
+    pub log_overhead_bytes: usize,
+    pub pool_overhead_bytes: usize,
+    pub pinned: usize,
+    pub evicted: Vec<Block>,
+    index: HashTable<Slot>,
+    entries: Vec<Entry>,
+    standings: Vec<Standing>,
+    free: Vec<Slot>,
+    /// By role. A block is queued while it has a role and no pin.
+    queues: [Eviction; 2],
+}
+
+impl Table {
+    pub fn new(capacity_bytes: usize) -> Table {
+        let slots = (capacity_bytes / STORED_BLOCK_BYTES).min(MAX_RESERVED_SLOTS) + 1;
+        Table {
+            capacity_bytes,
+            log_overhead_bytes: 0,
+            pool_overhead_bytes: 0,
+            pinned: 0,
+            evicted: Vec::new(),
+            index: HashTable::with_capacity(slots),
+            entries: Vec::with_capacity(slots),
+            standings: Vec::with_capacity(slots),
+            free: Vec::new(),
+            queues: [Eviction::new(slots), Eviction::new(slots)],
+        }
+    }
+
+    pub fn block(&self, slot: Slot) -> &Block {
+        &self.entries[slot as usize].block
+    }
+
+    pub fn find(&self, fingerprint: &Fingerprint) -> Option<Slot> {
+        self.index.find(fingerprint.key(), |slot| self.block(*slot).fingerprint() == *fingerprint).copied()
+    }
+
+    /// The caller gives a new slot a pin or a role.
+    pub fn find_or_add(&mut self, block: &Block) -> Slot {
+        if let Some(slot) = self.find(&block.fingerprint()) {
+            return slot;
+        }
+        let key = block.fingerprint().key();
+        let entry = Entry { block: block.clone(), key, pins: 0, last_user: 0, role: None };
+        let slot = if let Some(slot) = self.free.pop() {
+            self.entries[slot as usize] = entry;
+            slot
+        } else {
+            self.entries.push(entry);
+            self.standings.push(Standing::default());
+            (self.entries.len() - 1) as Slot
+        };
+        self.index.insert_unique(key, slot, |slot| self.entries[*slot as usize].key);
+        slot
+    }
+
+    pub fn count_use(&mut self, slot: Slot, user: u64) {
+        let user = mix(user) as u16 | 1;
+        if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
+            self.standings[slot as usize].count_use();
+        }
+    }
+
+    pub fn insert(&mut self, block: &Block, role: Role) -> bool {
+        let slot = self.find_or_add(block);
+        let Entry { role: before, key, .. } = self.entries[slot as usize];
+        match before {
+            None => self.standings[slot as usize] = self.queues[role as usize].welcome(key),
+            Some(Role::Copy) if role == Role::Kept => {}
+            Some(_) => return false,
+        }
+        self.set_role(slot, role);
+        self.make_way();
+        role == Role::Kept
+    }
+
+    pub fn demote(&mut self, key: u64) {
+        let found = self.index.find(key, |slot| self.entries[*slot as usize].key == key).copied();
+        if let Some(slot) = found.filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
+            self.set_role(slot, Role::Copy);
+        }
+    }
+
+    pub fn pin(&mut self, slot: Slot) {
+        self.dequeue(slot);
+        self.entries[slot as usize].pins += 1;
+        if self.entries[slot as usize].pins == 1 {
+            self.pinned += 1;
+            self.make_way();
+        }
+    }
+
+    pub fn unpin(&mut self, slot: Slot) {
+        let entry = &mut self.entries[slot as usize];
+        entry.pins -= 1;
+        if entry.pins > 0 {
+            return;
+        }
+        self.pinned -= 1;
+        if entry.role.is_some() {
+            self.enqueue(slot);
+            self.make_way();
+        } else {
+            self.release(slot);
+        }
+    }
+
+    pub fn kept_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
+        let entries = self.entries.get(start..).filter(|rest| !rest.is_empty())?.iter().take(count);
+        Some(entries.filter(|entry| entry.role == Some(Role::Kept)).map(|entry| entry.key).collect())
+    }
+
+    pub fn clean(&self, role: Role) -> usize {
+        self.queues[role as usize].len()
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.index.len() * STORED_BLOCK_BYTES + self.log_overhead_bytes + self.pool_overhead_bytes
+    }
+
+    pub fn room_blocks(&self) -> usize {
+        let limit = self.clean_limit();
+        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Kept))
+    }
+
+    /// Evicts until everything fits, or only pinned blocks are left.
+    pub fn make_way(&mut self) {
+        let limit = self.clean_limit();
+        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit {
+            let role = if self.clean(Role::Copy) > limit / COPY_SHARE { Role::Copy } else { Role::Kept };
+            let slot = self.queues[role as usize].choose(&mut self.standings, |slot| self.entries[slot as usize].key);
+            self.dequeue(slot);
+            let block = self.release(slot);
+            if role == Role::Kept {
+                self.evicted.push(block);
+            }
+        }
+    }
+
+    fn clean_limit(&self) -> usize {
+        let for_blocks = self.capacity_bytes.saturating_sub(self.log_overhead_bytes + self.pool_overhead_bytes);
+        (for_blocks / STORED_BLOCK_BYTES).saturating_sub(self.pinned)
+    }
+
+    fn set_role(&mut self, slot: Slot, role: Role) {
+        self.dequeue(slot);
+        self.entries[slot as usize].role = Some(role);
+        self.enqueue(slot);
+    }
+
+    fn enqueue(&mut self, slot: Slot) {
+        if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
+            self.queues[role as usize].push(&mut self.standings, slot);
+        }
+    }
+
+    fn dequeue(&mut self, slot: Slot) {
+        if let Entry { role: Some(role), pins: 0, .. } = self.entries[slot as usize] {
+            self.queues[role as usize].remove(&mut self.standings, slot);
+        }
+    }
+
+    fn release(&mut self, slot: Slot) -> Block {
+        let entry = &mut self.entries[slot as usize];
+        self.index.find_entry(entry.key, |other| *other == slot).expect("a used slot is indexed").remove();
+        self.free.push(slot);
+        entry.role = None;
+        std::mem::replace(&mut entry.block, Block::ZERO)
+    }
+}

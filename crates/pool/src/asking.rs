@@ -1,0 +1,142 @@
+//! Reading an image: what this host lacks, it asks each page's home for.
+
+use crate::message::Answer;
+use crate::page::{self, Mask, PageId};
+use crate::peers::PROBE_AFTER_TICKS;
+use crate::waiting::{Client, Waiter};
+use crate::{Message, Output, Pool};
+use blockpool_block::{Block, BlockAddr, BlockRange, Image, ImageId, Incarnation, Role, Time};
+
+const REPEAT_TICKS: u32 = 3;
+/// A home that answers probes but not asks may be cut off from the array. This host then tries for itself.
+const PATIENCE_TICKS: u32 = 20;
+
+pub struct Ask {
+    pub mask: Mask,
+    home: Incarnation,
+    ticks: u32,
+}
+
+/// A call of `read_image` that has to wait.
+pub struct Read {
+    tag: u64,
+    start: BlockAddr,
+    blocks: Vec<Option<Block>>,
+    open_parts: usize,
+}
+
+impl Pool {
+    /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
+    pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
+        self.now = now;
+        let id = self.next_id();
+        let mut read = Read { tag, start: range.start, blocks: Vec::new(), open_parts: 0 };
+        let mut lacking = Vec::new();
+        for (page, mask) in page::split(image.id, range) {
+            let mut waiter = self.gather(page, mask, Client::Read(id), reader);
+            waiter.blocks.iter().flatten().for_each(|block| self.stats.count_local(block));
+            // What lies past the image's end is an error, and nothing to wait for.
+            waiter.missing &= page.extent(image);
+            if waiter.missing != 0 {
+                read.blocks.resize(read.blocks.len() + waiter.blocks.len(), None);
+                lacking.push((page, waiter.missing));
+                self.open_page(image, page).waiters.push(waiter);
+            } else if read.blocks.is_empty() {
+                read.blocks = waiter.blocks;
+            } else {
+                read.blocks.append(&mut waiter.blocks);
+            }
+        }
+        if lacking.is_empty() {
+            return self.outputs.push_back(Output::Found { tag, blocks: read.blocks });
+        }
+        read.open_parts = lacking.len();
+        self.reads.insert(id, read);
+        lacking.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
+    }
+
+    /// An image's block, if both its fingerprint and its content are on this host.
+    pub fn peek(&self, image: ImageId, addr: BlockAddr) -> Option<Block> {
+        let (page, index) = PageId::of(image, addr);
+        self.store.peek(self.maps.peek(page)?.fingerprint(index)?)
+    }
+
+    pub(crate) fn finish_part(&mut self, id: u64, page: PageId, waiter: Waiter) {
+        let read = self.reads.get_mut(&id).expect("a read outlives its parts");
+        let first = (page.addr(waiter.mask.trailing_zeros()) - read.start) as usize;
+        read.blocks[first..].iter_mut().zip(waiter.blocks).for_each(|(place, block)| *place = block);
+        read.open_parts -= 1;
+        if read.open_parts == 0 {
+            let Read { tag, blocks, .. } = self.reads.remove(&id).expect("it was just there");
+            self.outputs.push_back(Output::Found { tag, blocks });
+        }
+    }
+
+    /// Sends for those blocks of an open page that aren't on their way already.
+    fn obtain(&mut self, page: PageId, mask: Mask) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        let mask = open.asks.iter().fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
+        let home = self.peers.homes.owner(page.key());
+        if home == self.config.me || mask == 0 {
+            return self.load(page, mask);
+        }
+        open.asks.push(Ask { mask, home, ticks: 0 });
+        let image = open.image.clone();
+        self.send(home, Message::Ask { image, page: page.number, mask });
+    }
+
+    pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
+        let Answer { page, mask, blocks, from_array } = answer;
+        let Some(open) = self.open_pages.get(&page) else { return };
+        if !open.asks.iter().any(|ask| ask.home == from && ask.mask & mask != 0) {
+            return;
+        }
+        let is_whole = blocks.len() == mask.count_ones() as usize && mask & !page.extent(&open.image) == 0;
+        if !is_whole || !self.maps.agrees(page, mask, &blocks) {
+            self.stats.answers_rejected += 1;
+            return self.handle_refuse(from, page, mask);
+        }
+        self.maps.learn(page, mask, &blocks);
+        self.charge_overhead();
+        for block in &blocks {
+            self.store.insert(block, Role::Copy);
+        }
+        self.deliver(page, mask, &blocks, from_array);
+    }
+
+    pub(crate) fn handle_refuse(&mut self, from: Incarnation, page: PageId, mask: Mask) {
+        let refused = self.drop_asks(page, |ask| ask.home == from && ask.mask & mask != 0);
+        self.load(page, refused);
+    }
+
+    /// Returns the blocks that they were for.
+    fn drop_asks(&mut self, page: PageId, which: impl Fn(&Ask) -> bool) -> Mask {
+        let Some(open) = self.open_pages.get_mut(&page) else { return 0 };
+        open.asks.extract_if(.., |ask| which(ask)).fold(0, |all, ask| all | ask.mask)
+    }
+
+    pub(crate) fn redirect_asks(&mut self) {
+        let mut orphans = Vec::new();
+        for (page, open) in &mut self.open_pages {
+            orphans.extend(open.asks.extract_if(.., |ask| self.peers.is_absent(ask.home)).map(|ask| (*page, ask.mask)));
+        }
+        orphans.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
+    }
+
+    pub(crate) fn tick_asks(&mut self) {
+        let mut late = Vec::new();
+        for (page, open) in &mut self.open_pages {
+            open.asks.iter_mut().for_each(|ask| ask.ticks += 1);
+            let asks = open.asks.iter().filter(|ask| ask.ticks >= PROBE_AFTER_TICKS);
+            late.extend(asks.map(|ask| (*page, open.image.clone(), Ask { ..*ask })));
+        }
+        for (page, image, ask) in late {
+            self.probe(ask.home);
+            if ask.ticks >= PATIENCE_TICKS {
+                self.handle_refuse(ask.home, page, ask.mask);
+            } else if ask.ticks.is_multiple_of(REPEAT_TICKS) {
+                self.send(ask.home, Message::Ask { image, page: page.number, mask: ask.mask });
+            }
+        }
+    }
+}

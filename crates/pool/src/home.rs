@@ -1,0 +1,93 @@
+//! A page's home: it finds the page's blocks for every host, and so reads the array once for all of them.
+//!
+//! A host serves whoever takes it for the home, and never passes an ask on. So hosts that disagree about the
+//! membership read a block twice, but never wait for each other.
+
+use crate::message::Change;
+use crate::page::{Mask, PageId, bit, indices, runs, span};
+use crate::search::Purpose;
+use crate::waiting::Client;
+use crate::{Message, Output, Pool};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, Image, Incarnation, Time};
+
+/// The array charges as much for one block as for this many.
+const WINDOW_BLOCKS: u32 = 16;
+const MAX_WAITING_HOSTS: usize = 8192;
+
+impl Pool {
+    pub(crate) fn handle_ask(&mut self, from: Incarnation, image: &Image, page: u64, mask: Mask) {
+        let page = PageId { image: image.id, number: page };
+        let (client, open) = (Client::Host(from), self.open_pages.get(&page));
+        if open.is_some_and(|open| open.waiters.iter().any(|it| it.client == client && mask & !it.mask == 0)) {
+            return;
+        }
+        let is_valid = mask != 0 && mask & !page.extent(image) == 0 && open.is_none_or(|open| open.image == *image);
+        if !is_valid || self.waiting_hosts >= MAX_WAITING_HOSTS {
+            return self.send(from, Message::Refuse { page, mask });
+        }
+        let user = self.next_id();
+        let waiter = self.gather(page, mask, client, user);
+        let missing = waiter.missing;
+        if missing == 0 {
+            return self.answer(from, page, waiter);
+        }
+        self.waiting_hosts += 1;
+        self.open_page(image, page).waiters.push(waiter);
+        self.load(page, missing);
+    }
+
+    /// Gets blocks of an open page without its home: from the pool if their fingerprints are known, else the array.
+    pub(crate) fn load(&mut self, page: PageId, mask: Mask) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        let mask = mask & !open.loading;
+        let map = self.maps.peek(page);
+        let known = map.map_or(0, |map| map.known & mask);
+        let fingerprints: Vec<_> = indices(known).filter_map(|index| map?.fingerprint(index).copied()).collect();
+        open.loading |= known;
+        self.read_array(page, mask & !known);
+        if known != 0 {
+            let blocks = fingerprints.iter().map(|fingerprint| self.store.peek(fingerprint)).collect();
+            self.search(Purpose::Page { page, mask: known }, fingerprints, blocks);
+        }
+    }
+
+    pub(crate) fn handle_searched(&mut self, page: PageId, mask: Mask, blocks: Vec<Option<Block>>) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        open.loading &= !mask;
+        let hits = indices(mask).zip(&blocks).filter(|(_, block)| block.is_some());
+        let found = hits.fold(0, |all, (index, _)| all | bit(index));
+        self.read_array(page, mask & !found);
+        self.deliver(page, found, &blocks.into_iter().flatten().collect::<Vec<_>>(), 0);
+    }
+
+    /// Reads these blocks, and those around them that cost nothing more.
+    fn read_array(&mut self, page: PageId, mask: Mask) {
+        let Some(open) = self.open_pages.get_mut(&page).filter(|_| mask != 0) else { return };
+        let window = |index: u32| span(0..WINDOW_BLOCKS) << (index - index % WINDOW_BLOCKS);
+        let windows = indices(mask).fold(0, |all, index| all | window(index));
+        let wanted = windows & page.extent(&open.image) & !open.loading;
+        for run in runs(wanted).filter(|run| span(run.clone()) & mask != 0) {
+            let range = page.addr(run.start)..page.addr(run.end);
+            open.loading |= span(run.clone());
+            self.last_id += 1;
+            self.array_reads.insert(self.last_id, (page, span(run)));
+            let op = ArrayOp::Read { volume: open.image.volume.clone(), range };
+            self.outputs.push_back(Output::Array { tag: self.last_id, op });
+        }
+    }
+
+    pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
+        self.now = now;
+        let Some((page, mask)) = self.array_reads.remove(&tag) else { return };
+        self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
+        let blocks = match result {
+            Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => blocks,
+            _ => return self.fail(page, mask),
+        };
+        self.stats.blocks_loaded += blocks.len() as u64;
+        self.maps.learn(page, mask, &blocks);
+        self.charge_overhead();
+        blocks.iter().for_each(|block| self.keep_block(block, Change::Claim));
+        self.deliver(page, mask, &blocks, mask);
+    }
+}

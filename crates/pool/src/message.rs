@@ -1,0 +1,83 @@
+//! What pools say to each other. Any of it may be lost, repeated or reordered.
+
+use crate::page::{Mask, PageId};
+use blockpool_block::{Block, Fingerprint, Image, Incarnation};
+use serde::{Deserialize, Serialize};
+
+/// No message carries more blocks, or asks for more.
+pub const MAX_BLOCKS: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// To a page's home, which finds these blocks wherever they are. Repeated until it is answered.
+    Ask {
+        image: Image,
+        page: u64,
+        mask: Mask,
+    },
+    Answer(Answer),
+    /// The home can't give these blocks, and the asker must find them itself.
+    Refuse {
+        page: PageId,
+        mask: Mask,
+    },
+
+    /// To the directory: who keeps these?
+    Locate {
+        request: u64,
+        keys: Vec<u64>,
+    },
+    Located {
+        request: u64,
+        holders: Vec<Option<Incarnation>>,
+    },
+    /// To a holder. `listed` says that the directory named it for every one of them.
+    Fetch {
+        request: u64,
+        fingerprints: Vec<Fingerprint>,
+        listed: bool,
+    },
+    /// Those that the holder had, in order.
+    Fetched {
+        request: u64,
+        blocks: Vec<Block>,
+    },
+
+    /// To the directory. `room` is how many more blocks the sender could keep.
+    Update {
+        changes: Vec<(u64, Change)>,
+        room: u32,
+    },
+    /// From the directory: other hosts keep these already.
+    Updated {
+        duplicates: Vec<u64>,
+        room: u32,
+    },
+    /// Kept blocks that the sender has no room for.
+    Pass {
+        blocks: Vec<Block>,
+    },
+
+    Ping,
+    Pong,
+}
+
+/// Says what it is about, so it is true however late or often it arrives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub page: PageId,
+    pub mask: Mask,
+    /// One for each of the mask. Their hashes are the map.
+    pub blocks: Vec<Block>,
+    /// Those for which the asker had to wait for the array.
+    pub from_array: Mask,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The sender keeps this block, unless another host does.
+    Claim,
+    /// The block was passed to the sender, whose claim may overtake the giver's withdrawal.
+    Inherit,
+    Withdraw,
+}

@@ -1,0 +1,82 @@
+//! Pages: the stretches of an image that have one home, and sets of blocks within one.
+
+use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange, Image, ImageId, mix};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// 512 KiB: most reads fall within one page, so one host answers them.
+pub const PAGE_BLOCKS: u32 = Mask::BITS;
+
+/// Some of a page's blocks, one bit each.
+pub type Mask = u128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageId {
+    pub image: ImageId,
+    pub number: u64,
+}
+
+impl PageId {
+    /// The page of a block, and the block's index in it.
+    pub fn of(image: ImageId, addr: BlockAddr) -> (PageId, u32) {
+        (PageId { image, number: addr / u64::from(PAGE_BLOCKS) }, (addr % u64::from(PAGE_BLOCKS)) as u32)
+    }
+
+    pub fn addr(self, index: u32) -> BlockAddr {
+        self.number * u64::from(PAGE_BLOCKS) + u64::from(index)
+    }
+
+    /// Decides the page's home.
+    pub fn key(self) -> u64 {
+        mix(mix(self.image.0) ^ self.number)
+    }
+
+    /// The blocks of this page that lie inside the image.
+    pub fn extent(self, image: &Image) -> Mask {
+        let first = self.number.saturating_mul(PAGE_BLOCKS.into());
+        let rest = image.size_bytes.div_ceil(BLOCK_BYTES as u64).saturating_sub(first);
+        span(0..rest.min(PAGE_BLOCKS.into()) as u32)
+    }
+}
+
+/// Cuts a range at the pages' borders.
+pub fn split(image: ImageId, mut range: BlockRange) -> impl Iterator<Item = (PageId, Mask)> {
+    std::iter::from_fn(move || {
+        let (page, first) = (!range.is_empty()).then(|| PageId::of(image, range.start))?;
+        let count = (range.end - range.start).min((PAGE_BLOCKS - first).into());
+        range.start += count;
+        Some((page, span(first..first + count as u32)))
+    })
+}
+
+pub fn span(range: Range<u32>) -> Mask {
+    let below = |end: u32| Mask::MAX.checked_shl(end).map_or(Mask::MAX, |above| !above);
+    below(range.end) & !below(range.start)
+}
+
+pub fn bit(index: u32) -> Mask {
+    1 << index
+}
+
+/// How many of the mask's blocks come before this one.
+pub fn rank(mask: Mask, index: u32) -> usize {
+    (mask & (bit(index) - 1)).count_ones() as usize
+}
+
+pub fn indices(mut mask: Mask) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then(|| mask.trailing_zeros())?;
+        mask &= mask - 1;
+        Some(index)
+    })
+}
+
+/// The stretches of adjacent blocks.
+pub fn runs(mut mask: Mask) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (mask != 0).then(|| mask.trailing_zeros())?;
+        let run = start..start + (mask >> start).trailing_ones();
+        mask &= !span(run.clone());
+        Some(run)
+    })
+}

@@ -1,0 +1,51 @@
+//! Which host a key belongs to: fixed slots, assigned by rendezvous hashing.
+
+use blockpool_block::{Incarnation, Member, mix};
+use std::cell::Cell;
+
+const SLOTS: usize = 1 << 14;
+const UNKNOWN: u16 = u16::MAX;
+
+/// A pool's hosts all talk to each other. So a larger cluster is split into cells, each a pool of its own, and a
+/// host's links, messages and tables stop growing at about this size.
+const CELL_HOSTS: usize = 128;
+
+/// The members that share a pool with this host.
+pub fn cell(me: Incarnation, members: &[Member]) -> impl Iterator<Item = &Member> {
+    // A power of two, so that a growing cluster splits its cells and doesn't shuffle them.
+    let cells = members.len().div_ceil(CELL_HOSTS).next_power_of_two() as u64;
+    let cell_of = move |id: Incarnation| mix(id.host.0.into()) % cells;
+    members.iter().filter(move |member| cell_of(member.id) == cell_of(me))
+}
+
+pub struct Placement {
+    hosts: Vec<Incarnation>,
+    /// Filled on first use, so that a change of membership costs little.
+    owners: Vec<Cell<u16>>,
+}
+
+impl Placement {
+    /// With no hosts, everything belongs to `fallback`.
+    pub fn new(hosts: impl Iterator<Item = Incarnation>, fallback: Incarnation) -> Placement {
+        let mut hosts: Vec<Incarnation> = hosts.take(UNKNOWN.into()).collect();
+        if hosts.is_empty() {
+            hosts.push(fallback);
+        }
+        Placement { hosts, owners: vec![Cell::new(UNKNOWN); SLOTS] }
+    }
+
+    pub fn hosts(&self) -> &[Incarnation] {
+        &self.hosts
+    }
+
+    pub fn owner(&self, key: u64) -> Incarnation {
+        let slot = (key >> 24) as usize % SLOTS;
+        if self.owners[slot].get() == UNKNOWN {
+            // By host and not by incarnation, so that a restart moves no other host's slots.
+            let score = |id: &Incarnation| (mix((u64::from(id.host.0) << 32) | slot as u64), id.run);
+            let best = (0..self.hosts.len()).max_by_key(|index| score(&self.hosts[*index]));
+            self.owners[slot].set(best.unwrap_or(0) as u16);
+        }
+        self.hosts[usize::from(self.owners[slot].get())]
+    }
+}

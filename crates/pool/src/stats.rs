@@ -1,0 +1,59 @@
+//! What a pool tells of itself.
+
+use crate::Pool;
+use blockpool_block::{Block, Role};
+use serde::{Deserialize, Serialize};
+
+/// Counts since the start, and sizes now.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    pub blocks_from_local: u64,
+    pub blocks_from_remote: u64,
+    /// Those for which a read waited for the array, here or at the page's home.
+    pub blocks_from_array: u64,
+    pub blocks_zero: u64,
+    /// Images' blocks that this host read from the array, for whatever host and reason.
+    pub blocks_loaded: u64,
+    /// Kept blocks given to hosts with more room.
+    pub blocks_passed: u64,
+    /// Directory entries sent again after a change of membership.
+    pub blocks_claimed_again: u64,
+    /// Directory and fetch requests served to other hosts.
+    pub requests_served: u64,
+    /// Directory and fetch requests that got no answer in time.
+    pub requests_abandoned: u64,
+    /// Answers that were malformed or contradicted the map. Any at all means a faulty host, or an image that changed.
+    pub answers_rejected: u64,
+    /// Blocks of which this host has the cluster's one kept copy.
+    pub kept_bytes: u64,
+    /// Disposable copies of blocks that are kept elsewhere.
+    pub local_copy_bytes: u64,
+    pub map_bytes: u64,
+    pub directory_bytes: u64,
+}
+
+impl Stats {
+    pub(crate) fn count_local(&mut self, block: &Block) {
+        *if block.is_zero() { &mut self.blocks_zero } else { &mut self.blocks_from_local } += 1;
+    }
+
+    pub(crate) fn count_awaited(&mut self, block: &Block, from_array: bool) {
+        *match (from_array, block.is_zero()) {
+            (true, _) => &mut self.blocks_from_array,
+            (false, true) => &mut self.blocks_zero,
+            (false, false) => &mut self.blocks_from_remote,
+        } += 1;
+    }
+}
+
+impl Pool {
+    pub fn stats(&self) -> Stats {
+        Stats {
+            kept_bytes: self.store.clean_bytes(Role::Kept) as u64,
+            local_copy_bytes: self.store.clean_bytes(Role::Copy) as u64,
+            map_bytes: self.maps.bytes() as u64,
+            directory_bytes: self.directory.bytes() as u64,
+            ..self.stats.clone()
+        }
+    }
+}

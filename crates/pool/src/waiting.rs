@@ -1,0 +1,114 @@
+//! Who waits for which blocks of a page, and how blocks reach them.
+
+use crate::asking::Ask;
+use crate::message::Answer;
+use crate::page::{Mask, PageId, bit, indices, rank};
+use crate::{Message, Pool};
+use blockpool_block::{Block, Image, Incarnation};
+
+/// A page that has anything going on.
+pub struct OpenPage {
+    pub image: Image,
+    pub waiters: Vec<Waiter>,
+    /// Sent to the page's home.
+    pub asks: Vec<Ask>,
+    /// Being searched for, or read from the array, by this host.
+    pub loading: Mask,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Client {
+    Read(u64),
+    Host(Incarnation),
+}
+
+pub struct Waiter {
+    pub client: Client,
+    /// Whose use of the blocks this is, for eviction.
+    pub user: u64,
+    pub mask: Mask,
+    pub missing: Mask,
+    pub from_array: Mask,
+    /// One for each of the mask. Held here, since the store may evict them at any moment.
+    pub blocks: Vec<Option<Block>>,
+}
+
+impl Pool {
+    /// A waiter with all that this host has.
+    pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
+        let map = self.maps.get(page);
+        let mut missing = 0;
+        let find = |index| {
+            let block = map.as_ref().and_then(|map| self.store.get(map.fingerprint(index)?, user));
+            missing |= if block.is_none() { bit(index) } else { 0 };
+            block
+        };
+        let mut blocks = Vec::with_capacity(mask.count_ones() as usize);
+        blocks.extend(indices(mask).map(find));
+        Waiter { client, user, mask, missing, from_array: 0, blocks }
+    }
+
+    pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
+        let new = || OpenPage { image: image.clone(), waiters: Vec::new(), asks: Vec::new(), loading: 0 };
+        self.open_pages.entry(page).or_insert_with(new)
+    }
+
+    /// Hands blocks, one for each of the mask, to all who wait for them.
+    pub(crate) fn deliver(&mut self, page: PageId, mask: Mask, blocks: &[Block], from_array: Mask) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        for waiter in &mut open.waiters {
+            for index in indices(waiter.missing & mask) {
+                let block = &blocks[rank(mask, index)];
+                self.store.get(&block.fingerprint(), waiter.user);
+                waiter.blocks[rank(waiter.mask, index)] = Some(block.clone());
+                if let Client::Read(_) = waiter.client {
+                    self.stats.count_awaited(block, from_array & bit(index) != 0);
+                }
+            }
+            waiter.from_array |= waiter.missing & mask & from_array;
+            waiter.missing &= !mask;
+        }
+        open.asks.retain_mut(|ask| {
+            ask.mask &= !mask;
+            ask.mask != 0
+        });
+        self.settle(page);
+    }
+
+    /// The array would not give these blocks.
+    pub(crate) fn fail(&mut self, page: PageId, mask: Mask) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        // A home may still give them, and if it refuses they are tried again here.
+        let asked = open.asks.iter().fold(0, |all, ask| all | ask.mask);
+        for waiter in &mut open.waiters {
+            waiter.missing &= if let Client::Read(_) = waiter.client { !mask | asked } else { !mask };
+        }
+        self.settle(page);
+    }
+
+    /// Answers those who wait for nothing more.
+    pub(crate) fn settle(&mut self, page: PageId) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        let done: Vec<Waiter> = open.waiters.extract_if(.., |waiter| waiter.missing == 0).collect();
+        if open.waiters.is_empty() && open.asks.is_empty() && open.loading == 0 {
+            self.open_pages.remove(&page);
+        }
+        for waiter in done {
+            match waiter.client {
+                Client::Read(id) => self.finish_part(id, page, waiter),
+                Client::Host(host) => {
+                    self.waiting_hosts -= 1;
+                    self.answer(host, page, waiter);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
+        let Waiter { mask, from_array, blocks, .. } = waiter;
+        match blocks.into_iter().collect() {
+            Some(blocks) => self.send(to, Message::Answer(Answer { page, mask, blocks, from_array })),
+            None => self.send(to, Message::Refuse { page, mask }),
+        }
+    }
+}
