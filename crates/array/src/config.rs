@@ -1,0 +1,39 @@
+//! The `[array]` section of the configuration.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum ArrayConfig {
+    /// `blockpool-lab array`, at `HOST:PORT`.
+    StandIn { address: String },
+    /// A folder that every host has mounted. Each raw file in it, or link to a block device, is a volume.
+    Files {
+        directory: PathBuf,
+        /// Without one, a dead host's disks wait for `blockpool fence HOST --powered-off`.
+        fence: Option<FenceConfig>,
+    },
+}
+
+/// A fence agent: a program that reads `name=value` lines, and exits with 0 once the host is off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FenceConfig {
+    /// The program and its arguments.
+    pub command: Vec<String>,
+    /// How long a host has to give its session up before it is powered off.
+    #[serde(default = "default_grace_seconds")]
+    pub grace_seconds: u64,
+    /// Lines for every host, after `action=off`, `nodename=HOST` and `plug=HOST`, which they may override.
+    #[serde(default)]
+    pub options: BTreeMap<String, String>,
+    /// Further lines, by host name.
+    #[serde(default)]
+    pub hosts: BTreeMap<String, BTreeMap<String, String>>,
+}
+
+fn default_grace_seconds() -> u64 {
+    3
+}

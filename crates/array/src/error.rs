@@ -1,0 +1,39 @@
+//! What can go wrong, and which names are allowed.
+
+use blockpool_block::ArrayError;
+use serde::{Deserialize, Serialize};
+
+const MAX_NAME_BYTES: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("the array has no volume named {0:?}")]
+    NotFound(String),
+    #[error("the array already has a volume named {0:?}")]
+    Exists(String),
+    #[error("{0:?} can't name a volume: use up to 200 letters, digits, '-', '_' and '.', and don't begin with '.'")]
+    BadName(String),
+    #[error("the session has been fenced")]
+    Fenced,
+    /// Worth trying again, unless it was a write.
+    #[error("can't reach the array: {0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<Error> for ArrayError {
+    fn from(error: Error) -> ArrayError {
+        match error {
+            Error::Fenced => ArrayError::Fenced,
+            other => ArrayError::Failed(other.to_string()),
+        }
+    }
+}
+
+/// A name that passes is safe to use as a file's name, and can't leave its folder.
+pub fn check_name(name: &str) -> Result<(), Error> {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    let good = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(allowed);
+    if good { Ok(()) } else { Err(Error::BadName(name.to_owned())) }
+}

@@ -1,0 +1,129 @@
+//! One volume's file, with direct I/O: a host's page cache would go stale when another host writes.
+
+use blockpool_block::BLOCK_BYTES;
+use bytes::Bytes;
+use rustix::fs::{FallocateFlags, OFlags};
+use rustix::io::Errno;
+use std::fs::File;
+use std::io::{self, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+/// The step for copying and for writing zeros.
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub(super) struct Volume {
+    path: PathBuf,
+    file: File,
+    /// Device and inode.
+    identity: (u64, u64),
+    pub size_bytes: u64,
+}
+
+impl Volume {
+    pub fn open(path: PathBuf) -> io::Result<Volume> {
+        let direct = OFlags::DIRECT.bits().cast_signed();
+        let open = |write| File::options().read(true).write(write).custom_flags(direct).open(&path);
+        let mut file = open(true).or_else(|error| match error.kind() {
+            // Images may well be protected.
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => open(false),
+            ErrorKind::InvalidInput => Err(io::Error::other("this file system has no direct I/O")),
+            _ => Err(error),
+        })?;
+        let metadata = file.metadata()?;
+        // A block device's metadata has no size.
+        let size_bytes = file.seek(SeekFrom::End(0))?;
+        Ok(Volume { path, file, identity: (metadata.dev(), metadata.ino()), size_bytes })
+    }
+
+    /// False once the name is gone, or belongs to a new volume.
+    pub fn is_current(&self) -> bool {
+        self.path.metadata().is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == self.identity)
+    }
+
+    /// Gives `length` bytes, of which the volume has the first `present`.
+    pub fn read(&self, offset: u64, present: usize, length: usize) -> io::Result<Bytes> {
+        let skipped = (offset % BLOCK_BYTES as u64) as usize;
+        let (mut buffer, aligned) = aligned_zeros((skipped + length).next_multiple_of(BLOCK_BYTES));
+        let mut done = 0;
+        while present > 0 && done < skipped + present {
+            match self
+                .file
+                .read_at(&mut buffer[aligned.start + done..aligned.end], offset - skipped as u64 + done as u64)
+            {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => done += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let start = aligned.start + skipped;
+        Ok(Bytes::from(buffer).slice(start..start + length))
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (whole, tail) = bytes.split_at(bytes.len() - bytes.len() % BLOCK_BYTES);
+        let (mut buffer, aligned) = aligned_zeros(whole.len());
+        buffer[aligned.clone()].copy_from_slice(whole);
+        self.file.write_all_at(&buffer[aligned], offset)?;
+        if tail.is_empty() { Ok(()) } else { self.write_tail(offset + whole.len() as u64, tail) }
+    }
+
+    /// Direct I/O can't write part of a block. The cached page is dropped before, when it may be stale, and is
+    /// written out at once, so that it can't land later.
+    fn write_tail(&self, offset: u64, tail: &[u8]) -> io::Result<()> {
+        let file = File::options().write(true).open(&self.path)?;
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        file.write_all_at(tail, offset)?;
+        file.sync_data()
+    }
+
+    pub fn discard(&self, offset: u64, length: u64) -> io::Result<()> {
+        let whole = length - length % BLOCK_BYTES as u64;
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let punched = match rustix::fs::fallocate(&self.file, hole, offset, whole) {
+            Ok(()) => whole,
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL | Errno::NODEV) => 0,
+            Err(error) => return Err(error.into()),
+        };
+        for done in (punched..length).step_by(CHUNK_BYTES) {
+            self.write(offset + done, &vec![0; CHUNK_BYTES.min((length - done) as usize)])?;
+        }
+        Ok(())
+    }
+
+    pub fn flush(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    /// A thin clone where the file system has them, and a sparse copy elsewhere.
+    pub fn copy_to(&self, target: &File) -> io::Result<()> {
+        if rustix::fs::ioctl_ficlone(target, &self.file).is_ok() {
+            return Ok(());
+        }
+        target.set_len(self.size_bytes)?;
+        let mut offset = 0;
+        while offset < self.size_bytes {
+            offset = match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
+                Ok(next_data) => next_data,
+                Err(Errno::NXIO) => break,
+                Err(_) => offset,
+            };
+            let length = CHUNK_BYTES.min(self.size_bytes.saturating_sub(offset) as usize);
+            let bytes = self.read(offset, length, length)?;
+            if bytes.iter().any(|byte| *byte != 0) {
+                target.write_all_at(&bytes, offset)?;
+            }
+            offset += length as u64;
+        }
+        Ok(())
+    }
+}
+
+/// A buffer, and the part of it that begins on a block's boundary.
+fn aligned_zeros(length: usize) -> (Vec<u8>, Range<usize>) {
+    let buffer = vec![0; length + BLOCK_BYTES];
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    (buffer, start..start + length)
+}

@@ -1,0 +1,80 @@
+//! [`ArrayOp`] and its result in forms that can cross threads, which blocks can't.
+
+use crate::{Array, Error};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, VolumeName};
+use bytes::Bytes;
+use std::ops::Range;
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Read { volume: VolumeName, bytes: Range<u64> },
+    Write { session: SessionId, volume: VolumeName, offset: u64, bytes: Bytes },
+    Discard { session: SessionId, volume: VolumeName, bytes: Range<u64> },
+    Flush { session: SessionId, volume: VolumeName },
+    OpenSession,
+    Fence { session: SessionId },
+}
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Done,
+    Bytes(Bytes),
+    Session(SessionId),
+    Failed(Error),
+}
+
+fn in_bytes(blocks: BlockRange) -> Range<u64> {
+    blocks.start.saturating_mul(BLOCK_BYTES as u64)..blocks.end.saturating_mul(BLOCK_BYTES as u64)
+}
+
+impl From<ArrayOp> for Operation {
+    fn from(op: ArrayOp) -> Operation {
+        match op {
+            ArrayOp::Read { volume, range } => Operation::Read { volume, bytes: in_bytes(range) },
+            ArrayOp::Write { session, volume, start, blocks } => {
+                let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_BYTES);
+                blocks.iter().for_each(|block| bytes.extend_from_slice(&block[..]));
+                Operation::Write { session, volume, offset: in_bytes(start..start).start, bytes: bytes.into() }
+            }
+            ArrayOp::Discard { session, volume, range } => {
+                Operation::Discard { session, volume, bytes: in_bytes(range) }
+            }
+            ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
+            ArrayOp::OpenSession => Operation::OpenSession,
+            ArrayOp::Fence { session } => Operation::Fence { session },
+        }
+    }
+}
+
+impl From<Outcome> for ArrayResult {
+    fn from(outcome: Outcome) -> ArrayResult {
+        match outcome {
+            Outcome::Done => Ok(ArrayReply::Done),
+            Outcome::Bytes(bytes) => Ok(ArrayReply::Blocks(Block::split(&bytes))),
+            Outcome::Session(session) => Ok(ArrayReply::Session(session)),
+            Outcome::Failed(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Array {
+    pub async fn run(&self, operation: Operation) -> Outcome {
+        let done = |()| Outcome::Done;
+        let length = |bytes: &Range<u64>| bytes.end.saturating_sub(bytes.start);
+        match operation {
+            Operation::Read { volume, bytes } => {
+                self.read(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
+            }
+            Operation::Write { session, volume, offset, bytes } => {
+                self.write(session, &volume, offset, bytes).await.map(done)
+            }
+            Operation::Discard { session, volume, bytes } => {
+                self.discard(session, &volume, bytes.start, length(&bytes)).await.map(done)
+            }
+            Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
+            Operation::OpenSession => self.open_session().await.map(Outcome::Session),
+            Operation::Fence { session } => self.fence(session).await.map(done),
+        }
+        .unwrap_or_else(Outcome::Failed)
+    }
+}
