@@ -36,9 +36,7 @@ impl Layout {
             [etcd]
             endpoints = endpoints
             [tls]
-            ca = (text(&credentials.join(CA_FILE)))
-            certificate = (text(&credentials.join(CERT_FILE)))
-            key = (text(&credentials.join(KEY_FILE)))
+            dir = (text(&credentials))
         };
         config.insert("array".to_owned(), self.array_section().into());
         config.extend(host.map(|index| ("host".to_owned(), self.host_section(index).into())));
