@@ -9,6 +9,7 @@ use crate::search::Purpose;
 use crate::waiting::Client;
 use crate::{Message, Output, Pool};
 use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, Image, Incarnation, Time};
+use std::ops::Range;
 
 /// The array charges as much for one block as for this many.
 const WINDOW_BLOCKS: u32 = 16;
@@ -66,14 +67,25 @@ impl Pool {
         let window = |index: u32| span(0..WINDOW_BLOCKS) << (index - index % WINDOW_BLOCKS);
         let windows = indices(mask).fold(0, |all, index| all | window(index));
         let wanted = windows & page.extent(&open.image) & !open.loading;
-        for run in runs(wanted).filter(|run| span(run.clone()) & mask != 0) {
-            let range = page.addr(run.start)..page.addr(run.end);
-            open.loading |= span(run.clone());
-            self.last_id += 1;
-            self.array_reads.insert(self.last_id, (page, span(run)));
-            let op = ArrayOp::Read { volume: open.image.volume.clone(), range };
-            self.outputs.push_back(Output::Array { tag: self.last_id, op });
+        runs(wanted).filter(|run| span(run.clone()) & mask != 0).for_each(|run| self.start_array_read(page, run));
+    }
+
+    fn start_array_read(&mut self, page: PageId, run: Range<u32>) {
+        let (tag, range) = (self.next_id(), page.addr(run.start)..page.addr(run.end));
+        let open = self.open_pages.get_mut(&page).expect("a page is open while it loads");
+        open.loading |= span(run.clone());
+        self.array_reads.insert(tag, (page, span(run)));
+        self.outputs.push_back(Output::Array { tag, op: ArrayOp::Read { volume: open.image.volume.clone(), range } });
+    }
+
+    /// The bad block may be one that nobody wants, or that only some do. So each wanted block is tried alone.
+    fn handle_array_error(&mut self, page: PageId, mask: Mask) {
+        if mask.count_ones() == 1 {
+            return self.fail(page, mask);
         }
+        let wanted = self.open_pages[&page].waiters.iter().fold(0, |all, waiter| all | waiter.missing);
+        indices(mask & wanted).for_each(|index| self.start_array_read(page, index..index + 1));
+        self.settle(page);
     }
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
@@ -82,7 +94,7 @@ impl Pool {
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
         let blocks = match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => blocks,
-            _ => return self.fail(page, mask),
+            _ => return self.handle_array_error(page, mask),
         };
         self.stats.blocks_loaded += blocks.len() as u64;
         self.maps.learn(page, mask, &blocks);

@@ -15,6 +15,7 @@ mod peers;
 mod placement;
 mod search;
 mod stats;
+pub mod testbed;
 mod waiting;
 
 pub use message::{Answer, Change, Message};

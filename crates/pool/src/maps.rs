@@ -7,9 +7,10 @@ use crate::page::{Mask, PageId, bit, indices, rank};
 use blockpool_block::{Block, Fingerprint, Map};
 use std::collections::VecDeque;
 
-/// A page's place in the table and the clock, at their emptiest.
+/// A page's place in the table and the queues, at their emptiest.
 const PAGE_OVERHEAD_BYTES: usize = 320;
-const MAX_USES: u8 = 3;
+const MAX_USES: u8 = 4;
+const PROBATION_SHARE: usize = 10;
 
 #[derive(Default)]
 pub struct MapPage {
@@ -17,6 +18,7 @@ pub struct MapPage {
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
     uses: u8,
+    last_user: u64,
 }
 
 impl MapPage {
@@ -31,14 +33,21 @@ impl MapPage {
 
 pub struct Maps {
     pages: Map<PageId, MapPage>,
-    clock: VecDeque<PageId>,
+    probation: VecDeque<PageId>,
+    main: VecDeque<PageId>,
     fingerprint_bytes: usize,
     limit_bytes: usize,
 }
 
 impl Maps {
     pub fn new(limit_bytes: usize) -> Maps {
-        Maps { pages: Map::default(), clock: VecDeque::new(), fingerprint_bytes: 0, limit_bytes }
+        Maps {
+            pages: Map::default(),
+            probation: VecDeque::new(),
+            main: VecDeque::new(),
+            fingerprint_bytes: 0,
+            limit_bytes,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -50,9 +59,11 @@ impl Maps {
     }
 
     /// Like `peek`, and counts as a use.
-    pub fn get(&mut self, id: PageId) -> Option<&mut MapPage> {
+    pub fn get(&mut self, id: PageId, user: u64) -> Option<&mut MapPage> {
         let page = self.pages.get_mut(&id)?;
-        page.uses = (page.uses + 1).min(MAX_USES);
+        if std::mem::replace(&mut page.last_user, user) != user {
+            page.uses = (page.uses + 1).min(MAX_USES);
+        }
         Some(page)
     }
 
@@ -67,7 +78,7 @@ impl Maps {
     pub fn learn(&mut self, id: PageId, mask: Mask, blocks: &[Block]) {
         self.make_way();
         let page = self.pages.entry(id).or_insert_with(|| {
-            self.clock.push_back(id);
+            self.probation.push_back(id);
             MapPage::default()
         });
         self.fingerprint_bytes -= page.bytes();
@@ -84,13 +95,16 @@ impl Maps {
         self.fingerprint_bytes += page.bytes();
     }
 
+    /// As with blocks, a page that has had only one user goes first, so that a scan evicts only its own pages.
     fn make_way(&mut self) {
         while self.bytes() > self.limit_bytes {
-            let id = self.clock.pop_front().expect("every page is on the clock");
-            let page = self.pages.get_mut(&id).expect("the clock holds only pages");
-            if page.uses > 0 {
+            let on_probation = self.probation.len() * PROBATION_SHARE >= self.pages.len();
+            let queue = if on_probation { &mut self.probation } else { &mut self.main };
+            let id = queue.pop_front().expect("every page is in a queue");
+            let page = self.pages.get_mut(&id).expect("the queues hold only pages");
+            if page.uses > u8::from(on_probation) {
                 page.uses -= 1;
-                self.clock.push_back(id);
+                self.main.push_back(id);
             } else {
                 self.fingerprint_bytes -= page.bytes();
                 self.pages.remove(&id);

@@ -36,7 +36,8 @@ pub struct Waiter {
 impl Pool {
     /// A waiter with all that this host has.
     pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
-        let map = self.maps.get(page);
+        // A host comes back for each part of a page, but for each block only if it has had to let it go.
+        let map = self.maps.get(page, if let Client::Host(host) = client { !u64::from(host.host.0) } else { user });
         let mut missing = 0;
         let find = |index| {
             let block = map.as_ref().and_then(|map| self.store.get(map.fingerprint(index)?, user));

@@ -1,0 +1,69 @@
+//! The content store keeps its bound, its pins and its popular blocks.
+
+use blockpool_block::{BLOCK_BYTES, Block, Random, Role, STORED_BLOCK_BYTES, Store};
+
+fn block(number: u64) -> Block {
+    let mut bytes = [1; BLOCK_BYTES];
+    bytes[..8].copy_from_slice(&number.to_le_bytes());
+    Block::new(&bytes)
+}
+
+fn has(store: &Store, number: u64) -> bool {
+    store.peek(&block(number).fingerprint()).is_some()
+}
+
+#[test]
+fn equal_pins_share_a_block_that_goes_with_the_last() {
+    let store = Store::new(0);
+    let (first, second) = (store.pin(block(1)), store.pin(block(1)));
+    assert_eq!(store.pinned_bytes(), BLOCK_BYTES);
+    drop(first);
+    assert!(has(&store, 1));
+    drop(second);
+    assert!(!has(&store, 1));
+}
+
+#[test]
+fn a_scan_that_reads_each_block_in_halves_evicts_only_itself() {
+    for role in [Role::Kept, Role::Copy] {
+        let store = Store::new(100 * STORED_BLOCK_BYTES);
+        for number in 0..2000 {
+            store.insert(&block(number), role);
+            let users = if number < 50 { [1, 2] } else { [3, 3] };
+            users.iter().for_each(|user| drop(store.get(&block(number).fingerprint(), *user)));
+        }
+        assert!((0..50).all(|number| has(&store, number)));
+    }
+}
+
+#[test]
+fn copies_fill_free_memory_and_give_it_back() {
+    let store = Store::new(800 * STORED_BLOCK_BYTES);
+    (0..2000).for_each(|number| _ = store.insert(&block(number), Role::Copy));
+    assert_eq!(store.clean_bytes(Role::Copy), 800 * BLOCK_BYTES);
+    (2000..2700).for_each(|number| _ = store.insert(&block(number), Role::Kept));
+    assert_eq!((store.clean_bytes(Role::Copy), store.room_blocks()), (100 * BLOCK_BYTES, 0));
+    assert!(store.take_evicted().is_empty());
+    store.insert(&block(2700), Role::Kept);
+    assert_eq!(store.take_evicted(), [block(2000)]);
+}
+
+#[test]
+fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
+    let (store, mut random, mut pins) = (Store::new(64 * STORED_BLOCK_BYTES), Random::new(1), Vec::new());
+    let blocks: Vec<Block> = (0..200).map(block).chain([Block::ZERO]).collect();
+    for user in 0..100_000 {
+        let block = &blocks[random.below(blocks.len() as u64) as usize];
+        match random.below(7) {
+            0 => _ = store.insert(block, Role::Kept),
+            1 => _ = store.insert(block, Role::Copy),
+            2 => store.demote(block.fingerprint().key()),
+            3 => assert!(store.get(&block.fingerprint(), user).is_none_or(|found| found == *block)),
+            4 => store.set_log_overhead_bytes(random.below(50_000) as usize),
+            _ if pins.len() < random.below(40) as usize + 1 => pins.push(store.pin(block.clone()).clone()),
+            _ => drop(pins.swap_remove(random.below(pins.len() as u64) as usize)),
+        }
+        assert!(store.used_bytes() <= store.capacity_bytes());
+        assert!(pins.iter().all(|pin| store.peek(&pin.fingerprint()).is_some()));
+    }
+}

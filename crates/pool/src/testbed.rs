@@ -1,0 +1,169 @@
+//! Pools joined by a modelled network and array, in virtual time: for tests, and for trying a policy on a trace.
+
+use crate::{Config, Message, Output, Pool};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, HostId, Incarnation, Member, Random, Store, Time,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// One way, and for each block carried: about what TLS and hashing cost over loopback.
+const LINK_DELAY: Duration = Duration::from_micros(60);
+const BLOCK_DELAY: Duration = Duration::from_micros(5);
+const OP_BLOCKS: u64 = 16;
+
+/// What the array holds, by volume and address. `None` is an error.
+pub type Content = Box<dyn Fn(&str, BlockAddr) -> Option<Block>>;
+/// Sees each message with its sender and receiver. It may change it, or return false to lose it.
+pub type Tamper = Box<dyn FnMut(usize, usize, &mut Message) -> bool>;
+
+pub struct Host {
+    pub id: Incarnation,
+    pub pool: Pool,
+    pub store: Store,
+    /// It takes no notice of anything, as if paused or cut off.
+    pub silent: bool,
+    pub messages_sent: u64,
+    timer: Option<Time>,
+}
+
+/// First come, first served, at one op for each started 64 KiB.
+pub struct Array {
+    pub content: Content,
+    pub latency: Duration,
+    pub op_time: Duration,
+    pub ops: u64,
+    pub blocks_read: u64,
+    free_at: Time,
+}
+
+enum Event {
+    Message { from: Incarnation, to: usize, message: Message },
+    Array { host: usize, tag: u64, result: ArrayResult },
+    Timer { host: usize },
+}
+
+pub struct Testbed {
+    pub now: Time,
+    pub hosts: Vec<Host>,
+    pub array: Array,
+    pub tamper: Tamper,
+    /// With it, each message is sent twice, and each copy delayed at random by up to this.
+    pub disorder: Option<Duration>,
+    /// Every `Output::Found`, for the caller to take.
+    pub found: VecDeque<(u64, Vec<Option<Block>>)>,
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+    random: Random,
+}
+
+impl Testbed {
+    pub fn new(hosts: usize, memory_bytes: usize, sharing: bool, content: Content) -> Testbed {
+        let host = |index| {
+            let (id, store) = (Incarnation { host: HostId(index as u32), run: 1 }, Store::new(memory_bytes));
+            let pool = Pool::new(Config { me: id, sharing, seed: index as u64 }, store.clone());
+            Host { id, pool, store, silent: false, messages_sent: 0, timer: None }
+        };
+        let (latency, op_time) = (Duration::from_millis(5), Duration::from_micros(50));
+        let mut testbed = Testbed {
+            now: Time::default(),
+            hosts: (0..hosts).map(host).collect(),
+            array: Array { content, latency, op_time, ops: 0, blocks_read: 0, free_at: Time::default() },
+            tamper: Box::new(|_, _, _| true),
+            disorder: None,
+            found: VecDeque::new(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            random: Random::new(0),
+        };
+        testbed.set_members(0..hosts);
+        testbed
+    }
+
+    pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        let member = |host: usize| {
+            let Host { id, store, .. } = &self.hosts[host];
+            Member { id: *id, domain: String::new(), memory_bytes: store.capacity_bytes() as u64, leaving: false }
+        };
+        let members: Vec<Member> = hosts.into_iter().map(member).collect();
+        (0..self.hosts.len()).for_each(|host| self.call(host, |pool, now| pool.handle_members(now, &members)));
+    }
+
+    /// Gives a pool an input, and carries out what it asks for.
+    pub fn call(&mut self, host: usize, input: impl FnOnce(&mut Pool, Time)) {
+        if self.hosts[host].silent {
+            return;
+        }
+        input(&mut self.hosts[host].pool, self.now);
+        while let Some(output) = self.hosts[host].pool.poll_output() {
+            match output {
+                Output::Send { to, message } => self.transmit(host, to.host.0 as usize, message),
+                Output::Array { tag, op } => self.read_array(host, tag, op),
+                Output::Found { tag, blocks } => self.found.push_back((tag, blocks)),
+            }
+        }
+        let timer = self.hosts[host].pool.poll_timeout().map(|timer| timer.max(self.now));
+        if let Some(timer) = timer.filter(|timer| self.hosts[host].timer.is_none_or(|set| *timer < set)) {
+            self.hosts[host].timer = Some(timer);
+            self.schedule(timer, Event::Timer { host });
+        }
+    }
+
+    /// Handles the next event and returns true, or moves the clock to `limit` if there is none until then.
+    pub fn step(&mut self, limit: Time) -> bool {
+        let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= limit) else {
+            self.now = self.now.max(limit);
+            return false;
+        };
+        self.now = next.key().0;
+        match next.remove() {
+            Event::Message { from, to, message } => self.call(to, |pool, now| pool.handle_message(now, from, message)),
+            Event::Array { host, tag, result } => self.call(host, |pool, now| pool.handle_array(now, tag, result)),
+            Event::Timer { host } => {
+                self.hosts[host].timer.take_if(|timer| *timer <= self.now);
+                self.call(host, Pool::handle_timeout);
+            }
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let limit = self.now + span;
+        while self.step(limit) {}
+    }
+
+    fn schedule(&mut self, at: Time, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at, self.scheduled), event);
+    }
+
+    fn transmit(&mut self, host: usize, to: usize, mut message: Message) {
+        self.hosts[host].messages_sent += 1;
+        if !(self.tamper)(host, to, &mut message) {
+            return;
+        }
+        let blocks = match &message {
+            Message::Answer(answer) => answer.blocks.len(),
+            Message::Fetched { blocks, .. } | Message::Pass { blocks } => blocks.len(),
+            _ => 0,
+        };
+        let (from, arrival) = (self.hosts[host].id, self.now + LINK_DELAY + BLOCK_DELAY * blocks as u32);
+        let Some(disorder) = self.disorder else { return self.schedule(arrival, Event::Message { from, to, message }) };
+        for message in [message.clone(), message] {
+            let delay = disorder.mul_f64(self.random.fraction());
+            self.schedule(arrival + delay, Event::Message { from, to, message });
+        }
+    }
+
+    fn read_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
+        let ArrayOp::Read { volume, range } = op else { panic!("the pool only reads") };
+        let (array, count) = (&mut self.array, range.end - range.start);
+        array.ops += count.div_ceil(OP_BLOCKS);
+        array.blocks_read += count;
+        array.free_at = array.free_at.max(self.now) + array.op_time * count.div_ceil(OP_BLOCKS) as u32;
+        let done = array.free_at.max(self.now + array.latency);
+        let blocks = range.map(|addr| (array.content)(&volume, addr)).collect::<Option<_>>();
+        let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
+        self.schedule(done, Event::Array { host, tag, result });
+    }
+}

@@ -1,0 +1,115 @@
+//! Whole pools on the testbed. Every block that comes back is checked.
+
+mod faults;
+mod memory;
+mod sharing;
+
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, STORED_BLOCK_BYTES};
+use blockpool_pool::Stats;
+use blockpool_pool::testbed::Testbed;
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Image 1 is image 0, this many blocks on.
+const SHIFT: u64 = 1000;
+/// The array fails reads of this block of image 9.
+const BAD_BLOCK: u64 = 500;
+const OWN: u64 = 1 << 60;
+
+fn block(number: u64) -> Block {
+    let mut bytes = [1; BLOCK_BYTES];
+    bytes[..8].copy_from_slice(&number.to_le_bytes());
+    Block::new(&bytes)
+}
+
+/// What a disk wrote, and no image has.
+fn own_blocks(range: BlockRange) -> Vec<Block> {
+    range.map(|number| block(OWN + number)).collect()
+}
+
+fn content(image: u64, addr: BlockAddr) -> Option<Block> {
+    match image {
+        1 => Some(block(addr + SHIFT)),
+        8 if addr.is_multiple_of(3) => Some(Block::ZERO),
+        9 if addr == BAD_BLOCK => None,
+        _ => Some(block((image << 40) + addr)),
+    }
+}
+
+fn image(id: u64) -> Image {
+    Image { id: ImageId(id), volume: id.to_string().into(), size_bytes: 1 << 36 }
+}
+
+struct Cluster {
+    bed: Testbed,
+    reads: u64,
+}
+
+impl Cluster {
+    fn new(hosts: usize, memory_blocks: usize) -> Cluster {
+        Cluster::with(hosts, memory_blocks, true)
+    }
+
+    fn with(hosts: usize, memory_blocks: usize, sharing: bool) -> Cluster {
+        let content = Box::new(|volume: &str, addr| content(volume.parse().unwrap(), addr));
+        Cluster { bed: Testbed::new(hosts, memory_blocks * STORED_BLOCK_BYTES, sharing, content), reads: 0 }
+    }
+
+    /// Each host has one desktop. Reads are tagged from 1 on.
+    fn start_read(&mut self, host: usize, image: &Image, range: BlockRange) {
+        self.reads += 1;
+        self.bed.call(host, |pool, now| pool.read_image(now, self.reads, host as u64 + (1 << 32), image, range));
+    }
+
+    fn next_found(&mut self) -> (u64, Vec<Option<Block>>) {
+        let limit = self.bed.now + 60 * SECOND;
+        while self.bed.found.is_empty() {
+            assert!(self.bed.step(limit), "no answer");
+        }
+        self.bed.found.pop_front().unwrap()
+    }
+
+    /// Reads 128 KiB at a time, and returns the longest wait.
+    fn read(&mut self, host: usize, id: u64, range: BlockRange) -> Duration {
+        let mut longest = Duration::ZERO;
+        for start in range.clone().step_by(32) {
+            let (piece, began) = (start..range.end.min(start + 32), self.bed.now);
+            self.start_read(host, &image(id), piece.clone());
+            assert_eq!(self.next_found().1, piece.map(|addr| content(id, addr)).collect::<Vec<_>>());
+            longest = longest.max(self.bed.now.since(began));
+        }
+        longest
+    }
+
+    fn keep(&mut self, host: usize, range: BlockRange) {
+        for blocks in own_blocks(range).chunks(32) {
+            self.bed.call(host, |pool, now| pool.keep(now, blocks.to_vec()));
+            self.bed.run_for(Duration::from_millis(10));
+        }
+        self.bed.run_for(SECOND);
+    }
+
+    /// Returns how many were found.
+    fn fetch(&mut self, host: usize, range: BlockRange) -> usize {
+        let mut hits = 0;
+        for wanted in own_blocks(range).chunks(32) {
+            self.bed.call(host, |pool, now| pool.fetch(now, 0, wanted.iter().map(Block::fingerprint).collect()));
+            let (_, found) = self.next_found();
+            assert_eq!(found.len(), wanted.len());
+            assert!(found.iter().zip(wanted).all(|(found, wanted)| found.as_ref().is_none_or(|found| found == wanted)));
+            hits += found.iter().flatten().count();
+        }
+        hits
+    }
+
+    fn sum(&self, figure: impl Fn(Stats) -> u64) -> u64 {
+        self.bed.hosts.iter().map(|host| figure(host.pool.stats())).sum()
+    }
+
+    /// The blocks that the array gives while this goes on.
+    fn array_blocks<T>(&mut self, during: impl FnOnce(&mut Cluster) -> T) -> u64 {
+        let before = self.bed.array.blocks_read;
+        during(self);
+        self.bed.array.blocks_read - before
+    }
+}

@@ -1,0 +1,47 @@
+//! What the pool holds on to when it is full.
+
+use super::*;
+
+#[test]
+fn an_image_of_three_quarters_of_all_memory_stays() {
+    let mut cluster = Cluster::new(8, 8192);
+    let blocks = 8 * 8192 * 3 / 4;
+    cluster.read(0, 0, 0..blocks);
+    cluster.bed.run_for(SECOND);
+    assert!(cluster.array_blocks(|cluster| cluster.read(1, 0, 0..blocks)) < blocks / 20);
+}
+
+#[test]
+fn one_host_passes_a_disk_of_three_quarters_of_all_memory_to_the_others() {
+    let mut cluster = Cluster::new(8, 4096);
+    let blocks = 8 * 4096 * 3 / 4;
+    cluster.keep(0, 0..blocks);
+    assert!(cluster.fetch(1, 0..blocks) as u64 > blocks * 95 / 100);
+}
+
+#[test]
+fn neither_a_scan_nor_a_flood_of_writes_nor_pins_push_out_the_boot_set() {
+    let mut cluster = Cluster::new(4, 4096);
+    for host in 0..3 {
+        cluster.read(host, 0, 0..3072);
+    }
+    cluster.read(0, 2, 0..32768);
+    let pins: Vec<_> = (0..4)
+        .flat_map(|host| own_blocks(50_000..52_000).into_iter().map(move |block| (host, block)))
+        .map(|(host, block)| cluster.bed.hosts[host].store.pin(block))
+        .collect();
+    (0..4).for_each(|host| cluster.keep(host, host as u64 * 8192..(host as u64 + 1) * 8192));
+    assert_eq!(cluster.array_blocks(|cluster| cluster.read(3, 0, 0..3072)), 0);
+    assert!(cluster.bed.hosts.iter().all(|host| host.store.used_bytes() <= host.store.capacity_bytes()));
+    drop(pins);
+}
+
+#[test]
+fn reads_work_with_next_to_no_memory() {
+    for memory_blocks in [0, 1, 30] {
+        let mut cluster = Cluster::new(3, memory_blocks);
+        for host in [0, 1, 2, 0] {
+            cluster.read(host, 0, 100..700);
+        }
+    }
+}
