@@ -1,0 +1,200 @@
+//! The array. A write may land, whole or torn, at any time until its session is fenced, and is safe only once flushed.
+
+use super::{Cluster, Event, Notice, machine_of};
+use crate::queue::{MILLISECOND, Nanos, SECOND};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, Incarnation, Map, SessionId, Set,
+    VolumeName,
+};
+use blockpool_host::Input;
+use std::rc::Rc;
+
+const BLOCKS_PER_OP: u64 = 16;
+
+/// Blocks that are absent are zeros.
+pub type Blocks = Map<BlockAddr, Block>;
+
+pub struct Volume {
+    size_bytes: u64,
+    base: Rc<Blocks>,
+    flushed: Blocks,
+    unflushed: Blocks,
+}
+
+impl Volume {
+    pub fn read(&self, addr: BlockAddr) -> Block {
+        self.unflushed.get(&addr).cloned().unwrap_or_else(|| self.read_flushed(addr))
+    }
+
+    pub fn read_flushed(&self, addr: BlockAddr) -> Block {
+        self.flushed.get(&addr).or_else(|| self.base.get(&addr)).cloned().unwrap_or(Block::ZERO)
+    }
+
+    /// Writes the first `length` bytes of a block, or as many as the volume has room for.
+    fn write(&mut self, addr: BlockAddr, mut block: Block, length: usize) {
+        let length = length.min((self.size_bytes - addr * BLOCK_BYTES as u64) as usize);
+        if length < BLOCK_BYTES {
+            let mut bytes = *self.read(addr);
+            bytes[..length].copy_from_slice(&block[..length]);
+            block = Block::new(&bytes);
+        }
+        self.unflushed.insert(addr, block);
+    }
+}
+
+#[derive(Default)]
+pub struct Array {
+    pub volumes: Map<VolumeName, Volume>,
+    pub read_errors: u64,
+    /// Writes that may still land.
+    pub writes_on_their_way: u64,
+    open_sessions: Set<SessionId>,
+    sessions_opened: u64,
+    busy_until: Nanos,
+}
+
+pub(super) struct Call {
+    op: ArrayOp,
+    /// Nobody, if the caller has been given an error.
+    reply_to: Option<(Incarnation, u64)>,
+    from: Incarnation,
+}
+
+impl Array {
+    pub fn create(&mut self, name: VolumeName, size_bytes: u64, base: Rc<Blocks>) {
+        self.volumes
+            .insert(name, Volume { size_bytes, base, flushed: Blocks::default(), unflushed: Blocks::default() });
+    }
+}
+
+/// Where an op reads or writes.
+fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
+    match op {
+        ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((volume, range.clone())),
+        ArrayOp::Write { volume, start, blocks, .. } => Some((volume, *start..start + blocks.len() as u64)),
+        ArrayOp::Flush { .. } | ArrayOp::OpenSession | ArrayOp::Fence { .. } => None,
+    }
+}
+
+fn is_write(op: &ArrayOp) -> bool {
+    matches!(op, ArrayOp::Write { .. } | ArrayOp::Discard { .. })
+}
+
+impl Cluster {
+    pub fn cut_from_array(&mut self, machine: usize, span: Nanos) {
+        let until = &mut self.machines[machine].array_cut_until;
+        *until = (*until).max(self.now + span);
+    }
+
+    /// Ends every session, and loses all or some of what was not flushed.
+    pub fn restart_array(&mut self, downtime: Nanos) {
+        (0..self.machines.len()).for_each(|machine| self.cut_from_array(machine, downtime));
+        self.array.open_sessions.clear();
+        let kept_percent = self.dice.pick(&[0, 0, 50]);
+        for (name, volume) in &mut self.array.volumes {
+            for (addr, block) in volume.unflushed.drain() {
+                if self.dice.percent(kept_percent) {
+                    volume.flushed.insert(addr, block);
+                }
+                self.notices.push_back(Notice::ArrayChanged { volume: name.clone(), blocks: addr..addr + 1 });
+            }
+        }
+    }
+
+    pub(super) fn call_array(&mut self, from: Incarnation, tag: u64, op: ArrayOp) {
+        let mut ops = 1;
+        if let Some((name, range)) = extent(&op) {
+            let blocks =
+                self.array.volumes.get(name).map_or(0, |volume| volume.size_bytes.div_ceil(BLOCK_BYTES as u64));
+            if range.is_empty() || range.end > blocks {
+                return self.misuse(from, format!("went outside a volume with {op:?}"));
+            }
+            ops = (range.end - range.start).div_ceil(BLOCKS_PER_OP);
+        }
+        self.machines[machine_of(from)].traffic.array_ops += ops;
+        self.array.busy_until = self.array.busy_until.max(self.now) + ops * self.setup.array_op_time;
+        let cut_until = self.machines[machine_of(from)].array_cut_until;
+        let (mut at, mut reply_to) = (self.array.busy_until.max(cut_until) + self.array_delay(), Some((from, tag)));
+        let fails = if matches!(op, ArrayOp::Read { .. }) {
+            self.dice.percent(self.weather.array_read_errors)
+        } else {
+            self.dice.percent(if cut_until > self.now { 50 } else { self.weather.array_errors })
+        };
+        if fails {
+            self.array.read_errors += u64::from(matches!(op, ArrayOp::Read { .. }));
+            let result = Err(ArrayError::Failed("the connection broke".into()));
+            let gives_up = self.now + self.dice.span(MILLISECOND, SECOND / 2);
+            self.events.push(gives_up, Event::Input(from, Input::Array { tag, result }));
+            reply_to = None;
+            match self.dice.below(4) {
+                0 => return,
+                1 => {}
+                _ => at = at.max(gives_up) + self.dice.span(10 * MILLISECOND, 10 * SECOND),
+            }
+        }
+        self.array.writes_on_their_way += u64::from(is_write(&op));
+        self.events.push(at, Event::Array(Call { op, reply_to, from }));
+    }
+
+    pub(super) fn apply_array(&mut self, call: Call) {
+        self.array.writes_on_their_way -= u64::from(is_write(&call.op));
+        let is_orphan = call.reply_to.is_none() || !self.is_alive(call.from);
+        let is_torn = is_orphan && self.dice.percent(30);
+        let result = self.perform(&call.op, is_torn);
+        if !matches!(call.op, ArrayOp::Read { .. }) {
+            self.note(format_args!("array does {:?} for {:?}, torn {is_torn}: {result:?}", call.op, call.from));
+        }
+        if let Some((host, tag)) = call.reply_to {
+            let at = self.now + self.array_delay();
+            self.events.push(at, Event::Input(host, Input::Array { tag, result }));
+        }
+    }
+
+    fn perform(&mut self, op: &ArrayOp, is_torn: bool) -> ArrayResult {
+        let array = &mut self.array;
+        match op {
+            ArrayOp::Write { session, .. } | ArrayOp::Discard { session, .. } | ArrayOp::Flush { session, .. }
+                if !array.open_sessions.contains(session) =>
+            {
+                return Err(ArrayError::Fenced);
+            }
+            ArrayOp::Read { volume, range } => {
+                let volume = &array.volumes[volume];
+                return Ok(ArrayReply::Blocks(range.clone().map(|addr| volume.read(addr)).collect()));
+            }
+            ArrayOp::Write { volume, start, blocks, .. } => self.land(volume, *start, blocks.iter().cloned(), is_torn),
+            ArrayOp::Discard { volume, range, .. } => {
+                self.land(volume, range.start, range.clone().map(|_| Block::ZERO), is_torn);
+            }
+            ArrayOp::Flush { volume, .. } => {
+                let volume = array.volumes.get_mut(volume).ok_or(ArrayError::Failed("no such volume".into()))?;
+                volume.flushed.extend(volume.unflushed.drain());
+            }
+            ArrayOp::OpenSession => {
+                array.sessions_opened += 1;
+                array.open_sessions.insert(SessionId(array.sessions_opened));
+                return Ok(ArrayReply::Session(SessionId(array.sessions_opened)));
+            }
+            ArrayOp::Fence { session } => {
+                array.open_sessions.remove(session);
+            }
+        }
+        Ok(ArrayReply::Done)
+    }
+
+    fn land(&mut self, name: &VolumeName, start: BlockAddr, blocks: impl Iterator<Item = Block>, is_torn: bool) {
+        let volume = self.array.volumes.get_mut(name).expect("checked when the op was sent");
+        let mut end = start;
+        for block in blocks {
+            volume.write(end, block, if is_torn { self.dice.pick(&[0, 512, BLOCK_BYTES]) } else { BLOCK_BYTES });
+            end += 1;
+        }
+        self.notices.push_back(Notice::ArrayChanged { volume: name.clone(), blocks: start..end });
+    }
+
+    /// Each way.
+    fn array_delay(&mut self) -> Nanos {
+        let is_late = self.dice.percent(self.weather.late_array_ops);
+        if is_late { self.dice.span(5 * MILLISECOND, 8 * SECOND) } else { self.about(self.setup.array_latency / 3) }
+    }
+}

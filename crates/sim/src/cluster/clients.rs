@@ -1,0 +1,65 @@
+//! Clients' connections, as the daemon presents them to its host.
+
+use super::{Cluster, Event};
+use crate::queue::{MICROSECOND, Nanos};
+use blockpool_block::{DiskId, Incarnation};
+use blockpool_host::{Export, Input};
+use blockpool_log::{ConnectionId, Request};
+
+const SOCKET_LATENCY: Nanos = 20 * MICROSECOND;
+
+pub(super) struct Connection {
+    disk: Option<DiskId>,
+    has_written: bool,
+    is_hung_up: bool,
+}
+
+impl Cluster {
+    /// Gives a host an input from a client on its own machine. These arrive in order.
+    pub fn tell(&mut self, host: Incarnation, input: Input) {
+        self.events.push(self.now + SOCKET_LATENCY, Event::Input(host, input));
+    }
+
+    pub fn connect(&mut self, host: Incarnation, export: Export) -> ConnectionId {
+        self.connections_made += 1;
+        let connection = ConnectionId(self.connections_made);
+        let disk = if let Export::Disk(revised) = &export { Some(revised.record.id) } else { None };
+        if let Some(process) = self.process(host) {
+            process.connections.insert(connection, Connection { disk, has_written: false, is_hung_up: false });
+        }
+        self.tell(host, Input::Connect { connection, export });
+        connection
+    }
+
+    /// The daemon notices after `delay`, and until then passes on the requests that were already sent.
+    pub fn hang_up(&mut self, host: Incarnation, connection: ConnectionId, delay: Nanos) {
+        if let Some(state) = self.process(host).and_then(|process| process.connections.get_mut(&connection)) {
+            state.is_hung_up = true;
+            self.events.push(self.now + SOCKET_LATENCY + delay, Event::Input(host, Input::Disconnect { connection }));
+        }
+    }
+
+    /// Does the daemon's part for an input, and then hands it to the host.
+    pub(super) fn admit(&mut self, to: Incarnation, input: Input) {
+        let Some(process) = self.process(to) else { return };
+        let connections = &mut process.connections;
+        match &input {
+            Input::Connect { connection, .. } if !connections.contains_key(connection) => return,
+            Input::Disconnect { connection } if connections.remove(connection).is_none() => return,
+            Input::Request { id, request } => {
+                let Some(state) = connections.get_mut(&id.connection) else { return };
+                if !matches!(request, Request::Read { .. }) && !std::mem::replace(&mut state.has_written, true) {
+                    let disk = state.disk;
+                    let hung_up = connections.extract_if(.., |other, state| {
+                        *other != id.connection && state.disk == disk && state.is_hung_up
+                    });
+                    for (connection, _) in hung_up.collect::<Vec<_>>() {
+                        self.feed(to, Input::Disconnect { connection });
+                    }
+                }
+            }
+            _ => {}
+        }
+        self.feed(to, input);
+    }
+}

@@ -1,0 +1,187 @@
+//! Real hosts in an imagined world: their processes and clocks, the network, etcd and the array.
+
+mod array;
+mod clients;
+mod etcd;
+mod members;
+mod network;
+mod process;
+mod trap;
+
+pub use array::{Array, Blocks};
+pub use etcd::Etcd;
+pub use process::Machine;
+pub use trap::Trap;
+
+use crate::dice::Dice;
+use crate::queue::{Nanos, Queue};
+use blockpool_block::{BlockRange, Incarnation, Map, VolumeName};
+use blockpool_host::Input;
+use blockpool_log::{ConnectionId, DrainError, Reply, RequestId};
+use std::collections::VecDeque;
+use std::fmt::Write;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub hosts: usize,
+    pub replicas: usize,
+    pub memory_bytes: usize,
+    pub sharing: bool,
+    pub domains: usize,
+    /// The most that a clock runs fast or slow, in parts per million.
+    pub drift_ppm: u64,
+    pub network_latency: Nanos,
+    pub etcd_latency: Nanos,
+    pub array_latency: Nanos,
+    /// How long one op occupies the array.
+    pub array_op_time: Nanos,
+    /// How often a broken link is reported.
+    pub hint_percent: u64,
+    /// Messages are encoded and decoded, which takes longer than handing them over.
+    pub through_wire: bool,
+}
+
+/// Faults that strike single messages and operations, each with its chance in percent.
+#[derive(Clone, Debug, Default)]
+pub struct Weather {
+    pub lost_messages: u64,
+    pub repeated_messages: u64,
+    pub late_messages: u64,
+    pub etcd_timeouts: u64,
+    pub late_etcd_ops: u64,
+    pub late_members: u64,
+    pub array_errors: u64,
+    pub array_read_errors: u64,
+    pub late_array_ops: u64,
+    /// A short pause, after which a host gets its inputs in one batch.
+    pub hiccups: u64,
+}
+
+/// What can be seen from outside the hosts.
+pub enum Notice {
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
+    Closed(ConnectionId),
+    Drained {
+        tag: u64,
+        result: Result<(), DrainError>,
+    },
+    Left(usize),
+    ArrayChanged {
+        volume: VolumeName,
+        blocks: BlockRange,
+    },
+    /// Only while `is_tapped`.
+    Received {
+        machine: usize,
+        wire: Vec<u8>,
+    },
+    /// The trap has paused this machine, for a moment only.
+    Trapped(usize),
+    /// A host did what the interfaces forbid.
+    Misuse(String),
+}
+
+enum Event {
+    Input(Incarnation, Input),
+    Wake(Incarnation),
+    Etcd(etcd::Call),
+    Array(array::Call),
+    Members(members::Event),
+}
+
+pub struct Cluster {
+    pub now: Nanos,
+    pub dice: Dice,
+    pub setup: Setup,
+    pub weather: Weather,
+    pub machines: Vec<Machine>,
+    pub etcd: Etcd,
+    pub array: Array,
+    pub trap: Option<Trap>,
+    pub is_tapped: bool,
+    pub trace: Option<String>,
+    pub events_run: u64,
+    members: members::Members,
+    links: Map<(usize, usize), network::Link>,
+    connections_made: u64,
+    events: Queue<Event>,
+    notices: VecDeque<Notice>,
+}
+
+impl Cluster {
+    pub fn new(setup: Setup, mut dice: Dice, trace: Option<String>) -> Cluster {
+        let mut cluster = Cluster {
+            now: 0,
+            machines: (0..setup.hosts).map(|_| Machine::new(&mut dice, setup.drift_ppm)).collect(),
+            dice,
+            setup,
+            weather: Weather::default(),
+            etcd: Etcd::default(),
+            array: Array::default(),
+            trap: None,
+            is_tapped: false,
+            trace,
+            events_run: 0,
+            members: members::Members::default(),
+            links: Map::default(),
+            connections_made: 0,
+            events: Queue::new(),
+            notices: VecDeque::new(),
+        };
+        (0..cluster.setup.hosts).for_each(|machine| cluster.start(machine));
+        cluster
+    }
+
+    /// Runs until there is something to see, or until `limit`.
+    pub fn run_until(&mut self, limit: Nanos) -> Option<Notice> {
+        while self.notices.is_empty() && self.events.next_time() <= limit {
+            self.now = self.events.next_time();
+            self.events_run += 1;
+            match self.events.pop()? {
+                Event::Input(to, input) => self.deliver(to, input),
+                Event::Wake(host) => self.wake(host),
+                Event::Etcd(call) => self.apply_etcd(call),
+                Event::Array(call) => self.apply_array(call),
+                Event::Members(event) => self.handle_members(event),
+            }
+        }
+        if self.notices.is_empty() {
+            self.now = limit;
+        }
+        self.notices.pop_front()
+    }
+
+    /// Adds a line to the trace, if one is kept.
+    pub fn note(&mut self, line: std::fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            let _ = writeln!(trace, "{:10.6} {}", self.now as f64 / 1e9, abridge(&line.to_string()));
+        }
+    }
+
+    fn misuse(&mut self, by: Incarnation, what: impl std::fmt::Display) {
+        self.notices.push_back(Notice::Misuse(format!("{} {what}", abridge(&format!("{by:?}")))));
+    }
+
+    /// Between one and two times `least`.
+    fn about(&mut self, least: Nanos) -> Nanos {
+        least + self.dice.below(least)
+    }
+}
+
+pub fn machine_of(host: Incarnation) -> usize {
+    host.host.0 as usize
+}
+
+/// Shortens `Debug` text: host 2 in its third run becomes `h2.3`.
+pub fn abridge(text: &str) -> String {
+    let mut parts = text.split("Incarnation { host: HostId(");
+    let mut short = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        short += "h";
+        short += &part.replacen("), run: ", ".", 1).replacen(" }", "", 1);
+    }
+    short
+}

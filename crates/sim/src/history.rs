@@ -1,0 +1,194 @@
+//! Checks that each cell of a disk behaves as one linearizable register. Knows nothing of how hosts work.
+//!
+//! A write, with the reads that returned it, took effect no later than the first of them ended, and was still in force
+//! when the last of them began. The history is wrong if two writes each have to come before the other (Gibbons and
+//! Korach, 1997). That is exact where values are unique. Where they recur, a read that could have come from several
+//! writes teaches us nothing, so there is never a false alarm.
+
+use crate::content::{Cell, Value};
+use blockpool_block::Map;
+
+/// Orders all that clients see. Finer than time, since much happens in one instant.
+pub type Moment = u64;
+
+/// Counts a guest's restarts, reconnections and moves. No write may follow one of a later life (R10).
+pub type Life = u32;
+
+#[derive(Clone, Copy, Debug)]
+struct Version {
+    value: Value,
+    life: Life,
+    sent: Moment,
+    /// If it took effect at all, it had by then.
+    effective_by: Moment,
+    /// It was not yet overwritten at this moment.
+    in_force_at: Moment,
+    /// It was acknowledged or read.
+    took_effect: bool,
+}
+
+impl Version {
+    fn precedes(&self, other: &Version) -> bool {
+        self.effective_by < other.in_force_at || self.life < other.life
+    }
+
+    fn read_between(self, began: Moment, ended: Moment) -> Version {
+        let (effective_by, in_force_at) = (self.effective_by.min(ended), self.in_force_at.max(began));
+        Version { effective_by, in_force_at, took_effect: true, ..self }
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    cells: Map<Cell, Vec<Version>>,
+    latest_acknowledged_life: Life,
+}
+
+impl History {
+    /// Cells that are given no first value hold zeros for ever.
+    pub fn begin_with(&mut self, cell: Cell, value: Value) {
+        let first = Version { value, life: 0, sent: 0, effective_by: 0, in_force_at: 0, took_effect: true };
+        self.cells.insert(cell, vec![first]);
+    }
+
+    pub fn write(&mut self, cell: Cell, value: Value, life: Life, sent: Moment) {
+        let version = Version { value, life, sent, effective_by: Moment::MAX, in_force_at: sent, took_effect: false };
+        self.cells.get_mut(&cell).expect("guests write only cells with a first value").push(version);
+    }
+
+    pub fn acknowledge(&mut self, cell: Cell, life: Life, sent: Moment, now: Moment) {
+        if life > self.latest_acknowledged_life {
+            self.latest_acknowledged_life = life;
+            for ghost in self.cells.values_mut().flatten().filter(|version| version.life < life) {
+                ghost.effective_by = ghost.effective_by.min(now);
+            }
+        }
+        for version in self.cells.get_mut(&cell).into_iter().flatten().filter(|version| version.sent == sent) {
+            *version = version.read_between(0, now);
+        }
+    }
+
+    /// Checks a read, and learns from it.
+    pub fn read(&mut self, cell: Cell, value: Value, began: Moment, ended: Moment) -> Result<(), String> {
+        let Some(versions) = self.cells.get_mut(&cell) else { return self.check(cell, value, began, ended) };
+        let found = {
+            let mut sources = sources(versions, began, ended, |candidate| candidate == value);
+            (sources.next(), sources.next())
+        };
+        match found {
+            (None, _) => return self.check(cell, value, began, ended),
+            (Some(only), None) => versions[only] = versions[only].read_between(began, ended),
+            (Some(_), Some(_)) => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that a read could have returned this value.
+    pub fn check(&self, cell: Cell, value: Value, began: Moment, ended: Moment) -> Result<(), String> {
+        let versions = self.cells.get(&cell).map_or(&[][..], Vec::as_slice);
+        let is_untouched = versions.is_empty() && value == Value::Zero;
+        if is_untouched || sources(versions, began, ended, |candidate| candidate == value).next().is_some() {
+            return Ok(());
+        }
+        let right: Vec<Value> = sources(versions, began, ended, |_| true).map(|index| versions[index].value).collect();
+        Err(format!("cell {cell} holds {value:?}, and should hold one of {right:?}"))
+    }
+
+    /// Whether the value can be that of the write sent at that moment, or of a later one.
+    pub fn is_as_new_as(&self, cell: Cell, value: Value, sent: Moment) -> bool {
+        let mut versions = self.cells.get(&cell).into_iter().flatten();
+        versions.any(|version| version.value == value && version.effective_by >= sent)
+    }
+
+    /// After the operator accepts a loss, each cell may settle on any value that it had since the last drain (R8).
+    pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
+        for versions in self.cells.values_mut() {
+            let kept: Vec<usize> = sources(versions, drained, now, |_| true).collect();
+            let loosen = |version: Version| Version {
+                life: 0,
+                effective_by: if version.effective_by == Moment::MAX { Moment::MAX } else { now },
+                in_force_at: 0,
+                took_effect: false,
+                ..version
+            };
+            *versions = kept.into_iter().map(|index| loosen(versions[index])).collect();
+        }
+    }
+}
+
+/// The versions that a read could have returned, newest first.
+fn sources(
+    versions: &[Version],
+    began: Moment,
+    ended: Moment,
+    matches: impl Fn(Value) -> bool,
+) -> impl Iterator<Item = usize> {
+    (0..versions.len()).rev().filter(move |&index| {
+        let read = versions[index].read_between(began, ended);
+        let conflicts = |other: &Version| other.took_effect && other.precedes(&read) && read.precedes(other);
+        matches(read.value) && !versions[index + 1..].iter().chain(&versions[..index]).any(conflicts)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: Value = Value::Common(0);
+    const A: Value = Value::Common(1);
+    const B: Value = Value::Common(2);
+
+    fn after_sending_a() -> History {
+        let mut history = History::default();
+        history.begin_with(0, OLD);
+        history.write(0, A, 1, 1);
+        history
+    }
+
+    #[test]
+    fn an_acknowledged_write_hides_the_old_value_from_later_reads_only() {
+        let mut history = after_sending_a();
+        history.acknowledge(0, 1, 1, 3);
+        assert!(history.read(0, OLD, 2, 4).is_ok());
+        assert!(history.read(0, OLD, 5, 6).is_err());
+        assert!(history.read(0, B, 5, 6).is_err());
+    }
+
+    #[test]
+    fn an_unanswered_write_stays_once_it_was_read() {
+        let mut history = after_sending_a();
+        assert!(history.read(0, OLD, 2, 3).is_ok());
+        assert!(history.read(0, A, 4, 5).is_ok());
+        assert!(history.read(0, OLD, 6, 7).is_err());
+    }
+
+    #[test]
+    fn concurrent_writes_settle_on_one_order() {
+        let mut history = after_sending_a();
+        history.write(0, B, 1, 2);
+        history.acknowledge(0, 1, 1, 3);
+        history.acknowledge(0, 1, 2, 4);
+        assert!(history.read(0, A, 5, 6).is_ok());
+        assert!(history.read(0, B, 7, 8).is_err());
+    }
+
+    #[test]
+    fn a_ghost_may_not_follow_a_later_life() {
+        let mut history = after_sending_a();
+        history.write(0, B, 2, 2);
+        history.acknowledge(0, 2, 2, 3);
+        assert!(history.read(0, A, 4, 5).is_err());
+    }
+
+    #[test]
+    fn an_accepted_loss_allows_one_step_back_but_not_past_a_drain() {
+        let mut history = after_sending_a();
+        history.acknowledge(0, 1, 1, 2);
+        history.write(0, B, 1, 4);
+        history.acknowledge(0, 1, 4, 5);
+        history.accept_loss(3, 6);
+        assert!(history.read(0, OLD, 7, 8).is_err());
+        assert!(history.read(0, A, 7, 8).is_ok());
+        assert!(history.read(0, B, 9, 10).is_err());
+    }
+}

@@ -1,0 +1,14 @@
+//! A seeded simulator that drives the daemon's own state machines.
+//!
+//! `cluster` stands in for all that surrounds a host: clocks, the network, etcd and the array. A `trial` runs guests
+//! and faults on a small one and checks the promises. `scale` counts what hosts do in a large one.
+
+mod cluster;
+mod content;
+mod dice;
+mod history;
+mod queue;
+pub mod scale;
+mod trial;
+
+pub use trial::{Failure, Findings, Outcome, run, search};

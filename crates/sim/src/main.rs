@@ -1,0 +1,89 @@
+//! The simulator's command line.
+
+use blockpool_sim::scale::{Costs, PerHost};
+use clap::Parser;
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Instant;
+
+/// Drives blockpool's hosts through seeded faults, and checks the promises.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and lists those that fail.
+    Search {
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// One for each core, unless given.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop after this many failures.
+        #[arg(long, default_value_t = 20)]
+        enough: usize,
+    },
+    /// Prints all that happens in one seed.
+    Replay { seed: u64 },
+    /// Shows how each host's costs grow with the size of the cluster.
+    Scale {
+        #[arg(default_values_t = [16, 120, 1000])]
+        hosts: Vec<usize>,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Search { seeds, first, threads, enough } => search(first..first + seeds, threads, enough),
+        Command::Replay { seed } => replay(seed),
+        Command::Scale { hosts, seed } => scale(&hosts, seed).inspect_err(|why| eprintln!("{why}")).is_ok(),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) -> bool {
+    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let began = Instant::now();
+    let findings = blockpool_sim::search(seeds, threads, enough, || ());
+    for failure in &findings.failures {
+        println!("seed {}: {}", failure.seed, failure.why.lines().next().unwrap_or_default());
+    }
+    println!(
+        "{} of {} seeds failed; {} requests answered, {} events, {:.1?}",
+        findings.failures.len(),
+        findings.seeds,
+        findings.requests_answered,
+        findings.events,
+        began.elapsed()
+    );
+    findings.failures.is_empty()
+}
+
+fn replay(seed: u64) -> bool {
+    let outcome = blockpool_sim::run(seed, true);
+    let verdict = outcome.verdict.as_ref().map_or_else(String::as_str, |()| "passed");
+    // A pager may close the pipe early.
+    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", outcome.trace.unwrap_or_default());
+    outcome.verdict.is_ok()
+}
+
+/// Prints a Markdown table.
+fn scale(sizes: &[usize], seed: u64) -> Result<(), String> {
+    let measure = |hosts| blockpool_sim::scale::measure(hosts, seed).map_err(|why| format!("{hosts} hosts: {why}"));
+    let columns: Vec<Costs> = sizes.iter().copied().map(measure).collect::<Result<_, _>>()?;
+    let print_row = |name: &str, cell: &dyn Fn(usize) -> String| {
+        println!("| {name} | {} |", Vec::from_iter((0..sizes.len()).map(cell)).join(" | "));
+    };
+    print_row("Per host: mean (most)", &|column| format!("{} hosts", sizes[column]));
+    print_row("---", &|_| "--:".into());
+    print_row("Desktops, in all", &|column| columns[column].desktops.to_string());
+    print_row("Hosts that failed, in all", &|column| columns[column].failures.to_string());
+    for (row, (name, _)) in columns[0].rows.iter().enumerate() {
+        print_row(name, &|column| {
+            let PerHost { mean, most } = columns[column].rows[row].1;
+            format!("{mean:.0} ({most})")
+        });
+    }
+    Ok(())
+}

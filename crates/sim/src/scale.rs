@@ -1,0 +1,259 @@
+//! A small sample of a boot storm on clusters of any size, to show what each host's costs grow with.
+//!
+//! The load on each host, its share of the array and its chance of failing are the same at every size.
+
+use crate::cluster::{Blocks, Cluster, Notice, Setup};
+use crate::content;
+use crate::dice::Dice;
+use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map};
+use blockpool_host::{Export, Input};
+use blockpool_log::{ConnectionId, Origin, Record, Reply, Request, RequestId, bitmap};
+use std::rc::Rc;
+
+const DESKTOPS_PER_HOST: usize = 33;
+const HOSTS_PER_FAILURE: usize = 16;
+/// Larkfield's 20,000 ops a second, shared by 120 hosts.
+const ARRAY_OPS_PER_HOST: u64 = 167;
+
+const IMAGES: u64 = 6;
+const IMAGE_BYTES: u64 = 40 << 30;
+/// An image's boot set is this many runs of blocks, far apart.
+const RUNS: u64 = 512;
+const RUN_BLOCKS: u64 = 4;
+const RUN_STRIDE_BLOCKS: u64 = 4096;
+
+/// Of a desktop's requests, every `WRITE_EVERY`th is a write, and the last reads back the first write.
+const REQUESTS: u64 = 49;
+const WRITE_EVERY: u64 = 8;
+const THINK_TIME: Nanos = 40 * MILLISECOND;
+const POWER_ON_SPREAD: Nanos = 20 * SECOND;
+const RUN_TIME: Nanos = 90 * SECOND;
+
+/// The mean over hosts, and the most of any.
+#[derive(Clone, Copy, Debug)]
+pub struct PerHost {
+    pub mean: f64,
+    pub most: u64,
+}
+
+#[derive(Debug)]
+pub struct Costs {
+    pub desktops: usize,
+    pub failures: usize,
+    pub rows: Vec<(&'static str, PerHost)>,
+}
+
+enum Step {
+    Request { desktop: usize },
+    Crash { machine: usize },
+    Start { machine: usize },
+    Sample,
+}
+
+#[derive(Default)]
+struct Desktop {
+    socket: Option<(Incarnation, ConnectionId)>,
+    answered: u64,
+    expected: Vec<Block>,
+    is_waiting: bool,
+}
+
+struct Fleet {
+    cluster: Cluster,
+    images: Vec<Rc<Blocks>>,
+    desktops: Vec<Desktop>,
+    by_connection: Map<ConnectionId, usize>,
+    steps: Queue<Step>,
+    peak_directory_bytes: Vec<u64>,
+}
+
+/// Fails if a byte is wrong, or if the fleet has not booted and drained in the time given.
+pub fn measure(hosts: usize, seed: u64) -> Result<Costs, String> {
+    let mut fleet = Fleet::new(hosts, seed);
+    let failures = (hosts + HOSTS_PER_FAILURE / 2) / HOSTS_PER_FAILURE;
+    for desktop in 0..fleet.desktops.len() {
+        fleet.steps.push(SECOND + fleet.cluster.dice.below(POWER_ON_SPREAD), Step::Request { desktop });
+    }
+    for _ in 0..failures {
+        let (at, machine) = (SECOND + fleet.cluster.dice.below(POWER_ON_SPREAD), fleet.cluster.dice.index(hosts));
+        fleet.steps.push(at, Step::Crash { machine });
+    }
+    fleet.steps.push(0, Step::Sample);
+    fleet.run()?;
+    let unfinished = fleet.desktops.iter().filter(|desktop| desktop.answered < REQUESTS).count();
+    let undrained = fleet.cluster.etcd.records().filter(|record| !record.segments.is_empty()).count();
+    if unfinished + undrained > 0 {
+        return Err(format!("{unfinished} desktops have not booted, and {undrained} disks have not drained"));
+    }
+    Ok(Costs { desktops: fleet.desktops.len(), failures, rows: fleet.rows() })
+}
+
+impl Fleet {
+    fn new(hosts: usize, seed: u64) -> Fleet {
+        let setup = Setup {
+            hosts,
+            replicas: 1,
+            memory_bytes: 64 << 20,
+            sharing: true,
+            domains: (hosts / 20).max(4),
+            drift_ppm: 100,
+            network_latency: 50 * MICROSECOND,
+            etcd_latency: 400 * MICROSECOND,
+            array_latency: 5 * MILLISECOND,
+            array_op_time: SECOND / (ARRAY_OPS_PER_HOST * hosts as u64),
+            hint_percent: 100,
+            through_wire: false,
+        };
+        let mut fleet = Fleet {
+            cluster: Cluster::new(setup, Dice::new(seed), None),
+            images: (0..IMAGES).map(|image| Rc::new(boot_set(image))).collect(),
+            desktops: (0..hosts * DESKTOPS_PER_HOST).map(|_| Desktop::default()).collect(),
+            by_connection: Map::default(),
+            steps: Queue::new(),
+            peak_directory_bytes: vec![0; hosts],
+        };
+        fleet.create_clones();
+        fleet
+    }
+
+    fn create_clones(&mut self) {
+        let (array, count) = (&mut self.cluster.array, self.desktops.len() as u64);
+        let mut bitmaps = Blocks::default();
+        for number in 0..count {
+            let (id, volume) = (DiskId(number), format!("desktop-{number}"));
+            let image = ImageId(number % IMAGES);
+            let image = Image { id: image, volume: format!("image-{}", image.0).into(), size_bytes: IMAGE_BYTES };
+            let base = &self.images[image.id.0 as usize];
+            array.create(image.volume.clone(), IMAGE_BYTES, base.clone());
+            array.create(volume.as_str().into(), IMAGE_BYTES, base.clone());
+            bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(Block::split(&bitmap::encode(id, std::iter::empty()))));
+            let origin = Origin { image, bitmap_slot: number as u32 };
+            self.cluster.etcd.put(Record::new(id, volume.into(), IMAGE_BYTES, Some(origin)));
+        }
+        array.create(METADATA_VOLUME.into(), count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
+    }
+
+    fn run(&mut self) -> Result<(), String> {
+        while self.cluster.now < RUN_TIME {
+            match self.cluster.run_until(self.steps.next_time()) {
+                Some(Notice::Reply { id, reply }) => self.handle_reply(id.connection, reply)?,
+                Some(Notice::Closed(connection)) => self.handle_closed(connection),
+                Some(Notice::Misuse(what)) => return Err(what),
+                Some(_) => {}
+                None => self.take_step(),
+            }
+        }
+        Ok(())
+    }
+
+    fn take_step(&mut self) {
+        let now = self.cluster.now;
+        match self.steps.pop().expect("there is always a next sample") {
+            Step::Request { desktop } => self.request(desktop),
+            Step::Crash { machine } if self.cluster.can_lose(machine) => {
+                self.cluster.crash(machine);
+                self.steps.push(now + 5 * SECOND, Step::Start { machine });
+            }
+            Step::Crash { machine } => self.steps.push(now + SECOND, Step::Crash { machine }),
+            Step::Start { machine } => self.cluster.start(machine),
+            Step::Sample => {
+                for (peak, machine) in self.peak_directory_bytes.iter_mut().zip(&self.cluster.machines) {
+                    *peak = machine.status().map_or(0, |status| status.pool.directory_bytes).max(*peak);
+                }
+                self.steps.push(now + SECOND, Step::Sample);
+            }
+        }
+    }
+
+    fn request(&mut self, desktop: usize) {
+        let (host, connection) = self.desktops[desktop].socket.unwrap_or_else(|| self.connect(desktop));
+        let (number, state) = (desktop as u64, &mut self.desktops[desktop]);
+        // Writes go between the runs, a few blocks apart.
+        let own_offset = |request: u64| (RUN_STRIDE_BLOCKS / 2 + request) * BLOCK_BYTES as u64;
+        let own_block = |request: u64| block(IMAGES * RUNS * RUN_BLOCKS + number * REQUESTS + request);
+        let request = if state.answered == REQUESTS - 1 {
+            state.expected = vec![own_block(0)];
+            Request::Read { offset: own_offset(0), length: BLOCK_BYTES as u32 }
+        } else if state.answered % WRITE_EVERY == 0 {
+            Request::Write { offset: own_offset(state.answered), data: own_block(state.answered).to_vec().into() }
+        } else {
+            let (image, first) = (&self.images[(number % IMAGES) as usize], self.cluster.dice.below(RUNS));
+            state.expected = run_of(first).map(|addr| image[&addr].clone()).collect();
+            let length = (RUN_BLOCKS * BLOCK_BYTES as u64) as u32;
+            Request::Read { offset: run_of(first).start * BLOCK_BYTES as u64, length }
+        };
+        state.is_waiting = true;
+        self.cluster.tell(host, Input::Request { id: RequestId { connection, cookie: state.answered }, request });
+    }
+
+    /// To the desktop's own host, or to any other while that is down.
+    fn connect(&mut self, desktop: usize) -> (Incarnation, ConnectionId) {
+        let mut host = self.cluster.machines[desktop / DESKTOPS_PER_HOST].incarnation();
+        let host = loop {
+            match host {
+                Some(host) => break host,
+                None => host = self.cluster.machines[self.cluster.dice.index(self.cluster.setup.hosts)].incarnation(),
+            }
+        };
+        let connection = self.cluster.connect(host, Export::Disk(self.cluster.etcd.get(DiskId(desktop as u64))));
+        self.by_connection.insert(connection, desktop);
+        *self.desktops[desktop].socket.insert((host, connection))
+    }
+
+    fn handle_reply(&mut self, connection: ConnectionId, reply: Reply) -> Result<(), String> {
+        let Some(&desktop) = self.by_connection.get(&connection) else { return Ok(()) };
+        let state = &mut self.desktops[desktop];
+        match reply {
+            Reply::Written => {}
+            Reply::Blocks(blocks) if blocks == state.expected => {}
+            reply => return Err(format!("desktop {desktop} got {reply:?} for {:?}", state.expected)),
+        }
+        (state.answered, state.is_waiting) = (state.answered + 1, false);
+        if state.answered < REQUESTS {
+            self.steps.push(self.cluster.now + THINK_TIME, Step::Request { desktop });
+        } else if let Some((host, connection)) = state.socket {
+            self.by_connection.remove(&connection);
+            self.cluster.hang_up(host, connection, 0);
+        }
+        Ok(())
+    }
+
+    fn handle_closed(&mut self, connection: ConnectionId) {
+        let Some(desktop) = self.by_connection.remove(&connection) else { return };
+        self.desktops[desktop].socket = None;
+        if std::mem::take(&mut self.desktops[desktop].is_waiting) {
+            self.steps.push(self.cluster.now + THINK_TIME, Step::Request { desktop });
+        }
+    }
+
+    fn rows(&self) -> Vec<(&'static str, PerHost)> {
+        let hosts = self.cluster.setup.hosts;
+        let per_host = |figure: &dyn Fn(usize) -> u64| PerHost {
+            mean: (0..hosts).map(figure).sum::<u64>() as f64 / hosts as f64,
+            most: (0..hosts).map(figure).max().unwrap_or(0),
+        };
+        let traffic = |machine: usize| self.cluster.machines[machine].traffic;
+        vec![
+            ("Pool messages sent", per_host(&|machine| traffic(machine).pool_messages)),
+            ("Log messages sent", per_host(&|machine| traffic(machine).log_messages)),
+            ("Hosts talked to", per_host(&|machine| self.cluster.machines_linked_to(machine) as u64)),
+            ("Peak directory bytes", per_host(&|machine| self.peak_directory_bytes[machine])),
+            ("etcd operations", per_host(&|machine| traffic(machine).etcd_ops)),
+            ("Changes of membership heard", per_host(&|machine| traffic(machine).member_changes)),
+            ("Array ops", per_host(&|machine| traffic(machine).array_ops)),
+        ]
+    }
+}
+
+fn run_of(index: u64) -> std::ops::Range<BlockAddr> {
+    index * RUN_STRIDE_BLOCKS..index * RUN_STRIDE_BLOCKS + RUN_BLOCKS
+}
+
+fn block(number: u64) -> Block {
+    Block::split(&content::bytes(0, &content::common_block(number))).remove(0)
+}
+
+fn boot_set(image: u64) -> Blocks {
+    (0..RUNS).flat_map(run_of).zip(image * RUNS * RUN_BLOCKS..).map(|(addr, number)| (addr, block(number))).collect()
+}

@@ -1,0 +1,118 @@
+//! The promises, checked on what can be seen from outside: replies, the wire, and the array's bytes.
+
+use super::guest::{Open, OpenWrite};
+use super::{Checked, Trial};
+use crate::cluster::machine_of;
+use crate::content::{self, CELLS_PER_BLOCK, Value};
+use crate::history::Moment;
+use blockpool_block::{Block, BlockRange, METADATA_VOLUME, VolumeName};
+use blockpool_log::{Reply, RequestId};
+
+impl Trial {
+    pub(super) fn check_reply(&mut self, id: RequestId, reply: Reply) -> Checked {
+        let Some(open) = self.open.remove(&id.cookie) else { return Ok(()) };
+        let checked = match (&open.write, &reply) {
+            (None, Reply::Blocks(blocks)) => self.check_read(&open, blocks),
+            (Some(write), Reply::Written) => self.check_acknowledgement(&open, write),
+            (_, Reply::Failed) if self.cluster.array.read_errors > 0 => {
+                self.guests[open.disk].errands.extend(open.errand.clone());
+                Ok(())
+            }
+            _ => Err(format!("wrong reply: {reply:?}")),
+        };
+        self.answered += 1;
+        self.try_switch(open.disk);
+        checked.map_err(|why| format!("{why} (request #{} of disk {})", open.sent, open.disk))
+    }
+
+    fn check_read(&mut self, open: &Open, blocks: &[Block]) -> Checked {
+        let (now, addrs) = (self.next_moment(), content::blocks_of(&open.cells));
+        if blocks.len() as u64 != addrs.end - addrs.start {
+            return Err(format!("wrong reply: {} blocks for {addrs:?}", blocks.len()));
+        }
+        let disk = &mut self.disks[open.disk];
+        for cell in open.cells.clone() {
+            let value = Value::of(&blocks[(cell / CELLS_PER_BLOCK - addrs.start) as usize], cell);
+            if !open.socket.is_to_image {
+                disk.history.read(cell, value, open.sent, now).map_err(|why| format!("wrong read: {why}"))?;
+            } else if value != disk.first_value(cell) {
+                return Err(format!("wrong read: cell {cell} of the image holds {value:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_acknowledgement(&mut self, open: &Open, write: &OpenWrite) -> Checked {
+        let now = self.next_moment();
+        let disk = &mut self.disks[open.disk];
+        let volume = &self.cluster.array.volumes[&disk.volume];
+        let is_write_through = disk.write_through_known.is_some_and(|known| known < open.sent);
+        for (index, cell) in open.cells.clone().enumerate() {
+            disk.history.acknowledge(cell, write.life, open.sent, now);
+            let on_array = || Value::of(&volume.read_flushed(cell / CELLS_PER_BLOCK), cell);
+            if is_write_through && !disk.history.is_as_new_as(cell, on_array(), open.sent) {
+                return Err(format!("acknowledged early: with write-through, cell {cell} is not flushed"));
+            }
+            let peers = write.witnesses.get(index).map(|machines| machines & !(1 << machine_of(open.socket.host)));
+            if peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas) {
+                return Err(format!("acknowledged early: cell {cell} has reached fewer than N peers"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes which open writes a machine has now been sent.
+    pub(super) fn witness(&mut self, machine: usize, wire: &[u8]) {
+        for value in Value::find_unique(wire) {
+            if let Value::Unique { write, index } = value
+                && let Some(Open { write: Some(write), .. }) = self.open.get_mut(&Moment::from(write))
+                && let Some(machines) = write.witnesses.get_mut(usize::from(index))
+            {
+                *machines |= 1 << machine;
+            }
+        }
+    }
+
+    /// The array may lag, but it never holds what was not written there, or what a drain had replaced.
+    pub(super) fn check_array_change(&mut self, name: &VolumeName, blocks: BlockRange) -> Checked {
+        let now = self.next_moment();
+        let Some(disk) = self.disks.iter().find(|disk| disk.volume == *name) else {
+            return if **name == *METADATA_VOLUME { Ok(()) } else { Err(format!("wrong array: {name} was written")) };
+        };
+        let volume = &self.cluster.array.volumes[name];
+        content::cells_of(blocks).try_for_each(|cell| {
+            let value = Value::of(&volume.read(cell / CELLS_PER_BLOCK), cell);
+            disk.history.check(cell, value, disk.drained, now).map_err(|why| format!("wrong array: on {name}, {why}"))
+        })
+    }
+
+    /// The array must have flushed all that was acknowledged before `since`.
+    pub(super) fn check_drained(&mut self, disk: usize, since: Moment) -> Checked {
+        let now = self.next_moment();
+        let disk = &mut self.disks[disk];
+        disk.drained = disk.drained.max(since);
+        let volume = &self.cluster.array.volumes[&disk.volume];
+        disk.extents.iter().cloned().flatten().try_for_each(|cell| {
+            let addr = cell / CELLS_PER_BLOCK;
+            [volume.read_flushed(addr), volume.read(addr)]
+                .iter()
+                .try_for_each(|block| disk.history.check(cell, Value::of(block, cell), since, now))
+                .map_err(|why| format!("not drained: on {}, {why}", disk.volume))
+        })
+    }
+
+    /// Rests on the hosts' own accounts. The lab measures real memory.
+    pub(super) fn check_memory(&self) -> Checked {
+        for (index, status) in self.cluster.machines.iter().map(|machine| machine.status()).enumerate() {
+            let Some(status) = status else { continue };
+            let pool = &status.pool;
+            let clean = pool.kept_bytes + pool.local_copy_bytes;
+            // A block may be counted both as clean and as pinned.
+            let used = status.log.pinned_bytes.max(clean) + pool.map_bytes + pool.directory_bytes;
+            if used > self.plan.setup.memory_bytes as u64 {
+                return Err(format!("too much memory: machine {index} uses {used} bytes: {status:?}"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! The images and disks that a trial begins with.
+
+use super::plan::Plan;
+use crate::cluster::{Blocks, Cluster};
+use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
+use crate::dice::Dice;
+use crate::history::{History, Moment};
+use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, VolumeName};
+use blockpool_log::{Origin, Record, bitmap};
+use std::ops::Range;
+use std::rc::Rc;
+
+/// How many different blocks recur in images and writes.
+pub const COMMON_BLOCKS: u64 = 24;
+
+pub struct Disk {
+    pub id: DiskId,
+    pub volume: VolumeName,
+    pub image: Option<Image>,
+    /// The parts that guests use. Disks are large and sparse, so that these fall in different pages and regions.
+    pub extents: Vec<Range<Cell>>,
+    pub first_content: Rc<Blocks>,
+    pub history: History,
+    /// The array holds nothing older than the disk was at this moment.
+    pub drained: Moment,
+    /// Since when the record has asked for write-through, and since when its owner must have known.
+    pub write_through_asked: Option<Moment>,
+    pub write_through_known: Option<Moment>,
+}
+
+#[derive(Clone)]
+struct Layout {
+    size_bytes: u64,
+    extents: Vec<Range<Cell>>,
+    blocks: Rc<Blocks>,
+}
+
+impl Layout {
+    fn new(dice: &mut Dice, extent_blocks: u64) -> Layout {
+        let (mut extents, mut blocks, mut end) = (Vec::new(), Blocks::default(), 0);
+        for _ in 0..dice.between(1, 3) {
+            let start = end + dice.pick(&[0, 13, 255, 4094, 3_000_000]);
+            end = start + extent_blocks;
+            extents.push(content::cells_of(start..end));
+        }
+        let last = extents.last_mut().expect("there is an extent");
+        last.end -= dice.pick(&[0, 0, 0, 1, 2]);
+        let size_bytes = content::byte_offset(last.end);
+        for extent in &extents {
+            for addr in content::blocks_of(extent) {
+                let number = if dice.percent(50) { dice.below(COMMON_BLOCKS) } else { dice.below(1 << 20) };
+                let cells = (extent.end - addr * CELLS_PER_BLOCK).min(CELLS_PER_BLOCK) as usize;
+                if dice.percent(85) {
+                    let bytes = content::bytes(0, &content::common_block(number)[..cells]);
+                    blocks.insert(addr, Block::split(&bytes).remove(0));
+                }
+            }
+        }
+        Layout { size_bytes, extents, blocks: Rc::new(blocks) }
+    }
+}
+
+pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
+    let (mut disks, mut bitmaps) = (Vec::new(), Blocks::default());
+    let mut last_image: Option<(Image, Layout)> = None;
+    for number in 0..plan.disks as u64 {
+        let is_clone = cluster.dice.percent(60);
+        let (image, layout) = match last_image.clone().filter(|_| is_clone && cluster.dice.percent(60)) {
+            Some((image, layout)) => (Some(image), layout),
+            None => {
+                let layout = Layout::new(&mut cluster.dice, plan.extent_blocks);
+                (is_clone.then(|| create_image(cluster, number, &layout)), layout)
+            }
+        };
+        last_image = image.clone().map(|image| (image, layout.clone()));
+        let disk = Disk::new(DiskId(number), image, &layout);
+        if is_clone && cluster.dice.percent(95) {
+            let bitmap = Block::split(&bitmap::encode(disk.id, std::iter::empty()));
+            bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
+        }
+        let origin = disk.image.clone().map(|image| Origin { image, bitmap_slot: number as u32 });
+        cluster.array.create(disk.volume.clone(), layout.size_bytes, layout.blocks);
+        cluster.etcd.put(Record::new(disk.id, disk.volume.clone(), layout.size_bytes, origin));
+        disks.push(disk);
+    }
+    let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
+    cluster.array.create(METADATA_VOLUME.into(), metadata_bytes, Rc::new(bitmaps));
+    disks
+}
+
+fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
+    let image = Image { id: ImageId(number), volume: format!("image-{number}").into(), size_bytes: layout.size_bytes };
+    cluster.array.create(image.volume.clone(), image.size_bytes, layout.blocks.clone());
+    image
+}
+
+impl Disk {
+    fn new(id: DiskId, image: Option<Image>, layout: &Layout) -> Disk {
+        let mut disk = Disk {
+            id,
+            volume: format!("disk-{}", id.0).into(),
+            image,
+            extents: layout.extents.clone(),
+            first_content: layout.blocks.clone(),
+            history: History::default(),
+            drained: 0,
+            write_through_asked: None,
+            write_through_known: None,
+        };
+        for cell in layout.extents.iter().cloned().flatten() {
+            disk.history.begin_with(cell, disk.first_value(cell));
+        }
+        disk
+    }
+
+    pub fn first_value(&self, cell: Cell) -> Value {
+        self.first_content.get(&(cell / CELLS_PER_BLOCK)).map_or(Value::Zero, |block| Value::of(block, cell))
+    }
+}

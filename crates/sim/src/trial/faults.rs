@@ -1,0 +1,149 @@
+//! Faults, and the other upsets of a cluster's life, each aimed at the hosts that a disk depends on.
+
+use super::{Step, Trial};
+use crate::cluster::machine_of;
+use crate::queue::{MILLISECOND, Nanos, SECOND};
+
+/// No fault lasts longer. It is past every lease and timeout.
+pub const LONGEST_FAULT: Nanos = 8 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Crash,
+    Pause,
+    Leave,
+    Isolate,
+    CutLinks,
+    WrongHint,
+    WrongMembership,
+    CutFromEtcd,
+    StopEtcd,
+    CutFromArray,
+    RestartArray,
+    Trap,
+    Migrate,
+    RestartGuest,
+    StopGuest,
+    Onlooker,
+    Drain,
+    WriteThrough,
+}
+
+use Fault::*;
+
+impl Fault {
+    /// Those listed twice are twice as likely.
+    #[rustfmt::skip]
+    pub const ALL: &[Fault] = &[
+        Crash, Crash, Pause, Pause, Leave, Isolate, CutLinks, CutLinks, WrongHint, WrongMembership, CutFromEtcd,
+        StopEtcd, CutFromArray, RestartArray, Trap, Trap, Trap, Migrate, Migrate, RestartGuest, RestartGuest,
+        StopGuest, Onlooker, Drain, Drain, WriteThrough,
+    ];
+}
+
+impl Trial {
+    /// Makes a guest busy, and strikes its disk a moment later.
+    pub(super) fn plan_fault(&mut self) {
+        let dice = &mut self.cluster.dice;
+        let (fault, disk) = (dice.pick(&self.plan.faults), dice.index(self.disks.len()));
+        let (delay, gap) = (dice.span(MILLISECOND / 8, 60 * MILLISECOND), dice.below(2 * self.plan.fault_gap));
+        if dice.percent(60) {
+            self.rouse(disk);
+        }
+        self.after(delay, Step::Strike { fault, disk });
+        self.after(gap, Step::PlanFault);
+    }
+
+    pub(super) fn handle_trapped(&mut self, machine: usize) {
+        let disk = self.cluster.dice.index(self.disks.len());
+        let fault = self.cluster.dice.pick(&[Crash, Crash, Crash, Pause, Pause, Isolate, CutFromArray, RestartArray]);
+        let victim = if self.cluster.dice.percent(75) { machine } else { self.choose_victim(disk) };
+        self.strike(fault, disk, victim);
+        if self.cluster.dice.percent(40) {
+            self.cluster.set_trap();
+        }
+    }
+
+    pub(super) fn choose_victim(&mut self, disk: usize) -> usize {
+        let record = self.cluster.etcd.get(self.disks[disk].id).record;
+        let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
+        let mut machines: Vec<usize> = peers.chain(record.owner).chain(record.owner).map(machine_of).collect();
+        machines.push(self.cluster.dice.index(self.cluster.machines.len()));
+        self.cluster.dice.pick(&machines)
+    }
+
+    pub(super) fn strike(&mut self, fault: Fault, disk: usize, victim: usize) {
+        let cluster = &mut self.cluster;
+        let shortest = cluster.dice.pick(&[2 * MILLISECOND, 500 * MILLISECOND]);
+        let (span, machines) = (cluster.dice.span(shortest, LONGEST_FAULT), cluster.machines.len());
+        cluster.note(format_args!("fault {fault:?}: disk {disk}, machine {victim}, {} ms", span / MILLISECOND));
+        match fault {
+            Crash => self.crash(victim, span),
+            Pause => cluster.pause(victim, span),
+            Leave => cluster.leave(victim),
+            Isolate => self.isolate(victim, span),
+            CutLinks => {
+                for _ in 0..cluster.dice.between(1, 3) {
+                    let other = cluster.dice.index(machines);
+                    let (from, to) = cluster.dice.pick(&[(victim, other), (other, victim)]);
+                    cluster.cut_link(from, to, span);
+                }
+            }
+            WrongHint => {
+                let peer = cluster.machines[victim].incarnation();
+                peer.into_iter().for_each(|peer| (0..machines).for_each(|to| cluster.hint(to, peer)));
+            }
+            WrongMembership => cluster.disown(victim, span),
+            CutFromEtcd => cluster.cut_from_etcd(victim, span),
+            StopEtcd => cluster.stop_etcd(span),
+            CutFromArray => cluster.cut_from_array(victim, span),
+            RestartArray => cluster.restart_array(span / 8),
+            Trap => cluster.set_trap(),
+            Migrate => self.begin_migration(disk),
+            RestartGuest => self.restart_guest(disk),
+            StopGuest => {
+                self.close_all(disk);
+                self.guests[disk].is_off = true;
+                self.after(span, Step::PowerOn { disk });
+            }
+            Onlooker => self.add_onlooker(disk),
+            Drain => self.drain(disk),
+            WriteThrough => self.switch_write_through(disk),
+        }
+        if matches!(fault, Pause | Isolate | CutFromArray) {
+            // The guest gives up on a host that hangs. When that host is back, what it still holds is out of date.
+            if self.cluster.dice.percent(50) {
+                let (patience, fault) =
+                    (self.cluster.dice.below(span / 2), self.cluster.dice.pick(&[RestartGuest, Migrate]));
+                self.after(patience, Step::Strike { fault, disk });
+            }
+            self.after(span - MILLISECOND, Step::Burst { disk, requests: 6 });
+        }
+    }
+
+    fn restart_guest(&mut self, disk: usize) {
+        self.kill_guest(disk);
+        self.rouse(disk);
+    }
+
+    fn isolate(&mut self, victim: usize, span: Nanos) {
+        let cluster = &mut self.cluster;
+        for other in 0..cluster.machines.len() {
+            cluster.cut_link(victim, other, span);
+            cluster.cut_link(other, victim, span);
+        }
+        if cluster.dice.percent(60) {
+            cluster.cut_from_etcd(victim, span);
+        }
+        if cluster.dice.percent(30) {
+            cluster.cut_from_array(victim, span);
+        }
+    }
+
+    fn crash(&mut self, victim: usize, downtime: Nanos) {
+        if self.plan.loses_too_many || self.cluster.can_lose(victim) {
+            self.cluster.crash(victim);
+            self.after(downtime, Step::Start { machine: victim });
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Each disk's virtual machine: where it runs, its connections, and the requests that it sends.
+
+use super::disk::COMMON_BLOCKS;
+use super::{Step, Trial};
+use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
+use crate::history::{Life, Moment};
+use crate::queue::{MICROSECOND, MILLISECOND, SECOND};
+use blockpool_block::Incarnation;
+use blockpool_host::{Export, Input};
+use blockpool_log::{ConnectionId, Request, RequestId, Revised};
+use std::ops::Range;
+
+const MOST_ONLOOKERS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Socket {
+    pub host: Incarnation,
+    pub connection: ConnectionId,
+    pub is_to_image: bool,
+}
+
+#[derive(Default)]
+pub struct Guest {
+    pub life: Life,
+    /// All to one host.
+    pub sockets: Vec<Socket>,
+    /// Connections that only read: a backup, or the source of a migration that has ended.
+    onlookers: Vec<Socket>,
+    /// The far end of a live migration, which reads until the guest has no write open and then takes its place.
+    destination: Option<Socket>,
+    is_switching: bool,
+    /// Where it last ran, and the record as its first handshake saw it.
+    machine: usize,
+    old_record: Option<Box<Revised>>,
+    pub is_off: bool,
+    /// What it has yet to do, once the faults have ended.
+    pub errands: Vec<Errand>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Errand {
+    Read(Range<Cell>),
+    Write,
+}
+
+/// A request that has not been answered.
+pub struct Open {
+    pub disk: usize,
+    pub socket: Socket,
+    pub cells: Range<Cell>,
+    pub sent: Moment,
+    pub write: Option<OpenWrite>,
+    pub errand: Option<Errand>,
+}
+
+pub struct OpenWrite {
+    pub life: Life,
+    /// For each cell, the machines that have been sent its value. Empty if the wire can't tell: the content is not
+    /// unique, or another write may have replaced it before it went out.
+    pub witnesses: Vec<u32>,
+}
+
+impl Trial {
+    /// Sends one request of a burst, and schedules the rest.
+    pub(super) fn burst(&mut self, disk: usize, requests: u64) {
+        if self.guests[disk].is_off || !self.ensure_connected(disk) {
+            return;
+        }
+        self.try_switch(disk);
+        let (guest, dice) = (&self.guests[disk], &mut self.cluster.dice);
+        let readers: Vec<Socket> = guest.onlookers.iter().copied().chain(guest.destination).collect();
+        let own = dice.pick(&guest.sockets);
+        let is_onlooker = !readers.is_empty() && dice.percent(25);
+        let socket = if is_onlooker { dice.pick(&readers) } else { own };
+        let writes = !is_onlooker && !guest.is_switching && dice.percent(self.plan.write_percent);
+        if self.open.values().filter(|open| open.socket == socket).count() < self.plan.queue_depth {
+            let cells = self.choose_cells(disk);
+            if writes { self.write(disk, socket, cells, None) } else { self.read(disk, socket, cells, None) }
+        }
+        if requests > 1 {
+            let gap = self.cluster.dice.span(4 * MICROSECOND, 30 * MILLISECOND);
+            self.after(gap, Step::Burst { disk, requests: requests - 1 });
+        }
+    }
+
+    pub(super) fn run_errands(&mut self, disk: usize) {
+        while !self.guests[disk].errands.is_empty() && self.ensure_connected(disk) {
+            let (socket, errand) = (self.guests[disk].sockets[0], self.guests[disk].errands.pop());
+            if let Some(Errand::Read(cells)) = errand.clone() {
+                self.read(disk, socket, cells, errand);
+            } else {
+                let cells = self.choose_cells(disk);
+                self.write(disk, socket, cells, errand);
+            }
+        }
+    }
+
+    fn choose_cells(&mut self, disk: usize) -> Range<Cell> {
+        let (dice, extents) = (&mut self.cluster.dice, &self.disks[disk].extents);
+        let extent = &extents[dice.index(extents.len())];
+        let blocks = content::blocks_of(extent);
+        let first = dice.between(blocks.start, blocks.end - 1);
+        let mut cells = content::cells_of(first..first + dice.span(1, self.plan.longest_request_blocks));
+        cells.end = cells.end.min(extent.end);
+        if dice.percent(30) {
+            cells.start = dice.between(cells.start, (cells.start + CELLS_PER_BLOCK).min(cells.end) - 1);
+            cells.end -= dice.below((cells.end - cells.start).min(CELLS_PER_BLOCK));
+        }
+        cells
+    }
+
+    fn read(&mut self, disk: usize, socket: Socket, cells: Range<Cell>, errand: Option<Errand>) {
+        let (offset, length) = byte_range(&cells);
+        let open = Open { disk, socket, cells, sent: self.next_moment(), write: None, errand };
+        self.submit(open, Request::Read { offset, length }, "reads");
+    }
+
+    fn write(&mut self, disk: usize, socket: Socket, cells: Range<Cell>, errand: Option<Errand>) {
+        let (sent, life) = (self.next_moment(), self.guests[disk].life);
+        let (kind, common) = (self.cluster.dice.below(10), self.cluster.dice.below(COMMON_BLOCKS));
+        let value = |cell: Cell| match kind {
+            0 => Value::Zero,
+            1 | 2 => {
+                let number = (common + cell / CELLS_PER_BLOCK) % COMMON_BLOCKS;
+                content::common_block(number)[(cell % CELLS_PER_BLOCK) as usize]
+            }
+            _ => Value::Unique { write: sent as u16, index: (cell - cells.start) as u16 },
+        };
+        let values: Vec<Value> = cells.clone().map(value).collect();
+        cells.clone().zip(&values).for_each(|(cell, value)| self.disks[disk].history.write(cell, *value, life, sent));
+
+        let mut witnesses = vec![0; if kind > 2 { values.len() } else { 0 }];
+        for other in self.open.values_mut().filter(|other| other.disk == disk) {
+            if let Some(write) = &mut other.write
+                && other.cells.start < cells.end
+                && cells.start < other.cells.end
+            {
+                write.witnesses.clear();
+                witnesses.clear();
+            }
+        }
+        let (offset, length) = byte_range(&cells);
+        let request = match kind {
+            0 if self.cluster.dice.percent(80) => Request::Zero { offset, length },
+            _ => Request::Write { offset, data: content::bytes(cells.start, &values).into() },
+        };
+        let open = Open { disk, socket, cells, sent, write: Some(OpenWrite { life, witnesses }), errand };
+        self.submit(open, request, &format!("writes {:?}.. to", values[0]));
+    }
+
+    fn submit(&mut self, open: Open, request: Request, verb: &str) {
+        let Open { disk, socket, sent, cells, .. } = &open;
+        let blocks = content::blocks_of(cells);
+        self.cluster
+            .note(format_args!("guest {disk} #{sent} {verb} cells {cells:?} (blocks {blocks:?}) by {socket:?}"));
+        let id = RequestId { connection: socket.connection, cookie: *sent };
+        self.cluster.tell(socket.host, Input::Request { id, request });
+        self.open.insert(open.sent, open);
+    }
+
+    fn ensure_connected(&mut self, disk: usize) -> bool {
+        if self.guests[disk].sockets.is_empty() {
+            let stays =
+                self.cluster.machines[self.guests[disk].machine].takes_clients() && self.cluster.dice.percent(50);
+            let Some(machine) = (if stays { Some(self.guests[disk].machine) } else { self.any_machine() }) else {
+                return false;
+            };
+            let count = self.cluster.dice.pick(&[1, 1, 1, 2, 3]);
+            let sockets = (0..count).map(|_| self.connect(disk, machine, false)).collect();
+            let guest = &mut self.guests[disk];
+            (guest.sockets, guest.machine, guest.life) = (sockets, machine, guest.life + 1);
+        }
+        true
+    }
+
+    fn connect(&mut self, disk: usize, machine: usize, wants_image: bool) -> Socket {
+        let host = self.cluster.machines[machine].incarnation().expect("the machine takes clients");
+        let record = self.cluster.etcd.get(self.disks[disk].id);
+        let old_record = self.guests[disk].old_record.get_or_insert_with(|| record.clone());
+        let export = match self.disks[disk].image.clone() {
+            Some(image) if wants_image => Export::Image(image),
+            // As when etcd is down during the handshake.
+            _ if self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(5) => {
+                Export::Disk(old_record.clone())
+            }
+            _ => Export::Disk(record),
+        };
+        Socket { host, is_to_image: matches!(export, Export::Image(_)), connection: self.cluster.connect(host, export) }
+    }
+
+    fn hang_up(&mut self, socket: Socket) {
+        let is_noticed_late = self.cluster.dice.percent(50);
+        let delay = if is_noticed_late { self.cluster.dice.span(MILLISECOND, 4 * SECOND) } else { 0 };
+        self.cluster.hang_up(socket.host, socket.connection, delay);
+        for (_, open) in self.open.extract_if(.., |_, open| open.socket == socket) {
+            self.guests[open.disk].errands.extend(open.errand);
+        }
+    }
+
+    /// The guest's open writes become ghosts. Its next burst starts it again, maybe elsewhere.
+    pub(super) fn kill_guest(&mut self, disk: usize) {
+        self.cluster.note(format_args!("guest {disk} hangs up"));
+        std::mem::take(&mut self.guests[disk].sockets).into_iter().for_each(|socket| self.hang_up(socket));
+    }
+
+    pub(super) fn close_all(&mut self, disk: usize) {
+        self.kill_guest(disk);
+        let guest = &mut self.guests[disk];
+        let readers: Vec<Socket> = guest.onlookers.drain(..).chain(guest.destination.take()).collect();
+        guest.is_switching = false;
+        readers.into_iter().for_each(|socket| self.hang_up(socket));
+    }
+
+    pub(super) fn handle_closed(&mut self, connection: ConnectionId) {
+        let is_closed = |socket: &Socket| socket.connection == connection;
+        for disk in 0..self.guests.len() {
+            let guest = &mut self.guests[disk];
+            guest.onlookers.retain(|socket| !is_closed(socket));
+            guest.is_switching &= guest.destination.take_if(|socket| is_closed(socket)).is_none();
+            if guest.sockets.iter().any(is_closed) {
+                self.kill_guest(disk);
+                self.rouse(disk);
+            }
+        }
+        self.open.retain(|_, open| !is_closed(&open.socket));
+    }
+
+    pub(super) fn add_onlooker(&mut self, disk: usize) {
+        if let Some(machine) = self.any_machine() {
+            let wants_image = self.cluster.dice.percent(25);
+            let socket = self.connect(disk, machine, wants_image);
+            self.keep_as_onlooker(disk, socket);
+        }
+    }
+
+    fn keep_as_onlooker(&mut self, disk: usize, socket: Socket) {
+        self.guests[disk].onlookers.push(socket);
+        if self.guests[disk].onlookers.len() > MOST_ONLOOKERS {
+            let oldest = self.guests[disk].onlookers.remove(0);
+            self.hang_up(oldest);
+        }
+    }
+
+    pub(super) fn begin_migration(&mut self, disk: usize) {
+        if let Some(machine) = self.any_machine().filter(|_| self.guests[disk].destination.is_none()) {
+            self.guests[disk].destination = Some(self.connect(disk, machine, false));
+            let copying = self.cluster.dice.span(MILLISECOND, SECOND / 2);
+            self.after(copying, Step::Switch { disk });
+        }
+    }
+
+    pub(super) fn begin_switch(&mut self, disk: usize) {
+        self.guests[disk].is_switching = self.guests[disk].destination.is_some();
+        self.try_switch(disk);
+    }
+
+    pub(super) fn try_switch(&mut self, disk: usize) {
+        let guest = &mut self.guests[disk];
+        if !guest.is_switching || self.open.values().any(|open| open.disk == disk && open.write.is_some()) {
+            return;
+        }
+        let destination = guest.destination.take().expect("a guest switches only if it has a destination");
+        (guest.is_switching, guest.life) = (false, guest.life + 1);
+        guest.machine = crate::cluster::machine_of(destination.host);
+        for source in std::mem::replace(&mut guest.sockets, vec![destination]) {
+            self.keep_as_onlooker(disk, source);
+        }
+        self.cluster.note(format_args!("guest {disk} has migrated to {destination:?}"));
+        self.rouse(disk);
+    }
+}
+
+fn byte_range(cells: &Range<Cell>) -> (u64, u32) {
+    let offset = content::byte_offset(cells.start);
+    (offset, (content::byte_offset(cells.end) - offset) as u32)
+}

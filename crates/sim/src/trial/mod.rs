@@ -1,0 +1,188 @@
+//! One seed's run: guests work on a small cluster while faults strike, then all must heal. Every answer is checked.
+
+mod checks;
+mod disk;
+mod ending;
+mod faults;
+mod guest;
+mod operator;
+mod plan;
+mod search;
+
+pub use search::{Failure, Findings, search};
+
+use crate::cluster::{Cluster, Notice, abridge};
+use crate::dice::Dice;
+use crate::history::Moment;
+use crate::queue::{MILLISECOND, Nanos, Queue};
+use ending::Phase;
+use faults::Fault;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+const TICK: Nanos = 200 * MILLISECOND;
+
+/// Far more than any run needs, so it ends only storms of messages.
+const MOST_EVENTS: u64 = 2_000_000;
+
+/// An error says which promise was broken, and how.
+type Checked = Result<(), String>;
+
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    pub verdict: Checked,
+    pub events: u64,
+    pub requests_answered: u64,
+    pub trace: Option<String>,
+}
+
+enum Step {
+    Tick,
+    /// The start of a guest's next burst of requests.
+    Work {
+        disk: usize,
+    },
+    Burst {
+        disk: usize,
+        requests: u64,
+    },
+    Switch {
+        disk: usize,
+    },
+    PowerOn {
+        disk: usize,
+    },
+    PlanFault,
+    Strike {
+        fault: Fault,
+        disk: usize,
+    },
+    Start {
+        machine: usize,
+    },
+}
+
+struct Trial {
+    plan: plan::Plan,
+    cluster: Cluster,
+    disks: Vec<disk::Disk>,
+    guests: Vec<guest::Guest>,
+    /// Requests and drains, by when they were sent.
+    open: BTreeMap<Moment, guest::Open>,
+    drains: BTreeMap<Moment, operator::OpenDrain>,
+    steps: Queue<Step>,
+    moment: Moment,
+    phase: Phase,
+    phase_began: (Nanos, Moment),
+    answered: u64,
+}
+
+/// The same seed always gives the same outcome. A panic in a host is a failure like any other.
+pub fn run(seed: u64, is_traced: bool) -> Outcome {
+    let mut trial = Trial::new(seed, is_traced);
+    let verdict = catch_unwind(AssertUnwindSafe(|| trial.run())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or_default()))
+    });
+    let verdict = verdict.map_err(|why| abridge(&why));
+    Outcome { verdict, events: trial.cluster.events_run, requests_answered: trial.answered, trace: trial.cluster.trace }
+}
+
+impl Trial {
+    fn new(seed: u64, is_traced: bool) -> Trial {
+        let mut dice = Dice::new(seed);
+        let plan = plan::Plan::new(&mut dice);
+        let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
+        cluster.weather = plan.weather.clone();
+        Trial {
+            disks: disk::create_disks(&mut cluster, &plan),
+            guests: (0..plan.disks).map(|_| guest::Guest::default()).collect(),
+            plan,
+            cluster,
+            open: BTreeMap::new(),
+            drains: BTreeMap::new(),
+            steps: Queue::new(),
+            moment: 0,
+            phase: Phase::Faults,
+            phase_began: (0, 0),
+            answered: 0,
+        }
+    }
+
+    fn run(&mut self) -> Checked {
+        self.after(TICK, Step::Tick);
+        self.after(self.plan.fault_gap / 2, Step::PlanFault);
+        (0..self.disks.len()).for_each(|disk| self.after(0, Step::Work { disk }));
+        while self.phase != Phase::Done {
+            self.cluster.is_tapped = self.open.values().any(|open| open.write.is_some());
+            match self.cluster.run_until(self.steps.next_time()) {
+                Some(notice) => self.handle_notice(notice)?,
+                None => self.take_step()?,
+            }
+            if self.cluster.events_run > MOST_EVENTS {
+                return Err(format!("storm: {MOST_EVENTS} events, and still in {:?}", self.phase));
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_notice(&mut self, notice: Notice) -> Checked {
+        match notice {
+            Notice::Reply { id, reply } => self.check_reply(id, reply)?,
+            Notice::Closed(connection) => self.handle_closed(connection),
+            Notice::Drained { tag, result } => self.handle_drained(tag, result)?,
+            Notice::Left(machine) => self.after(TICK, Step::Start { machine }),
+            Notice::ArrayChanged { volume, blocks } => self.check_array_change(&volume, blocks)?,
+            Notice::Received { machine, wire } => self.witness(machine, &wire),
+            Notice::Trapped(machine) => self.handle_trapped(machine),
+            Notice::Misuse(what) => return Err(format!("misuse: {what}")),
+        }
+        Ok(())
+    }
+
+    fn take_step(&mut self) -> Checked {
+        match self.steps.pop().expect("there is always a next tick") {
+            Step::Tick => {
+                self.after(TICK, Step::Tick);
+                self.check_memory()?;
+                self.advance()?;
+            }
+            Step::Start { machine } => self.cluster.start(machine),
+            _ if self.phase != Phase::Faults => {}
+            Step::Work { disk } => {
+                self.rouse(disk);
+                let gap = self.cluster.dice.below(2 * self.plan.burst_gap);
+                self.after(gap, Step::Work { disk });
+            }
+            Step::Burst { disk, requests } => self.burst(disk, requests),
+            Step::Switch { disk } => self.begin_switch(disk),
+            Step::PowerOn { disk } => self.guests[disk].is_off = false,
+            Step::PlanFault => self.plan_fault(),
+            Step::Strike { fault, disk } => {
+                let victim = self.choose_victim(disk);
+                self.strike(fault, disk, victim);
+            }
+        }
+        Ok(())
+    }
+
+    fn after(&mut self, delay: Nanos, step: Step) {
+        self.steps.push(self.cluster.now + delay, step);
+    }
+
+    fn rouse(&mut self, disk: usize) {
+        let (delay, requests) = (self.cluster.dice.below(MILLISECOND), self.cluster.dice.between(1, 10));
+        self.after(delay, Step::Burst { disk, requests });
+    }
+
+    fn next_moment(&mut self) -> Moment {
+        self.moment += 1;
+        self.moment
+    }
+
+    /// A machine that takes clients, if there is one.
+    fn any_machine(&mut self) -> Option<usize> {
+        let (machines, first) = (&self.cluster.machines, self.cluster.dice.index(self.cluster.machines.len()));
+        (0..machines.len()).map(|step| (first + step) % machines.len()).find(|index| machines[*index].takes_clients())
+    }
+}

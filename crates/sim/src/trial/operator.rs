@@ -1,0 +1,69 @@
+//! What an operator's commands do: drain, switch write-through, and accept a loss.
+
+use super::{Checked, Trial};
+use crate::history::Moment;
+use blockpool_block::Incarnation;
+use blockpool_host::Input;
+use blockpool_log::DrainError;
+
+pub struct OpenDrain {
+    pub disk: usize,
+    pub host: Incarnation,
+}
+
+impl Trial {
+    /// Asks the owner, or any host if there is none.
+    pub(super) fn drain(&mut self, disk: usize) {
+        let revised = self.cluster.etcd.get(self.disks[disk].id);
+        let owner = revised.record.owner.filter(|owner| self.cluster.is_alive(*owner));
+        let any = self.any_machine().and_then(|machine| self.cluster.machines[machine].incarnation());
+        let is_misdirected = self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(15);
+        if let Some(host) = owner.filter(|_| !is_misdirected).or(any) {
+            let tag = self.next_moment();
+            self.drains.insert(tag, OpenDrain { disk, host });
+            self.cluster.tell(host, Input::Drain { tag, disk: revised });
+        }
+    }
+
+    pub(super) fn handle_drained(&mut self, asked: Moment, result: Result<(), DrainError>) -> Checked {
+        let Some(OpenDrain { disk, .. }) = self.drains.remove(&asked) else {
+            return Err(format!("wrong reply: nobody waits for drain #{asked}"));
+        };
+        match result {
+            Ok(()) => {
+                let (now, state) = (self.next_moment(), &mut self.disks[disk]);
+                if state.write_through_asked.is_some_and(|since| since < asked) {
+                    state.write_through_known.get_or_insert(now);
+                }
+                self.check_drained(disk, asked)
+            }
+            Err(DrainError::OwnedBy(_)) => Ok(()),
+            Err(error) => Err(format!("wrong reply: drain #{asked} failed: {error}")),
+        }
+    }
+
+    pub(super) fn switch_write_through(&mut self, disk: usize) {
+        let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
+        record.write_through = !record.write_through;
+        self.disks[disk].write_through_asked = record.write_through.then_some(self.next_moment());
+        self.disks[disk].write_through_known = None;
+        self.cluster.etcd.put(record);
+        self.drain(disk);
+    }
+
+    /// Reopens a disk that has lost too many hosts. Until now it had to wait, and any answer had to be right.
+    pub(super) fn reopen_if_lost(&mut self, disk: usize) {
+        let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
+        if !self.plan.loses_too_many || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
+            return;
+        }
+        record.accept_data_loss(|host| self.cluster.is_alive(host));
+        self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
+        self.cluster.etcd.put(record);
+        let (now, state) = (self.next_moment(), &mut self.disks[disk]);
+        state.history.accept_loss(state.drained, now);
+        // A read that is open now might rightly return a value from before the last drain, which was just forgotten.
+        self.open.retain(|sent, open| open.disk != disk || open.write.is_some() || *sent > state.drained);
+        self.drain(disk);
+    }
+}

@@ -1,0 +1,85 @@
+//! What a seed chooses before anything runs. Each kind of fault is left out of many seeds, since a few kinds at full
+//! strength reach states that a little of everything doesn't.
+
+use super::faults::Fault;
+use crate::cluster::{Setup, Weather};
+use crate::dice::Dice;
+use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+
+#[derive(Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    pub weather: Weather,
+    pub faults: Vec<Fault>,
+    pub faults_end: Nanos,
+    pub fault_gap: Nanos,
+    /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
+    pub loses_too_many: bool,
+    pub disks: usize,
+    pub extent_blocks: u64,
+    pub longest_request_blocks: u64,
+    pub write_percent: u64,
+    pub queue_depth: usize,
+    pub burst_gap: Nanos,
+}
+
+impl Plan {
+    pub fn new(dice: &mut Dice) -> Plan {
+        let mut faults = Fault::ALL.to_vec();
+        let share = dice.pick(&[25, 50, 90]);
+        faults.retain(|_| dice.percent(share));
+        faults.push(dice.pick(&[Fault::Crash, Fault::Pause, Fault::Migrate, Fault::Trap]));
+        let faults_end = dice.span(SECOND, 16 * SECOND);
+        let extent_blocks = dice.pick(&[1, 2, 4, 4, 12, 48]);
+        Plan {
+            setup: choose_setup(dice),
+            weather: choose_weather(dice),
+            faults,
+            faults_end,
+            fault_gap: faults_end / dice.pick(&[4, 12, 30]),
+            loses_too_many: dice.percent(8),
+            disks: dice.pick(&[1, 1, 1, 2, 3]),
+            extent_blocks,
+            longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
+            write_percent: dice.pick(&[25, 50, 80]),
+            queue_depth: dice.pick(&[1, 4, 16]),
+            burst_gap: faults_end / dice.pick(&[4, 12, 24]),
+        }
+    }
+}
+
+fn choose_setup(dice: &mut Dice) -> Setup {
+    let replicas = dice.pick(&[1, 1, 2]);
+    let hosts = replicas + dice.pick(&[1, 2, 2, 3, 3, 4]);
+    Setup {
+        hosts,
+        replicas,
+        memory_bytes: dice.pick(&[256 << 10, 256 << 10, 1 << 20, 64 << 20]),
+        sharing: dice.percent(90),
+        domains: dice.pick(&[1, 2, hosts]),
+        drift_ppm: dice.pick(&[0, 20_000]),
+        network_latency: dice.span(30 * MICROSECOND, 4 * MILLISECOND),
+        etcd_latency: dice.span(200 * MICROSECOND, 10 * MILLISECOND),
+        array_latency: dice.span(300 * MICROSECOND, 30 * MILLISECOND),
+        array_op_time: dice.pick(&[0, 50 * MICROSECOND, 5 * MILLISECOND]),
+        hint_percent: dice.pick(&[0, 50, 100]),
+        through_wire: dice.percent(10),
+    }
+}
+
+fn choose_weather(dice: &mut Dice) -> Weather {
+    let share = dice.pick(&[10, 35, 70]);
+    let mut chance = |most: u64| if dice.percent(share) { dice.between(1, most) } else { 0 };
+    Weather {
+        lost_messages: chance(15),
+        repeated_messages: chance(15),
+        late_messages: chance(30),
+        etcd_timeouts: chance(35),
+        late_etcd_ops: chance(35),
+        late_members: chance(80),
+        array_errors: chance(25),
+        array_read_errors: chance(12) / 4,
+        late_array_ops: chance(25),
+        hiccups: chance(20),
+    }
+}

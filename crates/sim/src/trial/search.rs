@@ -1,0 +1,43 @@
+//! Runs many seeds on many threads.
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[derive(Debug)]
+pub struct Failure {
+    pub seed: u64,
+    pub why: String,
+}
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// In order of seed.
+    pub failures: Vec<Failure>,
+    pub seeds: u64,
+    pub events: u64,
+    pub requests_answered: u64,
+}
+
+/// Stops early after `enough` failures. Each thread calls `prepare` first.
+pub fn search(seeds: Range<u64>, threads: usize, enough: usize, prepare: impl Fn() + Sync) -> Findings {
+    let (next, findings) = (AtomicU64::new(seeds.start), Mutex::new(Findings::default()));
+    let work = || {
+        prepare();
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|seed| *seed < seeds.end) {
+            let outcome = super::run(seed, false);
+            let mut findings = findings.lock().expect("a trial catches its panics");
+            findings.seeds += 1;
+            findings.events += outcome.events;
+            findings.requests_answered += outcome.requests_answered;
+            findings.failures.extend(outcome.verdict.err().map(|why| Failure { seed, why }));
+            if findings.failures.len() >= enough {
+                break;
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut findings = findings.into_inner().expect("a trial catches its panics");
+    findings.failures.sort_by_key(|failure| failure.seed);
+    findings
+}
