@@ -1,0 +1,14 @@
+//! The real programs, as separate processes, judged by clients that we didn't write.
+//!
+//! `make test` installs those clients. To run a part: `cargo build --workspace && cargo test --test end_to_end NAME`.
+
+mod harness;
+
+mod bad_input;
+mod clients;
+mod interface;
+mod nbd_features;
+mod outages;
+#[cfg(target_arch = "x86_64")]
+mod virtual_machines;
+mod write_buffers;

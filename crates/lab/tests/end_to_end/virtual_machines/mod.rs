@@ -1,0 +1,114 @@
+//! A Linux guest with ext4 lives through migrations, a restart and a crash of its host.
+
+mod qemu;
+
+use crate::harness::{Cluster, Run, tool, wait_until};
+use blockpool_lab::cluster::Node;
+use qemu::{Layout, Vm, guest_file};
+use std::collections::BTreeMap;
+
+/// Writes files of random bytes until told to stop, and lists each with its checksum once it is synced.
+/// The list is in the guest's memory, so that it doesn't depend on the disk.
+const WRITER: &str = "mkdir /files /list; mount -t tmpfs list /list; : >/list/sums; \
+    (n=0; while [ ! -e /list/stop ]; do n=$((n+1)); head -c $((n % 7 * 9000 + 100)) /dev/urandom >/list/next; \
+    sum=$(md5sum </list/next); cp /list/next /files/$n && sync && echo $n $sum >>/list/sums; sleep 0.1; done &)";
+
+/// Checksums by the file's name.
+type Sums = BTreeMap<String, String>;
+
+fn synced(vm: &mut Vm) -> Sums {
+    let pair = |line: &str| Some((line.split(' ').next()?.to_owned(), line.split(' ').nth(1)?.to_owned()));
+    vm.run("cat /list/sums").lines().filter_map(pair).collect()
+}
+
+/// Reads the files from the disk, not from the guest's page cache.
+#[track_caller]
+fn assert_has(vm: &mut Vm, expected: &Sums) {
+    let listing = vm.run("echo 3 >/proc/sys/vm/drop_caches; (cd /files && md5sum *)");
+    let found: BTreeMap<&str, &str> = listing.lines().filter_map(|line| line.split_once("  ")).map(|(sum, name)| (name, sum)).collect();
+    for (name, sum) in expected {
+        assert_eq!(found.get(name.as_str()), Some(&sum.as_str()), "the checksum of file {name}");
+    }
+    assert_eq!(vm.failed_requests(), 0);
+}
+
+/// Waits for more files, and checks them all.
+#[track_caller]
+fn goes_on(vm: &mut Vm) {
+    let goal = synced(vm).len() + 5;
+    wait_until("the guest has written more files", || synced(vm).len() >= goal);
+    let sums = synced(vm);
+    assert_has(vm, &sums);
+}
+
+fn create_disk(cluster: &Cluster, layout: Layout) {
+    cluster.ok(&format!("image import golden {}", guest_file("disk.raw")));
+    if layout == Layout::Raw {
+        cluster.ok("disk clone vm --from golden");
+        return;
+    }
+    // qcow2 can't grow an NBD export, so the disk is as large as the overlay can get.
+    let size = std::fs::metadata(guest_file("disk.raw")).unwrap().len();
+    cluster.ok(&format!("disk create vm --size {}", size + size / 16));
+    let (image, disk) = (cluster.uri(0, "golden"), cluster.uri(0, "vm"));
+    tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", &image, &disk]).succeeds();
+}
+
+/// Checks the array's own bytes, with no host involved.
+fn assert_clean_on_the_array(cluster: &Cluster, layout: Layout) {
+    cluster.ok("drain");
+    let (volume, copy) = (cluster.array_uri("vm"), cluster.path("copy.raw"));
+    let format = if layout == Layout::Raw { "raw" } else { "qcow2" };
+    if layout == Layout::Overlay {
+        tool("qemu-img").args(["rebase", "-u", "-F", "raw", "-b", &cluster.array_uri("golden"), &volume]).succeeds();
+        // 3 means leaked clusters only, which qcow2 allows after a crash.
+        let check = tool("qemu-img").args(["check", &volume]).start().finish();
+        assert!(matches!(check.status.code(), Some(0 | 3)), "{check:?}");
+    }
+    tool("qemu-img").args(["convert", "-f", format, "-O", "raw", &volume, &copy]).succeeds();
+    tool("e2fsck").args(["-f", "-n", &copy]).succeeds();
+}
+
+fn life_of_a_vm(layout: Layout) {
+    let cluster = Cluster::start();
+    create_disk(&cluster, layout);
+    let mut vm = Vm::boot(&cluster, 0, layout);
+    vm.run(WRITER);
+    goes_on(&mut vm);
+
+    for host in [1, 0] {
+        vm = vm.migrate(&cluster, host, layout);
+        goes_on(&mut vm);
+        assert_eq!(cluster.disk("vm")["owner"], format!("host-{host}"));
+    }
+
+    // The daemon is restarted under the guest: first politely, then by a crash.
+    cluster.terminate(Node::Host(0)).unwrap();
+    wait_until("the host has left", || !cluster.is_running(Node::Host(0)));
+    cluster.restart(Node::Host(0)).unwrap();
+    goes_on(&mut vm);
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.restart(Node::Host(0)).unwrap();
+    goes_on(&mut vm);
+
+    // The whole hypervisor dies in the middle of writing.
+    let sums = synced(&mut vm);
+    cluster.kill(Node::Host(0)).unwrap();
+    drop(vm);
+    let mut vm = Vm::boot(&cluster, 2, layout);
+    assert_has(&mut vm, &sums);
+
+    vm.run("echo u >/proc/sysrq-trigger; until dmesg | grep -q 'Emergency Remount complete'; do sleep 0.1; done; sync");
+    drop(vm);
+    assert_clean_on_the_array(&cluster, layout);
+}
+
+#[test]
+fn a_vm_on_a_clone_migrates_and_outlives_its_host() {
+    life_of_a_vm(Layout::Raw);
+}
+
+#[test]
+fn a_vm_on_a_qcow2_overlay_migrates_and_outlives_its_host() {
+    life_of_a_vm(Layout::Overlay);
+}
