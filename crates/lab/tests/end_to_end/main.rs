@@ -7,8 +7,10 @@ mod harness;
 mod bad_input;
 mod clients;
 mod interface;
+mod monitoring;
 mod nbd_features;
 mod outages;
+mod package;
 #[cfg(target_arch = "x86_64")]
 mod virtual_machines;
 mod write_buffers;

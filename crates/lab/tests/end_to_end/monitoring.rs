@@ -1,0 +1,100 @@
+//! A host's metrics tell the truth, and the shipped alerts and dashboard use only those.
+
+use crate::harness::{Cluster, MIB, Run, random_bytes, repository, tool, wait_until};
+use blockpool_lab::cluster::{Metrics, Node};
+use serde_json::{Value, json};
+
+fn shipped(name: &str) -> String {
+    std::fs::read_to_string(repository().join(name)).unwrap()
+}
+
+fn dashboard_queries() -> Vec<String> {
+    let dashboard: Value = serde_json::from_str(&shipped("packaging/monitoring/dashboard.json")).unwrap();
+    let targets = dashboard["panels"].as_array().unwrap().iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    targets.map(|target| target["expr"].as_str().unwrap().replace("$__rate_interval", "1m")).collect()
+}
+
+/// Each metric that `text` names, with the labels that it must equal.
+fn selectors(text: &str) -> Vec<(&str, Vec<&str>)> {
+    let starts = text.match_indices("blockpool_").chain(text.match_indices("process_"));
+    let selector = |(start, _)| {
+        let rest: &str = &text[start..];
+        let (name, rest) = rest.split_at(rest.find(|c: char| !c.is_ascii_lowercase() && c != '_').unwrap());
+        let labels = rest.strip_prefix('{').map_or("", |rest| rest.split('}').next().unwrap());
+        (name, labels.split(", ").filter(|label| label.contains("=\"")).collect())
+    };
+    starts.map(selector).collect()
+}
+
+#[test]
+fn the_alerts_fire_when_they_should_and_each_is_explained() {
+    let dir = repository().join("packaging/monitoring");
+    tool("promtool").current_dir(&dir).args(["check", "rules", "alerts.yml"]).succeeds();
+    tool("promtool").current_dir(&dir).args(["test", "rules", "alerts.test.yml"]).succeeds();
+
+    let rules = shipped("packaging/monitoring/alerts.yml");
+    let alerts: Vec<&str> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
+    assert!(!alerts.is_empty());
+    for file in ["packaging/monitoring/alerts.test.yml", "docs/operations.md"] {
+        alerts.iter().for_each(|alert| assert!(shipped(file).contains(alert), "{file} leaves out {alert}"));
+    }
+}
+
+#[test]
+fn the_alerts_and_the_dashboard_name_only_what_a_host_exports() {
+    let cluster = Cluster::start();
+    let queries = dashboard_queries();
+    let rules: Vec<Value> = queries.iter().enumerate().map(|(n, query)| json!({"record": format!("q{n}"), "expr": query})).collect();
+    let rules = cluster.file("dashboard.yml", json!({"groups": [{"name": "dashboard", "rules": rules}]}).to_string().as_bytes());
+    tool("promtool").args(["check", "rules", &rules]).succeeds();
+
+    // Of a host that has done nothing yet: a series that appears only with its first event hides that event from `rate`.
+    let metrics = cluster.metrics(0);
+    let text = queries.join("\n") + &shipped("packaging/monitoring/alerts.yml");
+    let is_exported = |(name, labels): &(&str, Vec<&str>)| {
+        metrics.series(name).any(|(found, _)| labels.iter().all(|label| found.contains(label)))
+    };
+    let (exported, missing): (Vec<_>, Vec<_>) = selectors(&text).into_iter().partition(is_exported);
+    assert!(missing.is_empty() && exported.len() > 30, "missing: {missing:?}");
+}
+
+#[test]
+fn metrics_say_where_reads_were_served_from() {
+    const SIZE: f64 = (8 * MIB) as f64;
+    let cluster = Cluster::start();
+    cluster.import("golden", &random_bytes(1, 8 * MIB));
+    let total = |name: &str, label: &str| (0..3).map(|host| cluster.metrics(host).get(name, label)).sum::<f64>();
+    let from = |source: &str| total("blockpool_read_bytes_total", &format!("source=\"{source}\""));
+    let array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"");
+
+    for (n, host) in [0, 1, 2, 1].into_iter().enumerate() {
+        cluster.ok(&format!("disk clone vm-{n} --from golden"));
+        cluster.content(&cluster.uri(host, &format!("vm-{n}")));
+    }
+    wait_until("all reads are counted", || total("blockpool_read_bytes_total", "") == 4.0 * SIZE);
+    assert!(from("array") > 0.0 && from("remote") > 0.0 && from("local") + from("remote") > 2.0 * SIZE);
+    assert!((SIZE..2.0 * SIZE).contains(&array_bytes()), "four clones read {} bytes of the array", array_bytes());
+    assert_eq!(total("blockpool_request_bytes_total", "op=\"read\""), 4.0 * SIZE);
+    assert_eq!(total("blockpool_request_seconds_count", "op=\"read\""), total("blockpool_requests_total", "op=\"read\""));
+    assert!(total("blockpool_request_seconds_sum", "op=\"read\"") > 0.0);
+    assert!((0..3).any(|host| cluster.metrics(host).sum("blockpool_dedup_ratio") > 1.0));
+}
+
+#[test]
+fn metrics_follow_dirty_data_to_the_array() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 4MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[1; 4096]);
+    cluster.pause(Node::Array).unwrap();
+    client.write(0, &random_bytes(1, MIB));
+    let on = |hosts: &[usize], name| hosts.iter().map(|host| cluster.metrics(*host)).map(|m: Metrics| m.sum(name)).sum::<f64>();
+    let held = || [on(&[0], "blockpool_dirty_bytes"), on(&[1, 2], "blockpool_mirrored_bytes")];
+
+    wait_until("the write is counted as dirty and as mirrored", || held() == [MIB as f64; 2]);
+    assert_eq!(cluster.disk("vm")["dirty_bytes"], MIB);
+    cluster.resume(Node::Array).unwrap();
+    cluster.ok("drain");
+    wait_until("nothing is dirty or mirrored", || held() == [0.0; 2]);
+    assert!(cluster.array_metrics().get("array_bytes_total", "op=\"write\"") >= MIB as f64);
+}

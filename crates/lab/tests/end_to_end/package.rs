@@ -1,0 +1,46 @@
+//! The Debian package, unpacked and run.
+
+use crate::harness::{Cluster, MIB, Run, program, repository, tool};
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+fn build_and_unpack(dir: &Path) -> std::path::PathBuf {
+    Command::new(repository().join("packaging/build-deb")).arg(program("blockpool")).arg(dir.join("out")).succeeds();
+    let deb = std::fs::read_dir(dir.join("out")).unwrap().next().unwrap().unwrap().path();
+    assert!(tool("dpkg-deb").arg("--field").arg(&deb).arg("Depends").succeeds().contains("libc6"));
+    tool("dpkg-deb").arg("--raw-extract").arg(&deb).arg(dir.join("root")).succeeds();
+    dir.join("root")
+}
+
+#[test]
+fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = build_and_unpack(dir.path());
+    let text = |path: &str| std::fs::read_to_string(root.join(path)).expect(path);
+
+    assert!(text("usr/lib/systemd/system/blockpool.service").contains("ExecStart=/usr/bin/blockpool host\n"));
+    assert!(text("usr/share/doc/blockpool/operations.md").contains("systemctl"));
+    assert!(text("usr/share/zsh/vendor-completions/_blockpool").contains("drain"));
+    assert!(tool("zcat").arg(root.join("usr/share/man/man1/blockpool.1.gz")).succeeds().contains("drain"));
+    let complete = ". usr/share/bash-completion/completions/blockpool; \
+        COMP_WORDS=(blockpool dra) COMP_CWORD=1; _blockpool blockpool dra blockpool; echo $COMPREPLY";
+    assert_eq!(tool("bash").current_dir(&root).args(["-c", complete]).succeeds(), "drain\n");
+
+    // The annotated configuration is valid as it is, and with every optional line switched on.
+    let config = text("etc/blockpool/blockpool.toml");
+    let is_option = |line: &&str| !line.starts_with([' ', '#']) && line.contains(" = ");
+    let switched_on = config.lines().map(|line| line.strip_prefix('#').filter(is_option).unwrap_or(line));
+    for config in [config.clone(), switched_on.collect::<Vec<_>>().join("\n")] {
+        std::fs::write(dir.path().join("blockpool.toml"), config).unwrap();
+        assert!(blockpool::config::Config::load(&dir.path().join("blockpool.toml")).unwrap().host.is_some());
+    }
+
+    symlink(program("blockpool-lab"), root.join("usr/bin/blockpool-lab")).unwrap();
+    let cluster = Cluster::with(|spec| spec.programs = Some(root.join("usr/bin")));
+    let running = std::fs::read_to_string(format!("/proc/{}/cmdline", cluster.host(0).pid)).unwrap();
+    assert!(running.contains("root/usr/bin/blockpool"), "{running}");
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[1; MIB]);
+    cluster.assert_holds(1, "vm", &[1; MIB]);
+}

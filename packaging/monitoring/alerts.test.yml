@@ -1,0 +1,128 @@
+# For `promtool test rules`. Each alert keeps quiet through a passing trouble, and fires on a lasting one.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_disks{job="blockpool", instance="a", state="waiting"}', values: 0 0 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolDiskWaiting, eval_time: 2m, exp_alerts: []}
+      - alertname: BlockpoolDiskWaiting
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, state: waiting}
+            exp_annotations: {summary: "Disks on a can't be served until a host returns or is fenced"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_disks{job="blockpool", instance="a", state="recovering"}', values: 1 0 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolRecoveryStuck, eval_time: 3m, exp_alerts: []}
+      - alertname: BlockpoolRecoveryStuck
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, state: recovering}
+            exp_annotations: {summary: "a has been taking disks over for minutes"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_disks{job="blockpool", instance="a", state="short_of_copies"}', values: 1 0 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolShortOfCopies, eval_time: 2m, exp_alerts: []}
+      - alertname: BlockpoolShortOfCopies
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, state: short_of_copies}
+            exp_annotations: {summary: "Disks on a have fewer copies of their dirty data than configured"}
+
+  - interval: 30s
+    input_series:
+      - {series: 'blockpool_array_errors_total{job="blockpool", instance="a"}', values: 0 0 5x8 6+1x30}
+    alert_rule_test:
+      - {alertname: BlockpoolArrayErrors, eval_time: 5m, exp_alerts: []}
+      - alertname: BlockpoolArrayErrors
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a}
+            exp_annotations: {summary: "a keeps failing to use the array"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="blockpool", instance="a"}', values: 0 1 0x9}
+    alert_rule_test:
+      - {alertname: BlockpoolHostDown, eval_time: 2m, exp_alerts: []}
+      - alertname: BlockpoolHostDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "a doesn't answer"}
+
+  - interval: 30s
+    input_series:
+      - {series: 'blockpool_etcd_failures_total{job="blockpool", instance="a"}', values: 0 0 5x8 6+1x30}
+    alert_rule_test:
+      - {alertname: BlockpoolEtcdUnreachable, eval_time: 5m, exp_alerts: []}
+      - alertname: BlockpoolEtcdUnreachable
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "a can't reach etcd, so its disks can't move or recover"}
+
+  - interval: 30s
+    input_series:
+      - {series: 'blockpool_link_failures_total{job="blockpool", instance="a"}', values: 0 0 5x8 6+1x30}
+    alert_rule_test:
+      - {alertname: BlockpoolLinksFailing, eval_time: 9m, exp_alerts: []}
+      - alertname: BlockpoolLinksFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "a keeps losing its links to other hosts"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_oldest_dirty_seconds{job="blockpool", instance="a"}', values: 0+60x30}
+    alert_rule_test:
+      - {alertname: BlockpoolDirtyDataOld, eval_time: 15m, exp_alerts: []}
+      - alertname: BlockpoolDirtyDataOld
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "a has writes that have not reached the array in 15 minutes"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_disks_throttled{job="blockpool", instance="a", reason="buffers"}', values: 3x10 0 3x30}
+    alert_rule_test:
+      - {alertname: BlockpoolWritersThrottled, eval_time: 26m, exp_alerts: []}
+      - alertname: BlockpoolWritersThrottled
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "Writes on a have outrun the array for 15 minutes"}
+
+  - interval: 30s
+    input_series:
+      - {series: 'blockpool_request_errors_total{job="blockpool", instance="a"}', values: 0 0 5x8 6+1x30}
+    alert_rule_test:
+      - {alertname: BlockpoolRequestErrors, eval_time: 5m, exp_alerts: []}
+      - alertname: BlockpoolRequestErrors
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "Clients of a are getting I/O errors"}
+
+  # 40 minutes of mostly hits, then misses alone. The idle cluster only ever misses.
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_read_bytes_total{job="blockpool", source="array"}', values: 0+1000000000x90}
+      - {series: 'blockpool_read_bytes_total{job="blockpool", source="local"}', values: 0+2000000000x40 80000000000x50}
+      - {series: 'blockpool_read_bytes_total{job="idle", source="array"}', values: 0+4096x90}
+    alert_rule_test:
+      - {alertname: BlockpoolHitRateLow, eval_time: 60m, exp_alerts: []}
+      - alertname: BlockpoolHitRateLow
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {severity: info, job: blockpool}
+            exp_annotations: {summary: "Most reads have gone to the array for half an hour"}

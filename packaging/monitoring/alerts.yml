@@ -1,0 +1,83 @@
+# Prometheus alert rules for hosts scraped as job "blockpool". docs/operations.md says what to do about each.
+groups:
+  - name: blockpool
+    rules:
+      - alert: BlockpoolDiskWaiting
+        expr: blockpool_disks{state="waiting"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Disks on {{ $labels.instance }} can't be served until a host returns or is fenced"
+
+      - alert: BlockpoolRecoveryStuck
+        expr: blockpool_disks{state="recovering"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has been taking disks over for minutes"
+
+      - alert: BlockpoolShortOfCopies
+        expr: blockpool_disks{state="short_of_copies"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Disks on {{ $labels.instance }} have fewer copies of their dirty data than configured"
+
+      - alert: BlockpoolArrayErrors
+        expr: rate(blockpool_array_errors_total[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to use the array"
+
+      - alert: BlockpoolHostDown
+        expr: up{job="blockpool"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} doesn't answer"
+
+      - alert: BlockpoolEtcdUnreachable
+        expr: rate(blockpool_etcd_failures_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't reach etcd, so its disks can't move or recover"
+
+      - alert: BlockpoolLinksFailing
+        expr: rate(blockpool_link_failures_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its links to other hosts"
+
+      - alert: BlockpoolDirtyDataOld
+        expr: blockpool_oldest_dirty_seconds > 900
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has writes that have not reached the array in 15 minutes"
+
+      - alert: BlockpoolWritersThrottled
+        expr: sum without (reason) (blockpool_disks_throttled) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} have outrun the array for 15 minutes"
+
+      - alert: BlockpoolRequestErrors
+        expr: rate(blockpool_request_errors_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients of {{ $labels.instance }} are getting I/O errors"
+
+      # Only while the array is read at 10 MB/s or more: an idle cluster's hit rate means nothing.
+      - alert: BlockpoolHitRateLow
+        expr: |
+          (sum by (job) (rate(blockpool_read_bytes_total{source="array"}[5m])) > 1e7)
+          > 0.5 * sum by (job) (rate(blockpool_read_bytes_total[5m]))
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "Most reads have gone to the array for half an hour"
