@@ -72,7 +72,9 @@ fn a_malformed_handshake_is_refused() {
 
         let mut client = Client::negotiating(&socket);
         let name_longer_than_the_option = [0xff, 0xff, 0xff, 0xff, b'v', b'm', 0, 0];
-        for (option, data) in [(9999, &b"abc"[..]), (nbd::OPTION_GO, b""), (nbd::OPTION_GO, &name_longer_than_the_option)] {
+        for (option, data) in
+            [(9999, &b"abc"[..]), (nbd::OPTION_GO, b""), (nbd::OPTION_GO, &name_longer_than_the_option)]
+        {
             assert!(client.option(option, data).unwrap() >= 1 << 31, "option {option} with {data:?}");
         }
         assert_eq!(client.go(b"vm").unwrap(), nbd::REPLY_ACK);

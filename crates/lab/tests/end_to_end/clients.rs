@@ -81,7 +81,9 @@ fn nbdcopy_copies_over_several_connections() {
     for (seed, writer, reader) in [(1, 0, 1), (2, 1, 2), (3, 0, 2)] {
         let content = mixed_content(seed);
         let source = cluster.file("source.raw", &content);
-        tool("nbdcopy").args(["--connections=4", "--threads=4", "--flush", &source, &cluster.uri(writer, "vm")]).succeeds();
+        tool("nbdcopy")
+            .args(["--connections=4", "--threads=4", "--flush", &source, &cluster.uri(writer, "vm")])
+            .succeeds();
         cluster.assert_holds(reader, "vm", &content);
     }
 }

@@ -66,7 +66,8 @@ fn a_script_can_run_a_lab_from_up_to_down() {
     };
     assert_eq!(disk("empty"), json!(["clean", null, [], 0, 0]));
 
-    let qemu_io = |server: &Value, command: &str| tool("qemu-io").args(["-fraw", "-c", command, &uri(server, "vm")]).succeeds();
+    let qemu_io =
+        |server: &Value, command: &str| tool("qemu-io").args(["-fraw", "-c", command, &uri(server, "vm")]).succeeds();
     qemu_io(&hosts[2], "write -P 7 0 64k");
     assert_eq!(disk("vm")[1], "host-2");
     lab.blockpool("drain vm empty");

@@ -6,6 +6,7 @@ mod harness;
 
 mod bad_input;
 mod clients;
+mod file_back_end;
 mod interface;
 mod monitoring;
 mod nbd_features;

@@ -44,8 +44,10 @@ fn the_alerts_fire_when_they_should_and_each_is_explained() {
 fn the_alerts_and_the_dashboard_name_only_what_a_host_exports() {
     let cluster = Cluster::start();
     let queries = dashboard_queries();
-    let rules: Vec<Value> = queries.iter().enumerate().map(|(n, query)| json!({"record": format!("q{n}"), "expr": query})).collect();
-    let rules = cluster.file("dashboard.yml", json!({"groups": [{"name": "dashboard", "rules": rules}]}).to_string().as_bytes());
+    let rules: Vec<Value> =
+        queries.iter().enumerate().map(|(n, query)| json!({"record": format!("q{n}"), "expr": query})).collect();
+    let rules = cluster
+        .file("dashboard.yml", json!({"groups": [{"name": "dashboard", "rules": rules}]}).to_string().as_bytes());
     tool("promtool").args(["check", "rules", &rules]).succeeds();
 
     // Of a host that has done nothing yet: a series that appears only with its first event hides that event from `rate`.
@@ -75,7 +77,10 @@ fn metrics_say_where_reads_were_served_from() {
     assert!(from("array") > 0.0 && from("remote") > 0.0 && from("local") + from("remote") > 2.0 * SIZE);
     assert!((SIZE..2.0 * SIZE).contains(&array_bytes()), "four clones read {} bytes of the array", array_bytes());
     assert_eq!(total("blockpool_request_bytes_total", "op=\"read\""), 4.0 * SIZE);
-    assert_eq!(total("blockpool_request_seconds_count", "op=\"read\""), total("blockpool_requests_total", "op=\"read\""));
+    assert_eq!(
+        total("blockpool_request_seconds_count", "op=\"read\""),
+        total("blockpool_requests_total", "op=\"read\"")
+    );
     assert!(total("blockpool_request_seconds_sum", "op=\"read\"") > 0.0);
     assert!((0..3).any(|host| cluster.metrics(host).sum("blockpool_dedup_ratio") > 1.0));
 }
@@ -86,14 +91,16 @@ fn metrics_follow_dirty_data_to_the_array() {
     cluster.ok("disk create vm --size 4MiB");
     let mut client = cluster.connect(0, "vm");
     client.write(0, &[1; 4096]);
-    cluster.pause(Node::Array).unwrap();
+    cluster.pause(Node::Array);
     client.write(0, &random_bytes(1, MIB));
-    let on = |hosts: &[usize], name| hosts.iter().map(|host| cluster.metrics(*host)).map(|m: Metrics| m.sum(name)).sum::<f64>();
+    let on = |hosts: &[usize], name| {
+        hosts.iter().map(|host| cluster.metrics(*host)).map(|m: Metrics| m.sum(name)).sum::<f64>()
+    };
     let held = || [on(&[0], "blockpool_dirty_bytes"), on(&[1, 2], "blockpool_mirrored_bytes")];
 
     wait_until("the write is counted as dirty and as mirrored", || held() == [MIB as f64; 2]);
     assert_eq!(cluster.disk("vm")["dirty_bytes"], MIB);
-    cluster.resume(Node::Array).unwrap();
+    cluster.resume(Node::Array);
     cluster.ok("drain");
     wait_until("nothing is dirty or mirrored", || held() == [0.0; 2]);
     assert!(cluster.array_metrics().get("array_bytes_total", "op=\"write\"") >= MIB as f64);

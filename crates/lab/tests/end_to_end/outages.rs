@@ -9,7 +9,8 @@ use std::os::unix::net::UnixStream;
 fn through_qemu(cluster: &Cluster, host: usize, disk: &str) -> (Background, Client) {
     let socket = cluster.path(&format!("{disk}.sock"));
     let server = cluster.socket(host);
-    let options = format!("driver=nbd,server.type=unix,server.path={},export={disk},reconnect-delay=180", server.display());
+    let options =
+        format!("driver=nbd,server.type=unix,server.path={},export={disk},reconnect-delay=180", server.display());
     let qemu = tool("qemu-nbd").args(["--persistent", "--socket", &socket, "--image-opts", &options]).start();
     wait_until("qemu-nbd listens", || UnixStream::connect(&socket).is_ok());
     (qemu, Client::connect(socket.as_ref(), ""))
@@ -41,8 +42,7 @@ fn every_host_restarts_in_turn_under_load_with_no_error_and_no_lost_write() {
         // The first round doesn't wait for the clients between hosts, as a hasty upgrade wouldn't.
         for round in 0..2 {
             for host in 0..3 {
-                cluster.terminate(Node::Host(host)).unwrap();
-                wait_until("the host has left", || !cluster.is_running(Node::Host(host)));
+                assert!(cluster.terminate(Node::Host(host)).unwrap().unwrap().success());
                 cluster.restart(Node::Host(host)).unwrap();
                 if round == 1 {
                     all_go_on();

@@ -13,7 +13,7 @@ fn full_buffers_delay_writes_and_never_fail_them() {
     let content = random_bytes(1, 3 * MEMORY);
     let mut client = cluster.connect(0, "vm");
     client.write(0, &content[..4096]);
-    cluster.pause(Node::Array).unwrap();
+    cluster.pause(Node::Array);
 
     let acknowledged = AtomicUsize::new(0);
     let stalled_at = std::thread::scope(|scope| {
@@ -29,7 +29,7 @@ fn full_buffers_delay_writes_and_never_fail_them() {
             let before = std::mem::replace(&mut last, acknowledged.load(Relaxed));
             last > 0 && last == before
         });
-        cluster.resume(Node::Array).unwrap();
+        cluster.resume(Node::Array);
         last
     });
     assert!(stalled_at <= MEMORY, "{stalled_at} bytes were acknowledged with nowhere to keep them");
@@ -44,7 +44,7 @@ fn with_two_peers_writes_outlive_the_owner_and_one_of_them() {
     let mut client = cluster.connect(0, "vm");
     client.write(0, &[1; 4096]);
     // So that memory is the only place where the writes can be.
-    cluster.pause(Node::Array).unwrap();
+    cluster.pause(Node::Array);
     client.write(0, &content);
 
     let disk = cluster.disk("vm");
@@ -54,7 +54,7 @@ fn with_two_peers_writes_outlive_the_owner_and_one_of_them() {
     assert!(peers.len() == 2 && peers[0] != peers[1] && !peers.contains(&0), "{disk}");
     cluster.kill(Node::Host(0)).unwrap();
     cluster.kill(Node::Host(peers[0])).unwrap();
-    cluster.resume(Node::Array).unwrap();
+    cluster.resume(Node::Array);
 
     let survivor = (1..5).find(|host| !peers.contains(host)).unwrap();
     assert_same("the disk", &cluster.connect(survivor, "vm").read(0, content.len()), &content);

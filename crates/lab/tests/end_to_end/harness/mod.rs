@@ -6,7 +6,7 @@ mod programs;
 mod workload;
 
 pub use cluster::Cluster;
-pub use programs::{Background, Finished, Run, libnbd, program, repository, target_dir, tool};
+pub use programs::{Background, Run, libnbd, program, repository, target_dir, tool};
 pub use workload::{Workload, random_bytes};
 
 use std::time::{Duration, Instant};

@@ -85,10 +85,6 @@ pub struct Background {
 }
 
 impl Background {
-    pub fn pid(&self) -> u32 {
-        self.child.id()
-    }
-
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
     }

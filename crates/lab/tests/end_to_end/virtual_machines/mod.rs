@@ -25,7 +25,8 @@ fn synced(vm: &mut Vm) -> Sums {
 #[track_caller]
 fn assert_has(vm: &mut Vm, expected: &Sums) {
     let listing = vm.run("echo 3 >/proc/sys/vm/drop_caches; (cd /files && md5sum *)");
-    let found: BTreeMap<&str, &str> = listing.lines().filter_map(|line| line.split_once("  ")).map(|(sum, name)| (name, sum)).collect();
+    let found: BTreeMap<&str, &str> =
+        listing.lines().filter_map(|line| line.split_once("  ")).map(|(sum, name)| (name, sum)).collect();
     for (name, sum) in expected {
         assert_eq!(found.get(name.as_str()), Some(&sum.as_str()), "the checksum of file {name}");
     }
@@ -83,8 +84,7 @@ fn life_of_a_vm(layout: Layout) {
     }
 
     // The daemon is restarted under the guest: first politely, then by a crash.
-    cluster.terminate(Node::Host(0)).unwrap();
-    wait_until("the host has left", || !cluster.is_running(Node::Host(0)));
+    assert!(cluster.terminate(Node::Host(0)).unwrap().unwrap().success());
     cluster.restart(Node::Host(0)).unwrap();
     goes_on(&mut vm);
     cluster.kill(Node::Host(0)).unwrap();
