@@ -1,5 +1,6 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
+use blockpool_array::ArrayConfig;
 use blockpool_cluster::etcd::{Etcd, EtcdError};
 use blockpool_cluster::tls::{Credentials, TlsError};
 use bytesize::ByteSize;
@@ -11,8 +12,6 @@ pub const DEFAULT_PATH: &str = "/etc/blockpool/blockpool.toml";
 
 /// Less leaves no room for a guest's largest request beside the daemon's own buffers.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
-
-pub type ArrayConfig = toml::Table;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,8 +1,49 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
+//!
+//! There are two threads. The [`driver`] owns the host and every established socket. The background thread runs what
+//! is slow or rare: handshakes ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. It
+//! reports through the [`mailbox`].
+
+mod addresses;
+mod catalog;
+mod clients;
+mod clock;
+mod driver;
+mod errands;
+mod lifecycle;
+mod listeners;
+mod mailbox;
+mod metrics;
+mod process;
+mod reception;
 
 use crate::config::{Config, HostConfig};
+use anyhow::Context;
+use std::io::IsTerminal;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 /// Runs until the host has left the cluster.
-pub fn run(_config: &Config, _host: &HostConfig) -> anyhow::Result<()> {
-    anyhow::bail!("the daemon is not built yet")
+pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
+    start_logging()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("background").enable_all().build()?;
+    let mut driver = runtime.block_on(lifecycle::start(config, host))?;
+    let outcome = driver.run().context("the event loop failed");
+    // An array that hangs must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_log=debug`.
+fn start_logging() -> anyhow::Result<()> {
+    let filter = match std::env::var("BLOCKPOOL_LOG") {
+        Ok(text) => text.parse().context("BLOCKPOOL_LOG must be a level, such as debug")?,
+        Err(_) => Targets::new().with_default(LevelFilter::INFO),
+    };
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
+    // The program may have set up its own already.
+    let _ = tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init();
+    Ok(())
 }

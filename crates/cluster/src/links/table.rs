@@ -127,6 +127,10 @@ impl Links {
         self.inputs.pop_front()
     }
 
+    pub fn has_input(&self) -> bool {
+        !self.inputs.is_empty()
+    }
+
     pub fn poll_dial(&mut self) -> Option<Dial> {
         self.dials.pop_front()
     }

@@ -1,0 +1,93 @@
+//! Finding an export by its name, also while etcd is down.
+
+use blockpool_cluster::etcd::Etcd;
+use blockpool_host::Export;
+use blockpool_nbd::{ExportInfo, Exports};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+#[derive(Clone)]
+pub struct Catalog {
+    etcd: Etcd,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The last reading of each export that a client has opened here. An old one is safe (R10).
+    seen: BTreeMap<String, Export>,
+    opening: BTreeMap<String, usize>,
+}
+
+pub struct Opened {
+    pub export: Export,
+    _opening: Opening,
+}
+
+/// Counts a client from before its lookup until the driver counts it, so that a delete can't miss it in between.
+struct Opening {
+    catalog: Catalog,
+    name: String,
+}
+
+impl Catalog {
+    pub fn new(etcd: Etcd) -> Catalog {
+        Catalog { etcd, state: Arc::default() }
+    }
+
+    /// Clients in their handshakes, by export.
+    pub fn opening(&self) -> BTreeMap<String, usize> {
+        self.state().opening.clone()
+    }
+
+    async fn find(&self, name: &str) -> Result<Export, String> {
+        match self.etcd.lookup(name).await {
+            Ok(Some(export)) => {
+                self.state().seen.insert(name.into(), export.clone());
+                Ok(export)
+            }
+            Err(error) if error.is_transient() => self.state().seen.get(name).cloned().ok_or(error.to_string()),
+            refusal => {
+                self.state().seen.remove(name);
+                let unknown =
+                    || format!("there is no image or disk named {name:?}; `blockpool disk list` shows the disks");
+                Err(refusal.err().map_or_else(unknown, |error| error.to_string()))
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Exports for Catalog {
+    type Export = Opened;
+
+    async fn list(&mut self) -> Result<Vec<String>, String> {
+        match self.etcd.export_names().await {
+            Err(error) if error.is_transient() => Ok(self.state().seen.keys().cloned().collect()),
+            names => names.map_err(|error| error.to_string()),
+        }
+    }
+
+    async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+        *self.state().opening.entry(name.into()).or_default() += 1;
+        let opening = Opening { catalog: self.clone(), name: name.into() };
+        let export = self.find(name).await?;
+        let info = match &export {
+            Export::Image(image) => ExportInfo { size_bytes: image.size_bytes, read_only: true },
+            Export::Disk(disk) => ExportInfo { size_bytes: disk.record.size_bytes, read_only: false },
+        };
+        Ok((info, Opened { export, _opening: opening }))
+    }
+}
+
+impl Drop for Opening {
+    fn drop(&mut self) {
+        let opening = &mut self.catalog.state().opening;
+        if let Some(count) = opening.remove(&self.name).filter(|count| *count > 1) {
+            opening.insert(std::mem::take(&mut self.name), count - 1);
+        }
+    }
+}

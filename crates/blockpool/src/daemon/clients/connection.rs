@@ -1,0 +1,99 @@
+//! One client's socket: reads while its conversation has room, and writes while the client has.
+
+use super::conversation::{Conversation, Pause, Shared};
+use crate::daemon::clock;
+use blockpool_block::{DiskId, VolumeName};
+use blockpool_cluster::socket::{Buffers, Interest, Socket};
+use std::io;
+
+/// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
+const RECEIVE_BYTES: usize = 132 << 10;
+
+pub struct Connection {
+    pub export: VolumeName,
+    pub disk: Option<DiskId>,
+    pub conversation: Conversation,
+    /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
+    socket: Option<Socket>,
+    /// The client can no longer be written to.
+    deaf: bool,
+    /// Received, and not yet taken by the conversation.
+    unread: Vec<u8>,
+    pub pause: Pause,
+    /// It is on the list of connections to attend to.
+    pub listed: bool,
+}
+
+impl Connection {
+    pub fn new(export: VolumeName, disk: Option<DiskId>, conversation: Conversation, socket: Socket) -> Connection {
+        let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
+        Connection { export, disk, conversation, socket, deaf: false, unread, pause, listed: false }
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.socket.as_ref().is_none_or(Socket::has_hung_up)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        match self.pause {
+            Pause::NeedsBytes => self.socket.is_none(),
+            Pause::Goodbye => !self.conversation.has_open_requests() && !self.has_unsent_replies(),
+            Pause::NeedsRoom | Pause::FirstWrite => false,
+        }
+    }
+
+    pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        let Ok(mut bytes) = socket.receive(buffers, RECEIVE_BYTES) else {
+            self.socket = None;
+            return Ok(());
+        };
+        if !self.unread.is_empty() {
+            self.unread.extend_from_slice(bytes);
+            return self.take_unread(shared);
+        }
+        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
+        self.unread = bytes.to_vec();
+        Ok(())
+    }
+
+    /// Sends replies, and takes the requests that they made room for.
+    pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
+        self.send(shared);
+        while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
+            let parts_before = self.conversation.outbox.len();
+            self.take_unread(shared)?;
+            if self.conversation.outbox.len() == parts_before {
+                break;
+            }
+            self.send(shared);
+        }
+        let interest = Interest { read: self.pause == Pause::NeedsBytes, write: self.has_unsent_replies() };
+        self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
+    }
+
+    fn take_unread(&mut self, shared: &mut Shared) -> io::Result<()> {
+        let mut bytes = &self.unread[..];
+        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
+        match bytes.len() {
+            0 => self.unread = Vec::new(),
+            left => drop(self.unread.drain(..self.unread.len() - left)),
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, shared: &mut Shared) {
+        let outbox = &mut self.conversation.outbox;
+        let socket = self.socket.as_mut().filter(|_| !self.deaf);
+        self.deaf = socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err());
+        if self.deaf {
+            outbox.discard();
+        }
+        self.conversation.free_sent_replies(shared);
+    }
+
+    fn has_unsent_replies(&self) -> bool {
+        let held_back = self.socket.as_ref().is_some_and(Socket::is_holding_back);
+        !self.deaf && (held_back || !self.conversation.outbox.is_empty())
+    }
+}

@@ -1,0 +1,321 @@
+//! One client's requests, from bytes to the host and back. No I/O.
+//!
+//! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
+
+use super::budget::{Budget, Share, cost, first_piece};
+use super::outbox::Outbox;
+use crate::daemon::metrics::RequestStats;
+use blockpool_block::{BLOCK_BYTES, Block, Time};
+use blockpool_host::Input;
+use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
+use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
+use bytes::Bytes;
+use slab::Slab;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Bounds the replies that no budget counts, such as errors, for a client that doesn't read them.
+const MAX_OUTBOX_PARTS: usize = 4096;
+
+/// What all of a host's conversations share.
+pub struct Shared {
+    pub reads: Budget,
+    pub writes: Budget,
+    pub stats: RequestStats,
+    pub inputs: VecDeque<Input>,
+}
+
+/// Why no more bytes were taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pause {
+    NeedsBytes,
+    /// Until one of its own replies has come or gone out.
+    NeedsRoom,
+    /// Until [`Conversation::allow_writes`] (R10).
+    FirstWrite,
+    /// The client has asked to disconnect, and its open requests are still to be finished.
+    Goodbye,
+}
+
+/// A range of an open request.
+#[derive(Clone, Copy)]
+struct Piece {
+    open: usize,
+    offset: u64,
+    length: u32,
+}
+
+struct Open {
+    request: Request,
+    arrived: Time,
+    unanswered_bytes: u32,
+    failed: bool,
+}
+
+enum Step {
+    Header,
+    Begin(Request, Time),
+    /// What is left of a read in pieces. Its reply is one run of bytes, so it has the connection to itself.
+    LongRead(Piece),
+    /// What is left of a write.
+    Write(Piece),
+    Payload {
+        piece: Piece,
+        rest: Piece,
+        data: Vec<u8>,
+    },
+    /// The payload of a refused write.
+    Skip(usize),
+    Goodbye,
+}
+
+pub struct Conversation {
+    id: ConnectionId,
+    info: ExportInfo,
+    style: ReplyStyle,
+    step: Step,
+    may_write: bool,
+    open: Slab<Open>,
+    /// Those that the host has not answered. Their keys are the cookies that it is given.
+    pieces: Slab<Piece>,
+    /// Pieces of the long read that overtook an earlier one, by offset.
+    early: BTreeMap<u64, (Piece, Vec<Block>)>,
+    reads: Share,
+    writes: Share,
+    pub outbox: Outbox,
+}
+
+/// `Err` is a reason to stop, and no failure.
+type Progress = Result<Step, (Step, Pause)>;
+
+impl Conversation {
+    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle) -> Conversation {
+        Conversation {
+            id,
+            info,
+            style,
+            step: Step::Header,
+            may_write: false,
+            open: Slab::new(),
+            pieces: Slab::new(),
+            early: BTreeMap::new(),
+            reads: Share::default(),
+            writes: Share::default(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn allow_writes(&mut self) {
+        self.may_write = true;
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn has_open_writes(&self) -> bool {
+        self.open.iter().any(|(_, open)| open.request.command.changes_content())
+    }
+
+    /// Takes what it can from the front of `bytes`.
+    pub fn take(&mut self, now: Time, bytes: &mut &[u8], shared: &mut Shared) -> Result<Pause, ProtocolError> {
+        loop {
+            let progress = match std::mem::replace(&mut self.step, Step::Header) {
+                Step::Header if self.outbox.len() >= MAX_OUTBOX_PARTS => return Ok(Pause::NeedsRoom),
+                Step::Header => {
+                    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(Pause::NeedsBytes) };
+                    *bytes = rest;
+                    Ok(Step::Begin(Request::decode(header)?, now))
+                }
+                Step::Begin(request, arrived) => self.begin(request, arrived, shared),
+                Step::LongRead(rest) => self.continue_read(rest, shared),
+                Step::Write(rest) => self.continue_write(rest, shared),
+                Step::Payload { piece, rest, data } => self.gather(piece, rest, data, bytes, shared),
+                Step::Skip(length) => match length - cut(bytes, length).len() {
+                    0 => Ok(Step::Header),
+                    left => Err((Step::Skip(left), Pause::NeedsBytes)),
+                },
+                Step::Goodbye => Err((Step::Goodbye, Pause::Goodbye)),
+            };
+            match progress {
+                Ok(step) => self.step = step,
+                Err((step, pause)) => {
+                    self.step = step;
+                    return Ok(pause);
+                }
+            }
+        }
+    }
+
+    /// Fails if a read breaks off after its reply has begun, which NBD can only tell by hanging up.
+    pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
+        let Some(piece) = self.pieces.try_remove(cookie as usize) else { return Ok(()) };
+        let request = self.open[piece.open].request;
+        match (request.command, reply) {
+            (Command::Read, Reply::Blocks(blocks)) if blocks.len() * BLOCK_BYTES == piece.cost() => {
+                self.deliver(piece, blocks);
+            }
+            (Command::Read, _) if piece.length < request.length => {
+                shared.stats.errors += 1;
+                return Err(ProtocolError("the array failed in the middle of a long read"));
+            }
+            (command, reply) => {
+                match command {
+                    Command::Read => shared.reads.give_back(&mut self.reads, piece.cost()),
+                    Command::Write => shared.writes.give_back(&mut self.writes, piece.cost()),
+                    _ => shared.writes.give_back(&mut self.writes, BLOCK_BYTES),
+                }
+                let open = &mut self.open[piece.open];
+                open.failed |= command == Command::Read || !matches!(reply, Reply::Written);
+                open.unanswered_bytes -= piece.length;
+            }
+        }
+        if self.open[piece.open].unanswered_bytes == 0 {
+            self.finish(now, piece.open, &mut shared.stats);
+        }
+        Ok(())
+    }
+
+    /// Call after sending from the outbox.
+    pub fn free_sent_replies(&mut self, shared: &mut Shared) {
+        shared.reads.give_back(&mut self.reads, self.outbox.take_freed_bytes());
+    }
+
+    pub fn end(mut self, shared: &mut Shared) {
+        shared.reads.give_back_all(&mut self.reads);
+        shared.writes.give_back_all(&mut self.writes);
+    }
+
+    fn begin(&mut self, request: Request, arrived: Time, shared: &mut Shared) -> Progress {
+        if let Err(refusal) = self.info.check(&request) {
+            self.refuse(request.cookie, refusal.errno, refusal.message, &mut shared.stats);
+            return Ok(Step::Skip(request.payload_bytes()));
+        }
+        let wait = |pause| Err((Step::Begin(request, arrived), pause));
+        let Request { offset, length, .. } = request;
+        match request.command {
+            Command::Disconnect => Ok(Step::Goodbye),
+            // Every acknowledged write is committed already (R1).
+            Command::Flush => {
+                shared.stats.record(&request, arrived.since(arrived));
+                self.outbox.push_header(|out| self.style.done(request.cookie, out));
+                Ok(Step::Header)
+            }
+            Command::Read if shared.reads.try_take(&mut self.reads, cost(offset, length)) => {
+                let whole = self.open(request, arrived);
+                self.submit(whole, log::Request::Read { offset, length }, shared);
+                Ok(Step::Header)
+            }
+            Command::Read if self.has_open_requests() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
+            Command::Read => Ok(Step::LongRead(self.open(request, arrived))),
+            _ if !self.may_write => wait(Pause::FirstWrite),
+            Command::Write => Ok(Step::Write(self.open(request, arrived))),
+            _ if shared.writes.try_take(&mut self.writes, BLOCK_BYTES) => {
+                let whole = self.open(request, arrived);
+                self.submit(whole, log::Request::Zero { offset, length }, shared);
+                Ok(Step::Header)
+            }
+            _ => wait(Pause::NeedsRoom),
+        }
+    }
+
+    fn continue_read(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
+        if rest.length == 0 && !self.has_open_requests() {
+            return Ok(Step::Header);
+        }
+        let (piece, later) = rest.split();
+        if rest.length == 0 || !shared.reads.try_take(&mut self.reads, piece.cost()) {
+            return Err((Step::LongRead(rest), Pause::NeedsRoom));
+        }
+        self.submit(piece, log::Request::Read { offset: piece.offset, length: piece.length }, shared);
+        Ok(Step::LongRead(later))
+    }
+
+    fn continue_write(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
+        let (piece, later) = rest.split();
+        if !shared.writes.try_take(&mut self.writes, piece.cost()) {
+            return Err((Step::Write(rest), Pause::NeedsRoom));
+        }
+        Ok(Step::Payload { piece, rest: later, data: Vec::with_capacity(piece.length as usize) })
+    }
+
+    fn gather(
+        &mut self,
+        piece: Piece,
+        rest: Piece,
+        mut data: Vec<u8>,
+        bytes: &mut &[u8],
+        shared: &mut Shared,
+    ) -> Progress {
+        data.extend_from_slice(cut(bytes, piece.length as usize - data.len()));
+        if data.len() < piece.length as usize {
+            return Err((Step::Payload { piece, rest, data }, Pause::NeedsBytes));
+        }
+        self.submit(piece, log::Request::Write { offset: piece.offset, data: Bytes::from(data) }, shared);
+        Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
+    }
+
+    fn open(&mut self, request: Request, arrived: Time) -> Piece {
+        let open = self.open.insert(Open { request, arrived, unanswered_bytes: request.length, failed: false });
+        Piece { open, offset: request.offset, length: request.length }
+    }
+
+    fn submit(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
+        let id = RequestId { connection: self.id, cookie: self.pieces.insert(piece) as u64 };
+        shared.inputs.push_back(Input::Request { id, request });
+    }
+
+    /// Puts a read's pieces into the outbox in order.
+    fn deliver(&mut self, piece: Piece, blocks: Vec<Block>) {
+        let open = &mut self.open[piece.open];
+        let end = open.request.offset + u64::from(open.request.length);
+        if piece.offset != end - u64::from(open.unanswered_bytes) {
+            self.early.insert(piece.offset, (piece, blocks));
+            return;
+        }
+        if piece.offset == open.request.offset {
+            self.outbox.push_header(|out| self.style.data_header(&open.request, out));
+        }
+        let mut next = Some((piece, blocks));
+        while let Some((piece, blocks)) = next {
+            self.outbox.push_data(piece.offset, piece.length, blocks);
+            open.unanswered_bytes -= piece.length;
+            next = self.early.remove(&(piece.offset + u64::from(piece.length)));
+        }
+    }
+
+    fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {
+        let Open { request, arrived, failed, .. } = self.open.remove(open);
+        stats.record(&request, now.since(arrived));
+        if failed {
+            self.refuse(request.cookie, Errno::IO, "the array could not be read", stats);
+        } else if request.command != Command::Read {
+            self.outbox.push_header(|out| self.style.done(request.cookie, out));
+        }
+    }
+
+    fn refuse(&mut self, cookie: u64, errno: Errno, message: &str, stats: &mut RequestStats) {
+        stats.errors += 1;
+        let mut reply = Vec::new();
+        self.style.error(cookie, errno, message, &mut reply);
+        self.outbox.push_error(reply);
+    }
+}
+
+impl Piece {
+    fn cost(self) -> usize {
+        cost(self.offset, self.length)
+    }
+
+    fn split(self) -> (Piece, Piece) {
+        let length = first_piece(self.offset, self.length);
+        let rest = Piece { offset: self.offset + u64::from(length), length: self.length - length, ..self };
+        (Piece { length, ..self }, rest)
+    }
+}
+
+/// Takes up to `length` bytes from the front.
+fn cut<'a>(bytes: &mut &'a [u8], length: usize) -> &'a [u8] {
+    let (front, rest) = bytes.split_at(length.min(bytes.len()));
+    *bytes = rest;
+    front
+}

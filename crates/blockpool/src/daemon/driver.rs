@@ -1,0 +1,253 @@
+//! The loop that owns the host and every established socket. A request is read, served, mirrored and answered here,
+//! without waking another thread.
+
+use super::clients::Clients;
+use super::clock::{self, Alarm};
+use super::errands::Errands;
+use super::mailbox::{Event, Mailbox};
+use super::metrics::Snapshot;
+use super::process;
+use blockpool_block::{ArrayResult, Incarnation, Map, Time};
+use blockpool_cluster::links::{HostStatus, Links};
+use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
+use blockpool_host::{Host, Input, Output};
+use blockpool_log::{DrainError, EtcdReply};
+use std::io;
+use std::time::Duration;
+use tokio::sync::oneshot;
+
+const MAILBOX_TOKEN: u64 = 0;
+const ALARM_TOKEN: u64 = 1;
+const FIRST_CLIENT_TOKEN: u64 = 2;
+const FIRST_LINK_TOKEN: u64 = 1 << 63;
+
+const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+
+enum Phase {
+    Serving,
+    /// With those who wait to hear that it has left.
+    Leaving(Vec<oneshot::Sender<()>>),
+    Left,
+    Exiting,
+}
+
+pub struct Driver {
+    host: Host,
+    clients: Clients,
+    links: Links,
+    errands: Errands,
+    mailbox: Mailbox,
+    poller: Poller,
+    alarm: Alarm,
+    buffers: Buffers,
+    phase: Phase,
+    drains: Map<u64, oneshot::Sender<Result<(), DrainError>>>,
+    next_drain_tag: u64,
+    next_tidy: Time,
+    about: About,
+}
+
+/// For the host's status.
+struct About {
+    name: String,
+    id: Incarnation,
+    memory_bytes: u64,
+    started: Time,
+    members: usize,
+}
+
+impl Driver {
+    /// Its own buffers come out of `config.memory_bytes`.
+    pub fn new(name: &str, config: blockpool_host::Config, mailbox: Mailbox, errands: Errands) -> io::Result<Driver> {
+        let (poller, alarm, now) = (Poller::new()?, Alarm::new()?, clock::now());
+        poller.add(&mailbox, MAILBOX_TOKEN)?;
+        poller.add(&alarm, ALARM_TOKEN)?;
+        let (id, memory_bytes) = (config.me, config.memory_bytes);
+        let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
+        Ok(Driver {
+            host: Host::new(blockpool_host::Config { memory_bytes: memory_bytes - buffer_bytes, ..config }, now),
+            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),
+            links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
+            errands,
+            mailbox,
+            poller,
+            alarm,
+            buffers: Buffers::default(),
+            phase: Phase::Serving,
+            drains: Map::default(),
+            next_drain_tag: 0,
+            next_tidy: now + TIDY_INTERVAL,
+            about: About { name: name.into(), id, memory_bytes: memory_bytes as u64, started: now, members: 0 },
+        })
+    }
+
+    /// Until [`Event::Exit`].
+    pub fn run(&mut self) -> io::Result<()> {
+        let mut found = Readiness::default();
+        while !matches!(self.phase, Phase::Exiting) {
+            self.settle();
+            let may_sleep = self.keep_time()?;
+            self.poller.wait(&mut found, may_sleep)?;
+            for (token, ready) in found.iter() {
+                self.handle_ready(token, ready);
+                self.exchange_with_host();
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_ready(&mut self, token: u64, ready: Interest) {
+        match token {
+            MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
+            ALARM_TOKEN => self.alarm.acknowledge(),
+            FIRST_LINK_TOKEN.. => self.links.handle_ready(token, ready, &mut self.buffers),
+            _ => self.clients.handle_ready(token, ready, &mut self.buffers),
+        }
+    }
+
+    /// Writes what the turn produced, with one system call for each socket. Links go first: their answers take longest.
+    fn settle(&mut self) {
+        loop {
+            self.exchange_with_host();
+            self.links.flush();
+            while let Some(dial) = self.links.poll_dial() {
+                self.errands.dial(dial);
+            }
+            if !self.clients.flush() && !self.links.has_input() {
+                return;
+            }
+        }
+    }
+
+    /// Gives the host its timeout if that is due, and otherwise sets the alarm. Says whether the loop may sleep.
+    fn keep_time(&mut self) -> io::Result<bool> {
+        let now = clock::now();
+        if self.next_tidy <= now {
+            self.next_tidy = now + TIDY_INTERVAL;
+            self.links.forget_idle_routes();
+            self.drains.retain(|_, operator| !operator.is_closed());
+        }
+        if self.host.poll_timeout().is_some_and(|due| due <= now) {
+            self.host.handle(now, Input::Timeout);
+            self.settle();
+        }
+        let deadline = self.host.poll_timeout().map_or(self.next_tidy, |due| due.min(self.next_tidy));
+        if deadline <= now {
+            return Ok(false);
+        }
+        self.alarm.ring_by(deadline).map(|()| true)
+    }
+
+    fn exchange_with_host(&mut self) {
+        loop {
+            let mut now = None;
+            while let Some(input) = self.links.poll_input().or_else(|| self.clients.poll_input()) {
+                // All of these were received before the first is handled, as R9 needs.
+                self.host.handle(*now.get_or_insert_with(clock::now), input);
+            }
+            while let Some(output) = self.host.poll_output() {
+                self.carry_out(output);
+            }
+            if now.is_none() {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Reply { id, reply } => self.clients.handle_reply(id, reply),
+            Output::Close { connection } => self.clients.close(connection),
+            Output::Send { to, message } => self.links.send(to, message),
+            Output::Array { tag, op } => self.errands.array(tag, op),
+            Output::Etcd { tag, op } => self.errands.etcd(tag, op),
+            Output::Drained { tag, result } => {
+                if let Some(operator) = self.drains.remove(&tag) {
+                    let _ = operator.send(result);
+                }
+            }
+            Output::Left => {
+                if let Phase::Leaving(waiting) = &mut self.phase {
+                    waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or(()));
+                    self.phase = Phase::Left;
+                }
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Client(stream, client) if matches!(self.phase, Phase::Serving) => {
+                if let Err(error) = self.clients.add(stream, client, &mut self.buffers) {
+                    tracing::warn!(%error, "turning a client away");
+                }
+            }
+            Event::Client(..) => {}
+            Event::Dialled(dial, outcome) => {
+                self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), &mut self.buffers);
+            }
+            Event::Answered(greeted) => self.links.handle_answered(*greeted, &mut self.buffers),
+            Event::Members(members) => {
+                self.about.members = members.len();
+                self.tell_host(Input::Members(members));
+            }
+            Event::Array { tag, outcome } => {
+                let result = ArrayResult::from(outcome);
+                self.errands.stats.array_errors += u64::from(result.is_err());
+                self.tell_host(Input::Array { tag, result });
+            }
+            Event::Etcd { tag, reply } => {
+                self.errands.stats.etcd_failures += u64::from(matches!(reply, EtcdReply::Unknown));
+                self.tell_host(Input::Etcd { tag, reply });
+            }
+            Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
+            Event::Drain(disk, operator) => {
+                self.next_drain_tag += 1;
+                self.drains.insert(self.next_drain_tag, operator);
+                self.tell_host(Input::Drain { tag: self.next_drain_tag, disk });
+            }
+            Event::Leave(waiter) => self.leave(waiter),
+            Event::Exit => self.phase = Phase::Exiting,
+        }
+    }
+
+    fn tell_host(&mut self, input: Input) {
+        self.host.handle(clock::now(), input);
+    }
+
+    fn leave(&mut self, waiter: oneshot::Sender<()>) {
+        match &mut self.phase {
+            Phase::Serving => {
+                self.phase = Phase::Leaving(vec![waiter]);
+                self.clients.close_all();
+                self.exchange_with_host();
+                self.tell_host(Input::Leave);
+            }
+            Phase::Leaving(waiting) => waiting.push(waiter),
+            Phase::Left | Phase::Exiting => waiter.send(()).unwrap_or(()),
+        }
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        let usage = process::usage();
+        let status = HostStatus {
+            name: self.about.name.clone(),
+            id: self.about.id,
+            version: env!("CARGO_PKG_VERSION").into(),
+            uptime: clock::now().since(self.about.started),
+            leaving: !matches!(self.phase, Phase::Serving),
+            members: self.about.members,
+            memory_bytes: self.about.memory_bytes,
+            rss_bytes: usage.rss_bytes,
+            clients: self.clients.count_by_export(),
+            host: self.host.status(),
+        };
+        Snapshot {
+            status,
+            usage,
+            clients: self.clients.stats(),
+            links: self.links.stats(),
+            errands: self.errands.stats,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! What the driver has the background thread do, because it takes milliseconds: the array, etcd and dialling.
+
+use super::addresses::Addresses;
+use super::mailbox::{Event, Mailbox};
+use blockpool_array::{Array, Operation, Outcome};
+use blockpool_block::{ArrayOp, Incarnation};
+use blockpool_cluster::etcd::Etcd;
+use blockpool_cluster::links::{self, Dial};
+use blockpool_log::EtcdOp;
+use rustls::ClientConfig;
+use std::sync::Arc;
+use tokio::runtime::Handle;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ErrandStats {
+    pub array_reads: u64,
+    pub array_writes: u64,
+    pub array_others: u64,
+    pub array_errors: u64,
+    pub etcd_failures: u64,
+}
+
+pub struct Errands {
+    pub me: Incarnation,
+    pub runtime: Handle,
+    pub mailbox: Mailbox,
+    pub array: Array,
+    pub etcd: Etcd,
+    pub addresses: Addresses,
+    pub tls: Arc<ClientConfig>,
+    pub stats: ErrandStats,
+}
+
+impl Errands {
+    pub fn array(&mut self, tag: u64, op: ArrayOp) {
+        match op {
+            ArrayOp::Read { .. } => self.stats.array_reads += 1,
+            ArrayOp::Write { .. } | ArrayOp::Discard { .. } => self.stats.array_writes += 1,
+            _ => self.stats.array_others += 1,
+        }
+        let (array, operation) = (self.array.clone(), Operation::from(op));
+        self.run(async move {
+            let outcome = array.run(operation).await;
+            if let Outcome::Failed(error) = &outcome {
+                tracing::warn!(%error, "the array failed a request");
+            }
+            Event::Array { tag, outcome }
+        });
+    }
+
+    pub fn etcd(&self, tag: u64, op: EtcdOp) {
+        let etcd = self.etcd.clone();
+        self.run(async move { Event::Etcd { tag, reply: etcd.execute(op).await } });
+    }
+
+    pub fn dial(&self, dial: Dial) {
+        let (me, addresses, tls) = (self.me, self.addresses.clone(), self.tls.clone());
+        self.run(async move {
+            if !dial.after.is_zero() {
+                tokio::time::sleep(dial.after).await;
+            }
+            let attempt = async { links::dial(tls, addresses.find(dial.peer).await?, me, dial.peer, dial.lane).await };
+            Event::Dialled(dial, attempt.await.map(Box::new))
+        });
+    }
+
+    fn run(&self, errand: impl Future<Output = Event> + Send + 'static) {
+        let mailbox = self.mailbox.clone();
+        self.runtime.spawn(async move { mailbox.post(errand.await) });
+    }
+}

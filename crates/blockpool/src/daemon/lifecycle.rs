@@ -1,0 +1,148 @@
+//! Joining the cluster, and leaving it.
+
+use super::addresses::Addresses;
+use super::catalog::Catalog;
+use super::driver::Driver;
+use super::errands::{ErrandStats, Errands};
+use super::listeners::Listeners;
+use super::mailbox::{Event, Mailbox};
+use super::reception::Reception;
+use super::{metrics, process};
+use crate::config::{Config, HostConfig};
+use blockpool_array::Array;
+use blockpool_block::{Incarnation, Member};
+use blockpool_cluster::etcd::{Etcd, EtcdError, LiveHost, Membership};
+use sd_notify::NotifyState;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
+/// Lets the operator who asked for an evacuation hear that it is done.
+const LAST_WORDS: Duration = Duration::from_millis(50);
+
+/// Returns once the host is a member and accepts clients.
+pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver> {
+    // All that a bad configuration can break comes first, because registering ends the membership of a running twin.
+    let credentials = config.credentials()?;
+    let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
+    let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
+    let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
+    let listeners = Listeners::bind(host)?;
+    process::prepare();
+
+    let etcd = until_etcd_answers(async || config.connect_etcd(&credentials).await).await?;
+    let register = async || etcd.register(&host.name, host.domain(), host.advertised(), config.replicas).await;
+    let me = until_etcd_answers(register).await?;
+    let membership = join(&etcd, me, host).await?;
+
+    let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
+    tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
+    let catalog = Catalog::new(etcd.clone());
+    let reception = Reception { mailbox: mailbox.clone(), catalog, evacuation: evacuation.clone() };
+    let mut nbd = JoinSet::new();
+    nbd.spawn(reception.clone().serve_nbd_unix(listeners.nbd_unix));
+    listeners.nbd_tcp.map(|listener| nbd.spawn(reception.clone().serve_nbd_tcp(listener, nbd_tls)));
+    listeners.metrics.map(|listener| tokio::spawn(metrics::serve(listener, mailbox.clone())));
+    tokio::spawn(reception.serve_port(listeners.port, port_tls, me));
+
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let departure = Departure { mailbox: mailbox.clone(), membership, nbd, nbd_socket: host.nbd_socket.clone() };
+    tokio::spawn(departure.when_asked(signals, evacuation));
+
+    let errands = Errands {
+        me,
+        runtime: tokio::runtime::Handle::current(),
+        mailbox: mailbox.clone(),
+        array: Array::for_host(&config.array, &host.name),
+        etcd,
+        addresses,
+        tls: dial_tls,
+        stats: ErrandStats::default(),
+    };
+    let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
+    let settings = blockpool_host::Config { me, replicas, memory_bytes, sharing, seed: rand::random() };
+    let driver = Driver::new(&host.name, settings, mailbox, errands)?;
+    tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
+    tell_systemd(NotifyState::Ready);
+    Ok(driver)
+}
+
+async fn until_etcd_answers<T>(attempt: impl AsyncFn() -> Result<T, EtcdError>) -> Result<T, EtcdError> {
+    loop {
+        match attempt().await {
+            Err(error @ EtcdError::Unreachable(_)) => tracing::warn!("waiting to start: {error}"),
+            outcome => return outcome,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result<Membership> {
+    let member = Member { id: me, domain: host.domain().into(), memory_bytes: host.memory, leaving: false };
+    let membership = etcd.join(LiveHost { member, name: host.name.clone(), address: host.advertised() });
+    membership.members().wait_for(|members| members.iter().any(|live| live.member.id == me)).await?;
+    Ok(membership)
+}
+
+async fn follow_members(mut members: watch::Receiver<Arc<Vec<LiveHost>>>, addresses: Addresses, mailbox: Mailbox) {
+    loop {
+        let hosts = members.borrow_and_update().clone();
+        hosts.iter().for_each(|live| addresses.learn(live.member.id, live.address));
+        mailbox.post(Event::Members(hosts.iter().map(|live| live.member.clone()).collect()));
+        if members.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+struct Departure {
+    mailbox: Mailbox,
+    membership: Membership,
+    nbd: JoinSet<()>,
+    nbd_socket: PathBuf,
+}
+
+impl Departure {
+    /// A second signal doesn't hurry it: what is still here may be the last copy of an acknowledged write.
+    async fn when_asked(mut self, [mut terminate, mut interrupt]: [Signal; 2], evacuation: Arc<Notify>) {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            () = evacuation.notified() => {}
+        }
+        tracing::info!("leaving: handing over or destaging all that this host holds");
+        tell_systemd(NotifyState::Stopping);
+        self.membership.set_leaving();
+        let _ = std::fs::remove_file(&self.nbd_socket);
+        self.nbd.shutdown().await;
+        while timeout(REMINDER_INTERVAL, self.mailbox.ask(Event::Leave)).await.is_err() {
+            self.say_what_remains().await;
+        }
+        tokio::join!(self.membership.leave(), sleep(LAST_WORDS));
+        tracing::info!("left");
+        self.mailbox.post(Event::Exit);
+    }
+
+    async fn say_what_remains(&self) {
+        let Some(snapshot) = self.mailbox.ask(Event::Snapshot).await else { return };
+        let blockpool_host::Status { log, disks, .. } = snapshot.status.host;
+        tracing::warn!(
+            disks = disks.len(),
+            log.dirty_bytes,
+            log.mirrored_bytes,
+            "still leaving; see `blockpool status`"
+        );
+    }
+}
+
+fn tell_systemd(state: NotifyState) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!(%error, "can't notify systemd");
+    }
+}

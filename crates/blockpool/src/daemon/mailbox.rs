@@ -1,0 +1,79 @@
+//! How the background thread reaches the thread that owns the host.
+
+use super::catalog::Opened;
+use super::metrics::Snapshot;
+use blockpool_array::Outcome;
+use blockpool_block::Member;
+use blockpool_cluster::links::{Dial, Greeted};
+use blockpool_cluster::socket::Established;
+use blockpool_log::{DrainError, EtcdReply, Revised};
+use blockpool_nbd::Negotiated;
+use rustix::event::{EventfdFlags, eventfd};
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+/// Each is the end of something that was asked for or accepted, so the mailbox needs no bound of its own.
+pub enum Event {
+    Client(Established, Negotiated<Opened>),
+    Dialled(Dial, io::Result<Box<Greeted>>),
+    Answered(Box<Greeted>),
+    Members(Vec<Member>),
+    Array {
+        tag: u64,
+        outcome: Outcome,
+    },
+    Etcd {
+        tag: u64,
+        reply: EtcdReply,
+    },
+    Snapshot(oneshot::Sender<Snapshot>),
+    Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
+    /// Answered once nothing depends on this host.
+    Leave(oneshot::Sender<()>),
+    Exit,
+}
+
+/// Readable while it holds events.
+#[derive(Clone)]
+pub struct Mailbox(Arc<(Mutex<Vec<Event>>, OwnedFd)>);
+
+impl Mailbox {
+    pub fn new() -> io::Result<Mailbox> {
+        Ok(Mailbox(Arc::new((Mutex::default(), eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))))
+    }
+
+    pub fn post(&self, event: Event) {
+        let mut events = self.events();
+        events.push(event);
+        let is_first = events.len() == 1;
+        drop(events);
+        if is_first {
+            rustix::io::write(self, &1u64.to_ne_bytes()).expect("the counter is far from full");
+        }
+    }
+
+    /// Gives `None` if the daemon is ending.
+    pub async fn ask<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> Event) -> Option<T> {
+        let (sender, answer) = oneshot::channel();
+        self.post(question(sender));
+        answer.await.ok()
+    }
+
+    pub fn take_all(&self) -> Vec<Event> {
+        // The bell is silenced first, so that an event posted meanwhile rings it again or is taken below.
+        let _ = rustix::io::read(self, &mut [0; 8]);
+        std::mem::take(&mut self.events())
+    }
+
+    fn events(&self) -> MutexGuard<'_, Vec<Event>> {
+        self.0.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl AsFd for Mailbox {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.1.as_fd()
+    }
+}

@@ -1,0 +1,170 @@
+//! Every metric's name and meaning.
+
+use super::Snapshot;
+use blockpool_block::BLOCK_BYTES;
+use blockpool_log::{DiskStatus, Throttled};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use std::fmt::Result;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+impl Collector for Snapshot {
+    fn encode(&self, encoder: DescriptorEncoder) -> Result {
+        let page = &mut Page(encoder);
+        self.requests(page)?;
+        self.pool(page)?;
+        self.log(page)?;
+        self.disks(page)?;
+        self.cluster(page)?;
+        self.process(page)
+    }
+}
+
+impl Snapshot {
+    fn requests(&self, page: &mut Page) -> Result {
+        let ops = self.clients.requests.by_op();
+        page.counters("requests", "Clients' requests", "op", ops.map(|(name, op)| (name, op.count)))?;
+        page.counters("request_bytes", "Bytes that clients asked for", "op", ops.map(|(name, op)| (name, op.bytes)))?;
+        page.counter("request_errors", "Requests that were refused or failed", self.clients.requests.errors)?;
+        page.gauge("clients", "NBD connections", self.status.clients.values().sum::<usize>() as f64)?;
+        let buffers = [("read", self.clients.read_buffer_bytes), ("write", self.clients.write_buffer_bytes)];
+        page.gauges("buffer_bytes", "Held by requests in flight", "op", buffers)?;
+        let help = "From a request's arrival to its reply";
+        let mut family = page.0.encode_descriptor("blockpool_request_seconds", help, None, MetricType::Histogram)?;
+        ops.iter().try_for_each(|(name, op)| {
+            let (seconds, buckets) = (op.time.as_secs_f64(), op.histogram());
+            family.encode_family(&[("op", *name)])?.encode_histogram::<NoLabelSet>(seconds, op.count, &buckets, None)
+        })
+    }
+
+    fn pool(&self, page: &mut Page) -> Result {
+        let (pool, log) = (&self.status.host.pool, &self.status.host.log);
+        let sources = [
+            ("local", pool.blocks_from_local),
+            ("remote", pool.blocks_from_remote),
+            ("array", pool.blocks_from_array + log.blocks_from_array),
+            ("zero", pool.blocks_zero),
+            ("log", log.blocks_from_log),
+        ];
+        let help = "Where reads were served from, in whole blocks";
+        page.counters("read_bytes", help, "source", sources.map(|(source, blocks)| (source, blocks * BLOCK)))?;
+        page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
+        page.gauge("kept_bytes", "Blocks whose one kept copy is here", pool.kept_bytes as f64)?;
+        page.gauge("local_copy_bytes", "Disposable copies of blocks kept elsewhere", pool.local_copy_bytes as f64)?;
+        page.gauge("map_bytes", "Images' maps", pool.map_bytes as f64)?;
+        page.gauge("directory_bytes", "This host's part of the directory", pool.directory_bytes as f64)?;
+        let read_blocks = pool.blocks_from_local + pool.blocks_from_remote + sources[2].1;
+        let help = "Blocks that clients read from the pool or the array, for each of them that the array had to serve";
+        page.gauge("dedup_ratio", help, read_blocks.max(1) as f64 / sources[2].1.max(1) as f64)
+    }
+
+    fn log(&self, page: &mut Page) -> Result {
+        let log = &self.status.host.log;
+        page.gauge("dirty_bytes", "Acknowledged and not yet flushed on the array", log.dirty_bytes as f64)?;
+        page.gauge("mirrored_bytes", "Dirty data held for other hosts", log.mirrored_bytes as f64)?;
+        page.gauge("pinned_bytes", "Dirty and mirrored data after deduplication", log.pinned_bytes as f64)?;
+        page.gauge("dirty_limit_bytes", "Writes wait when dirty data reaches this", log.dirty_limit_bytes as f64)?;
+        page.gauge("oldest_dirty_seconds", "The age of the oldest dirty block", log.oldest_dirty.as_secs_f64())?;
+        page.gauge("drain_estimate_seconds", "A drain at the recent pace", log.drain_estimate.as_secs_f64())?;
+        page.gauge("destage_ops_per_second", "The pace of destage", log.destage_ops_per_second)?;
+        let mirrored = [("content", log.blocks_mirrored_whole), ("fingerprint", log.blocks_mirrored_by_fingerprint)];
+        page.counters("mirrored_blocks", "Blocks sent to peers", "by", mirrored)?;
+        page.counter("written_blocks", "Blocks that clients wrote", log.blocks_written)?;
+        page.counter("destaged_blocks", "Blocks written to the array", log.blocks_destaged)?;
+        page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
+        page.counter("takeovers", "Disks taken over", log.takeovers)?;
+        page.counter("handovers", "Disks handed over", log.handovers)?;
+        page.counter("peers_replaced", "Times that a disk changed its peers", log.peers_replaced)?;
+        page.counter("array_sessions", "Sessions opened at the array", log.sessions_opened)
+    }
+
+    fn disks(&self, page: &mut Page) -> Result {
+        let count =
+            |test: &dyn Fn(&DiskStatus) -> bool| self.status.host.disks.iter().filter(|disk| test(disk)).count();
+        let waits = |disk: &DiskStatus| !disk.waits_to_seal.is_empty() || !disk.waits_to_fence.is_empty();
+        let states = [
+            ("serving", count(&|disk| disk.serving)),
+            ("recovering", count(&|disk| !disk.serving && !waits(disk))),
+            ("waiting", count(&waits)),
+            ("short_of_copies", count(&|disk| disk.short_of_copies)),
+        ];
+        page.gauges(
+            "disks",
+            "Disks that this host owns; one short of copies is in another state too",
+            "state",
+            states,
+        )?;
+        let reasons = [
+            ("heavy_writer", Throttled::HeavyWriter),
+            ("buffers_full", Throttled::BuffersFull),
+            ("peer_full", Throttled::PeerFull),
+            ("no_peers", Throttled::NoPeers),
+        ];
+        let throttled = reasons.map(|(name, reason)| (name, count(&|disk| disk.throttled == Some(reason))));
+        page.gauges("disks_throttled", "Disks whose writes are waiting", "reason", throttled)
+    }
+
+    fn cluster(&self, page: &mut Page) -> Result {
+        let (links, errands) = (&self.links, &self.errands);
+        page.gauge("members", "Hosts that this one believes alive, itself included", self.status.members as f64)?;
+        page.gauge("links", "Open connections with other hosts", links.open as f64)?;
+        let lanes = [("log", links.sent_log_bytes), ("pool", links.sent_pool_bytes)];
+        page.counters("link_sent_bytes", "Sent to other hosts", "lane", lanes)?;
+        page.counter("link_sent_messages", "Sent to other hosts", links.sent_messages)?;
+        page.counter("link_dropped_messages", "Dropped because a link was down or full", links.dropped_messages)?;
+        page.counter("link_failures", "Links that broke or could not be made", links.failures)?;
+        page.counter("etcd_ops", "Operations on disks' records and sessions", self.status.host.log.etcd_ops)?;
+        page.counter("etcd_failures", "Those of them that got no answer", errands.etcd_failures)?;
+        let ops = [("read", errands.array_reads), ("write", errands.array_writes), ("other", errands.array_others)];
+        page.counters("array_ops", "Requests to the array", "op", ops)?;
+        page.counter("array_errors", "Requests that the array failed", errands.array_errors)
+    }
+
+    fn process(&self, page: &mut Page) -> Result {
+        let usage = &self.usage;
+        page.gauge("memory_limit_bytes", "The configured memory", self.status.memory_bytes as f64)?;
+        page.gauge("uptime_seconds", "The age of this incarnation", self.status.uptime.as_secs_f64())?;
+        page.unprefixed_gauge("process_resident_memory_bytes", "Resident memory", usage.rss_bytes as f64)?;
+        page.unprefixed_gauge("process_resident_memory_max_bytes", "Its peak", usage.peak_rss_bytes as f64)?;
+        let mut cpu = page.0.encode_descriptor("process_cpu_seconds", "User and system", None, MetricType::Counter)?;
+        cpu.encode_counter::<NoLabelSet, _, u64>(&usage.cpu.as_secs_f64(), None)
+    }
+}
+
+/// Puts `blockpool_` before each name, and `_total` after a counter's.
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> Result {
+        let name = format!("blockpool_{name}");
+        self.0
+            .encode_descriptor(&name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    fn counters<const N: usize>(&mut self, name: &str, help: &str, label: &str, values: [(&str, u64); N]) -> Result {
+        let name = format!("blockpool_{name}");
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        values.iter().try_for_each(|(kind, value)| {
+            family.encode_family(&[(label, *kind)])?.encode_counter::<NoLabelSet, _, u64>(value, None)
+        })
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> Result {
+        self.unprefixed_gauge(&format!("blockpool_{name}"), help, value)
+    }
+
+    fn unprefixed_gauge(&mut self, name: &str, help: &str, value: f64) -> Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn gauges<const N: usize>(&mut self, name: &str, help: &str, label: &str, values: [(&str, usize); N]) -> Result {
+        let name = format!("blockpool_{name}");
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        values
+            .iter()
+            .try_for_each(|(kind, value)| family.encode_family(&[(label, *kind)])?.encode_gauge(&(*value as f64)))
+    }
+}

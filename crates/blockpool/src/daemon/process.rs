@@ -1,0 +1,46 @@
+//! The daemon's standing with the operating system.
+
+use rustix::mm::{MlockAllFlags, mlockall};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub rss_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+/// Keeps guests' data out of swap and core dumps, and allows a descriptor for every client and link.
+pub fn prepare() {
+    let files = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }) {
+        tracing::warn!(%error, "can't raise the limit on open files");
+    }
+    let no_dumps = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
+    if let Err(error) = no_dumps.and(set_dumpable_behavior(DumpableBehavior::NotDumpable)) {
+        tracing::warn!(%error, "can't turn core dumps off, so one could hold guests' data");
+    }
+    if let Err(error) = lock_memory() {
+        tracing::warn!(%error, "guests' data may be swapped out; grant CAP_IPC_LOCK or set LimitMEMLOCK=infinity");
+    }
+}
+
+/// Under a finite limit locking would succeed now, and make an allocation fail later with dirty data in memory. So
+/// such a limit is first lowered to nothing, which only a process that the limit doesn't bind gets past.
+fn lock_memory() -> rustix::io::Result<()> {
+    let maximum = getrlimit(Resource::Memlock).maximum;
+    setrlimit(Resource::Memlock, Rlimit { current: maximum.map(|_| 0), maximum })?;
+    mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)
+}
+
+pub fn usage() -> Usage {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let bytes = |field: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
+        value.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
+    };
+    let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    Usage { cpu, rss_bytes: bytes("VmRSS:"), peak_rss_bytes: bytes("VmHWM:") }
+}
