@@ -21,6 +21,8 @@ enum Command {
     Restart(cluster::cli::Restart),
     /// End every process of a lab
     Down(cluster::cli::Down),
+    /// Serve the stand-in array
+    Array(blockpool_lab::array::Options),
     /// List the scenarios that `run` knows
     Scenarios,
 }
@@ -30,6 +32,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(up) => up.run(),
         Command::Restart(restart) => restart.run(),
         Command::Down(down) => down.run(),
+        Command::Array(array) => array.run(),
         Command::Scenarios => Ok(()),
     }
 }

@@ -1,0 +1,155 @@
+//! The lab's own way into the array, to set a run up and to check it. Nothing here uses the budget or is counted.
+
+use super::layer::Base;
+use super::volumes::failed;
+use super::{Array, Counters};
+use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
+use anyhow::Context;
+use blockpool_array::Error;
+use blockpool_nbd::{Address, Client, Negotiation, Stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use tokio::sync::Mutex;
+
+/// Its data is an [`Order`], and its answer a `Result<_, Error>`, both in postcard's encoding.
+pub(super) const OPTION: u32 = u32::from_be_bytes(*b"bpl1");
+
+/// As many as surely fit one answer.
+const PAGE_BLOCKS: usize = 3000;
+
+/// Blocks, each with its pattern if it is generated content.
+type Page = Vec<(u64, Option<u64>)>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Order {
+    CreateImage {
+        volume: String,
+        seed: u64,
+        index: u32,
+    },
+    Clone {
+        volume: String,
+        from: String,
+    },
+    Counters,
+    Written {
+        volume: String,
+        from_block: u64,
+    },
+    /// Takes this connection's requests off the budget and the counters.
+    Unmetered,
+}
+
+/// A block's content.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Written {
+    Pattern(Pattern),
+    Bytes(Vec<u8>),
+}
+
+/// Clones share one connection, and take turns on it.
+#[derive(Clone)]
+pub struct Control {
+    address: Address,
+    negotiation: Arc<Mutex<Negotiation<Box<dyn Stream>>>>,
+}
+
+impl Control {
+    pub async fn connect(address: SocketAddr) -> anyhow::Result<Control> {
+        let address = Address::Tcp(address.to_string());
+        Ok(Control { negotiation: Arc::new(Mutex::new(negotiate(&address).await?)), address })
+    }
+
+    /// A volume whose content is generated when it is read.
+    pub async fn create_image(&self, volume: &str, Image { seed, index }: Image) -> anyhow::Result<()> {
+        self.order(Order::CreateImage { volume: volume.into(), seed, index }).await
+    }
+
+    pub async fn clone_volume(&self, volume: &str, from: &str) -> anyhow::Result<()> {
+        self.order(Order::Clone { volume: volume.into(), from: from.into() }).await
+    }
+
+    pub async fn counters(&self) -> anyhow::Result<Counters> {
+        self.order(Order::Counters).await
+    }
+
+    /// Every block written or discarded since the volume was made, in order. All others are as they were then.
+    pub async fn written(&self, volume: &str) -> anyhow::Result<Vec<(u64, Written)>> {
+        let mut blocks = Page::new();
+        loop {
+            let from_block = blocks.last().map_or(0, |(block, _)| block + 1);
+            let page: Page = self.order(Order::Written { volume: volume.into(), from_block }).await?;
+            blocks.extend(&page);
+            if page.len() < PAGE_BLOCKS {
+                break;
+            }
+        }
+        let client = self.open(volume).await?;
+        let read = |block: u64| {
+            let offset = block * BLOCK_BYTES as u64;
+            client.read(offset, (client.info().size_bytes - offset).min(BLOCK_BYTES as u64) as u32)
+        };
+        let reads: Vec<_> =
+            blocks.into_iter().map(|(block, pattern)| (block, pattern.ok_or_else(|| read(block)))).collect();
+        let mut written = Vec::with_capacity(reads.len());
+        for (block, pattern) in reads {
+            written.push(match pattern {
+                Ok(pattern) => (block, Written::Pattern(Pattern(pattern))),
+                Err(read) => (block, Written::Bytes(read.await?.into())),
+            });
+        }
+        Ok(written)
+    }
+
+    /// A client whose requests take no time.
+    pub async fn open(&self, volume: &str) -> anyhow::Result<Client> {
+        let mut negotiation = negotiate(&self.address).await?;
+        ask::<()>(&mut negotiation, Order::Unmetered).await?;
+        let (stream, info) = negotiation.go(volume).await?;
+        Ok(Client::new(stream, info))
+    }
+
+    async fn order<T: DeserializeOwned>(&self, order: Order) -> anyhow::Result<T> {
+        ask(&mut *self.negotiation.lock().await, order).await
+    }
+}
+
+async fn negotiate(address: &Address) -> anyhow::Result<Negotiation<Box<dyn Stream>>> {
+    let stream = address.connect().await.with_context(|| format!("can't reach the array at {address}"))?;
+    Ok(Negotiation::start(stream).await?)
+}
+
+async fn ask<T: DeserializeOwned>(negotiation: &mut Negotiation<Box<dyn Stream>>, order: Order) -> anyhow::Result<T> {
+    let answer = negotiation.extension(OPTION, &postcard::to_stdvec(&order)?).await?;
+    Ok(postcard::from_bytes::<Result<T, Error>>(&answer)??)
+}
+
+impl Array {
+    pub(super) fn obey(&self, order: Order) -> postcard::Result<Vec<u8>> {
+        use postcard::to_stdvec as encode;
+        match order {
+            Order::CreateImage { volume, seed, index } => {
+                encode(&self.volumes.create(&volume, IMAGE_BYTES, Base::Generated { seed, index }))
+            }
+            Order::Clone { volume, from } => encode(&self.volumes.clone_volume(&volume, &from)),
+            Order::Counters => encode(&Ok::<_, Error>(self.counters())),
+            Order::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
+            Order::Unmetered => encode(&Ok::<_, Error>(())),
+        }
+    }
+
+    fn written(&self, volume: &str, from_block: u64) -> Result<Page, Error> {
+        let page = self.volumes.get(volume)?.view(|volume| {
+            let (mut blocks, mut bytes) = (volume.written(), [0; BLOCK_BYTES]);
+            blocks.remove_range(..from_block);
+            let recognise = |block| {
+                volume.read(block * BLOCK_BYTES as u64, &mut bytes, |_, _| {})?;
+                Ok((block, Pattern::recognise(&bytes).map(|pattern| pattern.0)))
+            };
+            blocks.iter().take(PAGE_BLOCKS).map(recognise).collect()
+        });
+        page.map_err(failed)
+    }
+}

@@ -1,0 +1,131 @@
+//! The stand-in array: one NBD server with a fixed budget of ops a second, thin clones, and sessions that can be
+//! fenced. It knows nothing of versions or fingerprints.
+//!
+//! It stands in for an array's behaviour, not its durability: a flush survives the end of the process, but is not
+//! synced to this machine's disk.
+
+mod budget;
+mod connection;
+mod control;
+mod counters;
+mod layer;
+mod sessions;
+mod volume;
+mod volumes;
+
+pub use control::{Control, Written};
+pub use counters::{Count, Counters};
+
+use anyhow::{Context, ensure};
+use budget::Budget;
+use bytesize::ByteSize;
+use counters::Meter;
+use sessions::Sessions;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use volumes::Volumes;
+
+/// Thousands of desktops may connect in the same moment.
+const BACKLOG: u32 = 4096;
+const MAX_THREADS: usize = 6;
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Options {
+    /// Where to serve NBD
+    #[arg(long, default_value = "127.0.0.1:10809")]
+    pub listen: SocketAddr,
+    /// Where to serve Prometheus metrics
+    #[arg(long)]
+    pub metrics: Option<SocketAddr>,
+    /// The folder that holds the volumes
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Ops a second, shared by all clients. Each started 64 KiB of a read or write is one, as is any other request
+    #[arg(long, default_value_t = 20_000.0)]
+    pub iops: f64,
+    /// The least time that a request takes
+    #[arg(long, default_value = "5ms", value_parser = humantime::parse_duration)]
+    pub latency: Duration,
+    /// Bytes a second, read and written together
+    #[arg(long)]
+    pub bandwidth: Option<ByteSize>,
+    /// How many ops of the budget each op of a write uses
+    #[arg(long, default_value_t = 1.0)]
+    pub write_cost: f64,
+    /// Lose most unflushed writes when the process ends
+    #[arg(long)]
+    pub volatile_cache: bool,
+    /// Store a block of the lab's generated content as its pattern, after checking all its bytes
+    #[arg(long)]
+    pub store_patterns: bool,
+}
+
+/// What all connections share.
+struct Array {
+    volumes: Volumes,
+    sessions: Sessions,
+    budget: Budget,
+    meter: Meter,
+}
+
+impl Options {
+    /// Serves until the process is ended.
+    pub fn run(self) -> anyhow::Result<()> {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        runtime.block_on(async {
+            println!("serving NBD on {}", self.start()?);
+            std::future::pending().await
+        })
+    }
+
+    /// Serves for as long as the current runtime lives. Gives the NBD address.
+    pub fn start(&self) -> anyhow::Result<SocketAddr> {
+        ensure!(self.iops >= 1.0, "--iops must be at least 1");
+        ensure!((1.0..=1000.0).contains(&self.write_cost), "--write-cost must be between 1 and 1000");
+        ensure!(self.bandwidth != Some(ByteSize(0)), "--bandwidth must be more than 0");
+        let volumes = Volumes::load(self).with_context(|| format!("can't use {}", self.dir.display()))?;
+        let (sessions, budget, meter) = (Sessions::default(), Budget::new(self), Meter::default());
+        let array = Arc::new(Array { volumes, sessions, budget, meter });
+        let address = serve(self.listen, array.clone(), connection::serve)?;
+        self.metrics.map(|address| serve(address, array, counters::serve)).transpose()?;
+        Ok(address)
+    }
+}
+
+fn serve<F>(
+    address: SocketAddr,
+    array: Arc<Array>,
+    handle: fn(TcpStream, Arc<Array>) -> F,
+) -> anyhow::Result<SocketAddr>
+where
+    F: Future<Output = std::io::Result<()>> + Send + 'static,
+{
+    let listener = listen(address).with_context(|| format!("can't listen on {address}"))?;
+    let address = listener.local_addr()?;
+    tokio::spawn(async move {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => drop(tokio::spawn(handle(stream, array.clone()))),
+                Err(error) => {
+                    eprintln!("can't accept a connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    });
+    Ok(address)
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
