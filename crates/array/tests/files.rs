@@ -1,0 +1,131 @@
+//! The back end for files. Several `Array`s on one folder stand for several hosts.
+
+use blockpool_array::{Array, ArrayConfig, Error, FenceConfig};
+use blockpool_block::{METADATA_VOLUME, SessionId};
+use bytes::Bytes;
+use std::time::Duration;
+use tempfile::TempDir;
+
+/// Not in /tmp, which may have no direct I/O.
+fn folder() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
+    Array::for_host(&ArrayConfig::Files { directory: folder.path().into(), fence }, name)
+}
+
+/// An agent that notes its input, and ends with this code.
+fn agent(folder: &TempDir, code: u8, grace_seconds: u64) -> Option<FenceConfig> {
+    let script = format!("cat >>{}/.agent; exit {code}", folder.path().display());
+    let hosts = [("a".into(), [("plug".into(), "7".into())].into())].into();
+    let options = [("ip".into(), "pdu".into())].into();
+    Some(FenceConfig { command: vec!["sh".into(), "-c".into(), script], grace_seconds, options, hosts })
+}
+
+fn agent_input(folder: &TempDir) -> String {
+    std::fs::read_to_string(folder.path().join(".agent")).unwrap_or_default()
+}
+
+async fn session_of_dead_host(folder: &TempDir, name: &str) -> SessionId {
+    let session = host(folder, name, None).open_session().await.unwrap();
+    // The lock goes when the host's last thread does.
+    std::fs::File::open(folder.path().join(format!(".sessions/{:016x}/holder", session.0))).unwrap().lock().unwrap();
+    session
+}
+
+fn bytes(length: usize, byte: u8) -> Bytes {
+    vec![byte; length].into()
+}
+
+#[tokio::test]
+async fn volumes_are_plain_files_of_any_size() {
+    let folder = folder();
+    let array = host(&folder, "a", None);
+    let session = array.open_session().await.unwrap();
+    array.create("disk", 3 * 4096 + 100).await.unwrap();
+    array.write(session, "disk", 0, bytes(4 * 4096, 1)).await.unwrap();
+    array.clone_volume("copy", "disk").await.unwrap();
+    array.discard(session, "disk", 2 * 4096, 2 * 4096).await.unwrap();
+    array.flush(session, "disk").await.unwrap();
+    assert!(std::fs::read(folder.path().join("disk")).unwrap() == [bytes(8192, 1), bytes(4196, 0)].concat());
+    assert!(array.read("copy", 8192, 8192).await.unwrap() == [bytes(4196, 1), bytes(3996, 0)].concat());
+    assert_eq!(array.read("disk", 8190, 3).await.unwrap(), [1, 1, 0][..]);
+    assert!(array.write(session, "disk", 4 * 4096, bytes(4096, 1)).await.is_err());
+
+    assert_eq!(array.create("disk", 1).await, Err(Error::Exists("disk".into())));
+    assert_eq!(array.size("../disk").await, Err(Error::BadName("../disk".into())));
+    assert_eq!(array.read(METADATA_VOLUME, 1 << 30, 4096).await.unwrap(), bytes(4096, 0));
+    assert_eq!(array.list().await.unwrap(), ["copy", "disk"]);
+}
+
+#[tokio::test]
+async fn a_reused_name_means_the_new_file_on_every_host() {
+    let folder = folder();
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", None));
+    a.create("disk", 4096).await.unwrap();
+    a.store("disk", 0, bytes(4096, 1)).await.unwrap();
+    b.delete("disk").await.unwrap();
+    b.create("disk", 4096).await.unwrap();
+    assert_eq!(a.read("disk", 0, 4096).await.unwrap(), bytes(4096, 0));
+}
+
+#[tokio::test]
+async fn a_live_host_gives_its_session_up_and_nothing_lands_afterwards() {
+    let folder = folder();
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", agent(&folder, 0, 600)));
+    a.create("disk", 8 << 20).await.unwrap();
+    let (old, new) = (a.open_session().await.unwrap(), b.open_session().await.unwrap());
+    let writer = tokio::spawn(async move {
+        loop {
+            if let Err(error) = a.write(old, "disk", 0, bytes(8 << 20, 1)).await {
+                return (error, a);
+            }
+        }
+    });
+    b.fence(old).await.unwrap();
+    b.write(new, "disk", (8 << 20) - 4096, bytes(4096, 2)).await.unwrap();
+    let (error, a) = tokio::time::timeout(Duration::from_secs(60), writer).await.unwrap().unwrap();
+    assert_eq!((error, a.flush(old, "disk").await), (Error::Fenced, Err(Error::Fenced)));
+    assert_eq!(b.read("disk", (8 << 20) - 4096, 4096).await.unwrap(), bytes(4096, 2));
+    assert_eq!((a.fence(old).await, agent_input(&folder)), (Ok(()), String::new()));
+}
+
+#[tokio::test]
+async fn a_silent_host_is_fenced_only_by_an_agent_that_succeeds() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let advice = host(&folder, "b", None).fence(session).await.unwrap_err().to_string();
+    assert!(advice.contains("blockpool fence a --powered-off"), "{advice}");
+    assert!(host(&folder, "b", agent(&folder, 1, 0)).fence(session).await.is_err());
+    assert!(host(&folder, "b", agent(&folder, 0, 0)).fence(SessionId(1)).await.is_err());
+
+    let b = host(&folder, "b", agent(&folder, 0, 0));
+    assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
+    assert_eq!(agent_input(&folder), "action=off\nip=pdu\nnodename=a\nplug=7\n".repeat(2));
+}
+
+#[tokio::test]
+async fn a_rebooted_host_settles_its_earlier_session_and_is_not_powered_off() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let holder = folder.path().join(format!(".sessions/{:016x}/holder", session.0));
+    let machine = std::fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    // A machine with no identity can't tell a reboot from a namesake, which leaves the restart of the process.
+    if !machine.trim().is_empty() {
+        std::fs::write(holder, format!("a\n{}\nan earlier boot\n", machine.trim())).unwrap();
+    }
+    let _restarted = host(&folder, "a", None);
+    host(&folder, "b", agent(&folder, 0, 60)).fence(session).await.unwrap();
+    assert_eq!(agent_input(&folder), "");
+}
+
+#[tokio::test]
+async fn a_host_never_powers_itself_off_or_vouches_for_another_machine() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let holder = folder.path().join(format!(".sessions/{:016x}/holder", session.0));
+    std::fs::write(holder, "a\nanother machine\nanother boot\n").unwrap();
+    assert!(host(&folder, "a", agent(&folder, 0, 0)).fence(session).await.is_err());
+    assert_eq!(agent_input(&folder), "");
+}
