@@ -1,1 +1,103 @@
-//! The operator's commands, as functions.
+//! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
+
+mod create;
+mod drain;
+mod fleet;
+mod hosts;
+mod list;
+mod remove;
+mod reopen;
+mod scan;
+mod status;
+
+pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
+pub use remove::{Kind, Removal};
+pub use status::{HostRow, HostState, Problem, Severity, Status, Totals};
+
+use crate::config::Config;
+use anyhow::{Result, anyhow, bail};
+use blockpool_array::Array;
+use blockpool_block::Image;
+use blockpool_cluster::etcd::{Etcd, Named, StoredRecord};
+use fleet::Fleet;
+use indicatif::{ProgressBar, ProgressStyle};
+
+pub struct Operator {
+    etcd: Etcd,
+    array: Array,
+    fleet: Fleet,
+    /// N as configured here, for as long as no host has set it in etcd.
+    replicas: usize,
+    shows_progress: bool,
+}
+
+impl Operator {
+    pub async fn connect(config: &Config) -> Result<Operator> {
+        let credentials = config.credentials()?;
+        let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &credentials).await?;
+        let fleet = Fleet::new(etcd.clone(), credentials);
+        Ok(Operator { etcd, array: Array::new(&config.array), fleet, replicas: config.replicas, shows_progress: false })
+    }
+
+    /// Long commands draw a bar on standard error, if that is a terminal.
+    pub fn with_progress(self) -> Operator {
+        Operator { shows_progress: true, ..self }
+    }
+
+    async fn disk(&self, name: &str) -> Result<StoredRecord> {
+        match self.etcd.name(name).await?.map(|name| name.named) {
+            Some(Named::Disk(id)) => self.etcd.record(id).await?.ok_or_else(|| no_such_disk(name)),
+            Some(Named::Image(_)) => bail!("{name} is an image, not a disk"),
+            Some(Named::Claimed(_)) | None => Err(no_such_disk(name)),
+        }
+    }
+
+    async fn image(&self, name: &str) -> Result<Image> {
+        match self.etcd.name(name).await?.map(|name| name.named) {
+            Some(Named::Image(image)) => Ok(image),
+            Some(Named::Disk(_)) => bail!("{name} is a disk, not an image; see `blockpool image list`"),
+            Some(Named::Claimed(_)) | None => bail!("there is no image named {name:?}; see `blockpool image list`"),
+        }
+    }
+
+    async fn agreed_replicas(&self) -> Result<usize> {
+        Ok(self.etcd.replicas().await?.unwrap_or(self.replicas))
+    }
+
+    fn byte_bar(&self, verb: &'static str, bytes: u64) -> ProgressBar {
+        self.bar(verb, bytes, "{prefix} [{wide_bar}] {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left")
+    }
+
+    fn disk_bar(&self, verb: &'static str, disks: usize) -> ProgressBar {
+        self.bar(verb, disks as u64, "{prefix} [{wide_bar}] {pos}/{len} disks{msg}")
+    }
+
+    fn bar(&self, verb: &'static str, length: u64, template: &str) -> ProgressBar {
+        if !self.shows_progress {
+            return ProgressBar::hidden();
+        }
+        let style = ProgressStyle::with_template(template).expect("the templates are valid").progress_chars("=> ");
+        ProgressBar::new(length).with_style(style).with_prefix(verb)
+    }
+}
+
+fn no_such_disk(name: &str) -> anyhow::Error {
+    anyhow!("there is no disk named {name:?}; see `blockpool disk list`")
+}
+
+/// A command on many disks does all that it can, and fails with one line.
+fn first_failure(results: Vec<Result<()>>) -> Result<()> {
+    let mut failures = results.into_iter().filter_map(Result::err);
+    let Some(first) = failures.next() else { return Ok(()) };
+    match failures.count() {
+        0 => Err(first),
+        others => bail!("{first:#} (and {others} more failed)"),
+    }
+}
+
+/// "a, b, c and 7 more".
+fn some_of<T: AsRef<str>>(names: &[T]) -> String {
+    const SHOWN: usize = 5;
+    let shown = names.iter().take(SHOWN).map(T::as_ref).collect::<Vec<_>>().join(", ");
+    if names.len() > SHOWN { format!("{shown} and {} more", names.len() - SHOWN) } else { shown }
+}

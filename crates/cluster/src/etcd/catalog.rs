@@ -3,7 +3,7 @@
 //! A command first claims a name, then works on the array, then publishes the name or frees it. So a command that is
 //! interrupted leaves a claim, and never an export that is half made.
 
-use super::client::{decode, delete, encode, get, put, unchanged};
+use super::client::{decode, delete, encode, get, get_all, put, unchanged};
 use super::{Etcd, EtcdError, StoredRecord, keys};
 use blockpool_block::{DiskId, Image, ImageId};
 use blockpool_host::Export;
@@ -48,6 +48,13 @@ pub struct Name {
 pub struct Claimed {
     pub name: String,
     pub claim: Claim,
+}
+
+/// The metadata volume's slots as they were read.
+pub struct Slots {
+    /// Each with the image that its disk began as.
+    pub used: BTreeMap<u32, ImageId>,
+    revision: i64,
 }
 
 impl Claimed {
@@ -107,9 +114,9 @@ impl Etcd {
         self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
-    /// The slots in use, each with the image that its disk began as.
-    pub async fn slots(&self) -> Result<BTreeMap<u32, ImageId>, EtcdError> {
-        self.list(keys::SLOTS).await?.iter().map(decode).collect()
+    pub async fn slots(&self) -> Result<Slots, EtcdError> {
+        let outcome = self.read(vec![get_all(keys::SLOTS)]).await?;
+        Ok(Slots { used: outcome.all(0).iter().map(decode).collect::<Result<_, _>>()?, revision: outcome.revision })
     }
 
     /// Gives `None` if the name is taken.
@@ -133,7 +140,19 @@ impl Etcd {
         self.claim_when(name, Claim::new(delete_volume, Some(slot)), when, vec![take_slot]).await
     }
 
-    /// Takes the name of an image, or another command's claim. Gives `None` if it has changed since it was read.
+    /// Takes an image's name. Gives `None` if that has changed since it was read, or a slot has been claimed.
+    pub async fn claim_image(
+        &self,
+        name: &Name,
+        delete_volume: bool,
+        slots: &Slots,
+    ) -> Result<Option<Claimed>, EtcdError> {
+        let no_new_slot = Compare::mod_revision(keys::SLOTS, CompareOp::Less, slots.revision + 1).with_prefix();
+        self.claim_when(&name.name, Claim::new(delete_volume, None), vec![name.is_unchanged(), no_new_slot], vec![])
+            .await
+    }
+
+    /// Takes another command's claim. Gives `None` if it has changed since it was read.
     pub async fn reclaim(&self, name: &Name, claim: Claim) -> Result<Option<Claimed>, EtcdError> {
         self.claim_when(&name.name, claim, vec![name.is_unchanged()], vec![]).await
     }
@@ -157,6 +176,10 @@ impl Etcd {
         let key = keys::record(record.id);
         let when = vec![claimed.is_held(), unchanged(&key, 0)];
         self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, self.stamp(record))]).await
+    }
+
+    pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
+        Ok(self.txn(vec![claimed.is_held()], vec![], vec![]).await?.held)
     }
 
     /// Frees the name and its slot, if the claim still stands.

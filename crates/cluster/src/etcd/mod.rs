@@ -10,7 +10,7 @@ mod membership;
 mod records;
 mod registry;
 
-pub use catalog::{Claim, Claimed, Name, Named};
+pub use catalog::{Claim, Claimed, Name, Named, Slots};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership};

@@ -15,6 +15,8 @@ pub struct HostEntry {
     pub domain: String,
     pub address: SocketAddr,
     pub replicas: usize,
+    /// The operator has said that it is gone for good. Records may still name it.
+    pub retired: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -42,7 +44,7 @@ impl Etcd {
             // The clock keeps runs rising even if etcd was restored and has forgotten some.
             let run = before.map_or(0, |before| before.inner.id.run + 1).max(unix_seconds());
             let id = Incarnation { host, run };
-            let entry = HostEntry { id, name: name.into(), domain: domain.into(), address, replicas };
+            let entry = HostEntry { id, name: name.into(), domain: domain.into(), address, replicas, retired: false };
             let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
             if self.txn(when, vec![put(&key, self.stamp(entry)), delete(&keys::member(host))], vec![]).await?.held {
                 return Ok(id);
@@ -61,6 +63,17 @@ impl Etcd {
             entry: stamped.inner,
         };
         self.list(keys::HOSTS).await?.iter().map(|stored| decode(stored).map(registered)).collect()
+    }
+
+    /// Whether it had not started again since this entry was read.
+    pub async fn retire(&self, entry: &HostEntry) -> Result<bool, EtcdError> {
+        let key = keys::host(entry.id.host);
+        let outcome = self.read(vec![get(&key)]).await?;
+        let Some(stored) = outcome.first(0) else { return Ok(false) };
+        let mut stamped: Stamped<HostEntry> = decode(stored)?;
+        stamped.inner.retired = true;
+        let (when, retire) = (unchanged(&key, stored.mod_revision()), put(&key, encode(&stamped)));
+        Ok(stamped.inner.id == entry.id && self.txn(vec![when], vec![retire], vec![]).await?.held)
     }
 
     /// N, once a host has registered.

@@ -1,0 +1,259 @@
+//! The grammar of the command line. Its comments are the help text and the manual.
+
+use blockpool_cluster::tls;
+use bytesize::ByteSize;
+use clap::{Parser, Subcommand, ValueEnum};
+use std::path::PathBuf;
+
+/// A pooled, deduplicated cache between virtual machines and their storage array
+///
+/// Every hypervisor runs `blockpool host`, and offers every image and disk as an NBD export of that name. Reads come
+/// from the memory of all hosts, and writes are acknowledged once they are in the memory of this host and N others.
+/// A disk is a plain volume on the array, and after `blockpool drain` that volume holds all that was written.
+#[derive(Parser)]
+#[command(name = "blockpool", version)]
+pub struct Cli {
+    /// The configuration file
+    #[arg(long, global = true, value_name = "FILE", env = "BLOCKPOOL_CONFIG", hide_env_values = true)]
+    #[arg(default_value = crate::config::DEFAULT_PATH)]
+    pub config: PathBuf,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run the daemon, one per hypervisor
+    ///
+    /// On SIGTERM it hands over or destages all that it holds, and then ends.
+    Host,
+    /// Show hosts, hit rates, dirty data, and whatever needs attention
+    ///
+    /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used, and 3 if it can't tell.
+    Status {
+        /// Keep it live, with hit rates since the last refresh
+        #[arg(long)]
+        watch: bool,
+        /// Print JSON; with --watch, one line for each refresh
+        #[arg(long)]
+        json: bool,
+    },
+    #[command(flatten)]
+    Cluster(ClusterCommand),
+    /// Make the cluster's certificates
+    #[command(subcommand)]
+    Ca(CaCommand),
+    /// Write the manual pages into a folder
+    #[command(hide = true)]
+    Manual { dir: PathBuf },
+    /// Print a shell's completion script
+    Completions {
+        /// Which shell
+        shell: clap_complete::Shell,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Manage images: volumes that never change again
+    #[command(subcommand)]
+    Image(ImageCommand),
+    /// Manage disks: writable volumes
+    #[command(subcommand)]
+    Disk(DiskCommand),
+    /// Flush on the array all that has been acknowledged so far
+    ///
+    /// Clients go on working meanwhile. It fails if one of the disks is waiting, after draining the others.
+    Drain {
+        /// Which disks; all of them if none is named
+        #[arg(value_name = "DISK")]
+        disks: Vec<String>,
+    },
+    /// Move all that a host holds elsewhere, and end its daemon
+    ///
+    /// Once this returns, the host can be powered off. Starting the daemon brings it back.
+    Evacuate {
+        /// The host's name
+        host: String,
+        /// Go ahead although it has clients, and close their connections
+        #[arg(long)]
+        disconnect: bool,
+    },
+    /// Stop missing a host that is gone for good
+    Forget {
+        /// The host's name
+        host: String,
+    },
+    /// Vouch that a dead host can't write to the array any more
+    ///
+    /// Where the array can't be fenced, a dead host's disks wait for this. If the host has started again since, this
+    /// speaks only of its earlier runs.
+    Fence {
+        /// The host's name
+        host: String,
+        /// It is off, or has been. If that is not so, its old writes may land on top of newer ones
+        #[arg(long)]
+        powered_off: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ImageCommand {
+    /// Copy a raw file to the array as an image
+    Import {
+        /// The new image's name, and its volume's
+        name: String,
+        /// A file or a block device
+        file: PathBuf,
+    },
+    /// Take a volume on the array as an image, without copying it
+    ///
+    /// Nothing may write to the volume afterwards.
+    Adopt {
+        /// The volume's name
+        name: String,
+    },
+    /// List the images
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete an image and its volume; refused while it has clones or clients
+    Delete {
+        /// The image's name
+        name: String,
+    },
+    /// Forget an image and keep its volume; refused while it has clones or clients
+    Release {
+        /// The image's name
+        name: String,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum DiskCommand {
+    /// Make an empty disk
+    Create {
+        /// The new disk's name, and its volume's
+        name: String,
+        /// Such as 40GiB
+        #[arg(long)]
+        size: ByteSize,
+    },
+    /// Make disks that begin as an image
+    Clone {
+        /// The new disks' names
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+        /// The image's name
+        #[arg(long, value_name = "IMAGE")]
+        from: String,
+    },
+    /// Take a volume on the array as a disk, without copying it
+    ///
+    /// Stop whatever uses the volume first. From then on, write to it only through blockpool.
+    Adopt {
+        /// The volume's name
+        name: String,
+        /// Read the volume and this image, and serve from the image what is the same in both
+        #[arg(long, value_name = "IMAGE")]
+        scan_against: Option<String>,
+    },
+    /// List the disks
+    ///
+    /// A disk is clean, dirty (some writes are only in memory), recovering, or waiting (see `blockpool status`).
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete a disk and its volume; refused while it has clients
+    ///
+    /// This also clears a name that an interrupted command has left half made.
+    Delete {
+        /// The disk's name
+        name: String,
+    },
+    /// Drain a disk, forget it, and leave its plain volume; refused while it has clients
+    Release {
+        /// The disk's name
+        name: String,
+    },
+    /// Acknowledge a disk's writes only once they are flushed on the array
+    ///
+    /// For backups that read the array directly. It can be switched while the disk is in use, and once switching it
+    /// on has returned, the volume holds all that has been acknowledged.
+    WriteThrough {
+        /// The disk's name
+        name: String,
+        /// The new setting
+        switch: Switch,
+    },
+    /// Serve a waiting disk again, without the writes that were lost
+    ///
+    /// For when more than N hosts have crashed, or etcd was restored from a backup. The disk may then hold a mix of
+    /// older and newer blocks, so check its file system.
+    Reopen {
+        /// Which disks
+        #[arg(value_name = "NAME", required_unless_present = "all")]
+        names: Vec<String>,
+        /// Every disk that waits for this
+        #[arg(long, conflicts_with = "names")]
+        all: bool,
+        /// Give up the writes that were acknowledged and had not reached the array
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum CaCommand {
+    /// Create the cluster's certificate authority
+    Create {
+        /// A folder for its keys
+        dir: PathBuf,
+    },
+    /// Make a key and a certificate for a host, an operator, an etcd member or an NBD client
+    Enrol {
+        /// Whom it is for
+        name: String,
+        /// The authority's folder
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+        /// Where to write them; for a host or an operator, this is what tls.dir names
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// What it may do
+        #[arg(long, default_value = "host")]
+        role: Role,
+        /// A DNS name or IP address that is dialled to reach it; for etcd, and for a host that serves NBD over TCP
+        #[arg(long = "address", value_name = "ADDRESS")]
+        addresses: Vec<String>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Role {
+    Host,
+    Operator,
+    Etcd,
+    NbdClient,
+}
+
+impl From<Role> for tls::Role {
+    fn from(role: Role) -> tls::Role {
+        match role {
+            Role::Host => tls::Role::Host,
+            Role::Operator => tls::Role::Operator,
+            Role::Etcd => tls::Role::Etcd,
+            Role::NbdClient => tls::Role::NbdClient,
+        }
+    }
+}

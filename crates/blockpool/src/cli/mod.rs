@@ -1,0 +1,118 @@
+//! The command line: its grammar, and what each command calls and prints.
+
+mod arguments;
+mod manual;
+mod print;
+mod status;
+
+use crate::commands::{Kind, Operator, Removal};
+use crate::config::Config;
+use anyhow::{Result, ensure};
+use arguments::{CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
+use blockpool_cluster::tls::Authority;
+use bytesize::ByteSize;
+use clap::{CommandFactory, Parser};
+use std::process::ExitCode;
+
+pub fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return print::usage_error(&error),
+    };
+    let on_failure = if matches!(cli.command, Command::Status { .. }) { status::UNKNOWN } else { 1 };
+    run(cli).unwrap_or_else(|error| {
+        eprintln!("blockpool: {}", print::one_line(&format!("{error:#}")));
+        ExitCode::from(on_failure)
+    })
+}
+
+fn run(cli: Cli) -> Result<ExitCode> {
+    let config = || Config::load(&cli.config);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match cli.command {
+        Command::Host => {
+            let config = config()?;
+            crate::daemon::run(&config, config.host()?)?;
+        }
+        Command::Status { watch, json } => return runtime()?.block_on(status::run(&config()?, watch, json)),
+        Command::Cluster(command) => runtime()?.block_on(on_cluster(&config()?, command))?,
+        Command::Ca(command) => ca(command)?,
+        Command::Manual { dir } => manual::write(Cli::command(), &dir)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "blockpool", &mut script);
+            print::text(&String::from_utf8_lossy(&script));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
+    let operator = Operator::connect(config).await?.with_progress();
+    match command {
+        ClusterCommand::Image(command) => image(&operator, command).await,
+        ClusterCommand::Disk(command) => disk(&operator, command).await,
+        ClusterCommand::Drain { disks } => operator.drain(&disks).await,
+        ClusterCommand::Evacuate { host, disconnect } => operator.evacuate(&host, disconnect).await,
+        ClusterCommand::Forget { host } => operator.forget(&host).await,
+        ClusterCommand::Fence { host, powered_off } => {
+            ensure!(powered_off, "if {host} still runs, this corrupts disks; power it off, then add --powered-off");
+            let sessions = operator.fence(&host).await?;
+            print::text(&format!("array sessions of {host} that now count as fenced: {sessions}"));
+            Ok(())
+        }
+    }
+}
+
+async fn image(operator: &Operator, command: ImageCommand) -> Result<()> {
+    match command {
+        ImageCommand::Import { name, file } => operator.import_image(&name, &file).await,
+        ImageCommand::Adopt { name } => operator.adopt_image(&name).await,
+        ImageCommand::List { json } => operator.list_images().await.map(|rows| print::images(&rows, json)),
+        ImageCommand::Delete { name } => operator.remove(Kind::Image, &name, Removal::Delete).await,
+        ImageCommand::Release { name } => operator.remove(Kind::Image, &name, Removal::Release).await,
+    }
+}
+
+async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
+    match command {
+        DiskCommand::Create { name, size } => operator.create_disk(&name, size.0).await,
+        DiskCommand::Clone { names, from } => {
+            operator.clone_disks(&names.iter().map(|name| (name, &from)).collect::<Vec<_>>()).await
+        }
+        DiskCommand::Adopt { name, scan_against } => {
+            let shared = ByteSize(operator.adopt_disk(&name, scan_against.as_deref()).await?);
+            if let Some(image) = scan_against {
+                print::text(&format!("{name} shares {shared} with {image}"));
+            }
+            Ok(())
+        }
+        DiskCommand::List { json } => operator.list_disks().await.map(|rows| print::disks(&rows, json)),
+        DiskCommand::Delete { name } => operator.remove(Kind::Disk, &name, Removal::Delete).await,
+        DiskCommand::Release { name } => operator.remove(Kind::Disk, &name, Removal::Release).await,
+        DiskCommand::WriteThrough { name, switch } => operator.set_write_through(&name, switch == Switch::On).await,
+        DiskCommand::Reopen { names, all: _, accept_data_loss } => {
+            ensure!(
+                accept_data_loss,
+                "reopening gives up acknowledged writes; if that is meant, add --accept-data-loss"
+            );
+            operator.reopen(&names).await
+        }
+    }
+}
+
+fn ca(command: CaCommand) -> Result<()> {
+    match command {
+        CaCommand::Create { dir } => {
+            Authority::create(&dir)?;
+            print::text(&format!("created {}; keep it off the hypervisors, and back it up", dir.display()));
+        }
+        CaCommand::Enrol { name, ca, out, role, addresses } => {
+            let needs_address = role == arguments::Role::Etcd && addresses.is_empty();
+            ensure!(!needs_address, "hosts check etcd's certificate against the address that they dial; add --address");
+            Authority::open(&ca)?.enrol(role.into(), &name, &addresses, &out)?;
+            print::text(&format!("enrolled {name}; copy {} to it", out.display()));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! `blockpool status`, once or live.
+
+use super::print::{self, bytes, seconds};
+use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
+use crate::config::Config;
+use anyhow::Result;
+use std::io::IsTerminal;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// Exit codes follow the convention of Nagios and its heirs.
+pub const UNKNOWN: u8 = 3;
+const REFRESH: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
+    let operator = Operator::connect(config).await?;
+    if watch {
+        keep_live(&operator, json).await;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let status = operator.status().await?;
+    if json {
+        print::json(&status)
+    } else {
+        print::text(&describe(&status, "since the hosts started"))
+    };
+    Ok(ExitCode::from(match status.health {
+        Severity::Ok => 0,
+        Severity::Warning => 1,
+        Severity::Critical => 2,
+    }))
+}
+
+/// Returns when nobody reads any more.
+async fn keep_live(operator: &Operator, json: bool) {
+    let top = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
+    let mut before: Option<Status> = None;
+    loop {
+        let status = operator.status().await;
+        let is_read = match (&status, &before) {
+            (Ok(status), _) if json => print::json(status),
+            (Err(error), _) if json => {
+                print::json(&serde_json::json!({"health": "unknown", "error": error.to_string()}))
+            }
+            (Ok(status), None) => print::text(&format!("{top}{}", describe(status, "since the hosts started"))),
+            (Ok(status), Some(before)) => {
+                print::text(&format!("{top}{}", describe(&since(status, before), "just now")))
+            }
+            (Err(error), _) => print::text(&format!("{top}UNKNOWN: {error:#}")),
+        };
+        if !is_read {
+            return;
+        }
+        before = status.ok();
+        tokio::time::sleep(REFRESH).await;
+    }
+}
+
+/// With only the reads that came after `before`.
+fn since(status: &Status, before: &Status) -> Status {
+    let mut status = status.clone();
+    for host in &mut status.hosts {
+        let Some(before) = before.hosts.iter().find(|before| before.name == host.name) else { continue };
+        // Fewer means that it has restarted.
+        if before.totals.reads() <= host.totals.reads() {
+            host.totals.forget_reads(&before.totals);
+            status.totals.forget_reads(&before.totals);
+        }
+    }
+    status
+}
+
+fn describe(status: &Status, period: &str) -> String {
+    let totals = &status.totals;
+    let up = status.hosts.iter().filter(|host| host.state == HostState::Up).count();
+    let states = status.disks.iter().filter(|(_, count)| **count > 0);
+    let states: String = states.map(|(state, count)| format!(", {count} {state}")).collect();
+    let mut lines = vec![
+        format!(
+            "{}: {up} of {} hosts up, N={}",
+            word(status.health).to_uppercase(),
+            status.hosts.len(),
+            status.replicas
+        ),
+        String::new(),
+        format!(
+            "Disks  {}{states}; images: {}; clients: {}",
+            status.disks.values().sum::<usize>(),
+            status.images,
+            totals.clients
+        ),
+        format!("Reads  {} {period}", describe_reads(totals)),
+        format!(
+            "Pool   {} of distinct content in {} of memory",
+            bytes(totals.cached_bytes),
+            bytes(totals.memory_bytes)
+        ),
+        format!("Dirty  {}", describe_dirty(totals)),
+    ];
+    for problem in &status.problems {
+        let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
+        lines.push(format!("\n[{label}] {problem}\n  next step: {}", problem.next_step));
+    }
+    let header =
+        ["HOST", "DOMAIN", "STATE", "CLIENTS", "DISKS", "HITS", "CACHED", "DIRTY", "MIRRORED", "OLDEST", "DRAIN"];
+    lines.push(format!("\n{}", print::table(header, status.hosts.iter().map(host_cells))));
+    lines.join("\n")
+}
+
+fn word(severity: Severity) -> &'static str {
+    match severity {
+        Severity::Ok => "ok",
+        Severity::Warning => "warning",
+        Severity::Critical => "critical",
+    }
+}
+
+fn describe_reads(totals: &Totals) -> String {
+    if totals.reads() == 0 {
+        return "none".into();
+    }
+    let [local, remote, array] =
+        [totals.reads_local, totals.reads_remote, totals.reads_array].map(|n| share(n, totals));
+    format!("{local} from the same host, {remote} from another, {array} from the array,")
+}
+
+fn describe_dirty(totals: &Totals) -> String {
+    if totals.dirty_bytes == 0 {
+        return "nothing: the array has every write".into();
+    }
+    let (oldest, drain) = (seconds(totals.oldest_dirty_seconds), seconds(totals.drain_estimate_seconds));
+    format!("{}, the oldest for {oldest}; a drain would take about {drain}", bytes(totals.dirty_bytes))
+}
+
+fn share(reads: u64, totals: &Totals) -> String {
+    if totals.reads() == 0 { "-".into() } else { format!("{:.1}%", 100.0 * reads as f64 / totals.reads() as f64) }
+}
+
+fn host_cells(host: &HostRow) -> [String; 11] {
+    let totals = &host.totals;
+    let if_dirty = |time| if totals.dirty_bytes > 0 { seconds(time) } else { "-".into() };
+    let mut cells = [
+        host.name.clone(),
+        host.domain.clone(),
+        format!("{:?}", host.state).to_lowercase(),
+        totals.clients.to_string(),
+        host.disks.to_string(),
+        share(totals.reads_local + totals.reads_remote, totals),
+        bytes(totals.cached_bytes),
+        bytes(totals.dirty_bytes),
+        bytes(totals.mirrored_bytes),
+        if_dirty(totals.oldest_dirty_seconds),
+        if_dirty(totals.drain_estimate_seconds),
+    ];
+    if matches!(host.state, HostState::Silent | HostState::Down) {
+        cells[3..].fill("-".into());
+    }
+    cells
+}

@@ -1,0 +1,176 @@
+//! Draining: has each disk's owner flush all that it has acknowledged, wherever the disk moves meanwhile.
+
+use super::fleet::Members;
+use super::list::Wait;
+use super::{Operator, first_failure};
+use anyhow::{Result, anyhow, bail};
+use blockpool_block::{DiskId, Incarnation};
+use blockpool_cluster::etcd::{LiveHost, StoredRecord};
+use blockpool_log::{DrainError, Record, Revised};
+use bytesize::ByteSize;
+use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+const DRAINS_IN_FLIGHT: usize = 8000;
+const POLL: Duration = Duration::from_millis(500);
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+/// A disk that looks waiting for less than this may only have a host that is joining again.
+const WAITING_FOR_GOOD: Duration = Duration::from_secs(5);
+const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
+
+/// Why one attempt did not drain a disk.
+enum Setback {
+    Moved(Option<Incarnation>),
+    Waiting(Wait),
+    Unreachable(String),
+}
+
+/// Since when something has held without a break.
+#[derive(Default)]
+struct Since(Option<Instant>);
+
+impl Since {
+    fn note(&mut self, holds: bool) -> Duration {
+        self.0 = holds.then(|| self.0.unwrap_or_else(Instant::now));
+        self.0.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+impl Operator {
+    /// Returns once all that these disks acknowledged before the call is flushed on the array. No names means all.
+    pub async fn drain(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        let mut disks = self.disks_named(names).await?;
+        disks.retain(|disk| disk.from_backup || !disk.revised.record.is_clean());
+        let bar = self.disk_bar("draining", disks.len());
+        let ids = disks.iter().map(|disk| disk.revised.record.id).collect();
+        let drain = async |disk: StoredRecord| self.drain_disk(*disk.trusted()?).await.inspect(|()| bar.inc(1));
+        let drains: Vec<_> = disks.into_iter().map(drain).collect();
+        tokio::select! {
+            results = stream::iter(drains).buffer_unordered(DRAINS_IN_FLIGHT).collect() => first_failure(results),
+            never = self.show_dirty_bytes(&bar, &ids) => never,
+        }
+    }
+
+    /// Returns once the owner works by the new setting, and what it had acknowledged before is flushed.
+    pub async fn set_write_through(&self, name: &str, write_through: bool) -> Result<()> {
+        loop {
+            let disk = self.disk(name).await?.trusted()?;
+            if disk.record.write_through == write_through {
+                return self.drain_disk(*disk).await;
+            }
+            self.etcd.swap(disk.revision, &Record { write_through, ..disk.record }).await?;
+        }
+    }
+
+    pub(super) async fn disks_named(&self, names: &[impl AsRef<str>]) -> Result<Vec<StoredRecord>> {
+        if names.is_empty() {
+            return Ok(self.etcd.records().await?);
+        }
+        let reads: Vec<_> = names.iter().map(|name| self.disk(name.as_ref())).collect();
+        stream::iter(reads).buffered(64).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// A live owner is asked even if the record is clean, since that makes it read the record again.
+    pub(super) async fn drain_disk(&self, mut disk: Revised) -> Result<()> {
+        let (mut waiting, mut unreachable) = (Since::default(), Since::default());
+        let (mut hint, mut pause) = (None, FIRST_RETRY);
+        let name = disk.record.volume.clone();
+        loop {
+            let members = self.fleet.members().await?;
+            if disk.record.is_clean() && disk.record.owner.is_none_or(|owner| !members.contains_key(&owner)) {
+                return Ok(());
+            }
+            let Err(setback) = self.try_drain(&disk, hint, &members).await? else { return Ok(()) };
+            let waited = waiting.note(matches!(setback, Setback::Waiting(_)));
+            let unanswered = unreachable.note(matches!(setback, Setback::Unreachable(_)));
+            hint = match setback {
+                Setback::Waiting(wait) if waited >= WAITING_FOR_GOOD => {
+                    bail!("disk {name} is {}", wait.explain(&name, &self.fleet.survey().await?))
+                }
+                Setback::Unreachable(why) if unanswered >= UNREACHABLE_FOR_GOOD => {
+                    bail!("can't drain disk {name}: {why}; see `blockpool status`")
+                }
+                Setback::Moved(to) => to,
+                _ => None,
+            };
+            sleep(pause).await;
+            pause = POLL.min(pause * 2);
+            let stored = self.etcd.record(disk.record.id).await?;
+            disk = *stored.ok_or_else(|| anyhow!("the record of disk {name} has gone from etcd"))?.trusted()?;
+        }
+    }
+
+    async fn try_drain(
+        &self,
+        disk: &Revised,
+        hint: Option<Incarnation>,
+        members: &Members,
+    ) -> Result<Result<(), Setback>> {
+        let lost = disk.record.waits_for(|host| members.contains_key(&host));
+        if !lost.is_empty() {
+            return Ok(Err(Setback::Waiting(Wait::ToSeal(lost))));
+        }
+        let Some(host) = choose_host(&disk.record, hint, members) else {
+            return Ok(Err(Setback::Unreachable("no host is running".into())));
+        };
+        let ask = async {
+            let client = self.fleet.client(host.address).await?;
+            client.drain(disk.clone()).await.map_err(|error| error.to_string())
+        };
+        Ok(tokio::select! {
+            setback = self.watch_drain(host, &disk.record) => Err(setback?),
+            answer = ask => match answer {
+                Ok(Ok(()) | Err(DrainError::Deleted)) => Ok(()),
+                Ok(Err(DrainError::OwnedBy(owner))) => Err(Setback::Moved(Some(owner))),
+                Err(why) => {
+                    self.fleet.hang_up(host.address).await;
+                    Err(silent(host, &why))
+                }
+            },
+        })
+    }
+
+    /// A drain may take minutes, so it has no time limit. This returns when there is a reason to stop waiting.
+    async fn watch_drain(&self, host: &LiveHost, record: &Record) -> Result<Setback> {
+        loop {
+            sleep(POLL).await;
+            if !self.fleet.members().await?.contains_key(&host.member.id) {
+                return Ok(Setback::Moved(None));
+            }
+            let status = match self.fleet.status(host.address).await {
+                Ok(status) => status,
+                Err(why) => return Ok(silent(host, &why)),
+            };
+            if let Some(wait) = status.host.disks.iter().find(|disk| disk.id == record.id).and_then(Wait::reported) {
+                return Ok(Setback::Waiting(wait));
+            }
+        }
+    }
+
+    async fn show_dirty_bytes(&self, bar: &ProgressBar, disks: &HashSet<DiskId>) -> Result<()> {
+        while !bar.is_hidden() {
+            sleep(POLL).await;
+            let Ok(survey) = self.fleet.survey().await else { continue };
+            let ours = survey.disks().into_values().filter(|disk| disks.contains(&disk.id));
+            bar.set_message(format!(", {} dirty", ByteSize(ours.map(|disk| disk.dirty_bytes).sum())));
+        }
+        std::future::pending().await
+    }
+}
+
+fn silent(host: &LiveHost, why: &str) -> Setback {
+    Setback::Unreachable(format!("{} doesn't answer at {} ({why})", host.name, host.address))
+}
+
+/// The owner; or one that holds the log already; or any, spread by the disk's id.
+fn choose_host<'a>(record: &Record, hint: Option<Incarnation>, members: &'a Members) -> Option<&'a LiveHost> {
+    let peers = record.segments.iter().rev().flat_map(|segment| segment.peers.iter().copied());
+    let holders = record.writer.map(|writer| writer.host).into_iter().chain(peers);
+    let staying: Vec<&LiveHost> = members.values().filter(|live| !live.member.leaving).collect();
+    let any = || staying.get(record.id.0 as usize % staying.len().max(1)).copied();
+    let owner = record.owner.into_iter().chain(hint).find_map(|host| members.get(&host));
+    owner.or_else(|| holders.filter_map(|host| members.get(&host)).find(|live| !live.member.leaving)).or_else(any)
+}

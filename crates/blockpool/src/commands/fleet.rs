@@ -1,0 +1,185 @@
+//! What a command knows of the hosts. Thousands of disks may ask at once, so answers are shared for a moment.
+
+use anyhow::Result;
+use blockpool_block::{DiskId, HostId, Incarnation};
+use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost};
+use blockpool_cluster::links::{HostClient, HostStatus};
+use blockpool_cluster::tls::Credentials;
+use blockpool_log::DiskStatus;
+use futures::future::join_all;
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+const FRESH_FOR: Duration = Duration::from_millis(300);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Otherwise why the host could not be asked.
+pub type Answer<T> = Result<T, String>;
+
+pub struct Fleet {
+    etcd: Etcd,
+    credentials: Credentials,
+    members: Recent<Arc<Members>>,
+    contacts: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
+}
+
+pub type Members = BTreeMap<Incarnation, LiveHost>;
+
+#[derive(Default)]
+struct Contact {
+    client: Mutex<Option<HostClient>>,
+    refusal: Recent<String>,
+    status: Recent<Answer<Arc<HostStatus>>>,
+}
+
+/// Every host and what it says, at about one moment.
+pub struct Survey {
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    pub members: Arc<Members>,
+    pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
+}
+
+impl Fleet {
+    pub fn new(etcd: Etcd, credentials: Credentials) -> Fleet {
+        Fleet { etcd, credentials, members: Recent::default(), contacts: Mutex::default() }
+    }
+
+    pub async fn members(&self) -> Result<Arc<Members>> {
+        self.members.or_else(self.members_now()).await
+    }
+
+    pub async fn members_now(&self) -> Result<Arc<Members>> {
+        Ok(Arc::new(self.etcd.members().await?.into_iter().map(|live| (live.member.id, live)).collect()))
+    }
+
+    pub async fn survey(&self) -> Result<Survey> {
+        let members = self.members_now().await?;
+        let hosts = self.etcd.hosts().await?.into_iter().map(|host| (host.entry.id.host, host.entry)).collect();
+        let ask = async |(id, live): (&Incarnation, &LiveHost)| match self.status_now(live.address).await {
+            Ok(status) if status.id != *id => (*id, Err("another process answers at its address".to_owned())),
+            answer => (*id, answer),
+        };
+        let statuses = join_all(members.iter().map(ask)).await.into_iter().collect();
+        Ok(Survey { hosts, members, statuses })
+    }
+
+    pub async fn status(&self, address: SocketAddr) -> Answer<Arc<HostStatus>> {
+        let contact = self.contact(address).await;
+        contact.status.or_else(async { Ok::<_, String>(self.status_now(address).await) }).await?
+    }
+
+    pub async fn status_now(&self, address: SocketAddr) -> Answer<Arc<HostStatus>> {
+        let ask = async { self.client(address).await?.status().await.map_err(|error| error.to_string()) };
+        let answer = timeout(STATUS_TIMEOUT, ask).await.unwrap_or_else(|_| Err("timed out".into()));
+        if answer.is_err() {
+            self.hang_up(address).await;
+        }
+        answer.map(Arc::new)
+    }
+
+    pub async fn client(&self, address: SocketAddr) -> Answer<HostClient> {
+        let contact = self.contact(address).await;
+        let mut client = contact.client.lock().await;
+        if let Some(client) = &*client {
+            return Ok(client.clone());
+        }
+        if let Some(refusal) = contact.refusal.get().await {
+            return Err(refusal);
+        }
+        match HostClient::connect(address, &self.credentials).await {
+            Ok(connected) => Ok(client.insert(connected).clone()),
+            Err(error) => {
+                contact.refusal.set(error.to_string()).await;
+                Err(error.to_string())
+            }
+        }
+    }
+
+    /// The next question gets a new connection.
+    pub async fn hang_up(&self, address: SocketAddr) {
+        if let Ok(mut client) = self.contact(address).await.client.try_lock() {
+            *client = None;
+        }
+    }
+
+    async fn contact(&self, address: SocketAddr) -> Arc<Contact> {
+        self.contacts.lock().await.entry(address).or_default().clone()
+    }
+}
+
+impl Survey {
+    pub fn is_member(&self, host: Incarnation) -> bool {
+        self.members.contains_key(&host)
+    }
+
+    pub fn name(&self, host: Incarnation) -> String {
+        self.hosts.get(&host.host).map_or_else(|| format!("host number {}", host.host.0), |entry| entry.name.clone())
+    }
+
+    pub fn names(&self, hosts: &[Incarnation]) -> Vec<String> {
+        let mut names: Vec<String> = hosts.iter().map(|host| self.name(*host)).collect();
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &HostStatus> {
+        self.statuses.values().flatten().map(Arc::as_ref)
+    }
+
+    pub fn disk(&self, owner: Incarnation, disk: DiskId) -> Option<&DiskStatus> {
+        self.statuses.get(&owner)?.as_ref().ok()?.host.disks.iter().find(|status| status.id == disk)
+    }
+
+    /// Each disk as the host that thinks it owns it sees it.
+    pub fn disks(&self) -> HashMap<(Incarnation, DiskId), &DiskStatus> {
+        self.answers().flat_map(|status| status.host.disks.iter().map(|disk| ((status.id, disk.id), disk))).collect()
+    }
+
+    /// How many clients each export has, over all hosts.
+    pub fn clients(&self) -> HashMap<&str, usize> {
+        let mut clients = HashMap::new();
+        for (export, count) in self.answers().flat_map(|status| &status.clients) {
+            *clients.entry(export.as_str()).or_default() += count;
+        }
+        clients
+    }
+}
+
+/// A value that is fetched again when it is older than [`FRESH_FOR`], by one asker while the others wait.
+struct Recent<T>(Mutex<Option<(Instant, T)>>);
+
+impl<T> Default for Recent<T> {
+    fn default() -> Recent<T> {
+        Recent(Mutex::new(None))
+    }
+}
+
+impl<T: Clone> Recent<T> {
+    async fn or_else<E>(&self, fetch: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let mut held = self.0.lock().await;
+        match Self::fresh(&held) {
+            Some(value) => Ok(value),
+            None => {
+                let value = fetch.await?;
+                Ok(held.insert((Instant::now(), value)).1.clone())
+            }
+        }
+    }
+
+    async fn get(&self) -> Option<T> {
+        Self::fresh(&*self.0.lock().await)
+    }
+
+    async fn set(&self, value: T) {
+        *self.0.lock().await = Some((Instant::now(), value));
+    }
+
+    fn fresh(held: &Option<(Instant, T)>) -> Option<T> {
+        held.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR).map(|(_, value)| value.clone())
+    }
+}

@@ -1,0 +1,71 @@
+//! Commands about one host.
+
+use super::{Operator, some_of};
+use anyhow::{Context, Result, anyhow, ensure};
+use blockpool_block::Incarnation;
+use blockpool_cluster::etcd::HostEntry;
+use std::time::Duration;
+
+impl Operator {
+    /// The operator's word of R12: no process of this host but the one that runs now can write to the array.
+    /// Gives the number of sessions that takeovers need no longer fence.
+    pub async fn fence(&self, name: &str) -> Result<usize> {
+        // In this order: a process that starts meanwhile has no session in the list, or is seen running.
+        let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
+        let running = self.running(&self.host(name).await?).await?;
+        sessions.retain(|(host, _)| !running.contains(host));
+        ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
+        for (host, session) in &sessions {
+            self.etcd.forget_session(*host, *session).await?;
+        }
+        Ok(sessions.len())
+    }
+
+    /// Returns once nothing depends on the host. Its daemon then ends.
+    pub async fn evacuate(&self, name: &str, disconnect_clients: bool) -> Result<()> {
+        let entry = self.host(name).await?;
+        let silent = |why| anyhow!("{name} doesn't answer at {} ({why}); see `blockpool status`", entry.address);
+        let status = self.fleet.status_now(entry.address).await.map_err(silent)?;
+        ensure!(status.name == name, "{} answers at the address of {name}", status.name);
+        let used: Vec<&String> = status.clients.iter().filter(|(_, count)| **count > 0).map(|(name, _)| name).collect();
+        ensure!(
+            disconnect_clients || used.is_empty(),
+            "{name} has clients of {}; migrate or stop their VMs first, or add --disconnect",
+            some_of(&used)
+        );
+        let held = |log: &blockpool_log::Stats| log.dirty_bytes + log.mirrored_bytes;
+        let at_first = held(&status.host.log);
+        let bar = self.byte_bar("evacuating", at_first);
+        let client = self.fleet.client(entry.address).await.map_err(silent)?;
+        let mut left = std::pin::pin!(client.leave());
+        loop {
+            if let Ok(left) = tokio::time::timeout(Duration::from_millis(500), &mut left).await {
+                return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
+            }
+            if let Ok(status) = self.fleet.status(entry.address).await {
+                bar.set_position(at_first.saturating_sub(held(&status.host.log)));
+            }
+        }
+    }
+
+    /// For a host that is gone for good: it no longer counts, or is missed. Starting it undoes this.
+    pub async fn forget(&self, name: &str) -> Result<()> {
+        let entry = self.host(name).await?;
+        ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
+        ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
+        Ok(())
+    }
+
+    async fn host(&self, name: &str) -> Result<HostEntry> {
+        let entry = self.etcd.hosts().await?.into_iter().map(|host| host.entry).find(|entry| entry.name == name);
+        entry.with_context(|| format!("there is no host named {name:?}; see `blockpool status`"))
+    }
+
+    /// Its incarnations that are members, or answer although they are not.
+    async fn running(&self, entry: &HostEntry) -> Result<Vec<Incarnation>> {
+        let mut running: Vec<Incarnation> = self.fleet.members_now().await?.keys().copied().collect();
+        running.extend(self.fleet.status_now(entry.address).await.map(|status| status.id));
+        running.retain(|id| id.host == entry.id.host);
+        Ok(running)
+    }
+}

@@ -1,0 +1,210 @@
+//! The lists of disks and images, and how a disk's state is told from its record and its owner.
+
+use super::fleet::Survey;
+use super::{Operator, some_of};
+use anyhow::Result;
+use blockpool_block::Incarnation;
+use blockpool_cluster::etcd::{Named, StoredRecord};
+use blockpool_log::{DiskStatus, Record, Throttled};
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskState {
+    Clean,
+    Dirty,
+    Recovering,
+    Waiting,
+}
+
+impl DiskState {
+    pub fn word(self) -> &'static str {
+        match self {
+            DiskState::Clean => "clean",
+            DiskState::Dirty => "dirty",
+            DiskState::Recovering => "recovering",
+            DiskState::Waiting => "waiting",
+        }
+    }
+}
+
+/// Hosts are given by name.
+#[derive(Clone, Debug, Serialize)]
+pub struct DiskRow {
+    pub name: String,
+    pub state: DiskState,
+    pub owner: Option<String>,
+    pub peers: Vec<String>,
+    pub epoch: u32,
+    pub dirty_bytes: u64,
+    pub oldest_dirty_seconds: f64,
+    pub size_bytes: u64,
+    pub image: Option<String>,
+    pub write_through: bool,
+    pub clients: usize,
+    pub short_of_copies: bool,
+    /// Why its writes are being slowed.
+    pub throttled: Option<Throttled>,
+    pub waits_for: Vec<String>,
+    #[serde(skip)]
+    pub(super) wait: Option<Wait>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ImageRow {
+    pub name: String,
+    pub size_bytes: u64,
+    pub clones: usize,
+    /// Those connected to the image itself.
+    pub clients: usize,
+}
+
+/// Why a disk is waiting.
+#[derive(Clone, Debug)]
+pub(super) enum Wait {
+    /// None of the hosts that hold a part of its log answers (R8).
+    ToSeal(Vec<Incarnation>),
+    /// These might still write to the array (R12).
+    ToFence(Vec<Incarnation>),
+    FromBackup,
+}
+
+impl Wait {
+    pub fn of(stored: &StoredRecord, by_owner: Option<&DiskStatus>, survey: &Survey) -> Option<Wait> {
+        match stored.revised.record.waits_for(|host| survey.is_member(host)) {
+            _ if stored.from_backup => Some(Wait::FromBackup),
+            lost if !lost.is_empty() => Some(Wait::ToSeal(lost)),
+            _ => by_owner.and_then(Wait::reported),
+        }
+    }
+
+    pub fn reported(by_owner: &DiskStatus) -> Option<Wait> {
+        if !by_owner.waits_to_seal.is_empty() {
+            return Some(Wait::ToSeal(by_owner.waits_to_seal.clone()));
+        }
+        (!by_owner.waits_to_fence.is_empty()).then(|| Wait::ToFence(by_owner.waits_to_fence.clone()))
+    }
+
+    pub fn hosts(&self) -> &[Incarnation] {
+        match self {
+            Wait::ToSeal(hosts) | Wait::ToFence(hosts) => hosts,
+            Wait::FromBackup => &[],
+        }
+    }
+
+    pub fn explain(&self, disk: &str, survey: &Survey) -> String {
+        format!("{}; {}", self.cause(survey), self.next_step(disk, survey))
+    }
+
+    pub fn cause(&self, survey: &Survey) -> String {
+        let hosts = some_of(&survey.names(self.hosts()));
+        match self {
+            Wait::ToSeal(_) => format!("waiting for the log in the memory of {hosts}"),
+            Wait::ToFence(_) => format!("waiting for {hosts} to be fenced at the array"),
+            Wait::FromBackup => "waiting because etcd was restored from a backup".into(),
+        }
+    }
+
+    pub fn next_step(&self, disk: &str, survey: &Survey) -> String {
+        match self {
+            Wait::ToSeal(_) => format!(
+                "reconnect one of those hosts without restarting it, or if all have crashed run \
+                 `blockpool disk reopen {disk} --accept-data-loss`"
+            ),
+            Wait::ToFence(hosts) => format!(
+                "check that the array answers; if it can't fence, make sure that the old process is dead, then run \
+                 `blockpool fence {} --powered-off`",
+                survey.names(hosts).first().map_or("HOST", String::as_str)
+            ),
+            Wait::FromBackup => "follow docs/restoring-etcd.md".into(),
+        }
+    }
+}
+
+impl Operator {
+    /// In alphabetical order.
+    pub async fn list_disks(&self) -> Result<Vec<DiskRow>> {
+        // Records first: a host that they name has then had time to be in the survey.
+        let records = self.etcd.records().await?;
+        Ok(disk_rows(&records, &self.fleet.survey().await?))
+    }
+
+    /// In alphabetical order.
+    pub async fn list_images(&self) -> Result<Vec<ImageRow>> {
+        let (names, slots, survey) = (self.etcd.names().await?, self.etcd.slots().await?, self.fleet.survey().await?);
+        let clients = survey.clients();
+        let rows = names.into_iter().filter_map(|name| {
+            let Named::Image(image) = name.named else { return None };
+            Some(ImageRow {
+                size_bytes: image.size_bytes,
+                clones: slots.used.values().filter(|origin| **origin == image.id).count(),
+                clients: clients.get(name.name.as_str()).copied().unwrap_or(0),
+                name: name.name,
+            })
+        });
+        Ok(rows.collect())
+    }
+}
+
+pub(super) fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRow> {
+    let (by_owners, clients) = (survey.disks(), survey.clients());
+    let row = |stored: &StoredRecord| {
+        let record = &stored.revised.record;
+        let owner = record.owner.filter(|owner| survey.is_member(*owner));
+        let by_owner = owner.and_then(|owner| by_owners.get(&(owner, record.id)).copied());
+        let wait = Wait::of(stored, by_owner, survey);
+        DiskRow {
+            name: record.volume.to_string(),
+            state: if wait.is_some() { DiskState::Waiting } else { state(record, owner, by_owner) },
+            owner: owner.map(|owner| survey.name(owner)),
+            peers: record.segments.last().map_or_else(Vec::new, |segment| survey.names(&segment.peers)),
+            epoch: record.epoch.0,
+            dirty_bytes: by_owner.map_or(0, |disk| disk.dirty_bytes),
+            oldest_dirty_seconds: by_owner.map_or(0.0, |disk| disk.oldest_dirty.as_secs_f64()),
+            size_bytes: record.size_bytes,
+            image: record.origin.as_ref().map(|origin| origin.image.volume.to_string()),
+            write_through: record.write_through,
+            clients: clients.get(&*record.volume).copied().unwrap_or(0),
+            short_of_copies: lacks_a_holder(record, survey) || by_owner.is_some_and(|disk| disk.short_of_copies),
+            throttled: by_owner.and_then(|disk| disk.throttled),
+            waits_for: wait.as_ref().map_or_else(Vec::new, |wait| survey.names(wait.hosts())),
+            wait,
+        }
+    };
+    let mut rows: Vec<DiskRow> = records.iter().map(row).collect();
+    rows.sort_by(|a, b| a.name.cmp(&b.name));
+    rows
+}
+
+fn state(record: &Record, live_owner: Option<Incarnation>, by_owner: Option<&DiskStatus>) -> DiskState {
+    match by_owner {
+        _ if record.is_recovering() => DiskState::Recovering,
+        _ if record.is_clean() => DiskState::Clean,
+        _ if live_owner.is_none() => DiskState::Recovering,
+        Some(disk) if !disk.serving => DiskState::Recovering,
+        Some(disk) if disk.dirty_bytes == 0 => DiskState::Clean,
+        // An owner that doesn't answer may hold anything.
+        _ => DiskState::Dirty,
+    }
+}
+
+/// Earlier segments stay in the record until the last one's peers hold everything (R3).
+fn lacks_a_holder(record: &Record, survey: &Survey) -> bool {
+    match record.segments.as_slice() {
+        [] => false,
+        [only] => {
+            let mut holders = only.peers.iter().copied().chain(record.writer.map(|writer| writer.host));
+            holders.any(|host| !survey.is_member(host))
+        }
+        _ => true,
+    }
+}
+
+pub fn throttle_words(throttled: Throttled) -> &'static str {
+    match throttled {
+        Throttled::HeavyWriter => "heavy writer",
+        Throttled::BuffersFull => "buffers full",
+        Throttled::PeerFull => "peer full",
+        Throttled::NoPeers => "no peers",
+    }
+}

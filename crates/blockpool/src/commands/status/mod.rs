@@ -1,0 +1,153 @@
+//! The cluster at a glance.
+
+mod problems;
+
+pub use problems::{Problem, Severity};
+
+use super::Operator;
+use super::fleet::Survey;
+use super::list::{DiskRow, DiskState, disk_rows};
+use anyhow::Result;
+use blockpool_cluster::etcd::{HostEntry, Named};
+use blockpool_cluster::links::HostStatus;
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// That of the worst problem.
+    pub health: Severity,
+    pub replicas: usize,
+    pub images: usize,
+    pub disks: BTreeMap<&'static str, usize>,
+    pub totals: Totals,
+    pub hosts: Vec<HostRow>,
+    /// The worst first.
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HostState {
+    Up,
+    Leaving,
+    /// A member that this command can't reach.
+    Silent,
+    Down,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct HostRow {
+    pub name: String,
+    pub domain: String,
+    pub state: HostState,
+    pub version: Option<String>,
+    pub disks: usize,
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+/// Of one host or of all. Reads are counted in blocks, since each host started.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Totals {
+    pub clients: usize,
+    pub memory_bytes: u64,
+    /// Distinct content: each block counts on one host only.
+    pub cached_bytes: u64,
+    pub reads_local: u64,
+    pub reads_remote: u64,
+    pub reads_array: u64,
+    pub dirty_bytes: u64,
+    pub mirrored_bytes: u64,
+    pub oldest_dirty_seconds: f64,
+    pub drain_estimate_seconds: f64,
+}
+
+impl Totals {
+    fn of(status: &HostStatus) -> Totals {
+        let (pool, log) = (&status.host.pool, &status.host.log);
+        Totals {
+            clients: status.clients.values().sum(),
+            memory_bytes: status.memory_bytes,
+            cached_bytes: pool.kept_bytes,
+            reads_local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log,
+            reads_remote: pool.blocks_from_remote,
+            reads_array: pool.blocks_from_array + log.blocks_from_array,
+            dirty_bytes: log.dirty_bytes,
+            mirrored_bytes: log.mirrored_bytes,
+            oldest_dirty_seconds: log.oldest_dirty.as_secs_f64(),
+            drain_estimate_seconds: log.drain_estimate.as_secs_f64(),
+        }
+    }
+
+    fn add(self, other: &Totals) -> Totals {
+        Totals {
+            clients: self.clients + other.clients,
+            memory_bytes: self.memory_bytes + other.memory_bytes,
+            cached_bytes: self.cached_bytes + other.cached_bytes,
+            reads_local: self.reads_local + other.reads_local,
+            reads_remote: self.reads_remote + other.reads_remote,
+            reads_array: self.reads_array + other.reads_array,
+            dirty_bytes: self.dirty_bytes + other.dirty_bytes,
+            mirrored_bytes: self.mirrored_bytes + other.mirrored_bytes,
+            oldest_dirty_seconds: self.oldest_dirty_seconds.max(other.oldest_dirty_seconds),
+            // Hosts drain side by side.
+            drain_estimate_seconds: self.drain_estimate_seconds.max(other.drain_estimate_seconds),
+        }
+    }
+
+    pub fn forget_reads(&mut self, earlier: &Totals) {
+        self.reads_local = self.reads_local.saturating_sub(earlier.reads_local);
+        self.reads_remote = self.reads_remote.saturating_sub(earlier.reads_remote);
+        self.reads_array = self.reads_array.saturating_sub(earlier.reads_array);
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.reads_local + self.reads_remote + self.reads_array
+    }
+}
+
+impl Operator {
+    pub async fn status(&self) -> Result<Status> {
+        let (replicas, names, records) =
+            (self.agreed_replicas().await?, self.etcd.names().await?, self.etcd.records().await?);
+        let survey = self.fleet.survey().await?;
+        let disks = disk_rows(&records, &survey);
+        let mut hosts: Vec<HostRow> =
+            survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
+        hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        let problems = problems::find(replicas, &hosts, &disks, &names, &survey);
+        Ok(Status {
+            health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
+            replicas,
+            images: names.iter().filter(|name| matches!(name.named, Named::Image(_))).count(),
+            disks: count_by_state(&disks),
+            totals: hosts.iter().map(|host| &host.totals).fold(Totals::default(), Totals::add),
+            hosts,
+            problems,
+        })
+    }
+}
+
+fn host_row(entry: &HostEntry, survey: &Survey) -> HostRow {
+    let answer = survey.statuses.get(&entry.id);
+    let status = answer.and_then(|answer| answer.as_deref().ok());
+    HostRow {
+        name: entry.name.clone(),
+        domain: entry.domain.clone(),
+        state: match answer {
+            Some(Ok(status)) if status.leaving => HostState::Leaving,
+            Some(Ok(_)) => HostState::Up,
+            Some(Err(_)) => HostState::Silent,
+            None => HostState::Down,
+        },
+        version: status.map(|status| status.version.clone()),
+        disks: status.map_or(0, |status| status.host.disks.len()),
+        totals: status.map(Totals::of).unwrap_or_default(),
+    }
+}
+
+fn count_by_state(disks: &[DiskRow]) -> BTreeMap<&'static str, usize> {
+    let states = [DiskState::Clean, DiskState::Dirty, DiskState::Recovering, DiskState::Waiting];
+    states.map(|state| (state.word(), disks.iter().filter(|disk| disk.state == state).count())).into()
+}

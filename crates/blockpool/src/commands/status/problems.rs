@@ -1,0 +1,129 @@
+//! What is wrong, and what to do about it. Disks with the same trouble are one problem.
+
+use super::{HostRow, HostState};
+use crate::commands::fleet::Survey;
+use crate::commands::list::{DiskRow, DiskState, throttle_words};
+use crate::commands::some_of;
+use blockpool_cluster::etcd::{Name, Named};
+use blockpool_log::Throttled;
+use serde::Serialize;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    /// Worth knowing, and no reason to wake anybody.
+    Ok,
+    /// There is less slack than there should be.
+    Warning,
+    /// Some disk can't be used.
+    Critical,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    pub severity: Severity,
+    /// The disks or hosts that have it. Empty if it is the cluster's.
+    pub subjects: Vec<String>,
+    pub what: String,
+    pub next_step: String,
+}
+
+impl std::fmt::Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self.subjects.is_empty() {
+            true => f.write_str(&self.what),
+            false => write!(f, "{}: {}", some_of(&self.subjects), self.what),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Problems(BTreeMap<(Reverse<Severity>, String), Problem>);
+
+impl Problems {
+    fn add(
+        &mut self,
+        severity: Severity,
+        subject: Option<&str>,
+        what: impl Into<String>,
+        next_step: impl Into<String>,
+    ) {
+        let what = what.into();
+        let new = Problem { severity, subjects: Vec::new(), what: what.clone(), next_step: next_step.into() };
+        self.0.entry((Reverse(severity), what)).or_insert(new).subjects.extend(subject.map(str::to_owned));
+    }
+}
+
+pub(super) fn find(
+    replicas: usize,
+    hosts: &[HostRow],
+    disks: &[DiskRow],
+    names: &[Name],
+    survey: &Survey,
+) -> Vec<Problem> {
+    let mut problems = Problems::default();
+    of_cluster(&mut problems, replicas, hosts);
+    hosts.iter().for_each(|host| of_host(&mut problems, host));
+    disks.iter().for_each(|disk| of_disk(&mut problems, disk, survey));
+    for name in names.iter().filter(|name| matches!(name.named, Named::Claimed(_))) {
+        let step = "if that command was interrupted, run `blockpool disk delete NAME`";
+        problems.add(Severity::Ok, Some(&name.name), "being made or removed", step);
+    }
+    problems.0.into_values().collect()
+}
+
+fn of_cluster(problems: &mut Problems, replicas: usize, hosts: &[HostRow]) {
+    let usable: Vec<&HostRow> =
+        hosts.iter().filter(|host| matches!(host.state, HostState::Up | HostState::Silent)).collect();
+    let domains = usable.iter().map(|host| &host.domain).collect::<BTreeSet<_>>().len();
+    if usable.len() <= replicas {
+        let what = format!("writes can't be mirrored: that takes {} hosts, with {} up", replicas + 1, usable.len());
+        problems.add(Severity::Critical, None, what, "start more hosts");
+    } else if domains <= replicas {
+        let what = format!("{} copies of a write must share {domains} failure domains", replicas + 1);
+        problems.add(Severity::Warning, None, what, "start hosts in other domains, or correct host.domain");
+    }
+}
+
+fn of_host(problems: &mut Problems, host: &HostRow) {
+    let (severity, what, step) = match host.state {
+        HostState::Up => return,
+        HostState::Leaving => (Severity::Ok, "leaving", "wait for its daemon to end"),
+        HostState::Silent => {
+            (Severity::Warning, "a member, but not answering", "check its daemon's log, and the way to host.advertise")
+        }
+        HostState::Down => {
+            (Severity::Warning, "down", "start its daemon, or if it is gone for good run `blockpool forget HOST`")
+        }
+    };
+    problems.add(severity, Some(&host.name), what, step);
+}
+
+fn of_disk(problems: &mut Problems, disk: &DiskRow, survey: &Survey) {
+    let name = Some(disk.name.as_str());
+    if let Some(wait) = &disk.wait {
+        return problems.add(Severity::Critical, name, wait.cause(survey), wait.next_step("DISK", survey));
+    }
+    if disk.state == DiskState::Recovering {
+        problems.add(Severity::Warning, name, "being recovered", "none, if this is over within seconds");
+    }
+    if disk.short_of_copies {
+        let step = "a peer is replaced within seconds; if this lasts, start more hosts or run `blockpool drain`";
+        problems.add(Severity::Warning, name, "dirty data is short of copies", step);
+    }
+    if let Some(reason) = disk.throttled {
+        let (severity, step) = match reason {
+            Throttled::HeavyWriter => (Severity::Ok, "none: heavy writers are slowed so that the others are not"),
+            Throttled::BuffersFull => {
+                (Severity::Warning, "check the array: it takes writes more slowly than they come")
+            }
+            Throttled::PeerFull => {
+                (Severity::Warning, "check the array, and that no host has far less memory than others")
+            }
+            Throttled::NoPeers => (Severity::Critical, "start more hosts, and check the links between them"),
+        };
+        problems.add(severity, name, format!("writes are throttled ({})", throttle_words(reason)), step);
+    }
+}
