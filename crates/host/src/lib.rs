@@ -7,8 +7,9 @@ mod message;
 pub use event::{Export, Input, Output};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION};
 
-use blockpool_block::{Incarnation, Time};
-use blockpool_log::DiskStatus;
+use blockpool_block::{Block, BlockAddr, Image, ImageId, Incarnation, Map, Store, Time, mix};
+use blockpool_log::{ConnectionId, DiskStatus, ImageCache, Log, Reply, Request, RequestId, blocks_of};
+use blockpool_pool::Pool;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
@@ -31,27 +32,151 @@ pub struct Status {
     pub disks: Vec<DiskStatus>,
 }
 
-pub struct Host {}
+pub struct Host {
+    pool: Pool,
+    log: Log,
+    now: Time,
+    /// The log has had events that it has not acted on. Acting once for a batch of them saves work.
+    log_is_behind: bool,
+    /// Images have no owner and no log, so their reads go straight to the pool.
+    images: Map<ConnectionId, Image>,
+    image_reads: Map<u64, RequestId>,
+    last_image_read: u64,
+}
+
+/// Set in the tags of the pool's array operations, and of reads of images, to tell them from the log's.
+const NOT_THE_LOGS: u64 = 1 << 61;
+
+struct PoolCache<'a>(&'a Pool);
+
+impl ImageCache for PoolCache<'_> {
+    fn peek(&self, image: ImageId, addr: BlockAddr) -> Option<Block> {
+        self.0.peek(image, addr)
+    }
+}
 
 impl Host {
-    pub fn new(_config: Config, _now: Time) -> Host {
-        Host {}
+    pub fn new(Config { me, replicas, memory_bytes, sharing, seed }: Config, now: Time) -> Host {
+        let store = Store::new(memory_bytes);
+        Host {
+            pool: Pool::new(blockpool_pool::Config { me, sharing, seed }, store.clone()),
+            log: Log::new(blockpool_log::Config { me, replicas, seed: mix(seed) }, store, now),
+            now,
+            log_is_behind: true,
+            images: Map::default(),
+            image_reads: Map::default(),
+            last_image_read: 0,
+        }
     }
 
     /// `now` must have been read after the input arrived (R9).
-    pub fn handle(&mut self, _now: Time, _input: Input) {}
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.now = now;
+        self.log.set_time(now);
+        self.log_is_behind = true;
+        match input {
+            Input::Connect { connection, export: Export::Image(image) } => drop(self.images.insert(connection, image)),
+            Input::Connect { connection, export: Export::Disk(known) } => self.log.handle_connect(connection, &known),
+            Input::Request { id, request } => self.handle_request(id, request),
+            Input::Disconnect { connection } => {
+                self.images.remove(&connection);
+                self.log.handle_disconnect(connection);
+            }
+            Input::Message { from, message: Message::Pool(message) } => self.pool.handle_message(now, from, message),
+            Input::Message { from, message: Message::Log(message) } => self.log.handle_message(from, message),
+            Input::LinkDown { peer } => {
+                self.pool.handle_link_down(now, peer);
+                self.log.handle_link_down(peer);
+            }
+            Input::Members(members) => {
+                self.pool.handle_members(now, &members);
+                self.log.handle_members(&members);
+            }
+            Input::Array { tag, result } if tag & NOT_THE_LOGS == 0 => self.log.handle_array(tag, result),
+            Input::Array { tag, result } => self.pool.handle_array(now, tag ^ NOT_THE_LOGS, result),
+            Input::Etcd { tag, reply } => self.log.handle_etcd(tag, reply),
+            Input::Drain { tag, disk } => self.log.handle_drain(tag, &disk),
+            Input::Leave => self.log.handle_leave(),
+            Input::Timeout => {
+                self.pool.handle_timeout(now);
+                self.log.handle_timeout();
+            }
+        }
+    }
+
+    fn handle_request(&mut self, id: RequestId, request: Request) {
+        match (self.images.get(&id.connection), request) {
+            (Some(image), Request::Read { offset, length }) => {
+                self.last_image_read += 1;
+                let tag = self.last_image_read | NOT_THE_LOGS;
+                self.image_reads.insert(tag, id);
+                self.pool.read_image(self.now, tag, id.connection.0, image, blocks_of(offset, length.into()));
+            }
+            (_, request) => self.log.handle_request(id, request),
+        }
+    }
 
     /// Call until it gives `None`, after one input or a batch of them.
     pub fn poll_output(&mut self) -> Option<Output> {
+        loop {
+            let output = if let Some(output) = self.log.poll_output() {
+                self.route_from_log(output)
+            } else if let Some(output) = self.pool.poll_output() {
+                self.route_from_pool(output)
+            } else if std::mem::take(&mut self.log_is_behind) {
+                self.log.advance(&PoolCache(&self.pool));
+                None
+            } else {
+                return None;
+            };
+            if output.is_some() {
+                return output;
+            }
+        }
+    }
+
+    fn route_from_log(&mut self, output: blockpool_log::Output) -> Option<Output> {
+        use blockpool_log::Output as FromLog;
+        match output {
+            FromLog::Reply { id, reply } => return Some(Output::Reply { id, reply }),
+            FromLog::Close { connection } => return Some(Output::Close { connection }),
+            FromLog::Send { to, message } => return Some(Output::Send { to, message: Message::Log(message) }),
+            FromLog::Array { tag, op } => return Some(Output::Array { tag, op }),
+            FromLog::Etcd { tag, op } => return Some(Output::Etcd { tag, op }),
+            FromLog::Drained { tag, result } => return Some(Output::Drained { tag, result }),
+            FromLog::Left => return Some(Output::Left),
+            FromLog::ReadImage { tag, disk, image, range } => {
+                self.pool.read_image(self.now, tag, disk.0, &image, range)
+            }
+            FromLog::Fetch { tag, fingerprints } => self.pool.fetch(self.now, tag, fingerprints),
+            FromLog::Keep(blocks) => self.pool.keep(self.now, blocks),
+        }
         None
+    }
+
+    fn route_from_pool(&mut self, output: blockpool_pool::Output) -> Option<Output> {
+        use blockpool_pool::Output as FromPool;
+        match output {
+            FromPool::Send { to, message } => Some(Output::Send { to, message: Message::Pool(message) }),
+            FromPool::Array { tag, op } => Some(Output::Array { tag: tag | NOT_THE_LOGS, op }),
+            FromPool::Found { tag, blocks } if tag & NOT_THE_LOGS == 0 => {
+                self.log.handle_found(tag, blocks);
+                self.log_is_behind = true;
+                None
+            }
+            FromPool::Found { tag, blocks } => {
+                let reply = blocks.into_iter().collect::<Option<_>>().map_or(Reply::Failed, Reply::Blocks);
+                Some(Output::Reply { id: self.image_reads.remove(&tag)?, reply })
+            }
+        }
     }
 
     /// When to give `Input::Timeout`. Ask after `poll_output` has given `None`.
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        self.pool.poll_timeout().into_iter().chain([self.log.poll_timeout()]).min()
     }
 
     pub fn status(&self) -> Status {
-        Status::default()
+        Status { pool: self.pool.stats(), log: self.log.stats(), disks: self.log.disks() }
     }
 }

@@ -1,25 +1,148 @@
-//! Writable disks: the replicated log, takeover and destage. No I/O.
+//! Writable disks: the replicated log, takeover and destage. No I/O: events go in by `handle_*`, `advance` acts on
+//! them, and actions come out by `poll_*`. R1 to R12 are the rules of docs/design.md.
+//!
+//! A host plays up to three parts for a disk. `disk` has its clients and decides when to take it over, `takeover`
+//! and then `owner` serve it, and `holder` mirrors it for another host.
 
+pub mod bitmap;
+mod calls;
 mod client;
+mod context;
+mod disk;
+mod entries;
 mod etcd;
+mod events;
+mod holder;
+mod limits;
+mod map;
+pub mod message;
+mod owner;
+mod pacer;
+mod peers;
 mod record;
+mod schedule;
+mod session;
+mod takeover;
+mod tally;
+mod throttle;
+mod upkeep;
 
+pub use calls::Output;
 pub use client::*;
+pub use context::Config;
+pub use entries::Version;
 pub use etcd::{EtcdOp, EtcdReply};
+pub use message::Message;
+pub use owner::ImageCache;
 pub use record::{Epoch, FirstWrites, Origin, Record, Revised, Revision, Segment, SegmentId, Writer};
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum Message {}
+use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Map, Store, Time};
+use context::Context;
+use disk::Disk;
+use holder::Holder;
+use schedule::Schedule;
+use std::collections::BTreeMap;
 
-pub mod bitmap {
-    //! The durable diverged bitmap (R11).
-    use blockpool_block::{BlockAddr, DiskId};
+/// The blocks that a range of bytes touches.
+pub fn blocks_of(offset: u64, length: u64) -> BlockRange {
+    offset / BLOCK_BYTES as u64..(offset + length).div_ceil(BLOCK_BYTES as u64)
+}
 
-    /// Slot `n` of the metadata volume begins at block `n * SLOT_BLOCKS`.
-    pub const SLOT_BLOCKS: u64 = 16;
+pub struct Log {
+    cx: Context,
+    disks: BTreeMap<DiskId, Disk>,
+    connections: Map<ConnectionId, DiskId>,
+    holder: Holder,
+    schedule: Schedule,
+    /// The disks that something has happened to since their last step.
+    touched: Vec<DiskId>,
+    next_tick: Time,
+    ticks: u64,
+    map_bytes: usize,
+    has_left: bool,
+}
 
-    /// Whole blocks to write at the start of the slot. `diverged` is in rising order.
-    pub fn encode(_disk: DiskId, _diverged: impl Iterator<Item = BlockAddr>) -> Vec<u8> {
-        vec![0; 4096]
+impl Log {
+    pub fn new(config: Config, store: Store, now: Time) -> Log {
+        Log {
+            cx: Context::new(config, store, now),
+            disks: BTreeMap::new(),
+            connections: Map::default(),
+            holder: Holder::default(),
+            schedule: Schedule::default(),
+            touched: Vec::new(),
+            next_tick: now,
+            ticks: 0,
+            map_bytes: 0,
+            has_left: false,
+        }
+    }
+
+    /// Call before each event, with a time read after the event arrived (R9).
+    pub fn set_time(&mut self, now: Time) {
+        self.cx.now = self.cx.now.max(now);
+    }
+
+    /// Acts on the events so far. Call before polling.
+    pub fn advance(&mut self, images: &dyn ImageCache) {
+        loop {
+            while let Some(id) = self.touched.pop() {
+                if let Some(disk) = self.disks.get_mut(&id) {
+                    disk.touched = false;
+                    disk.step(&mut self.cx);
+                }
+            }
+            let Some(message) = self.cx.calls.loopback.pop_front() else { break };
+            self.handle_message(self.cx.me, message);
+        }
+        if std::mem::take(&mut self.cx.destage_wanted) {
+            self.schedule.run(&mut self.cx, &mut self.disks, images);
+        }
+        if self.cx.peers.beat_wanted {
+            self.send_heartbeats();
+        }
+        if self.cx.leaving {
+            self.try_to_leave();
+        }
+        self.cx.session.step(&mut self.cx.calls);
+        self.cx.store.set_log_overhead_bytes(self.cx.overhead_bytes() + self.map_bytes);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.calls.outputs.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let alarm = self.cx.alarms.first().map(|(at, _)| *at);
+        alarm.into_iter().chain(self.schedule.wake_at).fold(self.next_tick, Time::min)
+    }
+
+    /// The disk, which will get a step in the next `advance`, and the context to act on it with.
+    fn touch(&mut self, id: DiskId) -> Option<(&mut Disk, &mut Context)> {
+        let disk = self.disks.get_mut(&id)?;
+        if !std::mem::replace(&mut disk.touched, true) {
+            self.touched.push(id);
+        }
+        Some((disk, &mut self.cx))
+    }
+
+    fn touch_where(&mut self, wanted: impl Fn(&Disk) -> bool) {
+        for disk in self.disks.values_mut().filter(|disk| !disk.touched && wanted(disk)) {
+            disk.touched = true;
+            self.touched.push(disk.id);
+        }
+    }
+
+    /// Every record passes through here, wherever it came from.
+    fn observe(&mut self, known: &Revised) {
+        let stopped = self.touch(known.record.id).and_then(|(disk, cx)| disk.observe(cx, known));
+        self.holder.observe(&mut self.cx, known, stopped);
+    }
+
+    /// Like `touch`, for a disk that may be new to this host.
+    fn open(&mut self, known: &Revised) -> (&mut Disk, &mut Context) {
+        self.disks.entry(known.record.id).or_insert_with(|| Disk::new(known.clone()));
+        self.observe(known);
+        self.touch(known.record.id).expect("just inserted")
     }
 }

@@ -111,6 +111,10 @@ impl Record {
         }
     }
 
+    pub fn blocks(&self) -> u64 {
+        crate::blocks_of(0, self.size_bytes).end
+    }
+
     /// Whether a takeover has begun and not ended.
     pub fn is_recovering(&self) -> bool {
         self.epoch != self.writer.map_or(Epoch::default(), |writer| writer.epoch)

@@ -1,0 +1,84 @@
+//! What all of a host's disks share.
+
+use crate::Stats;
+use crate::calls::Calls;
+use crate::limits::Limits;
+use crate::pacer::Pacer;
+use crate::peers::Peers;
+use crate::session::Session;
+use crate::tally::{Size, Tally};
+use crate::throttle::Throttle;
+use blockpool_block::{DiskId, Incarnation, Random, Store, Time};
+use std::collections::BTreeSet;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Incarnation,
+    /// N.
+    pub replicas: usize,
+    pub seed: u64,
+}
+
+pub(crate) struct Context {
+    pub me: Incarnation,
+    pub limits: Limits,
+    pub now: Time,
+    pub leaving: bool,
+    pub random: Random,
+    pub store: Store,
+    pub calls: Calls,
+    pub peers: Peers,
+    pub session: Session,
+    pub pacer: Pacer,
+    pub throttle: Throttle,
+    /// The logs of the disks that this host owns, recovers, or has yet to hand over.
+    pub own: Tally,
+    /// What this host holds for others, as of the last change.
+    pub mirrored: Size,
+    /// Disks that want a step before the next tick.
+    pub alarms: BTreeSet<(Time, DiskId)>,
+    /// Something happened that may let more be destaged.
+    pub destage_wanted: bool,
+    pub stats: Stats,
+}
+
+impl Context {
+    pub fn new(config: Config, store: Store, now: Time) -> Context {
+        Context {
+            me: config.me,
+            limits: Limits::new(store.capacity_bytes(), config.replicas),
+            now,
+            leaving: false,
+            random: Random::new(config.seed),
+            store,
+            calls: Calls::new(config.me),
+            peers: Peers::new(config.me, config.replicas),
+            session: Session::new(config.me),
+            pacer: Pacer::default(),
+            throttle: Throttle::default(),
+            own: Tally::default(),
+            mirrored: Size::default(),
+            alarms: BTreeSet::new(),
+            destage_wanted: false,
+            stats: Stats::default(),
+        }
+    }
+
+    /// What some logs take at most. Where blocks are shared, that is less than their size.
+    pub fn memory_of(&self, size: Size) -> usize {
+        size.bytes().min(self.store.pinned_bytes() + size.overhead_bytes())
+    }
+
+    pub fn overhead_bytes(&self) -> usize {
+        self.own.size().plus(self.mirrored).overhead_bytes()
+    }
+
+    pub fn has_reserve(&self) -> bool {
+        self.store.pinned_bytes() + self.overhead_bytes() < self.limits.recovery_bytes
+    }
+
+    /// How full the buffers for this host's own writes are, from 0 to about 1.
+    pub fn pressure(&self) -> f64 {
+        self.memory_of(self.own.size()) as f64 / self.limits.dirty_bytes as f64
+    }
+}

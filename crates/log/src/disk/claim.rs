@@ -1,0 +1,60 @@
+//! When a host that is not the owner takes a disk over: step 1 of R7.
+
+use super::Disk;
+use crate::Epoch;
+use crate::context::Context;
+use blockpool_block::Time;
+use std::time::Duration;
+
+/// A forwarded read waits this long for an owner whose link is down, and this long for any owner.
+const DOWN_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A host that is recovering is left alone for one to two of these, doubled at each pre-emption in a row.
+const PREEMPTION_WAIT: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Claim {
+    /// The epoch whose owner is dead, is leaving, or has no client of its own.
+    pub invited: Option<Epoch>,
+    preempt: Option<(Epoch, Time)>,
+    preemptions: u32,
+}
+
+impl Disk {
+    pub(super) fn consider_takeover(&mut self, cx: &mut Context) {
+        let record = self.view.record();
+        if !record.is_recovering() {
+            self.claim.preemptions = 0;
+        }
+        if !self.view.is_settled() || record.deleted {
+            return;
+        }
+        let live_owner = record.owner.filter(|owner| *owner != cx.me && cx.peers.is_member(*owner));
+        let is_down = live_owner.is_some_and(|owner| cx.peers.is_down(cx.now, owner));
+        let read_wait = self.forwards.longest_wait(cx.now);
+        let wanted = self.writes.are_pending()
+            || self.claim.invited == Some(record.epoch)
+            || live_owner.is_none() && (read_wait.is_some() || self.drains_need_an_owner())
+            || read_wait.is_some_and(|wait| wait >= if is_down { DOWN_PATIENCE } else { PATIENCE });
+        if !wanted || record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record.epoch) {
+            return;
+        }
+        self.view.propose(|record| {
+            record.raise_epoch(Some(cx.me));
+            self.writes.count(cx.me, &mut record.first_writes);
+        });
+    }
+}
+
+impl Claim {
+    fn may_preempt(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
+        if let Some((_, at)) = self.preempt.filter(|(waited_for, _)| *waited_for == epoch) {
+            return cx.now >= at;
+        }
+        let wait = PREEMPTION_WAIT * (1 << self.preemptions.min(MOST_DOUBLINGS));
+        self.preempt = Some((epoch, cx.now + wait.mul_f64(1.0 + cx.random.fraction())));
+        self.preemptions += 1;
+        false
+    }
+}

@@ -1,0 +1,52 @@
+//! Requests to flush all that a disk has acknowledged.
+
+use super::view::Ticket;
+use super::{Disk, Role};
+use crate::calls::Output;
+use crate::context::Context;
+use crate::{DrainError, Version};
+
+pub(super) struct Drain {
+    tag: u64,
+    /// A host that only believes itself the owner knows nothing of the latest writes, so the record is read first.
+    ticket: Ticket,
+    /// The last write that this owner must flush.
+    through: Option<Version>,
+}
+
+impl Disk {
+    pub fn drain(&mut self, tag: u64) {
+        self.drains.push(Drain { tag, ticket: self.view.read_again(), through: None });
+    }
+
+    pub(super) fn drains_need_an_owner(&self) -> bool {
+        self.drains.iter().any(|drain| self.view.has_read(drain.ticket))
+    }
+
+    pub(super) fn restart_drains(&mut self) {
+        self.drains.iter_mut().for_each(|drain| drain.through = None);
+    }
+
+    pub(super) fn step_drains(&mut self, cx: &mut Context) {
+        let record = self.view.record();
+        self.drains.retain_mut(|drain| {
+            let result = match (&self.role, record.owner) {
+                _ if record.deleted => Err(DrainError::Deleted),
+                _ if !self.view.has_read(drain.ticket) => return true,
+                _ if record.is_clean() => Ok(()),
+                (Role::Owner(owner), _) if !record.is_recovering() => {
+                    if !owner.has_flushed(*drain.through.get_or_insert(owner.committed())) {
+                        return true;
+                    }
+                    Ok(())
+                }
+                (Role::None, Some(owner)) if owner != cx.me && cx.peers.is_member(owner) => {
+                    Err(DrainError::OwnedBy(owner))
+                }
+                _ => return true,
+            };
+            cx.calls.output(Output::Drained { tag: drain.tag, result });
+            false
+        });
+    }
+}

@@ -1,0 +1,288 @@
+//! One disk on a host that has a client for it, owns it, or is taking it over.
+
+mod claim;
+mod drain;
+mod forward;
+pub(crate) mod view;
+pub(crate) mod writes;
+
+use crate::calls::Output;
+use crate::context::Context;
+use crate::holder::Stopped;
+use crate::limits::MESSAGE_BLOCKS;
+use crate::message::Forwarded;
+use crate::owner::{Demand, Owner};
+use crate::takeover::Takeover;
+use crate::{ConnectionId, DiskStatus, Epoch, Message, Record, Reply, Request, RequestId, Revised, blocks_of};
+use blockpool_block::{BlockRange, DiskId, Incarnation};
+use claim::Claim;
+use drain::Drain;
+use forward::Forwards;
+use std::collections::VecDeque;
+use view::{Ticket, View};
+use writes::Writes;
+
+/// Other hosts' reads beyond this many are dropped, and come again.
+const MOST_WAITING_READS: usize = 1024;
+
+pub(crate) struct Disk {
+    pub id: DiskId,
+    pub view: View,
+    pub role: Role,
+    pub writes: Writes,
+    /// Until ownership has been checked for them (R9), with the read of the record that will do if no lease does.
+    reads: VecDeque<(Read, Option<Ticket>)>,
+    forwards: Forwards,
+    drains: Vec<Drain>,
+    claim: Claim,
+    /// It is on the list of disks to step.
+    pub touched: bool,
+}
+
+pub(crate) enum Role {
+    None,
+    /// Steps 2 to 4 of R7.
+    Recovering(Box<Takeover>),
+    /// From step 5 on.
+    Owner(Box<Owner>),
+}
+
+pub(crate) struct Read {
+    pub reader: Reader,
+    pub range: BlockRange,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Reader {
+    Client(RequestId),
+    Host {
+        host: Incarnation,
+        tag: u64,
+    },
+    /// The owner itself, for the old content of a block that is written in part.
+    Merge,
+}
+
+impl Read {
+    pub fn answer(self, cx: &mut Context, disk: DiskId, reply: Reply) {
+        match self.reader {
+            Reader::Client(id) => cx.calls.output(Output::Reply { id, reply }),
+            Reader::Host { host, tag } => {
+                let reply =
+                    if let Reply::Blocks(blocks) = reply { Forwarded::Blocks(blocks) } else { Forwarded::Failed };
+                cx.calls.send(host, Message::ReadReply { disk, tag, reply });
+            }
+            Reader::Merge => {}
+        }
+    }
+}
+
+impl Disk {
+    pub fn new(known: Revised) -> Disk {
+        let (writes, reads, forwards, drains, claim) = Default::default();
+        let (id, view) = (known.record.id, View::new(known));
+        Disk { id, view, role: Role::None, writes, reads, forwards, drains, claim, touched: false }
+    }
+
+    pub fn owner(&self) -> Option<&Owner> {
+        if let Role::Owner(owner) = &self.role { Some(owner) } else { None }
+    }
+
+    pub fn owner_mut(&mut self) -> Option<&mut Owner> {
+        if let Role::Owner(owner) = &mut self.role { Some(owner) } else { None }
+    }
+
+    fn epoch_owned(&self) -> Option<Epoch> {
+        match &self.role {
+            Role::None => None,
+            Role::Recovering(takeover) => Some(takeover.epoch),
+            Role::Owner(owner) => Some(owner.epoch),
+        }
+    }
+
+    /// Every change of role comes from here: from what the record says, never from what we asked it to say (R5).
+    pub fn observe(&mut self, cx: &mut Context, later: &Revised) -> Option<Stopped> {
+        let before = self.view.advance(later)?;
+        let record = &later.record;
+        self.writes.observe(cx.me, &record.first_writes);
+        let mut stopped = None;
+        if self.epoch_owned().is_some_and(|epoch| epoch != record.epoch || record.deleted) {
+            stopped = self.resign(cx);
+        }
+        if record.owner == Some(cx.me) && record.epoch > before.epoch && !record.deleted {
+            self.role = Role::Recovering(Box::new(Takeover::new(cx, later)));
+            self.reads.extend(self.forwards.take_all().map(|read| (read, None)));
+        } else if self.owner().is_some() {
+            tell_those_dropped(cx, &before, later);
+        }
+        stopped
+    }
+
+    fn resign(&mut self, cx: &mut Context) -> Option<Stopped> {
+        self.restart_drains();
+        self.reads.iter_mut().for_each(|(_, ticket)| *ticket = None);
+        let Role::Owner(owner) = std::mem::replace(&mut self.role, Role::None) else { return None };
+        tracing::info!(disk = %self.view.record().volume, epoch = owner.epoch.0, "no longer the owner");
+        let (stopped, reads) = owner.stop(cx, &mut self.writes);
+        self.reads.extend(reads.into_iter().map(|read| (read, None)));
+        // One that never got to serve was no writer, and must not displace the log of an earlier ownership.
+        self.view.record().writer.is_some_and(|writer| writer.epoch == stopped.epoch).then_some(stopped)
+    }
+
+    /// Asks this host to take the disk over, unless somebody does so first.
+    pub fn invite(&mut self, epoch: Epoch) {
+        self.claim.invited = self.claim.invited.max(Some(epoch));
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.writes.disconnect(connection);
+        let wanted = |read: &Read| !matches!(read.reader, Reader::Client(id) if id.connection == connection);
+        self.reads.retain(|(read, _)| wanted(read));
+        self.forwards.retain(wanted);
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, id: RequestId, request: Request) {
+        match request {
+            Request::Read { offset, length } => {
+                self.reads
+                    .push_back((Read { reader: Reader::Client(id), range: blocks_of(offset, length.into()) }, None));
+            }
+            Request::Write { offset, data } => {
+                self.writes.push(id, cx.calls.serial(), offset, data.len() as u64, Some(data))
+            }
+            Request::Zero { offset, length } => self.writes.push(id, cx.calls.serial(), offset, length.into(), None),
+        }
+    }
+
+    /// Another host's read. Returns a refusal, if any.
+    pub fn handle_forwarded(&mut self, host: Incarnation, tag: u64, range: BlockRange) -> Option<Forwarded> {
+        let record = self.view.record();
+        let is_valid = !range.is_empty() && range.end - range.start <= MESSAGE_BLOCKS as u64;
+        if !is_valid || range.end > record.blocks() {
+            return Some(Forwarded::Failed);
+        } else if self.epoch_owned().is_none() {
+            return Some(Forwarded::NotOwner);
+        } else if self.writes.clients() == 0 && !record.is_recovering() {
+            return Some(Forwarded::NoClient);
+        } else if self.reads.len() < MOST_WAITING_READS {
+            self.reads.push_back((Read { reader: Reader::Host { host, tag }, range }, None));
+        }
+        None
+    }
+
+    pub fn handle_read_reply(&mut self, cx: &mut Context, from: Incarnation, tag: u64, reply: Forwarded) {
+        let record = self.view.record();
+        match reply {
+            Forwarded::Blocks(blocks) => self.forwards.handle_answer(cx, self.id, tag, Some(blocks)),
+            Forwarded::Failed => self.forwards.handle_answer(cx, self.id, tag, None),
+            Forwarded::NoClient if record.owner == Some(from) => self.invite(record.epoch),
+            Forwarded::NoClient | Forwarded::NotOwner => drop(self.view.read_again()),
+        }
+    }
+
+    pub fn demand(&self) -> Demand {
+        Demand { clients: self.writes.clients(), draining: !self.drains.is_empty() }
+    }
+
+    /// Does whatever has become possible.
+    pub fn step(&mut self, cx: &mut Context) {
+        let record = self.view.record();
+        self.writes.close_ghosts(&mut cx.calls, cx.me, (!record.deleted).then_some(&record.first_writes));
+        if let Role::Recovering(takeover) = &mut self.role
+            && takeover.step(cx, &mut self.view)
+            && let Role::Recovering(takeover) = std::mem::replace(&mut self.role, Role::None)
+        {
+            self.role = Role::Owner(Box::new(takeover.finish(cx, self.view.record())));
+        }
+        self.step_drains(cx);
+        let demand = self.demand();
+        match &mut self.role {
+            Role::None => self.step_as_stranger(cx),
+            Role::Recovering(_) => {}
+            Role::Owner(owner) => {
+                owner.step_segments(cx, &mut self.view, demand);
+                if !self.view.record().is_recovering() {
+                    if self.view.is_settled() && self.writes.need_counting() {
+                        self.view.propose(|record| self.writes.count(cx.me, &mut record.first_writes));
+                    }
+                    owner.step_writes(cx, self.view.record(), &mut self.writes);
+                    self.admit_reads(cx);
+                }
+            }
+        }
+        cx.destage_wanted |= demand.draining;
+        self.view.step(cx);
+    }
+
+    /// R9: by a lease that holds now, or by a read of the record that began after the request came.
+    fn admit_reads(&mut self, cx: &mut Context) {
+        let Role::Owner(owner) = &mut self.role else { return };
+        let has_lease = owner.has_lease(cx.now);
+        for _ in 0..self.reads.len() {
+            let Some((read, ticket)) = self.reads.pop_front() else { break };
+            if has_lease || ticket.is_some_and(|ticket| self.view.has_read(ticket)) {
+                owner.read(cx, self.view.record(), read);
+            } else {
+                self.reads.push_back((read, ticket.or_else(|| Some(self.view.read_again()))));
+            }
+        }
+    }
+
+    fn step_as_stranger(&mut self, cx: &mut Context) {
+        for (read, _) in self.reads.drain(..) {
+            if matches!(read.reader, Reader::Client(id) if self.writes.is_connected(id.connection)) {
+                self.forwards.push(cx, read, Vec::new());
+            }
+        }
+        self.forwards
+            .retain(|read| matches!(read.reader, Reader::Client(id) if self.writes.is_connected(id.connection)));
+        self.consider_takeover(cx);
+        if let Some(owner) = self.view.record().owner.filter(|owner| *owner != cx.me)
+            && self.forwards.send(cx, self.id, owner)
+        {
+            self.view.read_again();
+        }
+    }
+
+    /// Nothing would be lost by forgetting it.
+    pub fn is_idle(&self) -> bool {
+        let is_invited = self.claim.invited == Some(self.view.record().epoch) && !self.view.record().deleted;
+        let is_wanted = is_invited || self.writes.clients() > 0 || !self.drains.is_empty();
+        self.epoch_owned().is_none() && self.view.is_settled() && !is_wanted
+    }
+
+    /// Whether the host may exit, for all that this disk cares.
+    pub fn is_dispensable(&self) -> bool {
+        self.is_idle() || self.view.is_settled() && self.view.record().is_clean()
+    }
+
+    pub fn status(&self, cx: &Context) -> Option<DiskStatus> {
+        let mut status = DiskStatus {
+            id: self.id,
+            epoch: self.epoch_owned()?,
+            serving: !self.view.record().is_recovering(),
+            clients: self.writes.clients(),
+            dirty_bytes: 0,
+            oldest_dirty: Default::default(),
+            short_of_copies: false,
+            waits_to_seal: Vec::new(),
+            waits_to_fence: Vec::new(),
+            throttled: None,
+        };
+        match &self.role {
+            Role::None => {}
+            Role::Recovering(takeover) => takeover.report(cx, &mut status),
+            Role::Owner(owner) => owner.report(cx, self.view.record(), &mut status),
+        }
+        Some(status)
+    }
+}
+
+/// Those who miss this news read the record themselves, a little later.
+fn tell_those_dropped(cx: &mut Context, before: &Record, later: &Revised) {
+    let dropped = before.segments.iter().filter(|segment| !later.record.segments.contains(segment));
+    let writer = before.writer.filter(|_| before.writer != later.record.writer).map(|writer| writer.host);
+    for host in dropped.flat_map(|segment| segment.peers.iter().copied()).chain(writer) {
+        cx.calls.send(host, Message::Record(Box::new(later.clone())));
+    }
+}

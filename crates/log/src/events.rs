@@ -1,0 +1,212 @@
+//! Hands each event to the part of the log that it is for.
+
+use crate::calls::{Caller, DestageOp};
+use crate::disk::{Disk, Role};
+use crate::message::{Forwarded, Outcome};
+use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
+use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, SessionId};
+
+impl Log {
+    /// `known` is the record as the handshake saw it (R10).
+    pub fn handle_connect(&mut self, connection: ConnectionId, known: &Revised) {
+        self.connections.insert(connection, known.record.id);
+        self.open(known).0.writes.connect(connection, known.record.first_writes.count);
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        if let Some((disk, _)) = self.connections.remove(&connection).and_then(|id| self.touch(id)) {
+            disk.disconnect(connection);
+        }
+    }
+
+    pub fn handle_request(&mut self, id: RequestId, request: Request) {
+        if let Some((disk, cx)) = self.connections.get(&id.connection).copied().and_then(|disk| self.touch(disk)) {
+            disk.handle_request(cx, id, request);
+        }
+    }
+
+    pub fn handle_drain(&mut self, tag: u64, known: &Revised) {
+        self.open(known).0.drain(tag);
+    }
+
+    pub fn handle_leave(&mut self) {
+        self.cx.leaving = true;
+        self.cx.destage_wanted = true;
+        self.touch_where(|_| true);
+    }
+
+    pub fn handle_members(&mut self, members: &[Member]) {
+        self.cx.peers.set_members(members);
+        self.holder.read_silent_records(&mut self.cx, true);
+        self.touch_where(|_| true);
+    }
+
+    pub fn handle_link_down(&mut self, host: Incarnation) {
+        self.cx.peers.link_down(self.cx.now, host);
+        self.touch_where(|disk| disk.owner().is_none_or(|owner| owner.peers().contains(&host)));
+    }
+
+    pub fn handle_message(&mut self, from: Incarnation, message: Message) {
+        match message {
+            Message::Append { head, batch, spent, entries } => {
+                self.holder.handle_append(&mut self.cx, from, head, batch, spent, entries);
+            }
+            Message::Appended { disk, segment, batch, outcome, credit } => {
+                self.credit_granted(from, credit);
+                let Some((disk, cx)) = self.touch(disk) else { return };
+                if outcome == Outcome::Refused {
+                    disk.view.read_again();
+                } else if let Some(owner) = disk.owner_mut() {
+                    owner.handle_appended(cx, from, segment, batch, outcome);
+                }
+            }
+            Message::Heartbeat { asked_at, spent, segments } => {
+                self.holder.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
+            }
+            Message::HeartbeatReply { asked_at, credit, leased, refused } => {
+                let asked_at = asked_at.min(self.cx.now);
+                self.cx.peers.heartbeat_answered(from, asked_at);
+                self.credit_granted(from, credit);
+                for (disk, segment) in leased {
+                    if let Some(owner) = self.touch(disk).and_then(|(disk, _)| disk.owner_mut()) {
+                        owner.handle_lease(from, segment, asked_at);
+                    }
+                }
+                for disk in refused {
+                    self.touch(disk).map(|(disk, _)| disk.view.read_again());
+                }
+            }
+            Message::Seal { record, source, cursor } => {
+                self.observe(&record);
+                let (disk, epoch) = (record.record.id, record.record.epoch);
+                let reply = self.holder.seal(&self.cx, disk, epoch, source, cursor);
+                self.cx.calls.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
+            }
+            Message::Sealed { disk, epoch, source, cursor, reply } => {
+                if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
+                    && takeover.epoch == epoch
+                {
+                    takeover.handle_sealed(cx, view, (from, source, cursor), reply);
+                }
+            }
+            Message::Record(known) => self.observe(&known),
+            Message::Adopt(_) if self.cx.leaving => {}
+            Message::Adopt(known) => self.open(&known).0.invite(known.record.epoch),
+            Message::Read { disk: id, tag, range } => {
+                let refusal = self.touch(id).map(|(disk, _)| disk.handle_forwarded(from, tag, range));
+                if let Some(reply) = refusal.unwrap_or(Some(Forwarded::NotOwner)) {
+                    self.cx.calls.send(from, Message::ReadReply { disk: id, tag, reply });
+                }
+            }
+            Message::ReadReply { disk, tag, reply } => {
+                if let Some((disk, cx)) = self.touch(disk) {
+                    disk.handle_read_reply(cx, from, tag, reply);
+                }
+            }
+        }
+    }
+
+    fn credit_granted(&mut self, peer: Incarnation, credit: u64) {
+        let link = self.cx.peers.link(peer);
+        let was_short = link.spent >= link.credit;
+        link.credit = link.credit.max(credit);
+        if was_short {
+            self.touch_where(|disk| !disk.writes.queue.is_empty());
+        }
+    }
+
+    /// The pool's answer to `ReadImage` or `Fetch`.
+    pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
+        if let Caller::Read(disk) = self.cx.calls.answered(tag)
+            && let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk)
+        {
+            owner.handle_found(cx, view.record(), tag, blocks);
+        }
+    }
+
+    pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
+        match self.cx.calls.answered(tag) {
+            Caller::Session => {
+                self.cx.session.handle_array(result);
+                self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
+            }
+            Caller::Takeover(disk) => {
+                if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk) {
+                    takeover.handle_array(cx, view.record(), tag, result);
+                }
+            }
+            Caller::Read(disk) => {
+                if let Some((Disk { role: Role::Owner(owner), .. }, cx)) = self.touch(disk) {
+                    owner.handle_array_read(cx, tag, result);
+                }
+            }
+            Caller::Destage { disk, session, kind } => self.handle_destaged(disk, session, kind, tag, result),
+            Caller::Nobody | Caller::Holder(_) | Caller::Record(_) => {}
+        }
+    }
+
+    /// The session and the pacer must hear of it even if the disk has another owner by now.
+    fn handle_destaged(&mut self, disk: DiskId, session: SessionId, kind: DestageOp, tag: u64, result: ArrayResult) {
+        let (cx, succeeded) = (&mut self.cx, result.is_ok());
+        if let Err(error) = result
+            && cx.session.usable() == Some(session)
+        {
+            tracing::warn!(%error, "an array write failed; fencing this host's session and opening another");
+            cx.session.give_up(session);
+        }
+        if let DestageOp::Extent { sent_at, bytes } = kind {
+            cx.pacer.answered(cx.now, succeeded.then(|| cx.now.since(sent_at)), cx.pressure());
+            cx.throttle.destaged(if succeeded { bytes } else { 0 });
+        }
+        cx.destage_wanted = true;
+        if matches!(kind, DestageOp::Flush) {
+            self.touch_where(|disk| !disk.writes.queue.is_empty());
+        } else {
+            cx.session.write_ended(disk, session, succeeded);
+        }
+        if let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk) {
+            owner.handle_destaged(cx, view.record(), tag, succeeded);
+        }
+    }
+
+    pub fn handle_etcd(&mut self, tag: u64, reply: EtcdReply) {
+        let caller = self.cx.calls.answered(tag);
+        let found = match (&reply, caller) {
+            (EtcdReply::Record(found), Caller::Record(disk) | Caller::Holder(disk)) if found.record.id == disk => {
+                self.observe(found);
+                Some(&**found)
+            }
+            _ => None,
+        };
+        match caller {
+            Caller::Session => {
+                if self.cx.session.handle_etcd(&reply) {
+                    self.cx.stats.sessions_opened += 1;
+                    self.cx.destage_wanted = true;
+                    self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
+                }
+            }
+            Caller::Record(disk) => {
+                if let Some((disk, cx)) = self.touch(disk) {
+                    disk.view.handle_etcd(cx.now, tag, found);
+                    cx.destage_wanted = true;
+                }
+            }
+            // Dirty data must reach the array even if its desktop never comes back. But an owner that is cut off only
+            // from etcd still sends heartbeats, and is left alone.
+            Caller::Holder(disk) => {
+                let is_silent = self.holder.record_was_read(self.cx.now, disk);
+                let is_alive = |owner| self.cx.peers.is_member(owner);
+                if let Some(found) = found.filter(|found| is_silent && !found.record.owner.is_some_and(is_alive)) {
+                    self.open(found).0.invite(found.record.epoch);
+                }
+            }
+            Caller::Takeover(disk) => {
+                if let Some((Disk { role: Role::Recovering(takeover), .. }, cx)) = self.touch(disk) {
+                    takeover.handle_etcd(cx.now, tag, reply);
+                }
+            }
+            Caller::Nobody | Caller::Read(_) | Caller::Destage { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The logs that this host holds for others: as a peer, or as a writer that has lost its disk (R4).
+
+mod credit;
+mod pages;
+
+use crate::calls::Caller;
+use crate::context::Context;
+use crate::entries::{Entries, Entry};
+use crate::limits::LEASE_GIVEN;
+use crate::map::Maps;
+use crate::message::{Content, Cursor, Outcome, SealReply, SegmentHead, Source};
+use crate::{Epoch, EtcdOp, Message, Revised, Revision, SegmentId, Version};
+use blockpool_block::{BlockAddr, DiskId, Incarnation, Map, Time};
+use credit::Accounts;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A log whose owner has said nothing of it for this long makes us read the record, and again at this interval.
+const SILENCE: Duration = Duration::from_secs(1);
+/// How long a sealed writer delays its answer for its array writes to land. That spares it a fence, which would hit
+/// all its other disks.
+const QUIET_WAIT: Duration = Duration::from_millis(500);
+const QUIET_POLL: Duration = Duration::from_millis(3);
+
+#[derive(Default)]
+pub(crate) struct Holder {
+    /// Kept for the whole incarnation, since a seal outlives the log that it sealed.
+    seen: Map<DiskId, Seen>,
+    held: BTreeMap<DiskId, Held>,
+    accounts: Accounts,
+}
+
+/// The newest record that has passed through this host.
+struct Seen {
+    revision: Revision,
+    epoch: Epoch,
+    segments: Vec<SegmentId>,
+}
+
+#[derive(Default)]
+struct Held {
+    mirrors: BTreeMap<SegmentId, Mirror>,
+    stopped: Option<Stopped>,
+    read_at: Time,
+    reading: bool,
+}
+
+struct Mirror {
+    owner: Incarnation,
+    stamp: Revision,
+    entries: Entries,
+    lease_until: Time,
+    heard: Time,
+}
+
+/// What an owner leaves behind. Its log alone is complete.
+pub(crate) struct Stopped {
+    pub epoch: Epoch,
+    pub at: Time,
+    pub entries: Entries,
+    pub maps: Maps,
+}
+
+impl Seen {
+    fn has_dropped(&self, segment: SegmentId, stamp: Revision) -> bool {
+        self.revision > stamp && !self.segments.contains(&segment)
+    }
+}
+
+impl Held {
+    fn is_silent(&self, now: Time) -> bool {
+        let heard = self.mirrors.values().map(|mirror| mirror.heard).chain(self.stopped.as_ref().map(|log| log.at));
+        heard.min().is_some_and(|heard| now.since(heard) >= SILENCE)
+    }
+}
+
+impl Holder {
+    /// Refuses older epochs from now on, and lets go of what the record no longer names. `stopped` is this host's own
+    /// log, if this very record ended its ownership.
+    pub fn observe(&mut self, cx: &mut Context, Revised { revision, record }: &Revised, stopped: Option<Stopped>) {
+        if let Some(stopped) = stopped {
+            self.held.entry(record.id).or_default().stopped.replace(stopped);
+        } else if self.seen.get(&record.id).is_some_and(|seen| seen.revision >= *revision) {
+            return;
+        }
+        let segments = record.segments.iter().map(|segment| segment.id).collect();
+        let seen = Seen { revision: *revision, epoch: record.epoch, segments };
+        if let Some(held) = self.held.get_mut(&record.id) {
+            held.mirrors.retain(|segment, mirror| !seen.has_dropped(*segment, mirror.stamp));
+            held.stopped.take_if(|log| record.deleted || record.writer.is_none_or(|writer| writer.epoch != log.epoch));
+            if held.mirrors.is_empty() && held.stopped.is_none() {
+                self.held.remove(&record.id);
+            }
+            cx.mirrored = self.accounts.total();
+        }
+        self.seen.insert(record.id, seen);
+    }
+
+    /// The segment's log, begun if need be and trimmed to the watermark. None if it takes nothing more.
+    fn mirror(&mut self, now: Time, owner: Incarnation, head: SegmentHead) -> Option<&mut Mirror> {
+        let seen = self.seen.get(&head.disk);
+        if seen.is_some_and(|seen| seen.epoch > head.segment.epoch || seen.has_dropped(head.segment, head.stamp)) {
+            return None;
+        }
+        let mirror = self.held.entry(head.disk).or_default().mirrors.entry(head.segment).or_insert_with(|| {
+            let entries = Entries::new(self.accounts.tally(owner));
+            Mirror { owner, stamp: head.stamp, entries, lease_until: Time::default(), heard: now }
+        });
+        mirror.heard = now;
+        mirror.entries.raise_watermark(head.watermark, |_, _| ());
+        Some(mirror)
+    }
+
+    pub fn handle_append(
+        &mut self,
+        cx: &mut Context,
+        owner: Incarnation,
+        head: SegmentHead,
+        batch: u64,
+        spent: Option<u64>,
+        entries: Vec<(BlockAddr, Version, Content)>,
+    ) {
+        let outcome = match self.mirror(cx.now, owner, head) {
+            None => Outcome::Refused,
+            Some(_) if spent.is_none() && !cx.has_reserve() => Outcome::NoRoom,
+            Some(mirror) => append(cx, &mut mirror.entries, entries),
+        };
+        cx.mirrored = self.accounts.total();
+        let credit = self.accounts.credit(cx, owner, spent.unwrap_or(0));
+        cx.calls.send(owner, Message::Appended { disk: head.disk, segment: head.segment, batch, outcome, credit });
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        cx: &mut Context,
+        owner: Incarnation,
+        asked_at: Time,
+        spent: u64,
+        segments: Vec<SegmentHead>,
+    ) {
+        let (mut leased, mut refused) = (Vec::new(), Vec::new());
+        for head in segments {
+            if let Some(mirror) = self.mirror(cx.now, owner, head) {
+                mirror.lease_until = cx.now + LEASE_GIVEN;
+                leased.push((head.disk, head.segment));
+            } else {
+                refused.push(head.disk);
+            }
+        }
+        cx.mirrored = self.accounts.total();
+        let credit = self.accounts.credit(cx, owner, spent);
+        cx.calls.send(owner, Message::HeartbeatReply { asked_at, credit, leased, refused });
+    }
+
+    /// Step 2 of a takeover. The seal's record has been observed, so the log can no longer change.
+    pub fn seal(&self, cx: &Context, disk: DiskId, epoch: Epoch, source: Source, cursor: Cursor) -> SealReply {
+        let Some(seen) = self.seen.get(&disk).filter(|seen| seen.epoch == epoch) else { return SealReply::Refused };
+        let held = self.held.get(&disk);
+        let quiet = cx.session.is_quiet(disk);
+        let mut page = match source {
+            Source::Segment(segment) if !seen.segments.contains(&segment) => return SealReply::Refused,
+            Source::Segment(segment) => match held.and_then(|held| held.mirrors.get(&segment)) {
+                Some(mirror) if cx.now < mirror.lease_until => {
+                    return SealReply::AskAgainIn(mirror.lease_until.since(cx.now));
+                }
+                Some(mirror) => pages::page(&mirror.entries, None, cursor),
+                // Nothing of it ever arrived, so nothing was committed in it.
+                None => Default::default(),
+            },
+            Source::Writer => {
+                let Some(log) = held.and_then(|held| held.stopped.as_ref()) else { return SealReply::Refused };
+                let page = pages::page(&log.entries, Some(&log.maps), cursor);
+                if page.next.is_none() && !quiet && cx.now.since(log.at) < QUIET_WAIT {
+                    return SealReply::AskAgainIn(QUIET_POLL);
+                }
+                page
+            }
+        };
+        page.quiet = quiet;
+        SealReply::Page(Box::new(page))
+    }
+
+    /// Silence means that a log has been dropped from the record, or that its owner is gone. The record tells which.
+    pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
+        for (&disk, held) in &mut self.held {
+            if !held.reading && held.is_silent(cx.now) && (members_changed || cx.now >= held.read_at) {
+                cx.calls.etcd(Caller::Holder(disk), EtcdOp::Read { disk });
+                (held.reading, held.read_at) = (true, cx.now + SILENCE);
+            }
+        }
+        let mirrors = || self.held.values().flat_map(|held| held.mirrors.values());
+        self.accounts.forget_idle(cx.now, |owner| mirrors().any(|mirror| mirror.owner == owner));
+    }
+
+    /// Whether we still hold a log for the disk, and still hear nothing of it.
+    pub fn record_was_read(&mut self, now: Time, disk: DiskId) -> bool {
+        self.held.get_mut(&disk).is_some_and(|held| {
+            held.reading = false;
+            held.is_silent(now)
+        })
+    }
+
+    /// Whether any disk may depend on this host. The writer of a clean record holds only maps.
+    pub fn is_needed(&self) -> bool {
+        self.held.iter().any(|(disk, held)| !held.mirrors.is_empty() || !self.seen[disk].segments.is_empty())
+    }
+}
+
+fn append(cx: &Context, log: &mut Entries, entries: Vec<(BlockAddr, Version, Content)>) -> Outcome {
+    let mut outcome = Outcome::Held;
+    for (addr, version, content) in entries {
+        let block = match content {
+            Content::Whole(block) => Some(block),
+            Content::Known(fingerprint) => cx.store.peek(&fingerprint),
+        };
+        match block {
+            Some(block) => log.insert(Entry { addr, version, block: cx.store.pin(block) }),
+            None => outcome = Outcome::SendWhole,
+        }
+    }
+    outcome
+}

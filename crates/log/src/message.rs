@@ -1,0 +1,141 @@
+//! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
+
+use crate::{Epoch, Revised, Revision, SegmentId, Version};
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, Time};
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Owner to peer: hold these writes (R1), or these copies of older ones (R3, R7).
+    Append {
+        head: SegmentHead,
+        batch: u64,
+        /// The credit that the owner has used at this peer so far. None for a copy, which draws on the reserve.
+        spent: Option<u64>,
+        entries: Vec<(BlockAddr, Version, Content)>,
+    },
+    Appended {
+        disk: DiskId,
+        segment: SegmentId,
+        batch: u64,
+        outcome: Outcome,
+        credit: u64,
+    },
+
+    /// Owner to peer: asks for a read lease on each segment (R9), and for credit.
+    Heartbeat {
+        asked_at: Time,
+        spent: u64,
+        segments: Vec<SegmentHead>,
+    },
+    HeartbeatReply {
+        asked_at: Time,
+        credit: u64,
+        leased: Vec<(DiskId, SegmentId)>,
+        refused: Vec<DiskId>,
+    },
+
+    /// New owner to peer or writer: step 2 of a takeover, one page at a time. `record` is as step 1 left it.
+    Seal {
+        record: Box<Revised>,
+        source: Source,
+        cursor: Cursor,
+    },
+    Sealed {
+        disk: DiskId,
+        epoch: Epoch,
+        source: Source,
+        cursor: Cursor,
+        reply: SealReply,
+    },
+
+    /// News of a change, so that hosts it no longer names can let go without asking etcd (R4).
+    Record(Box<Revised>),
+    /// A leaving owner to a peer: take this disk over.
+    Adopt(Box<Revised>),
+
+    /// To the owner, for a client of another host.
+    Read {
+        disk: DiskId,
+        tag: u64,
+        range: BlockRange,
+    },
+    ReadReply {
+        disk: DiskId,
+        tag: u64,
+        reply: Forwarded,
+    },
+}
+
+/// All that a peer needs to begin or to trim a segment's log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SegmentHead {
+    pub disk: DiskId,
+    pub segment: SegmentId,
+    pub stamp: Revision,
+    pub watermark: Version,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Content {
+    Whole(Block),
+    /// The peer probably has this block already.
+    Known(Fingerprint),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Held,
+    /// A block that was sent as `Known` is not.
+    SendWhole,
+    /// Even the reserve is used up.
+    NoRoom,
+    /// The peer has seen a later epoch, or dropped the segment.
+    Refused,
+}
+
+/// Which of a host's logs a seal is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    Writer,
+    Segment(SegmentId),
+}
+
+/// Where a page begins. A peer has only entries; the writer also has the disk's maps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    Entries(BlockAddr),
+    Diverged(u32),
+    Fingerprints(BlockAddr),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SealReply {
+    Page(Box<Page>),
+    /// A read lease is running out, or array writes are landing.
+    AskAgainIn(Duration),
+    Refused,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub watermark: Version,
+    pub entries: Vec<(BlockAddr, Version, Block)>,
+    pub diverged: Vec<RangeInclusive<u32>>,
+    pub fingerprints: Vec<(BlockAddr, Fingerprint)>,
+    /// None on the last page.
+    pub next: Option<Cursor>,
+    /// The sender has no array write to this disk in flight or of unknown outcome.
+    pub quiet: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Forwarded {
+    Blocks(Vec<Block>),
+    Failed,
+    NotOwner,
+    /// The owner has no client of its own, so the asker should take the disk over.
+    NoClient,
+}

@@ -1,0 +1,207 @@
+//! Numbers writes, sends them to the peers, and commits them in order (R1).
+
+use super::Owner;
+use super::stream::Batch;
+use crate::context::Context;
+use crate::disk::writes::{Data, Part, WriteId, Writes};
+use crate::disk::{Read, Reader};
+use crate::entries::{ENTRY_BYTES, Entry, FULL_ENTRY_BYTES};
+use crate::tally::Size;
+use crate::throttle::{Load, Throttle};
+use crate::{Record, Throttled};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Time};
+use std::time::Duration;
+
+/// A disk that was slowed this recently still counts among the heavy writers.
+const HEAVY_FOR: Duration = Duration::from_millis(1500);
+
+/// Consecutive blocks of one write.
+pub(super) struct Numbered {
+    pub write: WriteId,
+    pub batch: Batch,
+}
+
+impl Numbered {
+    pub fn start(&self) -> BlockAddr {
+        self.batch.entries[0].addr
+    }
+
+    pub fn get(&self, addr: BlockAddr) -> Option<&Block> {
+        let index = usize::try_from(addr.checked_sub(self.start())?).ok()?;
+        self.batch.entries.get(index).map(|entry| &*entry.block)
+    }
+}
+
+/// What a partial block is merged onto, if that isn't in the log. Numbering any write to the block voids it.
+pub(super) enum Base {
+    Reading { read: u64 },
+    Known(Block),
+    Unreadable,
+}
+
+impl Owner {
+    pub fn is_heavy_writer(&self, now: Time) -> bool {
+        self.slowed_at.is_some_and(|at| now.since(at) < HEAVY_FOR)
+    }
+
+    pub fn step_writes(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes) {
+        self.commit(cx, record, writes);
+        if !writes.parked.is_empty() {
+            writes.unpark();
+        }
+        self.throttled = None;
+        while !writes.queue.is_empty() {
+            match self.admit(cx) {
+                Ok(seconds_per_byte) => self.number_next(cx, record, writes, seconds_per_byte),
+                Err(reason) => {
+                    self.throttled = Some(reason);
+                    return;
+                }
+            }
+        }
+        if writes.parked.is_empty() {
+            self.bases.clear();
+        }
+        if self.peers().is_empty() {
+            self.commit(cx, record, writes);
+        }
+    }
+
+    fn commit(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes) {
+        while let Some(mut numbered) = self.uncommitted.pop_front_if(|numbered| numbered.batch.is_held_by_all()) {
+            let must_wait = record.write_through || !self.unflushed.is_empty();
+            let entries = &mut numbered.batch.entries;
+            for entry in if must_wait { entries.clone() } else { std::mem::take(entries) } {
+                self.uncommitted_charge.remove(Size::of(&entry.block));
+                self.note_write(cx.now, entry.addr, entry.version);
+                self.committed = entry.version;
+                self.log.insert(entry);
+                cx.stats.blocks_written += 1;
+            }
+            if must_wait {
+                self.unflushed.push_back(numbered);
+                cx.destage_wanted = true;
+            } else {
+                writes.part_done(&mut cx.calls, numbered.write, true);
+            }
+        }
+        while let Some(last) = self.unflushed.front().and_then(|numbered| numbered.batch.entries.last())
+            && (!record.write_through || self.has_flushed(last.version))
+            && let Some(numbered) = self.unflushed.pop_front()
+        {
+            writes.part_done(&mut cx.calls, numbered.write, true);
+        }
+    }
+
+    /// Whether there is room for one more piece, here and on every peer.
+    fn admit(&mut self, cx: &mut Context) -> Result<Option<f64>, Throttled> {
+        if self.stream.is_none() || self.lacks_peers {
+            return Err(Throttled::NoPeers);
+        }
+        let load = Load {
+            limit_bytes: cx.limits.dirty_bytes,
+            host_bytes: cx.memory_of(cx.own.size()),
+            disk_bytes: self.log.size().plus(self.uncommitted_charge.size()).bytes(),
+        };
+        let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);
+        if admitted != Ok(None) {
+            self.slowed_at = Some(cx.now);
+        }
+        if admitted == Err(Throttled::HeavyWriter) {
+            cx.alarms.insert((self.paused_until, self.disk));
+        } else if admitted.is_ok() && !cx.has_reserve() && load.host_bytes > 0 {
+            return Err(Throttled::BuffersFull);
+        }
+        let seconds_per_byte = admitted?;
+        let has_credit = self.peers().iter().all(|peer| {
+            let link = cx.peers.link(*peer);
+            link.spent < link.credit
+        });
+        if has_credit { Ok(seconds_per_byte) } else { Err(Throttled::PeerFull) }
+    }
+
+    fn number_next(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes, seconds_per_byte: Option<f64>) {
+        let Some(part) = writes.queue.pop_front() else { return };
+        let (write, start) = (part.write, part.start);
+        let Some(blocks) = self.take_piece(cx, record, writes, part) else { return };
+
+        // A block that is here already was probably written by another disk, and so is on the peers too.
+        let is_known: Vec<bool> = blocks.iter().map(|block| cx.store.peek(&block.fingerprint()).is_some()).collect();
+        let mut size = Size::default();
+        let entries = (start..).zip(blocks).map(|(addr, block)| {
+            self.numbered = self.numbered.next();
+            self.bases.remove(&addr);
+            size = size.plus(Size::of(&block));
+            Entry { addr, version: self.numbered, block: cx.store.pin(block) }
+        });
+        let entries = entries.collect();
+        let mut batch = Batch::new(cx, entries, false);
+        self.uncommitted_charge.add(size);
+        if let Some(seconds_per_byte) = seconds_per_byte {
+            self.paused_until = Throttle::pause(cx.now, self.paused_until, seconds_per_byte * size.bytes() as f64);
+        }
+        let (head, stream) = self.head().zip(self.stream.as_ref()).expect("`admit` saw a stream");
+        stream.segment.peers.iter().for_each(|peer| cx.peers.link(*peer).spent += size.bytes() as u64);
+        stream.send(cx, head, &mut batch, |_, index| is_known[index]);
+        self.uncommitted.push_back(Numbered { write, batch });
+    }
+
+    /// The blocks of the part's first piece. The rest goes back to the queue, or all of it if it must wait.
+    fn take_piece(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes, part: Part) -> Option<Vec<Block>> {
+        let Part { write, start, data } = part;
+        let (blocks, rest) = match data {
+            Data::Again(blocks) => (blocks, None),
+            Data::Whole(mut bytes) => {
+                let piece = bytes.split_to(bytes.len().min(cx.limits.piece_bytes / FULL_ENTRY_BYTES * BLOCK_BYTES));
+                (Block::split(&piece), (!bytes.is_empty()).then_some(Data::Whole(bytes)))
+            }
+            Data::Zeros { blocks } => {
+                let piece = blocks.min((cx.limits.piece_bytes / ENTRY_BYTES) as u64);
+                (vec![Block::ZERO; piece as usize], (blocks > piece).then_some(Data::Zeros { blocks: blocks - piece }))
+            }
+            Data::Partial { offset, ref bytes } => match self.base(cx, record, start) {
+                Base::Known(base) => {
+                    let mut merged = *base;
+                    merged[offset..offset + bytes.len()].copy_from_slice(bytes);
+                    (vec![Block::new(&merged)], None)
+                }
+                Base::Reading { .. } => {
+                    writes.parked.push(Part { write, start, data });
+                    return None;
+                }
+                Base::Unreadable => {
+                    writes.part_done(&mut cx.calls, write, false);
+                    return None;
+                }
+            },
+        };
+        if let Some(data) = rest {
+            writes.push_rest(Part { write, start: start + blocks.len() as u64, data });
+        }
+        Some(blocks)
+    }
+
+    /// Needs no lease: if the block has changed under a later owner, this write can't commit.
+    fn base(&mut self, cx: &mut Context, record: &Record, addr: BlockAddr) -> Base {
+        if let Some(block) = self.newest(addr) {
+            return Base::Known(block.clone());
+        }
+        match self.bases.remove(&addr) {
+            Some(Base::Reading { read }) => self.bases.insert(addr, Base::Reading { read }),
+            Some(base) => return base,
+            None => {
+                let read = self.read(cx, record, Read { reader: Reader::Merge, range: addr..addr + 1 });
+                self.bases.insert(addr, Base::Reading { read })
+            }
+        };
+        Base::Reading { read: 0 }
+    }
+
+    pub(super) fn base_was_read(&mut self, read: u64, addr: BlockAddr, block: Option<Block>) {
+        if let Some(base) = self.bases.get_mut(&addr)
+            && matches!(base, Base::Reading { read: awaited } if *awaited == read)
+        {
+            *base = block.map_or(Base::Unreadable, Base::Known);
+        }
+    }
+}

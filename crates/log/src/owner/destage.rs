@@ -1,0 +1,197 @@
+//! Writes a disk's dirty blocks to the array in passes, one at a time: the diverged bitmap if need be (R11), the
+//! extents, a flush (R6), and then the watermark (R2).
+
+use super::extents::Extent;
+use super::{Demand, ImageCache, Owner};
+use crate::bitmap::{self, Diverged, SLOT_BLOCKS};
+use crate::calls::{Caller, DestageOp, Output};
+use crate::context::Context;
+use crate::disk::view::View;
+use crate::limits::TICK;
+use crate::{Record, Version};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, SessionId, Set, Time, VolumeName};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Dirty data waits for overwrites and neighbours, but no longer than this,
+const GREATEST_AGE: Duration = Duration::from_secs(30);
+/// or than this after the end of a burst of at least this many blocks,
+const LULL: Duration = Duration::from_secs(1);
+const BURST_BLOCKS: usize = 64;
+/// or than until this share of the buffers is full.
+const PRESSURE: f64 = 0.3;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Destage {
+    pass: Option<Pass>,
+    /// What this owner has itself flushed to the bitmap's slot.
+    durable: Option<Diverged>,
+    /// Each failure costs the whole host its session, so a volume that keeps failing is tried less and less often.
+    backoff: Duration,
+    retry_at: Time,
+}
+
+struct Pass {
+    session: SessionId,
+    stage: Stage,
+    /// The tags of its array operations.
+    awaited: Set<u64>,
+    unsent: VecDeque<Extent>,
+    sent: Vec<(BlockAddr, Version)>,
+    /// It holds no write later than this.
+    committed: Version,
+}
+
+enum Stage {
+    WriteBitmap(Diverged),
+    FlushBitmap(Diverged),
+    Write,
+    Flush,
+}
+
+/// How soon a disk should be destaged; the least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// Its writes are acknowledged only once flushed.
+    WriteThrough,
+    /// Somebody waits for it, or it has too few copies.
+    Awaited(Time),
+    Due(Time),
+}
+
+impl Pass {
+    fn send(&mut self, cx: &mut Context, record: &Record, kind: DestageOp, op: ArrayOp) {
+        if !matches!(kind, DestageOp::Flush) {
+            cx.session.write_sent(record.id);
+        }
+        self.awaited.insert(cx.calls.array(Caller::Destage { disk: record.id, session: self.session, kind }, op));
+    }
+
+    fn flush(&mut self, cx: &mut Context, record: &Record, volume: VolumeName) {
+        self.send(cx, record, DestageOp::Flush, ArrayOp::Flush { session: self.session, volume });
+    }
+}
+
+impl Owner {
+    /// None if a pass is under way, or none is wanted yet.
+    pub fn urgency(&self, cx: &Context, record: &Record, demand: Demand) -> Option<Urgency> {
+        let oldest =
+            self.dirty.oldest_time().filter(|_| self.destage.pass.is_none() && cx.now >= self.destage.retry_at)?;
+        let lull = cx.now.since(self.dirty.newest_time()?);
+        if record.is_recovering() && !self.lacks_peers {
+            None
+        } else if !self.unflushed.is_empty() {
+            Some(Urgency::WriteThrough)
+        } else if demand.draining || self.lacks_peers || cx.leaving {
+            Some(Urgency::Awaited(oldest))
+        } else {
+            let is_due = cx.now.since(oldest) >= GREATEST_AGE
+                || lull >= LULL && (self.dirty.blocks() >= BURST_BLOCKS || demand.clients == 0)
+                || cx.pressure() >= PRESSURE
+                || self.throttled.is_some();
+            is_due.then_some(Urgency::Due(oldest))
+        }
+    }
+
+    /// False if the disk can't be written through this session yet (R12).
+    pub fn begin_pass(
+        &mut self,
+        cx: &mut Context,
+        view: &mut View,
+        images: &dyn ImageCache,
+        most_extents: usize,
+    ) -> bool {
+        let Some(session) = cx.session.usable().filter(|session| view.confirms(*session, self.epoch)) else {
+            return false;
+        };
+        let record = view.record();
+        let unsent: VecDeque<Extent> = self.plan(cx, record, images, most_extents).into();
+        let is_marked = self.destage.durable.as_ref().is_some_and(|durable| {
+            unsent.iter().all(|extent| (extent.start..).take(extent.blocks.len()).all(|addr| durable.contains(addr)))
+        });
+        let (awaited, sent) = Default::default();
+        let mut pass = Pass { session, stage: Stage::Write, awaited, unsent, sent, committed: self.committed };
+        if let Some(origin) = record.origin.as_ref().filter(|_| !is_marked) {
+            // It marks all that is dirty, so the passes over the rest of a backlog need no write of their own. And a
+            // gap is shorter than a region, so it lies in the regions of the blocks around it.
+            let slot = self.maps.diverged.encode(record.id);
+            pass.stage = Stage::WriteBitmap(bitmap::decode(record.id, &slot, record.blocks()).expect("just encoded"));
+            let start = u64::from(origin.bitmap_slot) * SLOT_BLOCKS;
+            let op = ArrayOp::Write { session, volume: METADATA_VOLUME.into(), start, blocks: Block::split(&slot) };
+            pass.send(cx, record, DestageOp::Bitmap, op);
+        }
+        self.destage.pass = Some(pass);
+        true
+    }
+
+    /// None if there is no pass. What a pass wrote through a session that has ended is written again (R6).
+    pub fn unsent_extents(&mut self, cx: &Context) -> Option<usize> {
+        self.destage.pass.take_if(|pass| Some(pass.session) != cx.session.usable());
+        self.destage.pass.as_ref().map(|pass| pass.unsent.len())
+    }
+
+    /// Sends what the pacer allows. False if that was not all.
+    pub fn send_extents(&mut self, cx: &mut Context, record: &Record) -> bool {
+        let Some(pass) = self.destage.pass.as_mut().filter(|pass| matches!(pass.stage, Stage::Write)) else {
+            return true;
+        };
+        while let Some(Extent { start, blocks, versions }) = pass.unsent.pop_front_if(|_| cx.pacer.try_send(cx.now)) {
+            let kind = DestageOp::Extent { sent_at: cx.now, bytes: versions.len() * BLOCK_BYTES };
+            let (session, volume) = (pass.session, record.volume.clone());
+            let op = if blocks.iter().all(Block::is_zero) {
+                ArrayOp::Discard { session, volume, range: start..start + blocks.len() as u64 }
+            } else {
+                ArrayOp::Write { session, volume, start, blocks }
+            };
+            pass.sent.extend(versions);
+            pass.send(cx, record, kind, op);
+        }
+        pass.unsent.is_empty()
+    }
+
+    pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, succeeded: bool) {
+        let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
+        if !succeeded {
+            self.destage.backoff = (self.destage.backoff * 2).clamp(TICK / 2, LONGEST_BACKOFF);
+            self.destage.retry_at = cx.now + self.destage.backoff;
+            return;
+        }
+        pass.stage = match std::mem::replace(&mut pass.stage, Stage::Write) {
+            Stage::WriteBitmap(marked) => {
+                pass.flush(cx, record, METADATA_VOLUME.into());
+                Stage::FlushBitmap(marked)
+            }
+            Stage::FlushBitmap(marked) => {
+                self.destage.durable = Some(marked);
+                Stage::Write
+            }
+            Stage::Write if pass.awaited.is_empty() && pass.unsent.is_empty() => {
+                pass.flush(cx, record, record.volume.clone());
+                Stage::Flush
+            }
+            Stage::Write => Stage::Write,
+            Stage::Flush => return self.end_pass(cx, pass),
+        };
+        self.destage.pass = Some(pass);
+    }
+
+    fn end_pass(&mut self, cx: &mut Context, pass: Pass) {
+        self.destage.backoff = Duration::ZERO;
+        cx.stats.blocks_destaged += pass.sent.len() as u64;
+        for (addr, version) in pass.sent {
+            let is_overwritten = self.log.get(addr).is_some_and(|(newest, _)| newest > version);
+            self.dirty.flushed(addr, is_overwritten.then(|| pass.committed.next()));
+        }
+        let mut clean = Vec::new();
+        while let Some((version, _)) = self.log.oldest().filter(|(_, addr)| !self.dirty.contains(*addr)) {
+            self.log.raise_watermark(version, |addr, block| {
+                self.maps.own.insert(addr, block.fingerprint());
+                clean.extend((!block.is_zero()).then(|| block.clone()));
+            });
+        }
+        cx.calls.output(Output::Keep(clean));
+        // The peers' memory, and so our credit, waits for the watermark.
+        cx.peers.beat_wanted = true;
+    }
+}

@@ -1,0 +1,164 @@
+//! Gathers a read's blocks: from the log, else by the disk's own map, else by its image's, else from the array.
+
+use super::Owner;
+use crate::calls::{Caller, Output};
+use crate::context::Context;
+use crate::disk::{Read, Reader};
+use crate::{Record, Reply};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Map};
+
+#[derive(Default)]
+pub(super) struct Reads {
+    open: Map<u64, Open>,
+    /// By tag.
+    in_pool: Map<u64, PoolPart>,
+    in_array: Vec<ArrayPart>,
+}
+
+struct Open {
+    read: Read,
+    blocks: Vec<Block>,
+    parts: usize,
+    failed: bool,
+}
+
+struct PoolPart {
+    read: u64,
+    wanted: Wanted,
+}
+
+enum Wanted {
+    Image(BlockRange),
+    Own(Vec<BlockAddr>),
+}
+
+struct ArrayPart {
+    tag: u64,
+    read: u64,
+    range: BlockRange,
+    /// Dirty at some time since the read began, so what it returns must not enter the map (R11).
+    spoiled: Vec<bool>,
+}
+
+impl Reads {
+    pub fn spoil(&mut self, addr: BlockAddr) {
+        for part in self.in_array.iter_mut().filter(|part| part.range.contains(&addr)) {
+            part.spoiled[(addr - part.range.start) as usize] = true;
+        }
+    }
+
+    pub fn into_unanswered(self) -> Vec<Read> {
+        self.open.into_values().map(|open| open.read).filter(|read| !matches!(read.reader, Reader::Merge)).collect()
+    }
+}
+
+impl Open {
+    fn set(&mut self, addr: BlockAddr, block: Block) {
+        self.blocks[(addr - self.read.range.start) as usize] = block;
+    }
+}
+
+/// Adds an address to a list of runs, given in rising order.
+fn extend_runs(runs: &mut Vec<BlockRange>, addr: BlockAddr) {
+    match runs.last_mut() {
+        Some(run) if run.end == addr => run.end += 1,
+        _ => runs.push(addr..addr + 1),
+    }
+}
+
+impl Owner {
+    /// Whether the block is still the image's.
+    pub(super) fn is_inherited(&self, record: &Record, addr: BlockAddr) -> bool {
+        let in_image =
+            record.origin.as_ref().is_some_and(|origin| addr * (BLOCK_BYTES as u64) < origin.image.size_bytes);
+        in_image && !self.maps.diverged.contains(addr)
+    }
+
+    /// Returns a number for the read.
+    pub fn read(&mut self, cx: &mut Context, record: &Record, read: Read) -> u64 {
+        let (id, disk, range) = (cx.calls.serial(), self.disk, read.range.clone());
+        let mut open = Open { blocks: vec![Block::ZERO; range.clone().count()], read, parts: 0, failed: false };
+        let (mut own, mut fingerprints, mut image_runs, mut array_runs) = (vec![], vec![], vec![], vec![]);
+        for addr in range {
+            if self.is_inherited(record, addr) {
+                extend_runs(&mut image_runs, addr);
+            } else if let Some((_, block)) = self.log.get(addr) {
+                cx.stats.blocks_from_log += 1;
+                open.set(addr, block.clone());
+            } else if let Some(fingerprint) = self.maps.own.get(addr) {
+                own.push(addr);
+                fingerprints.push(fingerprint);
+            } else {
+                extend_runs(&mut array_runs, addr);
+            }
+        }
+        open.parts = usize::from(!own.is_empty()) + image_runs.len() + array_runs.len();
+        if !own.is_empty() {
+            let tag = cx.calls.call(Caller::Read(disk), |tag| Output::Fetch { tag, fingerprints });
+            self.reads.in_pool.insert(tag, PoolPart { read: id, wanted: Wanted::Own(own) });
+        }
+        for (range, origin) in image_runs.into_iter().filter_map(|range| Some((range, record.origin.as_ref()?))) {
+            let (image, wanted) = (origin.image.clone(), Wanted::Image(range.clone()));
+            let tag = cx.calls.call(Caller::Read(disk), |tag| Output::ReadImage { tag, disk, image, range });
+            self.reads.in_pool.insert(tag, PoolPart { read: id, wanted });
+        }
+        array_runs.into_iter().for_each(|range| self.read_array(cx, record, id, range));
+        self.answer_if_whole(cx, id, open);
+        id
+    }
+
+    fn read_array(&mut self, cx: &mut Context, record: &Record, read: u64, range: BlockRange) {
+        let op = ArrayOp::Read { volume: record.volume.clone(), range: range.clone() };
+        let spoiled = range.clone().map(|addr| self.log.get(addr).is_some()).collect();
+        self.reads.in_array.push(ArrayPart { tag: cx.calls.array(Caller::Read(self.disk), op), read, range, spoiled });
+    }
+
+    /// What the pool doesn't have is read from the disk's volume, which was up to date when the read began.
+    pub fn handle_found(&mut self, cx: &mut Context, record: &Record, tag: u64, found: Vec<Option<Block>>) {
+        let Some(PoolPart { read, wanted }) = self.reads.in_pool.remove(&tag) else { return };
+        let Some(mut open) = self.reads.open.remove(&read) else { return };
+        let (mut found, mut missed) = (found.into_iter(), Vec::new());
+        let take = |addr| match found.next().flatten() {
+            Some(block) => open.set(addr, block),
+            None => extend_runs(&mut missed, addr),
+        };
+        match wanted {
+            Wanted::Image(range) => range.for_each(take),
+            Wanted::Own(addrs) => addrs.into_iter().for_each(take),
+        }
+        open.parts = open.parts + missed.len() - 1;
+        missed.into_iter().for_each(|range| self.read_array(cx, record, read, range));
+        self.answer_if_whole(cx, read, open);
+    }
+
+    pub fn handle_array_read(&mut self, cx: &mut Context, tag: u64, result: ArrayResult) {
+        let Some(index) = self.reads.in_array.iter().position(|part| part.tag == tag) else { return };
+        let ArrayPart { read, range, spoiled, .. } = self.reads.in_array.swap_remove(index);
+        let Some(mut open) = self.reads.open.remove(&read) else { return };
+        match result {
+            Ok(ArrayReply::Blocks(blocks)) if blocks.len() == spoiled.len() => {
+                cx.stats.blocks_from_array += blocks.len() as u64;
+                for ((addr, block), spoiled) in range.zip(&blocks).zip(spoiled) {
+                    if !spoiled {
+                        self.maps.own.insert(addr, block.fingerprint());
+                    }
+                    open.set(addr, block.clone());
+                }
+                cx.calls.output(Output::Keep(blocks));
+            }
+            _ => open.failed = true,
+        }
+        open.parts -= 1;
+        self.answer_if_whole(cx, read, open);
+    }
+
+    fn answer_if_whole(&mut self, cx: &mut Context, id: u64, mut open: Open) {
+        if open.parts > 0 {
+            self.reads.open.insert(id, open);
+        } else if matches!(open.read.reader, Reader::Merge) {
+            self.base_was_read(id, open.read.range.start, open.blocks.pop().filter(|_| !open.failed));
+        } else {
+            open.read.answer(cx, self.disk, if open.failed { Reply::Failed } else { Reply::Blocks(open.blocks) });
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Keeps a disk's log on N good peers: the copy and swap that end a takeover (R7, step 5), replacing a peer (R3),
+//! and marking the record clean.
+
+use super::stream::{Batch, Stream};
+use super::{Demand, Owner};
+use crate::context::Context;
+use crate::disk::view::View;
+use crate::entries::Entry;
+use crate::limits::{MESSAGE_ENTRIES, TICK};
+use crate::message::{Outcome, SegmentHead};
+use crate::tally::Size;
+use crate::{Message, Record, Segment, SegmentId, Writer};
+use blockpool_block::{Incarnation, Time};
+use std::time::Duration;
+
+/// Few enough that the disks' own writes, on the same links, don't wait long behind a copy.
+const COPIES_IN_FLIGHT: usize = 8;
+/// Tools connect several times in a row, and each should not cost a new segment.
+const LINGER: Duration = Duration::from_millis(500);
+const ADOPTION_RETRY: Duration = Duration::from_millis(500);
+
+impl Owner {
+    pub fn peers(&self) -> &[Incarnation] {
+        self.stream.as_ref().map_or(&[], |stream| &stream.segment.peers)
+    }
+
+    pub fn head(&self) -> Option<SegmentHead> {
+        let Segment { id, stamp, .. } = self.stream.as_ref()?.segment;
+        Some(SegmentHead { disk: self.disk, segment: id, stamp, watermark: self.log.watermark() })
+    }
+
+    /// Only meaningful once the takeover is over, when the stream's segment is one in the record.
+    pub fn has_lease(&self, now: Time) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.has_lease(now))
+    }
+
+    pub fn handle_lease(&mut self, peer: Incarnation, segment: SegmentId, asked_at: Time) {
+        if let Some(stream) = self.stream.as_mut().filter(|stream| stream.segment.id == segment) {
+            stream.leased(peer, asked_at);
+        }
+    }
+
+    pub fn handle_appended(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        segment: SegmentId,
+        number: u64,
+        outcome: Outcome,
+    ) {
+        let (Some(head), Some(stream)) = (self.head().filter(|head| head.segment == segment), &mut self.stream) else {
+            return;
+        };
+        let index = self.uncommitted.binary_search_by_key(&number, |numbered| numbered.batch.number);
+        let write = index.ok().map(|index| &mut self.uncommitted[index].batch);
+        stream.handle_appended(cx, peer, head, (number, write), outcome);
+    }
+
+    pub fn step_segments(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
+        if demand.clients > 0 {
+            self.used_at = cx.now;
+        }
+        if view.is_settled() {
+            if view.record().is_recovering() {
+                self.finish_takeover(cx, view, demand);
+            } else {
+                self.follow_record(cx, view.record());
+                self.mend_segments(cx, view, demand);
+            }
+        }
+        self.copy(cx, view.record());
+        self.resend(cx);
+    }
+
+    fn new_segment(&mut self, cx: &mut Context, view: &View) -> Option<Segment> {
+        let peers = cx.peers.choose(cx.now)?;
+        self.segments_proposed += 1;
+        let id = SegmentId { epoch: self.epoch, index: self.segments_proposed };
+        Some(Segment { id, stamp: view.known().revision, peers })
+    }
+
+    fn is_empty(&self, cx: &Context) -> bool {
+        self.dirty.blocks() == 0 && self.uncommitted.is_empty() && cx.session.is_quiet(self.disk)
+    }
+
+    fn stream_is_failing(&self, cx: &Context) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.is_full && !stream.is_copied())
+            || self.peers().iter().any(|peer| cx.peers.is_failing(*peer))
+    }
+
+    /// Step 5: copy to N peers, or else destage it all, and only then swap the record.
+    fn finish_takeover(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
+        // At any later revision that doesn't name the segment, its peers may have let it go (R4).
+        let is_stale = self.stream.as_ref().is_some_and(|stream| stream.segment.stamp != view.known().revision);
+        let needs_segment = !cx.leaving && (demand.clients > 0 || !self.is_empty(cx));
+        if is_stale || self.stream_is_failing(cx) || !needs_segment {
+            self.stream = None;
+        }
+        if self.stream.is_none() && needs_segment {
+            self.stream = self.new_segment(cx, view).map(|segment| Stream::new(cx, segment, self.committed));
+            self.copy(cx, view.record());
+        }
+        self.lacks_peers = self.stream.is_none();
+        let segments = match &self.stream {
+            Some(stream) if stream.is_copied() => vec![stream.segment.clone()],
+            None if self.is_empty(cx) => Vec::new(),
+            _ => return,
+        };
+        view.propose(|record| {
+            record.segments = segments;
+            record.writer = Some(Writer { host: cx.me, epoch: self.epoch });
+            record.former_owners.clear();
+        });
+    }
+
+    /// Uses a new segment only once the record shows it (R5), and sends it all that is uncommitted.
+    fn follow_record(&mut self, cx: &mut Context, record: &Record) {
+        let last = record.segments.last();
+        if last.map(|segment| segment.id) == self.stream.as_ref().map(|stream| stream.segment.id) {
+            return;
+        }
+        self.stream = last.map(|segment| Stream::new(cx, segment.clone(), self.committed));
+        if let (Some(head), Some(stream)) = (self.head(), &self.stream) {
+            for numbered in &mut self.uncommitted {
+                stream.send(cx, head, &mut numbered.batch, |_, _| false);
+            }
+        }
+        self.copy(cx, record);
+    }
+
+    fn mend_segments(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
+        let is_failing = self.stream_is_failing(cx);
+        let is_unused = demand.clients == 0 && (cx.leaving || cx.now.since(self.used_at) >= LINGER);
+        let has_lapsed_peer = self.peers().iter().any(|peer| !cx.peers.is_member(*peer));
+        let wants_segment = if self.stream.is_some() { is_failing || has_lapsed_peer } else { demand.clients > 0 };
+        let wants_clean = self.stream.is_some() && is_unused && self.is_empty(cx);
+        let segment = if wants_segment && !wants_clean { self.new_segment(cx, view) } else { None };
+        self.lacks_peers = segment.is_none() && (is_failing || self.stream.is_none());
+
+        if let Some(segment) = segment {
+            if self.stream.is_some() {
+                tracing::info!(disk = %view.record().volume, from = ?self.peers(), to = ?segment.peers, "replacing peers");
+                cx.stats.peers_replaced += 1;
+            }
+            view.propose(|record| record.segments.push(segment));
+        } else if wants_clean || is_failing && self.is_empty(cx) {
+            self.stream = None;
+            view.propose(|record| record.segments.clear());
+        } else if view.record().segments.len() > 1 && self.stream.as_ref().is_some_and(Stream::is_copied) {
+            view.propose(|record| drop(record.segments.drain(..record.segments.len() - 1)));
+        } else if cx.leaving {
+            self.leave(cx, view, is_failing);
+        }
+    }
+
+    /// Destage runs meanwhile, and whichever ends first lets the host go.
+    fn leave(&mut self, cx: &mut Context, view: &mut View, is_failing: bool) {
+        if is_failing && !self.uncommitted.is_empty() {
+            // They can neither commit nor be abandoned, but a takeover may destage them.
+            view.propose(|record| record.raise_epoch(Some(cx.me)));
+        } else if cx.now >= self.ask_adoption_at
+            && let Some(peer) = self.peers().iter().find(|peer| !cx.peers.is_failing(**peer))
+        {
+            cx.calls.send(*peer, Message::Adopt(Box::new(view.known().clone())));
+            self.ask_adoption_at = cx.now + ADOPTION_RETRY;
+        }
+    }
+
+    /// Sends on the dirty blocks that were committed before the stream began. Later ones went through it.
+    fn copy(&mut self, cx: &mut Context, record: &Record) {
+        let (Some(head), Some(stream)) = (self.head(), &mut self.stream) else { return };
+        while let Some((after, through)) = stream.to_copy.filter(|_| stream.copies.len() < COPIES_IN_FLIGHT) {
+            let (mut entries, mut size) = (Vec::new(), Size::default());
+            stream.to_copy = None;
+            for (addr, version, block) in self.log.after(after).take_while(|(_, version, _)| *version <= through) {
+                if self.dirty.contains(addr) {
+                    size = size.plus(Size::of(block));
+                    entries.push(Entry { addr, version, block: block.clone() });
+                }
+                if size.bytes() >= cx.limits.piece_bytes || size.entries == MESSAGE_ENTRIES {
+                    stream.to_copy = Some((version, through));
+                    break;
+                }
+            }
+            if !entries.is_empty() {
+                let mut earlier = record.segments.iter().filter(|segment| segment.id != head.segment);
+                let earlier = earlier.next_back().map_or(&[][..], |segment| &segment.peers);
+                let was_holder = |peer| record.is_recovering() && self.earlier_holders.contains(&peer);
+                let mut batch = Batch::new(cx, entries, true);
+                stream.send(cx, head, &mut batch, |peer, _| earlier.contains(&peer) || was_holder(peer));
+                stream.copies.push(batch);
+            }
+        }
+    }
+
+    fn resend(&mut self, cx: &mut Context) {
+        let (Some(head), Some(stream)) = (self.head(), &mut self.stream) else { return };
+        if cx.now >= stream.resend_at {
+            stream.resend_at = cx.now + TICK / 2;
+            let writes = self.uncommitted.iter_mut().map(|numbered| &mut numbered.batch);
+            writes.chain(&mut stream.copies).for_each(|batch| Stream::resend_if_lost(&stream.segment, cx, head, batch));
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Sending to the peers of one segment: batches, their acknowledgements, and the leases that come back.
+
+use crate::context::Context;
+use crate::entries::Entry;
+use crate::limits::{LEASE_HELD, TICK};
+use crate::message::{Content, Outcome, SegmentHead};
+use crate::{Message, Segment, Version};
+use blockpool_block::{Incarnation, Time};
+
+pub(super) struct Stream {
+    pub segment: Segment,
+    /// For each peer.
+    leases_until: Vec<Time>,
+    /// What is still to be copied: the dirty blocks with versions after the first and up to the second.
+    pub to_copy: Option<(Version, Version)>,
+    pub copies: Vec<Batch>,
+    /// A peer had no room for the copy.
+    pub is_full: bool,
+    pub resend_at: Time,
+}
+
+/// Entries that are sent, and acknowledged, together.
+pub(super) struct Batch {
+    pub number: u64,
+    pub entries: Vec<Entry>,
+    is_copy: bool,
+    /// A bit for each of the segment's peers that has yet to say that it holds them.
+    awaited: u64,
+    sent_at: Time,
+}
+
+impl Batch {
+    pub fn new(cx: &mut Context, entries: Vec<Entry>, is_copy: bool) -> Batch {
+        Batch { number: cx.calls.serial(), entries, is_copy, awaited: u64::MAX, sent_at: cx.now }
+    }
+
+    pub fn is_held_by_all(&self) -> bool {
+        self.awaited == 0
+    }
+}
+
+impl Stream {
+    pub fn new(cx: &mut Context, segment: Segment, committed: Version) -> Stream {
+        cx.peers.beat_wanted = true;
+        let leases_until = vec![Time::default(); segment.peers.len()];
+        let to_copy = Some((Version::default(), committed));
+        Stream { segment, leases_until, to_copy, copies: Vec::new(), is_full: false, resend_at: cx.now }
+    }
+
+    pub fn has_lease(&self, now: Time) -> bool {
+        self.leases_until.iter().all(|until| now < *until)
+    }
+
+    /// A lease counts from when it was asked for (R9).
+    pub fn leased(&mut self, peer: Incarnation, asked_at: Time) {
+        if let Some(index) = self.index_of(peer) {
+            self.leases_until[index] = self.leases_until[index].max(asked_at + LEASE_HELD);
+        }
+    }
+
+    fn index_of(&self, peer: Incarnation) -> Option<usize> {
+        self.segment.peers.iter().position(|other| *other == peer)
+    }
+
+    pub fn is_copied(&self) -> bool {
+        self.to_copy.is_none() && self.copies.is_empty()
+    }
+
+    /// Sends to every peer, forgetting what any peer of an earlier segment said. `is_known` guesses whether a peer
+    /// has an entry's block already.
+    pub fn send(
+        &self,
+        cx: &mut Context,
+        head: SegmentHead,
+        batch: &mut Batch,
+        is_known: impl Fn(Incarnation, usize) -> bool,
+    ) {
+        batch.awaited = (1 << self.segment.peers.len()) - 1;
+        for &peer in &self.segment.peers {
+            send_to(cx, peer, head, batch, |index| is_known(peer, index));
+        }
+    }
+
+    /// Links deliver in order, so a batch was lost if a later heartbeat has been answered. Going by time alone would
+    /// pile more onto a peer that is merely slow.
+    pub fn resend_if_lost(segment: &Segment, cx: &mut Context, head: SegmentHead, batch: &mut Batch) {
+        let (awaited, sent_at) = (batch.awaited, batch.sent_at);
+        for (index, &peer) in segment.peers.iter().enumerate() {
+            if awaited & (1 << index) != 0 && cx.peers.link(peer).answered > sent_at + TICK {
+                send_to(cx, peer, head, batch, |_| false);
+            }
+        }
+    }
+
+    /// `write` is the batch of that number, unless it is a copy.
+    pub fn handle_appended(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        head: SegmentHead,
+        (number, write): (u64, Option<&mut Batch>),
+        outcome: Outcome,
+    ) {
+        let Some(bit) = self.index_of(peer).map(|index| 1 << index) else { return };
+        let batch = write.or_else(|| self.copies.iter_mut().find(|batch| batch.number == number));
+        let Some(batch) = batch.filter(|batch| batch.awaited & bit != 0) else { return };
+        match outcome {
+            Outcome::Held => batch.awaited &= !bit,
+            Outcome::SendWhole => send_to(cx, peer, head, batch, |_| false),
+            Outcome::NoRoom => {
+                cx.peers.has_no_room(cx.now, peer);
+                self.is_full = true;
+            }
+            Outcome::Refused => {}
+        }
+        self.copies.retain(|batch| !batch.is_held_by_all());
+    }
+}
+
+fn send_to(
+    cx: &mut Context,
+    peer: Incarnation,
+    head: SegmentHead,
+    batch: &mut Batch,
+    is_known: impl Fn(usize) -> bool,
+) {
+    batch.sent_at = cx.now;
+    let entries = batch.entries.iter().enumerate().map(|(index, Entry { addr, version, block })| {
+        let content = if is_known(index) && !block.is_zero() {
+            cx.stats.blocks_mirrored_by_fingerprint += 1;
+            Content::Known(block.fingerprint())
+        } else {
+            cx.stats.blocks_mirrored_whole += u64::from(!block.is_zero());
+            Content::Whole((**block).clone())
+        };
+        (*addr, *version, content)
+    });
+    let entries = entries.collect();
+    let spent = (!batch.is_copy).then(|| cx.peers.link(peer).spent);
+    cx.calls.send(peer, Message::Append { head, batch: batch.number, spent, entries });
+}

@@ -1,0 +1,190 @@
+//! What an owner knows of other hosts: who is alive, who should mirror its logs, and how much they will take.
+
+use crate::limits::MISSED_HEARTBEATS;
+use blockpool_block::{Incarnation, Map, Member, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Hosts in the fixed set beyond N. They spread a dead host's load, and stand ready to replace a peer.
+const SPARES: usize = 2;
+/// How long a broken link or a refusal for want of room is held against a host.
+const GRUDGE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Peers {
+    me: Incarnation,
+    replicas: usize,
+    members: BTreeMap<Incarnation, Member>,
+    /// The other members that aren't leaving, in order of preference.
+    ring: Vec<Incarnation>,
+    links: BTreeMap<Incarnation, Link>,
+    down_at: Map<Incarnation, Time>,
+    turn: usize,
+    /// Send heartbeats without waiting for the tick.
+    pub beat_wanted: bool,
+}
+
+/// A host that we send heartbeats to.
+#[derive(Default)]
+pub(crate) struct Link {
+    unanswered: u32,
+    /// When the newest heartbeat that it answered was sent.
+    pub answered: Time,
+    full_until: Time,
+    /// Both count up for ever, so that a lost or repeated message can't put them out of step.
+    pub spent: u64,
+    pub credit: u64,
+}
+
+impl Peers {
+    pub fn new(me: Incarnation, replicas: usize) -> Peers {
+        let (members, ring, links, down_at) = Default::default();
+        Peers { me, replicas, members, ring, links, down_at, turn: 0, beat_wanted: false }
+    }
+
+    /// Deals the hosts into a ring one domain after another, so that each host's successors are in other domains
+    /// and each is the successor of equally many.
+    pub fn set_members(&mut self, members: &[Member]) {
+        self.members = members.iter().map(|member| (member.id, member.clone())).collect();
+        let mut dealt: Map<&str, usize> = Map::default();
+        let mut ring = Vec::new();
+        for member in self.members.values().filter(|member| !member.leaving || member.id == self.me) {
+            let round = dealt.entry(&member.domain).or_default();
+            ring.push((*round, &member.domain, member.id));
+            *round += 1;
+        }
+        ring.sort();
+        let after_me = ring.iter().position(|(.., id)| *id == self.me).map_or(0, |index| index + 1);
+        ring.rotate_left(after_me);
+        let mut ring: Vec<Incarnation> = ring.into_iter().map(|(.., id)| id).filter(|id| *id != self.me).collect();
+        ring.sort_by_key(|id| self.same_domain(*id, self.me));
+        self.ring = ring;
+        self.beat_wanted = true;
+    }
+
+    fn same_domain(&self, a: Incarnation, b: Incarnation) -> bool {
+        let domain = |id| self.members.get(&id).map(|member| &member.domain);
+        domain(a) == domain(b)
+    }
+
+    pub fn is_member(&self, host: Incarnation) -> bool {
+        self.members.contains_key(&host)
+    }
+
+    pub fn link_down(&mut self, now: Time, host: Incarnation) {
+        self.down_at.insert(host, now);
+        if let Some(link) = self.links.get_mut(&host) {
+            link.unanswered = MISSED_HEARTBEATS + 1;
+        }
+    }
+
+    pub fn is_down(&self, now: Time, host: Incarnation) -> bool {
+        self.down_at.get(&host).is_some_and(|at| now.since(*at) < GRUDGE)
+    }
+
+    /// It doesn't answer, or is about to stop.
+    pub fn is_failing(&self, host: Incarnation) -> bool {
+        self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS)
+            || self.members.get(&host).is_some_and(|member| member.leaving)
+    }
+
+    pub fn has_no_room(&mut self, now: Time, host: Incarnation) {
+        self.link(host).full_until = now + GRUDGE;
+    }
+
+    pub fn link(&mut self, host: Incarnation) -> &mut Link {
+        self.links.entry(host).or_default()
+    }
+
+    pub fn heartbeat_answered(&mut self, host: Incarnation, asked_at: Time) {
+        self.down_at.remove(&host);
+        let link = self.link(host);
+        link.unanswered = 0;
+        link.answered = link.answered.max(asked_at);
+    }
+
+    /// The fixed set, and the failing hosts that would be in it, so that we notice when they are back.
+    pub fn watched(&self) -> impl Iterator<Item = Incarnation> {
+        let mut healthy = 0;
+        self.ring.iter().copied().take_while(move |host| {
+            let wanted = healthy < self.replicas + SPARES;
+            healthy += usize::from(!self.is_failing(*host));
+            wanted
+        })
+    }
+
+    /// Counts a heartbeat to each of these as unanswered, and forgets hosts that are gone.
+    pub fn tick(&mut self, now: Time, beaten: &[Incarnation]) {
+        self.down_at.retain(|_, at| now.since(*at) < GRUDGE);
+        self.links.retain(|host, _| beaten.contains(host) || self.members.contains_key(host));
+        for host in beaten {
+            let link = self.link(*host);
+            link.unanswered = link.unanswered.saturating_add(1);
+        }
+    }
+
+    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible.
+    pub fn choose(&mut self, now: Time) -> Option<Vec<Incarnation>> {
+        let has_room = |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
+        let usable = self.ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room);
+        let mut set: Vec<Incarnation> = usable.take(self.replicas + SPARES).collect();
+        if set.len() < self.replicas {
+            return None;
+        }
+        self.turn += 1;
+        let first = self.turn % set.len().max(1);
+        set.rotate_left(first);
+        let mut chosen = Vec::new();
+        while chosen.len() < self.replicas {
+            let clashes =
+                |host| (self.same_domain(host, self.me), chosen.iter().any(|other| self.same_domain(host, *other)));
+            let best = (0..set.len()).min_by_key(|index| clashes(set[*index]))?;
+            chosen.push(set.remove(best));
+        }
+        Some(chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::HostId;
+
+    fn racks(hosts: u32, per_rack: u32) -> Vec<Member> {
+        let member = |n| Member {
+            id: Incarnation { host: HostId(n), run: 1 },
+            domain: format!("rack-{}", n / per_rack),
+            memory_bytes: 1,
+            leaving: false,
+        };
+        (0..hosts).map(member).collect()
+    }
+
+    #[test]
+    fn peers_are_few_in_other_racks_and_evenly_loaded() {
+        let members = racks(120, 20);
+        let mut load: BTreeMap<Incarnation, usize> = BTreeMap::new();
+        for member in &members {
+            let mut peers = Peers::new(member.id, 2);
+            peers.set_members(&members);
+            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default()).unwrap()).collect();
+            for chosen in &segments {
+                assert!(!peers.same_domain(chosen[0], chosen[1]));
+                assert!(chosen.iter().all(|peer| !peers.same_domain(*peer, member.id)));
+                assert!(chosen.iter().all(|peer| peers.watched().any(|watched| watched == *peer)));
+                chosen.iter().for_each(|peer| *load.entry(*peer).or_default() += 1);
+            }
+            assert_eq!(peers.watched().count(), 4);
+        }
+        assert!(load.len() == 120 && load.values().all(|segments| *segments == 64));
+    }
+
+    #[test]
+    fn a_host_of_the_same_rack_is_used_only_when_no_other_answers() {
+        let members = racks(3, 2);
+        let mut peers = Peers::new(members[0].id, 1);
+        peers.set_members(&members);
+        assert!((0..4).all(|_| peers.choose(Time::default()) == Some(vec![members[2].id])));
+        (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
+        assert_eq!(peers.choose(Time::default()), Some(vec![members[1].id]));
+    }
+}

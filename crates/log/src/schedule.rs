@@ -1,0 +1,68 @@
+//! Shares the pacer's rate among a host's disks: whole passes in turn, the oldest data first.
+
+use crate::context::Context;
+use crate::disk::{Disk, Role};
+use crate::owner::{ImageCache, Urgency};
+use blockpool_block::{DiskId, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
+const PASS_EXTENTS: (usize, usize) = (48, 512);
+/// The next pass begins while this many seconds' work is left, so that its bitmap is flushed by its turn.
+const LOOKAHEAD_SECONDS: f64 = 0.1;
+
+#[derive(Default)]
+pub(crate) struct Schedule {
+    passes: VecDeque<DiskId>,
+    /// When the pacer will let the next extent go.
+    pub wake_at: Option<Time>,
+}
+
+impl Schedule {
+    pub fn is_busy(&self) -> bool {
+        !self.passes.is_empty()
+    }
+
+    pub fn run(&mut self, cx: &mut Context, disks: &mut BTreeMap<DiskId, Disk>, images: &dyn ImageCache) {
+        let mut unsent = 0;
+        self.passes.retain(|id| {
+            let extents = disks.get_mut(id).and_then(Disk::owner_mut).and_then(|owner| owner.unsent_extents(cx));
+            unsent += extents.unwrap_or(0);
+            extents.is_some()
+        });
+        self.begin_passes(cx, disks, images, unsent);
+        let sent_all = self.passes.iter().all(|id| match disks.get_mut(id) {
+            Some(Disk { role: Role::Owner(owner), view, .. }) => owner.send_extents(cx, view.record()),
+            _ => true,
+        });
+        self.wake_at = if sent_all { None } else { cx.pacer.next_send() };
+    }
+
+    fn begin_passes(
+        &mut self,
+        cx: &mut Context,
+        disks: &mut BTreeMap<DiskId, Disk>,
+        images: &dyn ImageCache,
+        mut unsent: usize,
+    ) {
+        let rate = cx.pacer.ops_per_second();
+        let has_enough = |unsent: usize| unsent as f64 > rate * LOOKAHEAD_SECONDS;
+        let urgency = |disk: &Disk| disk.owner()?.urgency(cx, disk.view.record(), disk.demand());
+        let is_eligible = |disk: &&Disk| !has_enough(unsent) || disk.view.record().write_through;
+        let mut due: Vec<_> =
+            disks.values().filter(is_eligible).filter_map(|disk| Some((urgency(disk)?, disk.id))).collect();
+        due.sort();
+        for (urgency, id) in due {
+            let Some(Disk { role: Role::Owner(owner), view, .. }) = disks.get_mut(&id) else { continue };
+            let goes_first = urgency == Urgency::WriteThrough;
+            if has_enough(unsent) && !goes_first {
+                break;
+            }
+            if owner.begin_pass(cx, view, images, (rate as usize).clamp(PASS_EXTENTS.0, PASS_EXTENTS.1)) {
+                unsent += owner.unsent_extents(cx).unwrap_or(0);
+                if goes_first { self.passes.push_front(id) } else { self.passes.push_back(id) }
+            }
+            view.step(cx);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Steps 2 to 4 of a takeover (R7). Step 1 is the disk's claim, and step 5 the owner's first segment.
+
+mod seal;
+
+use crate::bitmap::{self, SLOT_BLOCKS};
+use crate::calls::Caller;
+use crate::context::Context;
+use crate::disk::view::View;
+use crate::limits::TICK;
+use crate::map::Maps;
+use crate::message::{Cursor, SealReply, Source};
+use crate::owner::Owner;
+use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Incarnation, METADATA_VOLUME, SessionId, Time};
+use seal::Sealing;
+use std::time::Duration;
+
+/// A takeover that lasts longer says whom it waits for, and looks at the record this often for the operator's word.
+const STUCK: Duration = Duration::from_secs(2);
+/// A fence that fails needs the operator, or a fence agent that should not be run in a tight loop.
+const FENCE_RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Takeover {
+    pub epoch: Epoch,
+    stage: Stage,
+    stage_began: Time,
+    sealing: Sealing,
+    /// From the writer, or else made from the durable bitmap.
+    maps: Option<Maps>,
+    /// The stage's call, and when to make it again after a failure.
+    call: Option<u64>,
+    retry_at: Time,
+    bitmap_call: Option<u64>,
+    read_record_at: Time,
+    /// Who could not be fenced at the last try.
+    unfenced: Vec<Incarnation>,
+}
+
+enum Stage {
+    Seal,
+    ListSessions,
+    Fence(Vec<(Incarnation, SessionId)>),
+    Flush(Option<SessionId>),
+    Flushed,
+}
+
+impl Takeover {
+    pub fn new(cx: &Context, known: &Revised) -> Takeover {
+        Takeover {
+            epoch: known.record.epoch,
+            stage: Stage::Seal,
+            stage_began: cx.now,
+            sealing: Sealing::new(cx, known),
+            maps: None,
+            call: None,
+            retry_at: cx.now,
+            bitmap_call: None,
+            read_record_at: cx.now + STUCK,
+            unfenced: Vec::new(),
+        }
+    }
+
+    /// True once the log is gathered, no former owner's write can land, and the array is flushed.
+    pub fn step(&mut self, cx: &mut Context, view: &mut View) -> bool {
+        if cx.now >= self.read_record_at {
+            self.read_record_at = cx.now + STUCK / 2;
+            view.read_again();
+        }
+        let record = view.record();
+        let caller = Caller::Takeover(record.id);
+        while self.call.is_none() && cx.now >= self.retry_at {
+            match &mut self.stage {
+                Stage::Seal if !self.sealing.step(cx) => break,
+                Stage::Seal => {
+                    self.maps = self.sealing.take_maps();
+                    (self.stage, self.stage_began) = (Stage::ListSessions, cx.now);
+                }
+                Stage::ListSessions => {
+                    let needs_fence = |host: &Incarnation| *host != cx.me && Some(*host) != self.sealing.quiet_writer;
+                    let hosts: Vec<_> = record.former_owners.iter().copied().filter(needs_fence).collect();
+                    if hosts.is_empty() {
+                        self.stage = Stage::Fence(Vec::new());
+                    } else {
+                        self.call = Some(cx.calls.etcd(caller, EtcdOp::ListSessions { hosts }));
+                    }
+                }
+                Stage::Fence(sessions) => match sessions.last() {
+                    Some(&(_, session)) => self.call = Some(cx.calls.array(caller, ArrayOp::Fence { session })),
+                    None if cx.session.is_quiet(record.id) => {
+                        self.unfenced.clear();
+                        self.load_maps(cx, record);
+                        self.stage = Stage::Flush(None);
+                    }
+                    None => break,
+                },
+                Stage::Flush(through) => {
+                    *through = cx.session.usable();
+                    let Some(session) = *through else { break };
+                    self.call = Some(cx.calls.array(caller, ArrayOp::Flush { session, volume: record.volume.clone() }));
+                }
+                Stage::Flushed => return self.maps.is_some(),
+            }
+        }
+        false
+    }
+
+    /// Nobody else can write the bitmap any more, so it is read beside the flush and not after it.
+    fn load_maps(&mut self, cx: &mut Context, record: &Record) {
+        match (&self.maps, &record.origin) {
+            (Some(_), _) => {}
+            (None, None) => self.maps = Some(Maps::default()),
+            (None, Some(origin)) => {
+                let start = u64::from(origin.bitmap_slot) * SLOT_BLOCKS;
+                let op = ArrayOp::Read { volume: METADATA_VOLUME.into(), range: start..start + SLOT_BLOCKS };
+                self.bitmap_call = Some(cx.calls.array(Caller::Takeover(record.id), op));
+            }
+        }
+    }
+
+    pub fn handle_sealed(
+        &mut self,
+        cx: &mut Context,
+        view: &mut View,
+        from: (Incarnation, Source, Cursor),
+        reply: SealReply,
+    ) {
+        if matches!(self.stage, Stage::Seal) {
+            self.sealing.handle_sealed(cx, view, from, reply);
+        }
+    }
+
+    pub fn handle_etcd(&mut self, now: Time, tag: u64, reply: EtcdReply) {
+        match (self.call.take_if(|call| *call == tag), reply) {
+            (None, _) => {}
+            (Some(_), EtcdReply::Sessions(sessions)) => self.stage = Stage::Fence(sessions),
+            (Some(_), _) => self.retry_at = now + TICK / 2,
+        }
+    }
+
+    pub fn handle_array(&mut self, cx: &mut Context, record: &Record, tag: u64, result: ArrayResult) {
+        if self.bitmap_call.take_if(|call| *call == tag).is_some() {
+            self.maps = Some(maps_from_slot(record, result));
+            return;
+        }
+        if self.call.take_if(|call| *call == tag).is_none() {
+            return;
+        }
+        match (&mut self.stage, result) {
+            (Stage::Fence(sessions), Ok(_)) => {
+                if let Some((host, session)) = sessions.pop() {
+                    cx.calls.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
+                }
+            }
+            // The operator's word that a host is off removes its sessions, so they are listed again.
+            (Stage::Fence(sessions), Err(error)) => {
+                if self.unfenced.is_empty() {
+                    tracing::warn!(disk = %record.volume, %error, "can't fence a former owner");
+                }
+                self.unfenced = sessions.iter().map(|(host, _)| *host).collect();
+                self.unfenced.dedup();
+                (self.stage, self.retry_at) = (Stage::ListSessions, cx.now + FENCE_RETRY);
+            }
+            (Stage::Flush(_), Ok(_)) => self.stage = Stage::Flushed,
+            (Stage::Flush(Some(session)), Err(_)) => {
+                cx.session.give_up(*session);
+                self.retry_at = cx.now + TICK / 2;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn finish(self, cx: &mut Context, record: &Record) -> Owner {
+        let handover = self.sealing.quiet_writer.is_some();
+        let blocks = self.sealing.entries.size().entries;
+        tracing::info!(disk = %record.volume, epoch = self.epoch.0, handover, blocks, "gathered the log");
+        *if handover { &mut cx.stats.handovers } else { &mut cx.stats.takeovers } += 1;
+        Owner::new(cx, record, self.sealing.entries, self.maps.expect("`step` waits for the maps"))
+    }
+
+    pub fn report(&self, cx: &Context, status: &mut DiskStatus) {
+        status.dirty_bytes = self.sealing.entries.size().bytes() as u64;
+        if cx.now.since(self.stage_began) >= STUCK {
+            status.waits_to_fence = self.unfenced.clone();
+            if matches!(self.stage, Stage::Seal) {
+                status.waits_to_seal = self.sealing.waits_for();
+            }
+        }
+    }
+}
+
+fn maps_from_slot(record: &Record, read: ArrayResult) -> Maps {
+    let slot: Vec<u8> = match read {
+        Ok(ArrayReply::Blocks(blocks)) => blocks.iter().map(|block| &block[..]).collect::<Vec<_>>().concat(),
+        _ => Vec::new(),
+    };
+    let mut maps = Maps::default();
+    if let Some(diverged) = bitmap::decode(record.id, &slot, record.blocks()) {
+        maps.diverged = diverged;
+    } else {
+        tracing::warn!(disk = %record.volume, "no usable diverged bitmap: the clone no longer shares its image's map");
+        maps.diverged.insert_range(0..record.blocks());
+    }
+    maps
+}

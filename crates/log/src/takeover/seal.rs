@@ -1,0 +1,150 @@
+//! Steps 2 and 4 of R7: seal the writer, or one peer of every segment, and merge their logs.
+
+use crate::context::Context;
+use crate::disk::view::View;
+use crate::entries::{Entries, Entry};
+use crate::map::Maps;
+use crate::message::{Cursor, Page, SealReply, Source};
+use crate::{Message, Record, Revised};
+use blockpool_block::{Incarnation, Time};
+use std::time::Duration;
+
+/// A writer that answers brings the maps and needs no fence, so it gets a head start, renewed by each answer.
+const HEAD_START: Duration = Duration::from_millis(400);
+const RESEND: Duration = Duration::from_millis(300);
+
+pub(super) struct Sealing {
+    /// As step 1 left it.
+    record: Revised,
+    pub entries: Entries,
+    maps: Maps,
+    asked: Vec<Asked>,
+    head_start_until: Time,
+    /// The writer's whole log is here, and it has no array write that could still land.
+    pub quiet_writer: Option<Incarnation>,
+}
+
+struct Asked {
+    host: Incarnation,
+    source: Source,
+    /// None once its whole log is here.
+    cursor: Option<Cursor>,
+    ask_at: Time,
+}
+
+impl Sealing {
+    pub fn new(cx: &Context, known: &Revised) -> Sealing {
+        let record = &known.record;
+        let writer = record.writer.map(|writer| (writer.host, Source::Writer));
+        let peers = record
+            .segments
+            .iter()
+            .flat_map(|segment| segment.peers.iter().map(|peer| (*peer, Source::Segment(segment.id))));
+        let ask = |(host, source)| Asked { host, source, cursor: Some(Cursor::Entries(0)), ask_at: cx.now };
+        Sealing {
+            record: known.clone(),
+            entries: Entries::new(&cx.own),
+            maps: Maps::default(),
+            asked: writer.into_iter().chain(peers).map(ask).collect(),
+            head_start_until: cx.now + HEAD_START,
+            quiet_writer: None,
+        }
+    }
+
+    fn has(&self, source: Source) -> bool {
+        self.asked.iter().any(|asked| asked.source == source && asked.cursor.is_none())
+    }
+
+    /// Any one of these would get the takeover further.
+    pub fn waits_for(&self) -> Vec<Incarnation> {
+        let mut hosts: Vec<_> =
+            self.asked.iter().filter(|asked| !self.has(asked.source)).map(|asked| asked.host).collect();
+        hosts.sort();
+        hosts.dedup();
+        hosts
+    }
+
+    /// True once enough has been sealed. There is no giving up (R8).
+    pub fn step(&mut self, cx: &mut Context) -> bool {
+        let record = &self.record.record;
+        let writer_may_answer = record.writer.is_some_and(|writer| {
+            writer.host == cx.me || cx.peers.is_member(writer.host) && !cx.peers.is_down(cx.now, writer.host)
+        });
+        let has_head_start = writer_may_answer && cx.now < self.head_start_until;
+        let has_every_segment = record.segments.iter().all(|segment| self.has(Source::Segment(segment.id)));
+        if self.has(Source::Writer) || has_every_segment && !has_head_start {
+            return true;
+        }
+        for index in 0..self.asked.len() {
+            let Asked { host, source, cursor, ask_at } = self.asked[index];
+            let is_due = cx.now >= ask_at && (source == Source::Writer || !has_head_start) && !self.has(source);
+            if let Some(cursor) = cursor.filter(|_| is_due && self.has_room(cx, host)) {
+                cx.calls.send(host, Message::Seal { record: Box::new(self.record.clone()), source, cursor });
+                self.asked[index].ask_at = cx.now + RESEND;
+            }
+        }
+        false
+    }
+
+    /// A log that has begun to arrive is always finished, or several half-gathered ones could fill the memory for
+    /// good. So is one that this host holds already. And if nothing of our own can drain, waiting would gain nothing.
+    fn has_room(&self, cx: &Context, from: Incarnation) -> bool {
+        from == cx.me || self.entries.size().entries > 0 || cx.has_reserve() || cx.own.size().entries == 0
+    }
+
+    pub fn handle_sealed(
+        &mut self,
+        cx: &mut Context,
+        view: &mut View,
+        from: (Incarnation, Source, Cursor),
+        reply: SealReply,
+    ) {
+        let (host, source, cursor) = from;
+        let is_awaited = |asked: &&mut Asked| (asked.host, asked.source, asked.cursor) == (host, source, Some(cursor));
+        let Some(asked) = self.asked.iter_mut().find(is_awaited) else { return };
+        if source == Source::Writer {
+            self.head_start_until = if matches!(reply, SealReply::Refused) { cx.now } else { cx.now + HEAD_START };
+        }
+        match reply {
+            SealReply::Refused => drop(view.read_again()),
+            SealReply::AskAgainIn(wait) => {
+                asked.ask_at = cx.now + wait.min(RESEND);
+                cx.alarms.insert((asked.ask_at, self.record.record.id));
+            }
+            SealReply::Page(page) => {
+                (asked.cursor, asked.ask_at) = (page.next, cx.now);
+                if source == Source::Writer && page.next.is_none() && page.quiet {
+                    self.quiet_writer = Some(host);
+                }
+                self.merge(cx, source, *page);
+            }
+        }
+    }
+
+    /// The highest watermark, and above it the newest version of each block.
+    fn merge(&mut self, cx: &Context, source: Source, page: Page) {
+        let record = &self.record.record;
+        let blocks = record.blocks();
+        self.entries.raise_watermark(page.watermark, |_, _| ());
+        for (addr, version, block) in page.entries {
+            if addr < blocks && version.epoch < record.epoch {
+                self.entries.insert(Entry { addr, version, block: cx.store.pin(block) });
+            }
+        }
+        if source == Source::Writer {
+            for run in page.diverged {
+                self.maps.diverged.insert_range(u64::from(*run.start())..blocks.min(u64::from(*run.end()) + 1));
+            }
+            for (addr, fingerprint) in page.fingerprints.into_iter().filter(|(addr, _)| *addr < blocks) {
+                self.maps.own.insert(addr, fingerprint);
+            }
+        }
+    }
+
+    /// The writer's maps, if this is a handover with no other takeover in between (R11).
+    pub fn take_maps(&mut self) -> Option<Maps> {
+        let Record { epoch, writer, .. } = self.record.record;
+        let is_unbroken = self.has(Source::Writer) && writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0);
+        is_unbroken.then(|| std::mem::take(&mut self.maps))
+    }
+}

@@ -1,0 +1,79 @@
+//! Slows writers down as buffers fill: gradually, the heavy ones only, and each of them equally.
+
+use crate::Throttled;
+use crate::limits::TICK;
+use blockpool_block::Time;
+use std::time::Duration;
+
+/// Heavy writers run free below this share of the buffers, and halfway to `STOP` they match the array.
+const START: f64 = 0.6;
+/// The rest is kept for light writers.
+const STOP: f64 = 0.95;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LEAST_BYTES_PER_SECOND: f64 = 64.0 * 1024.0;
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    /// What destage has lately achieved while it had work.
+    bytes_per_second: f64,
+    bytes_this_tick: usize,
+    /// Disks with dirty data, and those that were slowed lately, as of the last tick.
+    writers: usize,
+    heavy_writers: usize,
+    /// Taken over from other hosts. Counted at once, it would stop every writer here until it had drained.
+    inherited_bytes: usize,
+}
+
+/// How full the buffers are, and one disk's part in that.
+pub(crate) struct Load {
+    pub limit_bytes: usize,
+    pub host_bytes: usize,
+    pub disk_bytes: usize,
+}
+
+impl Throttle {
+    pub fn bytes_per_second(&self) -> f64 {
+        self.bytes_per_second.max(LEAST_BYTES_PER_SECOND)
+    }
+
+    pub fn inherited(&mut self, bytes: usize) {
+        self.inherited_bytes += bytes;
+    }
+
+    /// Half of what drains pays off what was inherited, and half makes room.
+    pub fn destaged(&mut self, bytes: usize) {
+        self.bytes_this_tick += bytes;
+        self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes / 2);
+    }
+
+    pub fn tick(&mut self, destaging: bool, host_bytes: usize, writers: usize, heavy_writers: usize) {
+        let rate = std::mem::take(&mut self.bytes_this_tick) as f64 / TICK.as_secs_f64();
+        if destaging {
+            self.bytes_per_second += (rate - self.bytes_per_second) / 16.0;
+        }
+        self.inherited_bytes = self.inherited_bytes.min(host_bytes);
+        (self.writers, self.heavy_writers) = (writers, heavy_writers);
+    }
+
+    /// Whether a disk may write now. If so, and it is being slowed, the seconds that each byte must be paid with.
+    pub fn admit(&self, now: Time, paused_until: Time, load: &Load) -> Result<Option<f64>, Throttled> {
+        let fullness = load.host_bytes.saturating_sub(self.inherited_bytes) as f64 / load.limit_bytes as f64;
+        let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes;
+        if fullness >= if is_light { 1.0 } else { STOP } {
+            Err(Throttled::BuffersFull)
+        } else if is_light || fullness <= START {
+            Ok(None)
+        } else if now < paused_until {
+            Err(Throttled::HeavyWriter)
+        } else {
+            let rate = self.bytes_per_second() * (STOP - fullness) / (fullness - START);
+            Ok(Some(self.heavy_writers.max(1) as f64 / rate))
+        }
+    }
+
+    /// When a slowed disk that has just written may write again. Pauses too short for a timer add up until they count.
+    pub fn pause(now: Time, paused_until: Time, seconds: f64) -> Time {
+        let earliest = Time { nanos: now.nanos.saturating_sub(2_000_000) };
+        paused_until.max(earliest) + Duration::from_secs_f64(seconds.min(LONGEST_PAUSE.as_secs_f64()))
+    }
+}

@@ -1,0 +1,109 @@
+//! What the log does as time passes: heartbeats, retries, trimming maps, leaving, and telling how it is.
+
+use crate::disk::Disk;
+use crate::limits::TICK;
+use crate::message::SegmentHead;
+use crate::{DiskStatus, Log, Message, Output, Stats};
+use blockpool_block::Incarnation;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A host with no segments sends heartbeats only at every so many ticks, to keep links and credit ready.
+const IDLE_TICKS: u64 = 10;
+
+impl Log {
+    pub fn handle_timeout(&mut self) {
+        let now = self.cx.now;
+        while let Some(&(at, disk)) = self.cx.alarms.first().filter(|(at, _)| *at <= now) {
+            self.cx.alarms.remove(&(at, disk));
+            self.touch(disk);
+        }
+        self.cx.destage_wanted |= self.schedule.wake_at.is_some_and(|at| at <= now);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.ticks += 1;
+        self.disks.retain(|_, disk| !disk.is_idle());
+        self.connections.retain(|id, disk| self.disks.get(disk).is_some_and(|disk| disk.writes.is_connected(*id)));
+        self.touch_where(|_| true);
+        self.cx.destage_wanted = true;
+        self.cx.session.tick();
+        self.holder.read_silent_records(&mut self.cx, false);
+
+        let owners = || self.disks.values().filter_map(Disk::owner);
+        let writers = owners().filter(|owner| owner.dirty_bytes() > 0).count();
+        let heavy_writers = owners().filter(|owner| owner.is_heavy_writer(self.cx.now)).count();
+        let host_bytes = self.cx.memory_of(self.cx.own.size());
+        self.cx.throttle.tick(self.schedule.is_busy(), host_bytes, writers, heavy_writers);
+
+        let is_in_use = self.disks.values().any(|disk| !disk.is_dispensable() || disk.writes.clients() > 0);
+        if is_in_use || self.ticks.is_multiple_of(IDLE_TICKS) {
+            let beaten = self.send_heartbeats();
+            self.cx.peers.tick(self.cx.now, &beaten);
+        }
+        self.trim_maps();
+    }
+
+    pub(crate) fn send_heartbeats(&mut self) -> Vec<Incarnation> {
+        let cx = &mut self.cx;
+        cx.peers.beat_wanted = false;
+        let mut heads: BTreeMap<Incarnation, Vec<SegmentHead>> =
+            cx.peers.watched().map(|peer| (peer, vec![])).collect();
+        for owner in self.disks.values().filter_map(Disk::owner) {
+            owner.peers().iter().for_each(|peer| heads.entry(*peer).or_default().extend(owner.head()));
+        }
+        let beaten = heads.keys().copied().collect();
+        for (peer, segments) in heads {
+            let spent = cx.peers.link(peer).spent;
+            cx.calls.send(peer, Message::Heartbeat { asked_at: cx.now, spent, segments });
+        }
+        beaten
+    }
+
+    /// Takes from the largest maps first, so that one disk's scan doesn't cost the others theirs.
+    fn trim_maps(&mut self) {
+        let mut owners: Vec<_> = self.disks.values_mut().filter_map(Disk::owner_mut).collect();
+        owners.sort_by_key(|owner| owner.map_bytes().0);
+        let (mut room, mut left) = (self.cx.limits.map_bytes, owners.len());
+        self.map_bytes = 0;
+        for owner in owners {
+            owner.own_map().shrink_to(room / left);
+            let (own, diverged) = owner.map_bytes();
+            (room, left) = (room - own, left - 1);
+            self.map_bytes += own + diverged;
+        }
+    }
+
+    pub(crate) fn try_to_leave(&mut self) {
+        if self.holder.is_needed() || !self.disks.values().all(Disk::is_dispensable) {
+            self.cx.session.stay_open();
+        } else if self.cx.session.close() && !std::mem::replace(&mut self.has_left, true) {
+            self.cx.calls.output(Output::Left);
+        }
+    }
+
+    /// The disks that this host owns.
+    pub fn disks(&self) -> Vec<DiskStatus> {
+        self.disks.values().filter_map(|disk| disk.status(&self.cx)).collect()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (cx, disks) = (&self.cx, self.disks());
+        let dirty_bytes = disks.iter().map(|disk| disk.dirty_bytes).sum();
+        Stats {
+            etcd_ops: cx.calls.etcd_ops,
+            dirty_bytes,
+            mirrored_bytes: (cx.mirrored.entries * blockpool_block::BLOCK_BYTES) as u64,
+            pinned_bytes: cx.store.pinned_bytes() as u64,
+            dirty_limit_bytes: cx.limits.dirty_bytes as u64,
+            oldest_dirty: disks.iter().map(|disk| disk.oldest_dirty).max().unwrap_or_default(),
+            drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / cx.throttle.bytes_per_second()),
+            destage_ops_per_second: cx.pacer.ops_per_second(),
+            ..cx.stats.clone()
+        }
+    }
+}
