@@ -11,4 +11,4 @@ mod queue;
 pub mod scale;
 mod trial;
 
-pub use trial::{Failure, Findings, Outcome, run, search};
+pub use trial::{Failure, Findings, Outcome, run, run_tampered, search};

@@ -6,11 +6,13 @@ mod etcd;
 mod members;
 mod network;
 mod process;
+mod tamper;
 mod trap;
 
 pub use array::{Array, Blocks};
 pub use etcd::Etcd;
 pub use process::Machine;
+pub use tamper::Tamperer;
 pub use trap::Trap;
 
 use crate::dice::Dice;
@@ -101,6 +103,7 @@ pub struct Cluster {
     pub etcd: Etcd,
     pub array: Array,
     pub trap: Option<Trap>,
+    pub tamperer: Option<Tamperer>,
     pub is_tapped: bool,
     pub trace: Option<String>,
     pub events_run: u64,
@@ -122,6 +125,7 @@ impl Cluster {
             etcd: Etcd::default(),
             array: Array::default(),
             trap: None,
+            tamperer: None,
             is_tapped: false,
             trace,
             events_run: 0,

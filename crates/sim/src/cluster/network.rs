@@ -66,11 +66,24 @@ impl Cluster {
         let Some(at) = self.arrival(from, to) else {
             return self.note(format_args!("{from:?} loses to {to:?} {message:?}"));
         };
+        if let Some(message) = self.tampered(&message) {
+            self.events.push(at, Event::Input(to, Input::Message { from, message }));
+        }
         if self.dice.percent(self.weather.repeated_messages) {
             let again = at + self.dice.span(self.setup.network_latency, 5 * SECOND);
             self.events.push(again, Event::Input(to, Input::Message { from, message: message.clone() }));
         }
         self.events.push(at, Event::Input(to, Input::Message { from, message }));
+    }
+
+    /// A damaged copy that still decodes, to arrive just before the message itself.
+    fn tampered(&mut self, message: &Message) -> Option<Message> {
+        let wire = self.tamperer.as_mut()?.tamper(|| {
+            let mut wire = Vec::new();
+            message.encode(&mut wire);
+            wire
+        })?;
+        Message::decode(&wire).ok()
     }
 
     /// When a message that is sent now arrives, if it does.

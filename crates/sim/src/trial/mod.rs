@@ -11,7 +11,7 @@ mod search;
 
 pub use search::{Failure, Findings, search};
 
-use crate::cluster::{Cluster, Notice, abridge};
+use crate::cluster::{Cluster, Notice, Tamperer, abridge};
 use crate::dice::Dice;
 use crate::history::Moment;
 use crate::queue::{MILLISECOND, Nanos, Queue};
@@ -24,6 +24,7 @@ const TICK: Nanos = 200 * MILLISECOND;
 
 /// Far more than any run needs, so it ends only storms of messages.
 const MOST_EVENTS: u64 = 2_000_000;
+const MOST_TAMPERED_EVENTS: u64 = 20_000;
 
 /// An error says which promise was broken, and how.
 type Checked = Result<(), String>;
@@ -88,6 +89,18 @@ pub fn run(seed: u64, is_traced: bool) -> Outcome {
     Outcome { verdict, events: trial.cluster.events_run, requests_answered: trial.answered, trace: trial.cluster.trace }
 }
 
+/// Runs a seed while messages are damaged as the script says. Hosts that lie can break the promises, so nothing is
+/// checked, but a host's panic is not caught.
+pub fn run_tampered(seed: u64, script: &[u8]) {
+    let mut trial = Trial::new(seed, false);
+    trial.cluster.tamperer = Some(Tamperer::new(script));
+    trial.begin();
+    while trial.phase != Phase::Done && trial.cluster.events_run < MOST_TAMPERED_EVENTS {
+        _ = trial.step();
+        trial.cluster.events_run += 1;
+    }
+}
+
 impl Trial {
     fn new(seed: u64, is_traced: bool) -> Trial {
         let mut dice = Dice::new(seed);
@@ -109,16 +122,24 @@ impl Trial {
         }
     }
 
-    fn run(&mut self) -> Checked {
+    fn begin(&mut self) {
         self.after(TICK, Step::Tick);
         self.after(self.plan.fault_gap / 2, Step::PlanFault);
         (0..self.disks.len()).for_each(|disk| self.after(0, Step::Work { disk }));
+    }
+
+    fn step(&mut self) -> Checked {
+        self.cluster.is_tapped = self.open.values().any(|open| open.write.is_some());
+        match self.cluster.run_until(self.steps.next_time()) {
+            Some(notice) => self.handle_notice(notice),
+            None => self.take_step(),
+        }
+    }
+
+    fn run(&mut self) -> Checked {
+        self.begin();
         while self.phase != Phase::Done {
-            self.cluster.is_tapped = self.open.values().any(|open| open.write.is_some());
-            match self.cluster.run_until(self.steps.next_time()) {
-                Some(notice) => self.handle_notice(notice)?,
-                None => self.take_step()?,
-            }
+            self.step()?;
             if self.cluster.events_run > MOST_EVENTS {
                 return Err(format!("storm: {MOST_EVENTS} events, and still in {:?}", self.phase));
             }

@@ -1,0 +1,14 @@
+//! Writes the well-formed samples to `fuzz/corpus`, for libFuzzer to start from.
+
+use blockpool_fuzz::samples;
+
+fn main() -> std::io::Result<()> {
+    for (target, samples) in [("nbd_server", samples::nbd_server()), ("nbd_client", samples::nbd_client())] {
+        let folder = format!("{}/../../fuzz/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
+        std::fs::create_dir_all(&folder)?;
+        for (index, sample) in samples.iter().enumerate() {
+            std::fs::write(format!("{folder}/sample-{index}"), sample)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! Well-formed inputs, for mutation to start from.
+
+use blockpool_nbd::{Command, ReplyStyle, Request};
+
+fn option(code: u32, data: &[u8]) -> Vec<u8> {
+    [b"IHAVEOPT", &code.to_be_bytes()[..], &(data.len() as u32).to_be_bytes(), data].concat()
+}
+
+fn option_reply(code: u32, kind: u32, data: &[u8]) -> Vec<u8> {
+    let words = [0x0003_e889, 0x0455_65a9, code, kind, data.len() as u32];
+    [words.map(u32::to_be_bytes).as_flattened(), data].concat()
+}
+
+pub fn nbd_server() -> Vec<Vec<u8>> {
+    let mut requests = Vec::new();
+    for command in [Command::Read, Command::Write, Command::Flush, Command::Trim, Command::WriteZeroes] {
+        let request = Request::new(command, 1 << 40, 5);
+        request.encode(&mut requests);
+        requests.extend(&b"bytes"[..request.payload_bytes()]);
+    }
+    let (list, start_tls, structured) = (option(3, b""), option(5, b""), option(8, b""));
+    let (info, go) = (option(6, b"\0\0\0\x05image\0\x01\0\x03"), option(7, b"\0\0\0\x04disk\0\0"));
+    let handshakes = [[list, info, option(1, b"image")].concat(), [start_tls, structured, go].concat()];
+    handshakes.map(|options| [&[0, 0, 0, 3], &options[..], &requests].concat()).into()
+}
+
+pub fn nbd_client() -> Vec<Vec<u8>> {
+    let list = [option_reply(3, 2, b"\0\0\0\x04disk"), option_reply(3, 1, b"")].concat();
+    let go = [option_reply(7, 3, b"\0\0\0\0\0\0\0\x01\0\0\0\x01"), option_reply(7, 1, b"")].concat();
+    let mut session = [b"NBDMAGICIHAVEOPT\0\x03", &list[..], &go].concat();
+    for (cookie, length) in [(2, 40), (1, 0), (0, 8)] {
+        ReplyStyle::Simple.done(cookie, &mut session);
+        session.extend(vec![7; length]);
+    }
+    vec![session, b"nbd://[::1]:10809/a%20b".into(), b"nbd+unix:///disk?socket=/run/nbd".into()]
+}
