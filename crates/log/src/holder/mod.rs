@@ -75,6 +75,10 @@ impl Held {
 }
 
 impl Holder {
+    pub fn has_seen_later(&self, known: &Revised) -> bool {
+        self.seen.get(&known.record.id).is_some_and(|seen| seen.revision > known.revision)
+    }
+
     /// Refuses older epochs from now on, and lets go of what the record no longer names. `stopped` is this host's own
     /// log, if this very record ended its ownership.
     pub fn observe(&mut self, cx: &mut Context, Revised { revision, record }: &Revised, stopped: Option<Stopped>) {
