@@ -12,6 +12,7 @@ use blockpool_cluster::links::{HostStatus, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_host::{Host, Input, Output};
 use blockpool_log::{DrainError, EtcdReply};
+use blockpool_nbd::Negotiated;
 use std::io;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -177,7 +178,8 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Client(stream, client) if matches!(self.phase, Phase::Serving) => {
+            Event::Client(stream, Negotiated { export: opened, info, style }) if matches!(self.phase, Phase::Serving) => {
+                let client = Negotiated { export: opened.export, info, style };
                 if let Err(error) = self.clients.add(stream, client, &mut self.buffers) {
                     tracing::warn!(%error, "turning a client away");
                 }

@@ -26,11 +26,18 @@ pub struct Established {
     tls: Option<Box<rustls::Connection>>,
 }
 
+/// It must be non-blocking.
+impl From<std::os::unix::net::UnixStream> for Established {
+    fn from(stream: std::os::unix::net::UnixStream) -> Established {
+        Established { raw: stream.into(), tls: None }
+    }
+}
+
 impl TryFrom<UnixStream> for Established {
     type Error = io::Error;
 
     fn try_from(stream: UnixStream) -> io::Result<Established> {
-        Ok(Established { raw: stream.into_std()?.into(), tls: None })
+        Ok(stream.into_std()?.into())
     }
 }
 

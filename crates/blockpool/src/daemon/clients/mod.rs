@@ -4,8 +4,9 @@ mod budget;
 mod connection;
 mod conversation;
 mod outbox;
+#[cfg(test)]
+mod tests;
 
-use super::catalog::Opened;
 use super::clock;
 use super::metrics::ClientStats;
 use blockpool_block::{DiskId, Map};
@@ -47,19 +48,19 @@ impl Clients {
         }
     }
 
-    pub fn add(&mut self, stream: Established, client: Negotiated<Opened>, buffers: &mut Buffers) -> io::Result<()> {
+    pub fn add(&mut self, stream: Established, client: Negotiated<Export>, buffers: &mut Buffers) -> io::Result<()> {
         if self.connections.len() >= MAX_CONNECTIONS {
             return Err(io::Error::other(format!("there are {MAX_CONNECTIONS} connections already")));
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
-        let (name, disk) = match &client.export.export {
+        let (name, disk) = match &client.export {
             Export::Image(image) => (image.volume.clone(), None),
             Export::Disk(disk) => (disk.record.volume.clone(), Some(disk.record.id)),
         };
         let socket = Socket::new(stream, &self.poller, id.0)?;
         let conversation = Conversation::new(id, client.info, client.style);
         self.connections.insert(id, Box::new(Connection::new(name, disk, conversation, socket)));
-        self.shared.inputs.push_back(Input::Connect { connection: id, export: client.export.export });
+        self.shared.inputs.push_back(Input::Connect { connection: id, export: client.export });
         // TLS may have read past the handshake.
         self.handle_ready(id.0, Interest::READ, buffers);
         Ok(())

@@ -1,0 +1,165 @@
+//! Clients on real socket pairs, with the test playing the host.
+
+use super::budget::PIECE_BYTES;
+use super::*;
+use blockpool_block::{BLOCK_BYTES, Block};
+use blockpool_log::{self as log, Record, Revised, Revision};
+use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+
+const BUFFER_BYTES: usize = 2 << 20;
+const DISK_BYTES: u64 = 1 << 30;
+
+struct Bench {
+    clients: Clients,
+    poller: Poller,
+    buffers: Buffers,
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let poller = Poller::new().unwrap();
+        Bench { clients: Clients::new(poller.clone(), 0.., BUFFER_BYTES), poller, buffers: Buffers::default() }
+    }
+
+    fn connect(&mut self, disk: u64) -> UnixStream {
+        let (guest, ours) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let record = Record::new(DiskId(disk), "vm".into(), DISK_BYTES, None);
+        let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
+        let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false };
+        self.clients.add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, &mut self.buffers).unwrap();
+        assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
+        guest
+    }
+
+    /// Runs until no socket is ready.
+    fn inputs(&mut self) -> Vec<Input> {
+        let mut found = blockpool_cluster::socket::Readiness::default();
+        loop {
+            self.clients.flush();
+            self.poller.wait(&mut found, false).unwrap();
+            if found.is_empty() {
+                return std::iter::from_fn(|| self.clients.poll_input()).collect();
+            }
+            found.iter().for_each(|(token, ready)| self.clients.handle_ready(token, ready, &mut self.buffers));
+        }
+    }
+
+    fn requests(&mut self) -> Vec<(RequestId, log::Request)> {
+        let request = |input| if let Input::Request { id, request } = input { (id, request) } else { panic!("{input:?}") };
+        self.inputs().into_iter().map(request).collect()
+    }
+
+    /// Answers the reads that have come, last first. Says how many there were.
+    fn serve_reads(&mut self) -> usize {
+        let requests = self.requests();
+        for (id, request) in requests.iter().rev() {
+            let log::Request::Read { offset, length } = *request else { panic!("{request:?}") };
+            let start = offset - offset % BLOCK_BYTES as u64;
+            let bytes = content(start, budget::cost(offset, length));
+            self.clients.handle_reply(*id, Reply::Blocks(Block::split(&bytes)));
+        }
+        self.clients.flush();
+        requests.len()
+    }
+}
+
+fn content(offset: u64, length: usize) -> Vec<u8> {
+    (offset..).take(length).map(|at| (at % 251) as u8).collect()
+}
+
+fn ask(guest: &mut UnixStream, command: Command, offset: u64, length: u32) {
+    let (request, mut bytes) = (Request::new(command, offset, length), Vec::new());
+    request.encode(&mut bytes);
+    bytes.extend(content(offset, request.payload_bytes()));
+    guest.write_all(&bytes).unwrap();
+}
+
+fn assert_reply(guest: &mut UnixStream, data: &[u8]) {
+    let mut reply = vec![0; SimpleReply::BYTES + data.len()];
+    guest.read_exact(&mut reply).unwrap();
+    let (header, rest) = reply.split_first_chunk().unwrap();
+    assert_eq!(SimpleReply::decode(header).unwrap().error, None);
+    assert!(rest == data, "the reply has the wrong bytes");
+}
+
+#[test]
+fn a_read_beyond_the_budget_is_served_in_pieces_and_in_order() {
+    let mut bench = Bench::new();
+    let mut guest = bench.connect(1);
+    ask(&mut guest, Command::Read, 1000, 9 << 20);
+    let reader = std::thread::spawn(move || {
+        assert_reply(&mut guest, &content(1000, 9 << 20));
+        guest
+    });
+    while !reader.is_finished() {
+        bench.serve_reads();
+        assert!(bench.clients.stats().read_buffer_bytes <= BUFFER_BYTES / 2);
+    }
+    reader.join().unwrap();
+    assert_eq!(bench.clients.stats().read_buffer_bytes, 0);
+}
+
+#[test]
+fn clients_that_never_read_their_replies_stop_nobody_else() {
+    let mut bench = Bench::new();
+    let mut deaf: Vec<_> = (0..4).map(|disk| bench.connect(disk)).collect();
+    deaf.iter_mut().for_each(|guest| ask(guest, Command::Read, 0, 32 << 20));
+    while bench.serve_reads() > 0 {}
+    let no_room_for_a_piece = BUFFER_BYTES / 2 - PIECE_BYTES as usize + 1..BUFFER_BYTES;
+    assert!(no_room_for_a_piece.contains(&bench.clients.stats().read_buffer_bytes));
+
+    let mut guest = bench.connect(9);
+    ask(&mut guest, Command::Read, 0, PIECE_BYTES);
+    assert_eq!(bench.serve_reads(), 1);
+    assert_reply(&mut guest, &content(0, PIECE_BYTES as usize));
+    drop(deaf);
+    bench.clients.close_all();
+    assert_eq!(bench.clients.stats().read_buffer_bytes, 0);
+}
+
+#[test]
+fn writes_that_wait_are_bounded_and_hold_up_no_reads() {
+    let mut bench = Bench::new();
+    let mut writers: Vec<_> = (0..3).map(|disk| bench.connect(disk)).collect();
+    let mut taken = 0;
+    for guest in &mut writers {
+        for _ in 0..4 {
+            (0..50).for_each(|_| ask(guest, Command::Trim, 0, 4096));
+            taken += bench.requests().len();
+        }
+    }
+    assert_eq!(taken, BUFFER_BYTES / 2 / BLOCK_BYTES + 1);
+    let mut guest = bench.connect(9);
+    ask(&mut guest, Command::Read, 0, 512 << 10);
+    assert_eq!(bench.serve_reads(), 1);
+}
+
+#[test]
+fn a_first_write_drops_the_disks_hung_up_connections() {
+    let mut bench = Bench::new();
+    let (mut ghost, mut successor) = (bench.connect(1), bench.connect(1));
+    // Beyond its budget, so that it is not being read when it hangs up.
+    (0..140).for_each(|_| ask(&mut ghost, Command::Trim, 0, 4096));
+    let ghost_id = bench.requests()[0].0.connection;
+    ghost.shutdown(std::net::Shutdown::Write).unwrap();
+    ask(&mut successor, Command::Write, 0, 4096);
+    let inputs = bench.inputs();
+    assert!(matches!(inputs[..], [Input::Disconnect { connection }, Input::Request { .. }] if connection == ghost_id));
+}
+
+#[test]
+fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
+    let mut bench = Bench::new();
+    let (mut first, mut second) = (bench.connect(1), bench.connect(1));
+    ask(&mut first, Command::Write, 0, 4096);
+    ask(&mut first, Command::Disconnect, 0, 0);
+    drop(first);
+    let open = bench.requests();
+    ask(&mut second, Command::Write, 0, 4096);
+    assert!(bench.inputs().is_empty());
+    bench.clients.handle_reply(open[0].0, Reply::Written);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }, Input::Request { .. }]));
+}

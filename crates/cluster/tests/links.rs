@@ -1,0 +1,160 @@
+//! Links over loopback: who is let in, and what arrives.
+
+use blockpool_block::{Block, HostId, Incarnation, Random};
+use blockpool_cluster::links::{self, Answer, Caller, Dial, Greeted, HostClient, Lane, Links, Question};
+use blockpool_cluster::socket::{Buffers, Poller, Readiness};
+use blockpool_cluster::tls::{Authority, Credentials, Role};
+use blockpool_host::{Input, Message};
+use std::io;
+use std::net::SocketAddr;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+const A: Incarnation = Incarnation { host: HostId(1), run: 1 };
+const B: Incarnation = Incarnation { host: HostId(2), run: 7 };
+
+struct Cluster(TempDir);
+
+impl Cluster {
+    fn new() -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        Authority::create(dir.path()).unwrap();
+        Cluster(dir)
+    }
+
+    /// The member trusts the root of `trusting`, so that a refusal is the other end's doing.
+    fn enrol(&self, role: Role, trusting: &Cluster) -> Credentials {
+        let out = tempfile::tempdir().unwrap();
+        Authority::open(self.0.path()).unwrap().enrol(role, "member", &[], out.path()).unwrap();
+        let prefix = if role == Role::NbdClient { "client-" } else { "" };
+        let file = |name| out.path().join(format!("{prefix}{name}.pem"));
+        Credentials::from_files(&trusting.0.path().join("ca.pem"), &file("cert"), &file("key")).unwrap()
+    }
+
+    fn host(&self) -> Credentials {
+        self.enrol(Role::Host, self)
+    }
+}
+
+async fn meet<T>(server: &Credentials, call: impl AsyncFnOnce(SocketAddr) -> T) -> (T, io::Result<Caller>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let answer = async { links::answer(server.cluster_server().unwrap(), listener.accept().await?.0, B).await };
+    tokio::join!(call(listener.local_addr().unwrap()), answer)
+}
+
+async fn link(client: &Credentials, server: &Credentials, to: Incarnation) -> Option<(Greeted, Greeted)> {
+    match meet(server, async |address| links::dial(client.client().unwrap(), address, A, to, Lane::Pool).await).await {
+        (Ok(dialled), Ok(Caller::Host(answered))) => Some((dialled, answered)),
+        (Err(_), Err(_)) => None,
+        _ => panic!("the two ends disagree"),
+    }
+}
+
+#[tokio::test]
+async fn only_the_clusters_hosts_get_a_link_and_only_to_the_incarnation_that_they_ask_for() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let host = ours.host();
+    assert!(link(&host, &host, B).await.is_some());
+    assert!(link(&host, &host, Incarnation { run: 6, ..B }).await.is_none());
+    assert!(link(&theirs.enrol(Role::Host, &ours), &host, B).await.is_none());
+    assert!(link(&host, &theirs.enrol(Role::Host, &ours), B).await.is_none());
+    for role in [Role::Operator, Role::Etcd, Role::NbdClient] {
+        assert!(link(&ours.enrol(role, &ours), &host, B).await.is_none(), "{role:?} dialled");
+        assert!(link(&host, &ours.enrol(role, &ours), B).await.is_none(), "{role:?} answered");
+    }
+}
+
+#[tokio::test]
+async fn only_operators_and_hosts_may_ask_questions() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let connect = async |caller: Credentials| meet(&ours.host(), async |at| HostClient::connect(at, &caller).await).await;
+    for caller in [ours.enrol(Role::Etcd, &ours), ours.enrol(Role::NbdClient, &ours), theirs.enrol(Role::Operator, &ours)] {
+        assert!(matches!(connect(caller).await, (Err(_), Err(_))));
+    }
+    let (Ok(client), Ok(Caller::Operator(stream))) = connect(ours.enrol(Role::Operator, &ours)).await else { panic!() };
+    tokio::spawn(links::serve_operator(stream, async |question| matches!(question, Question::Leave).then_some(Answer::Left)));
+    client.leave().await.unwrap();
+    assert!(client.status().await.is_err());
+}
+
+#[test]
+fn an_authority_is_never_replaced_and_an_address_claims_no_role() {
+    let cluster = Cluster::new();
+    assert!(Authority::create(cluster.0.path()).is_err());
+    let (authority, out) = (Authority::open(cluster.0.path()).unwrap(), cluster.0.path().join("out"));
+    assert!(authority.enrol(Role::Etcd, "etcd", &["Host.Blockpool.Invalid".into()], &out).is_err());
+}
+
+struct End {
+    links: Links,
+    poller: Poller,
+    buffers: Buffers,
+}
+
+impl End {
+    fn new(me: Incarnation) -> End {
+        let poller = Poller::new().unwrap();
+        End { links: Links::new(me, poller.clone(), 0..), poller, buffers: Buffers::default() }
+    }
+
+    fn turn(&mut self) -> Vec<Input> {
+        let mut found = Readiness::default();
+        self.poller.wait(&mut found, false).unwrap();
+        found.iter().for_each(|(token, ready)| self.links.handle_ready(token, ready, &mut self.buffers));
+        self.links.flush();
+        std::iter::from_fn(|| self.links.poll_input()).collect()
+    }
+
+    fn next_dial(&mut self, message: Message) -> Dial {
+        self.links.send(B, message);
+        self.links.flush();
+        self.links.poll_dial().unwrap()
+    }
+}
+
+fn blocks(number: u64) -> Vec<Block> {
+    let mut random = Random::new(number);
+    Block::split(&(0..512 * (number % 40)).flat_map(|_| random.next_u64().to_le_bytes()).collect::<Vec<_>>())
+}
+
+fn numbered(request: u64) -> Message {
+    Message::Pool(blockpool_pool::Message::Fetched { request, blocks: blocks(request) })
+}
+
+#[tokio::test]
+async fn a_full_queue_drops_the_newest_messages_and_the_rest_arrive_in_order() {
+    let (host, mut a, mut b) = (Cluster::new().host(), End::new(A), End::new(B));
+    let dial = a.next_dial(numbered(0));
+    (1..300).for_each(|number| a.links.send(B, numbered(number)));
+    let kept = 300 - a.links.stats().dropped_messages;
+    assert!((50..300).contains(&kept));
+    let (dialled, answered) = link(&host, &host, B).await.unwrap();
+    a.links.handle_dialled(dial, Ok(dialled), &mut a.buffers);
+    b.links.handle_answered(answered, &mut b.buffers);
+
+    let mut next = 0;
+    while next < kept {
+        assert!(a.turn().is_empty());
+        for input in b.turn() {
+            let Input::Message { from: A, message } = input else { panic!("{input:?}") };
+            assert_eq!(format!("{message:?}"), format!("{:?}", numbered(next)));
+            next += 1;
+        }
+    }
+    drop(b);
+    let inputs = std::iter::repeat_with(|| a.turn()).find(|inputs| !inputs.is_empty()).unwrap();
+    assert!(matches!(inputs[..], [Input::LinkDown { peer: B }]));
+}
+
+#[test]
+fn each_failed_dial_is_reported_and_the_next_waits_longer_up_to_a_bound() {
+    let mut a = End::new(A);
+    let mut fail = || {
+        let dial = a.next_dial(numbered(0));
+        a.links.handle_dialled(dial, Err(io::ErrorKind::ConnectionRefused.into()), &mut a.buffers);
+        assert!(matches!(a.turn()[..], [Input::LinkDown { peer: B }]));
+        dial.after.as_millis()
+    };
+    let waits: Vec<_> = (0..50).map(|_| fail()).collect();
+    assert!(waits.is_sorted() && waits[0] == 0 && (100..=250).contains(&waits[49]), "{waits:?}");
+}
