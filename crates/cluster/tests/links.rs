@@ -67,12 +67,17 @@ async fn only_the_clusters_hosts_get_a_link_and_only_to_the_incarnation_that_the
 #[tokio::test]
 async fn only_operators_and_hosts_may_ask_questions() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
-    let connect = async |caller: Credentials| meet(&ours.host(), async |at| HostClient::connect(at, &caller).await).await;
-    for caller in [ours.enrol(Role::Etcd, &ours), ours.enrol(Role::NbdClient, &ours), theirs.enrol(Role::Operator, &ours)] {
+    let connect =
+        async |caller: Credentials| meet(&ours.host(), async |at| HostClient::connect(at, &caller).await).await;
+    for caller in
+        [ours.enrol(Role::Etcd, &ours), ours.enrol(Role::NbdClient, &ours), theirs.enrol(Role::Operator, &ours)]
+    {
         assert!(matches!(connect(caller).await, (Err(_), Err(_))));
     }
     let (Ok(client), Ok(Caller::Operator(stream))) = connect(ours.enrol(Role::Operator, &ours)).await else { panic!() };
-    tokio::spawn(links::serve_operator(stream, async |question| matches!(question, Question::Leave).then_some(Answer::Left)));
+    tokio::spawn(links::serve_operator(stream, async |question| {
+        matches!(question, Question::Leave).then_some(Answer::Left)
+    }));
     client.leave().await.unwrap();
     assert!(client.status().await.is_err());
 }

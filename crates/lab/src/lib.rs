@@ -3,3 +3,4 @@
 pub mod array;
 pub mod cluster;
 pub mod content;
+pub mod yardsticks;

@@ -23,6 +23,8 @@ enum Command {
     Down(cluster::cli::Down),
     /// Serve the stand-in array
     Array(blockpool_lab::array::Options),
+    /// Time single requests with fio, in turn with `nbdkit memory`
+    Yardsticks(blockpool_lab::yardsticks::Yardsticks),
     /// List the scenarios that `run` knows
     Scenarios,
 }
@@ -33,6 +35,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart(restart) => restart.run(),
         Command::Down(down) => down.run(),
         Command::Array(array) => array.run(),
+        Command::Yardsticks(yardsticks) => yardsticks.run(),
         Command::Scenarios => Ok(()),
     }
 }

@@ -178,7 +178,9 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Client(stream, Negotiated { export: opened, info, style }) if matches!(self.phase, Phase::Serving) => {
+            Event::Client(stream, Negotiated { export: opened, info, style })
+                if matches!(self.phase, Phase::Serving) =>
+            {
                 let client = Negotiated { export: opened.export, info, style };
                 if let Err(error) = self.clients.add(stream, client, &mut self.buffers) {
                     tracing::warn!(%error, "turning a client away");

@@ -70,7 +70,8 @@ pub fn cpu_time(pids: &[u32]) -> Result<Duration> {
         let (mut clock, mut reading) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
         // SAFETY: both calls only write through the pointers, which are to live values of the right types.
         let read = unsafe {
-            libc::clock_getcpuclockid(pid.cast_signed(), &mut clock) == 0 && libc::clock_gettime(clock, &mut reading) == 0
+            libc::clock_getcpuclockid(pid.cast_signed(), &mut clock) == 0
+                && libc::clock_gettime(clock, &mut reading) == 0
         };
         ensure!(read, "process {pid} has ended");
         Ok(Duration::new(reading.tv_sec.cast_unsigned(), reading.tv_nsec as u32))

@@ -53,7 +53,10 @@ impl Yardsticks {
             let spread = |of: fn(&Figure) -> f64| spread(rounds.iter().map(|round| of(&round[index])).collect());
             let ([_, ours, _], [_, rival, _]) = (spread(|figure| figure.ours), spread(|figure| figure.rival));
             let [least, ratio, most] = spread(|figure| figure.ours / figure.rival);
-            println!("| {name} | {ours:.1} | {rival:.1} | {ratio:.2} ({least:.2}-{most:.2}) | {} |", target.judge(ratio));
+            println!(
+                "| {name} | {ours:.1} | {rival:.1} | {ratio:.2} ({least:.2}-{most:.2}) | {} |",
+                target.judge(ratio)
+            );
         }
         Ok(())
     }

@@ -29,7 +29,9 @@ impl Bench {
         let record = Record::new(DiskId(disk), "vm".into(), DISK_BYTES, None);
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false };
-        self.clients.add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, &mut self.buffers).unwrap();
+        self.clients
+            .add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, &mut self.buffers)
+            .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest
     }
@@ -48,7 +50,8 @@ impl Bench {
     }
 
     fn requests(&mut self) -> Vec<(RequestId, log::Request)> {
-        let request = |input| if let Input::Request { id, request } = input { (id, request) } else { panic!("{input:?}") };
+        let request =
+            |input| if let Input::Request { id, request } = input { (id, request) } else { panic!("{input:?}") };
         self.inputs().into_iter().map(request).collect()
     }
 
