@@ -4,6 +4,7 @@
 //! array can keep eight bytes in place of a block. No block is zero, and none compresses.
 
 use blockpool_block::mix;
+use serde::{Deserialize, Serialize};
 
 pub const BLOCK_BYTES: usize = 4096;
 /// The unit in which images are shuffled and traces are sampled.
@@ -35,7 +36,7 @@ static NOISE: [u64; WORDS] = {
 };
 
 /// Names the content of one block, and is its first eight bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pattern(pub u64);
 
 impl Pattern {
@@ -115,7 +116,7 @@ pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, s
 ///
 /// All images hold the same *logical* regions, each in an order of its own. Half of the runs in a logical region
 /// have the same content as in exactly one other image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Image {
     pub seed: u64,
     /// Below [`IMAGES`].

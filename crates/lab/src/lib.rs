@@ -4,3 +4,4 @@ pub mod array;
 pub mod cluster;
 pub mod content;
 pub mod yardsticks;
+pub mod desktops;

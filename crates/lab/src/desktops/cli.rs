@@ -1,0 +1,94 @@
+//! `blockpool-lab desktops`: one generator process.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::desktop::Desktop;
+use super::generator::Generator;
+use super::load::Scripts;
+use super::{Assignment, Endpoint, Ledger, Plan};
+use crate::content::Image;
+
+/// Plays a share of a plan. Prints how many desktops are ready, a line at a time, from when it is prepared.
+#[derive(clap::Args)]
+pub struct Desktops {
+    /// The plan, as JSON
+    #[arg(long)]
+    plan: PathBuf,
+    /// A host whose desktops to run, as NUMBER=SOCKET or NUMBER=ADDRESS:PORT; may be repeated
+    #[arg(long = "host", required = true, value_parser = parse_host)]
+    hosts: Vec<(usize, Endpoint)>,
+    /// How many processes those desktops are dealt to
+    #[arg(long, default_value_t = 1)]
+    shares: usize,
+    /// Which of those processes this is, from 0
+    #[arg(long, default_value_t = 0)]
+    share: usize,
+    /// When the plan starts, in seconds since 1970. If not given, it is read from standard input
+    #[arg(long)]
+    start_at: Option<f64>,
+    /// The folder that keeps what each disk must hold, for later plans and for the check of the array
+    #[arg(long)]
+    ledgers: PathBuf,
+    /// The file to write the outcome to
+    #[arg(long)]
+    out: PathBuf,
+}
+
+impl Desktops {
+    pub fn run(self) -> anyhow::Result<()> {
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        let plan = std::fs::read(&self.plan).with_context(|| format!("reading {}", self.plan.display()))?;
+        let plan: Plan = serde_json::from_slice(&plan).context("the plan is malformed")?;
+        std::fs::create_dir_all(&self.ledgers)?;
+        let desktops = self.prepare(&plan)?;
+        let progress = |ready: usize| writeln!(std::io::stdout(), "{ready}");
+        progress(0)?;
+        let generator = Generator::new(desktops, self.hosts.clone(), plan.outages, self.start()?)?;
+        let (desktops, outcome) = generator.run(progress)?;
+        for desktop in desktops {
+            desktop.ledger.save(&Ledger::path(&self.ledgers, desktop.outcome.desktop))?;
+        }
+        std::fs::write(&self.out, serde_json::to_vec(&outcome)?)
+            .with_context(|| format!("writing {}", self.out.display()))
+    }
+
+    fn prepare(&self, plan: &Plan) -> anyhow::Result<Vec<Desktop>> {
+        let reachable = |assignment: &&Assignment| self.hosts.iter().any(|(host, _)| *host == assignment.host);
+        let mut assignments: Vec<&Assignment> = plan.desktops.iter().filter(reachable).collect();
+        // Dealt in the order of power-on, so that the processes are equally busy at all times.
+        assignments.sort_by_key(|assignment| assignment.power_on);
+        let mut scripts = Scripts::default();
+        let prepare = |assignment: &Assignment| {
+            let path = Ledger::path(&self.ledgers, assignment.desktop);
+            let ledger =
+                if path.exists() { Ledger::load(&path)? } else { Ledger::new(Image::new(plan.seed, assignment.image)) };
+            Ok(Desktop::new(assignment, scripts.script(assignment.load, plan.seed, assignment.desktop), ledger))
+        };
+        assignments.into_iter().skip(self.share).step_by(self.shares.max(1)).map(prepare).collect()
+    }
+
+    fn start(&self) -> anyhow::Result<Instant> {
+        let seconds = match self.start_at {
+            Some(seconds) => seconds,
+            None => std::io::stdin().lines().next().context("no start time was given")??.parse()?,
+        };
+        let start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(seconds)?;
+        match start.duration_since(SystemTime::now()) {
+            Ok(left) => Ok(Instant::now() + left),
+            // A late start is charged to the first desktops as waiting.
+            Err(late) if late.duration() < Duration::from_secs(5) => Ok(Instant::now() - late.duration()),
+            Err(late) => bail!("the start was {:.0?} ago; give a later one", late.duration()),
+        }
+    }
+}
+
+fn parse_host(text: &str) -> anyhow::Result<(usize, Endpoint)> {
+    let (number, endpoint) = text.split_once('=').context("expected NUMBER=SOCKET")?;
+    Ok((number.parse()?, endpoint.parse()?))
+}

@@ -1,0 +1,163 @@
+//! The things that a desktop can be told to do, each turned into a script.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use blockpool_block::{Random, mix};
+use serde::{Deserialize, Serialize};
+
+use super::script::{Kind, Script, Step};
+use super::trace::{OP_BYTES, Request, Trace, touched};
+use crate::content::{BLOCK_BYTES, IMAGE_BYTES, REGION_BYTES};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// Logical offsets from here on lie beyond every trace's regions.
+const FREE_START: u64 = 8 << 30;
+const FREE_BYTES: u64 = IMAGE_BYTES - FREE_START;
+/// How many requests a program that copies a file keeps in flight.
+const COPY_DEPTH: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Load {
+    /// Boots and logs in.
+    Boot { trace: Trace, sample: u32 },
+    /// Reads all that an earlier boot wrote, and then boots.
+    Reboot { trace: Trace, sample: u32 },
+    /// Writes the same content as every other desktop, at addresses of its own, and reads it back.
+    Patch { bytes: u64 },
+    /// Reads a stretch of the image that no boot reads, in order.
+    Stream { start: u64, bytes: u64, request_bytes: u32 },
+    /// Reads 16 KiB pieces of the first `bytes` of that same space, the n-th most popular with a chance of 1/n.
+    Skewed { bytes: u64, reads_per_second: f64, length: Duration },
+    /// Three reads and a write a second. A tenth of the reads are uncached, and the rest from the boot's blocks.
+    Quiet { trace: Trace, sample: u32, length: Duration, round: u64 },
+    /// Offers 4 KiB writes at a steady rate, no two of them to the same or to adjacent blocks.
+    Burst { writes_per_second: f64, length: Duration },
+    /// Makes this many such writes as fast as it can.
+    Scatter { writes: u32 },
+}
+
+/// Makes scripts, and keeps what desktops can share.
+#[derive(Default)]
+pub struct Scripts {
+    samples: HashMap<(Trace, u32), Rc<[Request]>>,
+    boots: Vec<(Load, Rc<Script>)>,
+}
+
+impl Scripts {
+    pub fn script(&mut self, load: Load, seed: u64, desktop: u32) -> Rc<Script> {
+        if let Some((_, script)) = self.boots.iter().find(|(known, _)| *known == load) {
+            return script.clone();
+        }
+        let script = Rc::new(self.compose(load, mix(seed ^ mix(desktop.into()))));
+        if matches!(load, Load::Boot { .. } | Load::Reboot { .. }) {
+            self.boots.push((load, script.clone()));
+        }
+        script
+    }
+
+    fn sample(&mut self, trace: Trace, sample: u32) -> Rc<[Request]> {
+        self.samples.entry((trace, sample)).or_insert_with(|| trace.sample(sample).into()).clone()
+    }
+
+    fn compose(&mut self, load: Load, seed: u64) -> Script {
+        let mut random = Random::new(seed);
+        match load {
+            Load::Boot { trace, sample } => Script::replay(&self.sample(trace, sample)),
+            Load::Reboot { trace, sample } => reboot(&self.sample(trace, sample)),
+            Load::Patch { bytes } => patch(bytes, &mut random),
+            Load::Stream { start, bytes, request_bytes } => {
+                let offsets = (start..start + bytes).step_by(request_bytes as usize);
+                Script::default()
+                    .then(COPY_DEPTH, offsets.map(|at| Step::new(Kind::Read, FREE_START + at, request_bytes)))
+            }
+            Load::Skewed { bytes, reads_per_second, length } => {
+                let times = arrivals(reads_per_second, length, &mut random);
+                Script::timed(times.into_iter().map(|at| (at, skewed_read(bytes, &mut random))), length)
+            }
+            Load::Quiet { trace, sample, length, round } => {
+                quiet(&self.sample(trace, sample), length, &mut Random::new(mix(seed ^ round)))
+            }
+            Load::Burst { writes_per_second, length } => {
+                let (count, phase) = ((writes_per_second * length.as_secs_f64()) as usize, random.fraction());
+                let times = (0..count).map(|i| Duration::from_secs_f64((i as f64 + phase) / writes_per_second));
+                Script::timed(times.zip(scattered_writes(&mut random)), length)
+            }
+            Load::Scatter { writes } => Script::default().then(16, scattered_writes(&mut random).take(writes as usize)),
+        }
+    }
+}
+
+/// The reads come first, since the boot would overwrite yesterday's content before it was read.
+fn reboot(boot: &[Request]) -> Script {
+    let written: Vec<u64> = touched(boot, Kind::Write, BLOCK).into_iter().collect();
+    let runs = written.chunk_by(|a, b| a + 1 == *b && b * BLOCK % OP_BYTES != 0);
+    let tick = Duration::from_nanos(1);
+    let reads = runs.zip(0..).map(|(run, i)| {
+        let (offset, length) = (run[0] * BLOCK, (run.len() * BLOCK_BYTES) as u32);
+        Request { start: tick * i, end: tick * (i + COPY_DEPTH), kind: Kind::Read, offset, length }
+    });
+    let mut requests: Vec<Request> = reads.collect();
+    let delay = requests.last().map_or(Duration::ZERO, |last| last.end);
+    requests.extend(boot.iter().map(|request| Request {
+        start: request.start + delay,
+        end: request.end + delay,
+        ..*request
+    }));
+    Script::replay(&requests)
+}
+
+fn patch(bytes: u64, random: &mut Random) -> Script {
+    let start = FREE_START + random.below((FREE_BYTES - bytes) / REGION_BYTES) * REGION_BYTES;
+    let steps = |kind| {
+        let step = move |at| Step { common: Some((at / BLOCK) as u32), ..Step::new(kind, start + at, OP_BYTES as u32) };
+        (0..bytes).step_by(OP_BYTES as usize).map(step)
+    };
+    Script::default().then(COPY_DEPTH, steps(Kind::Write)).then(COPY_DEPTH, steps(Kind::Read))
+}
+
+fn skewed_read(bytes: u64, random: &mut Random) -> Step {
+    const PIECE: u64 = 16 << 10;
+    // A prime, which scatters the popular pieces over the whole stretch.
+    const STRIDE: u64 = 1_000_003;
+    let pieces = bytes / PIECE;
+    let rank = (pieces as f64).powf(random.fraction()) as u64;
+    Step::new(Kind::Read, FREE_START + rank * STRIDE % pieces * PIECE, PIECE as u32)
+}
+
+fn quiet(boot: &[Request], length: Duration, random: &mut Random) -> Script {
+    let reads: Vec<&Request> = boot.iter().filter(|request| request.kind == Kind::Read).collect();
+    let times = arrivals(4.0, length, random);
+    let mut step = || {
+        let anywhere = FREE_START + random.below(FREE_BYTES / BLOCK) * BLOCK;
+        let known = reads[random.below(reads.len() as u64) as usize].offset / BLOCK * BLOCK;
+        match random.below(40) {
+            0..10 => Step::new(Kind::Write, anywhere, BLOCK as u32),
+            10..13 => Step::new(Kind::UncachedRead, anywhere, BLOCK as u32),
+            _ => Step::new(Kind::Read, known, BLOCK as u32),
+        }
+    };
+    Script::timed(times.into_iter().map(|at| (at, step())), length)
+}
+
+/// Visits even blocks in a scrambled order, each once.
+fn scattered_writes(random: &mut Random) -> impl Iterator<Item = Step> + use<> {
+    const SLOTS: u64 = FREE_BYTES / (2 * BLOCK);
+    const _: () = assert!(SLOTS.is_power_of_two(), "so that an odd stride visits every slot");
+    // Near the golden ratio of the slots, which keeps the writes as far apart as they can be.
+    const STRIDE: u64 = (SLOTS * 618_034 / 1_000_000) | 1;
+    let first = random.below(SLOTS);
+    (0..SLOTS).map(move |i| Step::new(Kind::Write, FREE_START + (first + i * STRIDE) % SLOTS * 2 * BLOCK, BLOCK as u32))
+}
+
+/// The times of a Poisson process.
+fn arrivals(per_second: f64, length: Duration, random: &mut Random) -> Vec<Duration> {
+    let mut at = Duration::ZERO;
+    let times = std::iter::repeat_with(|| {
+        at += Duration::from_secs_f64(-(1.0 - random.fraction()).ln() / per_second);
+        at
+    });
+    times.take_while(|at| *at < length).collect()
+}

@@ -1,0 +1,22 @@
+//! The load generator: desktops that use their disks over NBD, and check every byte they read.
+//!
+//! A [`Plan`] says which desktop does what, where and when. Each generator process plays its share of a plan and
+//! leaves an [`Outcome`], and a [`Ledger`] of what each disk must now hold.
+
+pub mod cli;
+mod connection;
+mod desktop;
+mod generator;
+mod ledger;
+mod load;
+mod outcome;
+mod plan;
+mod script;
+pub mod trace;
+
+pub use connection::Endpoint;
+pub use ledger::Ledger;
+pub use load::Load;
+pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
+pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
+pub use script::Kind;
