@@ -5,3 +5,4 @@ pub mod cluster;
 pub mod content;
 pub mod yardsticks;
 pub mod desktops;
+pub mod scenario;

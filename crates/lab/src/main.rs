@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use blockpool_lab::cluster;
+use blockpool_lab::{desktops, scenario};
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -27,6 +28,13 @@ enum Command {
     Yardsticks(blockpool_lab::yardsticks::Yardsticks),
     /// List the scenarios that `run` knows
     Scenarios,
+    /// Run a scenario on a new cluster, and print its figures
+    Run(Box<scenario::cli::Run>),
+    /// Show a small boot storm on the bare array and through blockpool
+    Demo(scenario::demo::Demo),
+    /// One load generator, as `run` starts it
+    #[command(hide = true)]
+    Desktops(desktops::cli::Desktops),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -37,6 +45,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Array(array) => array.run(),
         Command::Yardsticks(yardsticks) => yardsticks.run(),
         Command::Scenarios => Ok(()),
+        Command::Run(run) => run.run(),
+        Command::Demo(demo) => demo.run(),
+        Command::Desktops(desktops) => desktops.run(),
     }
 }
 

@@ -60,7 +60,7 @@ impl Desktop {
             ready: zero,
             wait: zero,
             longest_stall: zero,
-            writes: 0,
+            writes: Vec::new(),
             restarted: None,
         };
         // The wait counts from the scheduled power-on, even if the generator is late.
@@ -164,7 +164,7 @@ impl Desktop {
         let at = self.in_flight.iter().position(|flight| flight.cookie == cookie).expect("the connection checked it");
         let flight = self.in_flight.swap_remove(at);
         if let Some(write) = &flight.write {
-            self.acknowledge(write);
+            self.acknowledge(write, now);
         } else if let Some(wrong) = self.ledger.first_wrong(flight.offset, data, &flight.concurrent) {
             totals.wrong_reads += 1;
             totals
@@ -185,12 +185,14 @@ impl Desktop {
         }
     }
 
-    fn acknowledge(&mut self, write: &Write) {
+    fn acknowledge(&mut self, write: &Write, now: Duration) {
         for read in self.in_flight.iter_mut().filter(|other| other.overlaps(write.offset, write.length)) {
             read.concurrent.extend(self.ledger.replaced_by(write));
         }
         self.ledger.acknowledge(write);
-        self.outcome.writes += 1;
+        let second = now.saturating_sub(self.outcome.power_on).as_secs() as usize;
+        self.outcome.writes.resize(self.outcome.writes.len().max(second + 1), 0);
+        self.outcome.writes[second] += 1;
     }
 
     fn stop_waiting(&mut self, now: Duration) -> Duration {

@@ -55,6 +55,12 @@ impl Ledger {
         folder.join(format!("{desktop}.ledger"))
     }
 
+    /// The desktops that have a ledger in a folder.
+    pub fn desktops_in(folder: &Path) -> anyhow::Result<Vec<u32>> {
+        let entries = std::fs::read_dir(folder).with_context(|| format!("reading {}", folder.display()))?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().trim_end_matches(".ledger").parse()?)).collect()
+    }
+
     pub fn load(path: &Path) -> anyhow::Result<Ledger> {
         let bytes = std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
         Ok(postcard::from_bytes(&bytes)?)

@@ -13,8 +13,8 @@ use crate::content::{BLOCK_BYTES, IMAGE_BYTES, REGION_BYTES};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// Logical offsets from here on lie beyond every trace's regions.
-const FREE_START: u64 = 8 << 30;
-const FREE_BYTES: u64 = IMAGE_BYTES - FREE_START;
+pub const FREE_START: u64 = 8 << 30;
+pub const FREE_BYTES: u64 = IMAGE_BYTES - FREE_START;
 /// How many requests a program that copies a file keeps in flight.
 const COPY_DEPTH: u32 = 4;
 

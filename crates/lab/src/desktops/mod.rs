@@ -16,7 +16,7 @@ pub mod trace;
 
 pub use connection::Endpoint;
 pub use ledger::Ledger;
-pub use load::Load;
+pub use load::{FREE_BYTES, FREE_START, Load};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
 pub use script::Kind;

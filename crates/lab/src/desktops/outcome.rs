@@ -35,7 +35,8 @@ pub struct DesktopOutcome {
     pub wait: Duration,
     /// The longest that one request, or the opening, took.
     pub longest_stall: Duration,
-    pub writes: u64,
+    /// How many writes were acknowledged in each second since power-on.
+    pub writes: Vec<u32>,
     /// If it restarted: the longest time from losing its host to the first answer from another.
     pub restarted: Option<Duration>,
 }
@@ -73,6 +74,13 @@ impl Outcome {
 
     pub fn last_ready(&self) -> Duration {
         self.desktops.iter().map(|desktop| desktop.ready).max().unwrap_or_default()
+    }
+
+    /// One wrong byte voids a run. Errors are only reported.
+    pub fn check(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(self.wrong_reads == 0, "{} reads were wrong: {}", self.wrong_reads, self.problems.join("; "));
+        self.problems.iter().for_each(|problem| eprintln!("{problem}"));
+        Ok(())
     }
 
     pub fn merge(&mut self, other: Outcome) {

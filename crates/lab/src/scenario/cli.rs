@@ -1,0 +1,49 @@
+//! `blockpool-lab run`.
+
+use std::path::PathBuf;
+
+use super::{Overrides, Rival, Scenario, Setup};
+
+#[derive(clap::Args)]
+pub struct Run {
+    #[arg(value_enum)]
+    scenario: Scenario,
+    /// What serves the disks
+    #[arg(long, value_enum, default_value_t = Rival::Blockpool)]
+    against: Rival,
+    /// Decides the content, the images' layouts and the order of power-on [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Also write the report here, with the series that charts are drawn from
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Run the lab in this folder, and leave its logs there [default: a temporary one]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The folder of another build's two programs, to run as the hosts and the array
+    #[arg(long)]
+    programs: Option<PathBuf>,
+    /// A line of TOML for every host's configuration
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// How many processes run the desktops [default: one for every four cores]
+    #[arg(long)]
+    generators: Option<usize>,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+impl Run {
+    pub fn run(self) -> anyhow::Result<()> {
+        let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
+        let report = super::run(&Setup {
+            seed: self.seed.unwrap_or(usual.seed),
+            dir: self.dir,
+            programs: self.programs,
+            settings: self.settings,
+            generators: self.generators.unwrap_or(usual.generators).max(1),
+            ..usual
+        })?;
+        report.publish(self.out.as_deref())
+    }
+}

@@ -1,0 +1,139 @@
+//! What a fault costs the desktops. Whether it can cost them data is the question of `torture`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use blockpool_block::mix;
+use serde_json::json;
+
+use super::figures::{self, MIB};
+use super::report::Findings;
+use super::rig::{Rig, Then};
+use super::watch::Measure;
+use super::{Rival, Scale, storm};
+use crate::cluster::{Lab, Node};
+use crate::content::BLOCK_BYTES;
+use crate::desktops::{Assignment, Group, Load, Outage, Plan};
+
+/// How long a host stays away: past every lease, and the 5 s in which its disks should serve again.
+const ABSENCE: Duration = Duration::from_secs(7);
+/// How long a host that is back gets before desktops start on it again.
+const RETURN: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(200);
+const REPAIR_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+pub enum Fault {
+    Kill,
+    Pause,
+    Cut,
+}
+
+impl Fault {
+    fn strike(self, lab: &Lab, host: Node) -> Result<()> {
+        match self {
+            Fault::Kill => lab.kill(host),
+            Fault::Pause => {
+                lab.pause(host);
+                Ok(())
+            }
+            Fault::Cut => lab.cut(&[host], &lab.nodes().into_iter().filter(|node| *node != host).collect::<Vec<_>>()),
+        }
+    }
+
+    fn mend(self, lab: &Lab, host: Node) -> Result<()> {
+        match self {
+            Fault::Kill => lab.restart(host),
+            Fault::Pause => {
+                lab.resume(host);
+                Ok(())
+            }
+            Fault::Cut => lab.heal(),
+        }
+    }
+}
+
+/// The first failure comes two thirds into the storm, when the pool is in full use and much is dirty. Further ones
+/// are spread before it and after it, each on another host.
+fn outages(scale: &Scale, seed: u64) -> Vec<Outage> {
+    let first_host = mix(seed) as usize % scale.hosts;
+    let first = (scale.spread() * 2 / 3).saturating_sub((ABSENCE + RETURN) * (scale.faults as u32 * 2 / 3));
+    let outage = |n: usize| {
+        let from = first + (ABSENCE + RETURN) * n as u32;
+        Outage { host: (first_host + n) % scale.hosts, from, until: from + ABSENCE + RETURN }
+    };
+    (0..scale.faults).map(outage).collect()
+}
+
+pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
+    ensure!(rig.setup.against != Rival::Array, "the bare array has no hosts to fail");
+    let (scale, seed) = (rig.scale(), rig.setup.seed);
+    let plan = Plan { seed, desktops: storm::fleet(scale, seed), outages: outages(scale, seed) };
+    rig.create_disks(&plan.desktops)?;
+    let (seen, repairs) = rig.play_while("boot storm with faults", &plan, Then::Drain, |start| {
+        plan.outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
+    })?;
+
+    let desktops = || seen.outcome.desktops.iter();
+    let (others, restarted) = (|| desktops().filter(|d| d.restarted.is_none()), || desktops().filter(|d| d.restarted.is_some()));
+    let seconds = |longest: Option<Duration>| longest.map(|longest| longest.as_secs_f64());
+    let figures = json!({
+        "count": plan.outages.len(),
+        "others_wait_s": figures::waits(others()),
+        "others_longest_stall_s": figures::longest_stall_s(others()),
+        "restarted": restarted().count(),
+        "restarted_wait_s": figures::waits(restarted()),
+        "serving_again_s": seconds(desktops().filter_map(|desktop| desktop.restarted).max()),
+        "copies_restored_s": seconds(repairs.into_iter().max()),
+    });
+    Ok(storm::findings(&seen, scale).with("faults", figures))
+}
+
+/// Returns how long it took until no disk depended on the host.
+fn inflict(rig: &Rig, fault: Fault, outage: &Outage, start: Instant) -> Result<Duration> {
+    let (host, struck) = (Node::Host(outage.host), start + outage.from);
+    std::thread::sleep(struck.saturating_duration_since(Instant::now()));
+    fault.strike(rig.lab, host)?;
+    let repair = wait_for_repair(rig, &host.to_string(), struck);
+    std::thread::sleep(ABSENCE.saturating_sub(struck.elapsed()));
+    fault.mend(rig.lab, host)?;
+    repair
+}
+
+fn wait_for_repair(rig: &Rig, host: &str, struck: Instant) -> Result<Duration> {
+    while struck.elapsed() < REPAIR_LIMIT {
+        std::thread::sleep(POLL);
+        if !rig.volumes.any_disk_depends_on(host)? {
+            break;
+        }
+    }
+    Ok(struck.elapsed())
+}
+
+/// Each disk in turn is filled on one host, and then written once on the next.
+pub(super) fn handover(rig: &Rig) -> Result<Findings> {
+    const HANDOVERS: u32 = 10;
+    const DIRTY_BYTES: usize = 64 << 20;
+    let scale = rig.scale();
+    // The array takes some of it before the move.
+    let writes = (DIRTY_BYTES / BLOCK_BYTES) as u32 + scale.array_iops as u32;
+    let writer = |desktop: u32, hops: usize, writes| {
+        let (host, load) = ((desktop as usize + hops) % scale.hosts, Load::Scatter { writes });
+        vec![Assignment { desktop, image: 0, host, power_on: Duration::ZERO, load, group: Group::Ordinary }]
+    };
+    let (mut times_ms, mut dirty_mib, mut findings) = (Vec::new(), Vec::new(), Findings::default());
+    for desktop in 0..HANDOVERS {
+        rig.create_disks(&writer(desktop, 0, writes))?;
+        let filled = rig.play("writing", writer(desktop, 0, writes), Then::CarryOn)?;
+        let moved = rig.play("moving", writer(desktop, 1, 1), Then::Drain)?;
+        times_ms.push(moved.outcome.desktops[0].wait.as_secs_f64() * 1e3);
+        dirty_mib.push(moved.hosts.iter().map(|host| host.at(0, Measure::DirtyBytes)).sum::<f64>() / MIB);
+        findings = figures::common(&filled, scale);
+    }
+    let handovers = json!({
+        "worst_ms": figures::nearest_rank(&times_ms, 100),
+        "median_ms": figures::nearest_rank(&times_ms, 50),
+        "least_dirty_mib": figures::nearest_rank(&dirty_mib, 1),
+    });
+    Ok(findings.with("handover", handovers))
+}

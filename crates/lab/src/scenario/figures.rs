@@ -1,0 +1,150 @@
+//! The figures that every run reports.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use super::report::{Findings, four_digits};
+use super::watch::{Measure, Readings};
+use super::{Observation, Scale};
+use crate::desktops::{DesktopOutcome, Group, Kind, Latencies, Outcome};
+
+pub const MIB: f64 = (1 << 20) as f64;
+
+pub fn common(seen: &Observation, scale: &Scale) -> Findings {
+    let outcome = &seen.outcome;
+    let ordinary = || outcome.desktops.iter().filter(|desktop| desktop.group == Group::Ordinary);
+    let findings = Findings { series: series(seen), ..Findings::default() }
+        .with("wait_s", waits(ordinary()))
+        .with("read_us", latency_us(&outcome.latencies(Group::Ordinary, Kind::Read)))
+        .with("write_us", latency_us(&outcome.latencies(Group::Ordinary, Kind::Write)))
+        .with("longest_stall_s", longest_stall_s(ordinary()).into())
+        .with("desktops", desktops(outcome))
+        .with("array", array(seen));
+    if seen.hosts.is_empty() {
+        return findings;
+    }
+    let all = Readings::sum(&seen.hosts);
+    let drain_s = seen.drain.as_ref().map(Duration::as_secs_f64);
+    findings
+        .with("dirty", json!({ "peak_mib": all.peak(Measure::DirtyBytes) / MIB, "drain_s": drain_s }))
+        .with("served_mib", served(&all))
+        .with("hosts", hosts(seen, &all, scale))
+}
+
+/// The nearest-rank quantiles of the desktops' storage waits.
+pub fn waits<'a>(desktops: impl Iterator<Item = &'a DesktopOutcome>) -> Value {
+    let waits: Vec<f64> = desktops.map(|desktop| desktop.wait.as_secs_f64()).collect();
+    json!({ "p99": nearest_rank(&waits, 99), "median": nearest_rank(&waits, 50), "worst": nearest_rank(&waits, 100) })
+}
+
+pub fn nearest_rank(values: &[f64], percent: usize) -> Option<f64> {
+    let mut sorted = values.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    sorted.get((values.len() * percent).div_ceil(100).checked_sub(1)?).copied()
+}
+
+pub fn longest_stall_s<'a>(desktops: impl Iterator<Item = &'a DesktopOutcome>) -> f64 {
+    desktops.map(|desktop| desktop.longest_stall).max().unwrap_or_default().as_secs_f64()
+}
+
+pub fn latency_us(latencies: &Latencies) -> Value {
+    let us = |quantile| latencies.quantile(quantile).as_secs_f64() * 1e6;
+    json!({ "p50": us(0.5), "p99": us(0.99), "p99.9": us(0.999), "max": us(1.0) })
+}
+
+/// One less the array's bytes for each byte that desktops read. Whatever was read ahead counts against it.
+pub fn share_without_array(seen: &Observation) -> f64 {
+    1.0 - seen.array.last(Measure::ArrayReadBytes) / seen.outcome.total().read_bytes as f64
+}
+
+pub fn busiest_to_mean(hosts: &[Readings], measure: Measure) -> f64 {
+    let values = || hosts.iter().map(|host| host.last(measure));
+    values().fold(0.0, f64::max) * hosts.len() as f64 / values().sum::<f64>()
+}
+
+fn desktops(outcome: &Outcome) -> Value {
+    let total = outcome.total();
+    json!({
+        "count": outcome.desktops.len(),
+        "last_ready_s": outcome.last_ready().as_secs_f64(),
+        "reads": total.reads,
+        "read_mib": total.read_bytes as f64 / MIB,
+        "writes": total.writes,
+        "write_mib": total.write_bytes as f64 / MIB,
+        "write_ops": total.write_ops,
+        "wrong_reads": outcome.wrong_reads,
+        "errors": outcome.errors,
+        "sent_late_p99_us": outcome.lateness.quantile(0.99).as_secs_f64() * 1e6,
+    })
+}
+
+fn array(seen: &Observation) -> Value {
+    let last = |measure| seen.array.last(measure);
+    json!({
+        "ops": last(Measure::ArrayOps),
+        "read_ops": last(Measure::ArrayReadOps),
+        "write_ops": last(Measure::ArrayWriteOps),
+        "read_mib": last(Measure::ArrayReadBytes) / MIB,
+        "write_mib": last(Measure::ArrayWriteBytes) / MIB,
+        // Flushes are included: they are what writing costs.
+        "write_ops_to_issued": (last(Measure::ArrayOps) - last(Measure::ArrayReadOps)) / seen.outcome.total().write_ops as f64,
+        "reads_per_distinct_image_block": last(Measure::ImageBlocksRead) / last(Measure::DistinctImageBlocksRead),
+        "reads_spared": share_without_array(seen),
+    })
+}
+
+const SOURCES: [(&str, Measure); 4] =
+    [("local", Measure::ReadLocal), ("remote", Measure::ReadRemote), ("log", Measure::ReadLog), ("array", Measure::ReadArray)];
+
+fn served(all: &Readings) -> Value {
+    SOURCES.iter().map(|(name, measure)| (*name, all.last(*measure) / MIB)).collect()
+}
+
+fn hosts(seen: &Observation, all: &Readings, scale: &Scale) -> Value {
+    let count = seen.hosts.len() as f64;
+    let peak_rss = seen.hosts.iter().map(|host| host.peak(Measure::PeakRss)).fold(0.0, f64::max);
+    json!({
+        "cpu_s_mean": all.last(Measure::CpuSeconds) / count,
+        "cpu_busiest_to_mean": busiest_to_mean(&seen.hosts, Measure::CpuSeconds),
+        "cpu_us_per_request": all.last(Measure::CpuSeconds) * 1e6 / all.last(Measure::Requests),
+        "pool_requests": all.last(Measure::PoolRequests),
+        "pool_requests_busiest_to_mean": busiest_to_mean(&seen.hosts, Measure::PoolRequests),
+        "rss_mib_mean": all.last(Measure::PeakRss) / count / MIB,
+        "rss_mib_peak": peak_rss / MIB,
+        "rss_mib_over_memory": (peak_rss - scale.memory_bytes as f64) / MIB,
+        "dedup_ratio": all.peak(Measure::DedupRatio) / count,
+        "log_link_mib": all.last(Measure::LogLinkBytes) / MIB,
+        "pool_link_mib": all.last(Measure::PoolLinkBytes) / MIB,
+        "etcd_ops": all.last(Measure::EtcdOps),
+    })
+}
+
+fn series(seen: &Observation) -> std::collections::BTreeMap<String, Vec<f64>> {
+    let (outcome, all) = (&seen.outcome, Readings::sum(&seen.hosts));
+    let in_mib = |bytes: Vec<f64>| bytes.into_iter().map(|bytes| bytes / MIB).collect();
+    let series: [(&str, Vec<f64>); 7] = [
+        ("power_on_s", outcome.desktops.iter().map(|desktop| desktop.power_on.as_secs_f64()).collect()),
+        ("wait_s", outcome.desktops.iter().map(|desktop| desktop.wait.as_secs_f64()).collect()),
+        ("desktop_reads", outcome.seconds.iter().map(|second| second.reads as f64).collect()),
+        ("desktop_write_ops", outcome.seconds.iter().map(|second| second.write_ops as f64).collect()),
+        ("dirty_mib", in_mib(all.series(Measure::DirtyBytes))),
+        ("array_read_ops", seen.array.rates(Measure::ArrayReadOps)),
+        ("array_ops", seen.array.rates(Measure::ArrayOps)),
+    ];
+    let sources = SOURCES.map(|(name, measure)| (format!("served_{name}_mib"), in_mib(all.rates(measure))));
+    let named = series.into_iter().map(|(name, values)| (name.to_owned(), values)).chain(sources);
+    named.map(|(name, values)| (name, values.into_iter().map(four_digits).collect())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_p99_of_533_desktops_is_the_sixth_slowest() {
+        let waits: Vec<f64> = (1..=533).rev().map(f64::from).collect();
+        assert_eq!([50, 99, 100].map(|percent| nearest_rank(&waits, percent)), [267.0, 528.0, 533.0].map(Some));
+        assert_eq!(nearest_rank(&[], 99), None);
+    }
+}

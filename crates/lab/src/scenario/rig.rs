@@ -1,0 +1,181 @@
+//! A cluster on this machine with a scenario's disks on it, and the means to play plans on them.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::{Deserialize, Serialize};
+
+use super::generators::{Generators, ledgers};
+use super::report::Findings;
+use super::volumes::Volumes;
+use super::watch::{Readings, Watch};
+use super::{Report, Rival, Scale, Scenario, name};
+use crate::cluster::{ArraySpec, Lab, LabSpec};
+use crate::desktops::{Assignment, Endpoint, Outcome, Plan};
+
+/// Time for the watch to take its first readings, and for the generators to learn the start.
+const LEAD: Duration = Duration::from_millis(300);
+
+/// All that decides a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub scenario: Scenario,
+    pub against: Rival,
+    pub scale: Scale,
+    pub seed: u64,
+    pub dir: Option<PathBuf>,
+    pub programs: Option<PathBuf>,
+    pub settings: Vec<String>,
+    pub generators: usize,
+}
+
+impl Setup {
+    pub fn new(scenario: Scenario, against: Rival, scale: Scale) -> Setup {
+        let generators = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let seed = rand::random::<u32>().into();
+        Setup { scenario, against, scale, seed, dir: None, programs: None, settings: Vec::new(), generators }
+    }
+
+    pub fn lab_spec(&self) -> LabSpec {
+        let scale = &self.scale;
+        let array = ArraySpec {
+            iops: scale.array_iops,
+            latency: scale.array_latency(),
+            bandwidth: scale.array_bandwidth,
+            write_cost: scale.array_write_cost,
+            extra_args: vec!["--store-patterns".to_owned()],
+        };
+        LabSpec {
+            hosts: if self.against == Rival::Array { 0 } else { scale.hosts },
+            memory_bytes: scale.memory_bytes,
+            replicas: scale.replicas,
+            array,
+            sharing: self.against != Rival::PerHost,
+            namespaces: self.scenario == Scenario::StormCut,
+            settings: self.settings.clone(),
+            programs: self.programs.clone(),
+            ..LabSpec::default()
+        }
+    }
+}
+
+/// What was seen while one plan played, and during the drain after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    pub outcome: Outcome,
+    pub hosts: Vec<Readings>,
+    pub array: Readings,
+    /// From when the last desktop was ready until the array had everything.
+    pub drain: Option<Duration>,
+}
+
+/// Whether a plan is followed by a drain, and by the check of the array's bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Then {
+    Drain,
+    CarryOn,
+}
+
+pub struct Rig<'a> {
+    pub setup: &'a Setup,
+    pub lab: &'a Lab,
+    pub volumes: Volumes,
+    /// For the generators' files.
+    work: tempfile::TempDir,
+}
+
+impl Rig<'_> {
+    /// Starts a cluster with the images on it, and lets `play` use it.
+    pub fn with(setup: &Setup, play: fn(&Rig) -> Result<Findings>) -> Result<Report> {
+        let scratch = tempfile::Builder::new().prefix("blockpool-run-").tempdir()?;
+        let bar = spinner("starting the cluster");
+        let lab = Lab::up(setup.dir.as_deref().unwrap_or(scratch.path()), &setup.lab_spec())?;
+        let findings = lab.within_network(|| {
+            let config = (setup.against != Rival::Array).then(|| lab.config_path());
+            let volumes = Volumes::connect(lab.array().context("the lab has no array")?.address, config.as_deref())?;
+            volumes.create_images(setup.seed)?;
+            bar.finish_and_clear();
+            play(&Rig { setup, lab: &lab, volumes, work: tempfile::tempdir_in(scratch.path())? })
+        });
+        let ended = lab.nodes().into_iter().filter(|node| !lab.is_running(*node));
+        let last_words: Vec<String> = ended.map(|node| format!("{node} ended: {}", lab.last_words(node))).collect();
+        let run = format!("{} against {}, seed {}", name(&setup.scenario), name(&setup.against), setup.seed);
+        ensure!(last_words.is_empty(), "{run}: {}", last_words.join("; "));
+        Ok(Report::new(setup, findings.context(run)?))
+    }
+
+    pub fn scale(&self) -> &Scale {
+        &self.setup.scale
+    }
+
+    /// Gives each of these desktops a new clone of its image.
+    pub fn create_disks(&self, desktops: &[Assignment]) -> Result<()> {
+        let _bar = spinner("cloning disks");
+        self.volumes.create_disks(desktops)
+    }
+
+    pub fn play(&self, title: &str, desktops: Vec<Assignment>, then: Then) -> Result<Observation> {
+        let plan = Plan { seed: self.setup.seed, desktops, outages: Vec::new() };
+        Ok(self.play_while(title, &plan, then, |_| Ok(()))?.0)
+    }
+
+    /// Plays a plan while `meddle`, which is told the start, does what it likes to the cluster.
+    pub fn play_while<T: Send>(
+        &self,
+        title: &str,
+        plan: &Plan,
+        then: Then,
+        meddle: impl FnOnce(Instant) -> Result<T> + Send,
+    ) -> Result<(Observation, T)> {
+        let array = self.lab.array().context("the lab has no array")?;
+        let hosts = self.lab.hosts();
+        let endpoint = |i: usize| hosts.get(i).map_or(Endpoint::Tcp(array.address), |host| Endpoint::Unix(host.socket.clone()));
+        let endpoints: Vec<_> = (0..self.scale().hosts).map(|i| (i, endpoint(i))).collect();
+        let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path())?;
+
+        let start = Instant::now() + LEAD;
+        let watch = Watch::start(hosts.into_iter().map(|host| host.metrics).chain([array.metrics]), start);
+        let (outcome, meddled) = std::thread::scope(|scope| {
+            let meddler = scope.spawn(move || meddle(start));
+            let start = SystemTime::now() + start.saturating_duration_since(Instant::now());
+            let outcome = generators.play(start, &progress_bar(title, plan.desktops.len()));
+            anyhow::Ok((outcome?, meddler.join().expect("meddling doesn't panic")?))
+        })?;
+        outcome.check()?;
+
+        let drain = (then == Then::Drain).then(|| self.drain(start + outcome.last_ready())).transpose()?;
+        let mut hosts = watch.stop();
+        let array = hosts.pop().expect("the array was watched");
+        if then == Then::Drain {
+            let _bar = spinner("checking the array's bytes");
+            self.volumes.check(&ledgers(self.work.path()))?;
+        }
+        Ok((Observation { outcome, hosts, array, drain }, meddled))
+    }
+
+    fn drain(&self, last_ready: Instant) -> Result<Duration> {
+        let _bar = spinner("draining");
+        Ok(if self.volumes.drain()? { last_ready.elapsed() } else { Duration::ZERO })
+    }
+}
+
+pub fn progress_bar(title: &str, desktops: usize) -> ProgressBar {
+    styled(title, "{msg} [{elapsed_precise}] {wide_bar} {pos}/{len} desktops", ProgressBar::new(desktops as u64))
+}
+
+fn spinner(title: &str) -> ProgressBar {
+    styled(title, "{msg} [{elapsed_precise}] {spinner}", ProgressBar::new_spinner())
+}
+
+fn styled(title: &str, template: &str, bar: ProgressBar) -> ProgressBar {
+    // A log shows no bars, so it gets a line for each stage.
+    if bar.is_hidden() {
+        eprintln!("{title}...");
+    }
+    bar.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
+    bar.set_message(title.to_owned());
+    bar.enable_steady_tick(Duration::from_millis(250));
+    bar
+}

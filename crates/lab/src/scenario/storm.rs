@@ -1,0 +1,110 @@
+//! The boot storm, the morning after it, and the lone desktop that both are compared with.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use blockpool_block::{Random, mix};
+use serde_json::json;
+
+use super::figures::{self, MIB};
+use super::report::Findings;
+use super::rig::{Rig, Then};
+use super::watch::Measure;
+use super::{Observation, Scale};
+use crate::content::{BLOCK_BYTES, IMAGES};
+use crate::desktops::trace::{OP_BYTES, touched};
+use crate::desktops::{Assignment, Group, Kind, Load};
+
+/// The desktops of a storm: dealt evenly to the hosts, and powering on at random times within the spread.
+pub fn fleet(scale: &Scale, seed: u64) -> Vec<Assignment> {
+    let mut random = Random::new(mix(seed));
+    let assign = |desktop: u32| {
+        let (host, seat) = (desktop as usize % scale.hosts, desktop / scale.hosts as u32);
+        // Every host runs every image; beyond that, popularity decides.
+        let image = if seat < IMAGES { (seat + host as u32) % IMAGES } else { popular_image(&mut random) };
+        let power_on = scale.spread().mul_f64(random.fraction());
+        Assignment { desktop, image, host, power_on, load: scale.boot(), group: Group::Ordinary }
+    };
+    (0..scale.desktops).map(assign).collect()
+}
+
+/// The n-th image is drawn 1/n as often as the first.
+fn popular_image(random: &mut Random) -> u32 {
+    let weight = |image: u32| 1.0 / f64::from(image + 1);
+    let mut left = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
+    let drawn = (0..IMAGES).find(|image| {
+        left -= weight(*image);
+        left < 0.0
+    });
+    drawn.unwrap_or(0)
+}
+
+pub(super) fn storm(rig: &Rig) -> Result<Findings> {
+    let desktops = fleet(rig.scale(), rig.setup.seed);
+    rig.create_disks(&desktops)?;
+    Ok(findings(&rig.play("boot storm", desktops, Then::Drain)?, rig.scale()))
+}
+
+pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
+    let requests = scale.trace.sample(scale.sample);
+    let distinct = |unit_bytes| (touched(&requests, Kind::Read, unit_bytes).len() * IMAGES as usize) as f64;
+    let (blocks, windows) = (distinct(BLOCK_BYTES as u64), distinct(OP_BYTES));
+    let boot_set = json!({
+        "mib": blocks * BLOCK_BYTES as f64 / MIB,
+        "array_bytes_per_byte": seen.array.last(Measure::ArrayReadBytes) / BLOCK_BYTES as f64 / blocks,
+        "array_ops_per_window": seen.array.last(Measure::ArrayReadOps) / windows,
+    });
+    let limit = scale.spread() / 3;
+    let in_time = seen.drain.is_some_and(|drain| drain <= limit);
+    figures::common(seen, scale)
+        .with("boot_set", boot_set)
+        .with("drain_limit_s", limit.as_secs_f64().into())
+        .with("drained_in_time", in_time.into())
+}
+
+/// Boots new clones of one image on one host, one after another. The first ones warm the cache.
+pub(super) fn alone(rig: &Rig) -> Result<Findings> {
+    const WARMING: usize = 2;
+    const MEASURED: usize = 5;
+    let (load, group, power_on) = (rig.scale().boot(), Group::Ordinary, Duration::ZERO);
+    let desktop = |desktop: usize| Assignment { desktop: desktop as u32, image: 0, host: 0, power_on, load, group };
+    let desktops: Vec<Assignment> = (0..WARMING + MEASURED).map(desktop).collect();
+    rig.create_disks(&desktops)?;
+    let boot = |desktop| rig.play("one desktop", vec![desktop], Then::Drain);
+    let boots = desktops.into_iter().map(boot).collect::<Result<Vec<Observation>>>()?;
+    let wait_s = |boot: &Observation| boot.outcome.desktops[0].wait.as_secs_f64();
+    Ok(figures::common(&boots[WARMING + MEASURED - 1], rig.scale())
+        .with("wait_s", figures::waits(boots[WARMING..].iter().map(|boot| &boot.outcome.desktops[0])))
+        .with("cold_wait_s", wait_s(&boots[0]).into()))
+}
+
+pub(super) fn morning(rig: &Rig) -> Result<Findings> {
+    let (scale, seed) = (rig.scale(), rig.setup.seed);
+    let yesterday = fleet(scale, seed);
+    rig.create_disks(&yesterday)?;
+    let storm = rig.play("yesterday's storm", yesterday.clone(), Then::Drain)?;
+
+    let mut random = Random::new(mix(!seed));
+    let come_back = |desktop: Assignment| Assignment {
+        host: (desktop.host + 1 + random.below(scale.hosts as u64 - 1) as usize) % scale.hosts,
+        power_on: scale.spread().mul_f64(random.fraction()),
+        load: Load::Reboot { trace: scale.trace, sample: scale.sample },
+        ..desktop
+    };
+    let morning = rig.play("this morning's storm", yesterday.into_iter().map(come_back).collect(), Then::Drain)?;
+    Ok(findings(&morning, scale).with("yesterday_wait_s", figures::waits(storm.outcome.desktops.iter())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn images_are_unevenly_popular_and_every_host_runs_them_all() {
+        let fleet = fleet(&Scale::of(Scenario::StormSmall), 1);
+        let users = |image| fleet.iter().filter(move |desktop| desktop.image == image);
+        assert!(users(0).count() > 3 * users(IMAGES - 1).count());
+        assert!((0..IMAGES).all(|image| (0..16).all(|host| users(image).any(|desktop| desktop.host == host))));
+    }
+}

@@ -1,0 +1,110 @@
+//! A run's images and disks: making them, draining them, and checking what the array holds in the end.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use blockpool::commands::Operator;
+use blockpool::config::Config;
+use futures::{StreamExt, TryStreamExt};
+use tokio::runtime::Runtime;
+
+use crate::array::{Control, Written};
+use crate::content::{BLOCK_BYTES, IMAGES, Image};
+use crate::desktops::{Assignment, Ledger, disk_name, image_name};
+
+const CHECKS_AT_ONCE: usize = 4;
+
+pub struct Volumes {
+    array_address: SocketAddr,
+    array: Control,
+    /// Absent when the desktops use the bare array.
+    operator: Option<Operator>,
+    runtime: Runtime,
+}
+
+impl Volumes {
+    /// `config` is the operator's.
+    pub fn connect(array_address: SocketAddr, config: Option<&Path>) -> Result<Volumes> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let array = runtime.block_on(Control::connect(array_address))?;
+        let connect = |path| anyhow::Ok(runtime.block_on(Operator::connect(&Config::load(path)?))?);
+        let operator = config.map(connect).transpose()?;
+        Ok(Volumes { array_address, array, operator, runtime })
+    }
+
+    pub fn create_images(&self, seed: u64) -> Result<()> {
+        self.runtime.block_on(async {
+            for index in 0..IMAGES {
+                self.array.create_image(&image_name(index), Image::new(seed, index)).await?;
+                if let Some(operator) = &self.operator {
+                    operator.adopt_image(&image_name(index)).await?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    pub fn create_disks(&self, desktops: &[Assignment]) -> Result<()> {
+        let names = |desktop: &Assignment| (disk_name(desktop.desktop), image_name(desktop.image));
+        let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
+        self.runtime.block_on(async {
+            if let Some(operator) = &self.operator {
+                return Ok(operator.clone_disks(&clones).await?);
+            }
+            for (disk, image) in &clones {
+                self.array.clone_volume(disk, image).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Says whether there was a cache to drain.
+    pub fn drain(&self) -> Result<bool> {
+        let Some(operator) = &self.operator else { return Ok(false) };
+        self.runtime.block_on(operator.drain(&[]))?;
+        Ok(true)
+    }
+
+    /// Whether any disk lacks copies, or still counts on a host that has failed.
+    pub fn any_disk_depends_on(&self, host: &str) -> Result<bool> {
+        let Some(operator) = &self.operator else { return Ok(false) };
+        let disks = self.runtime.block_on(operator.list_disks())?;
+        Ok(disks.iter().any(|disk| disk.short_of_copies || disk.peers.iter().any(|peer| peer == host)))
+    }
+
+    /// Checks the volume of every desktop that has a ledger in this folder.
+    pub fn check(&self, ledgers: &Path) -> Result<()> {
+        let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| {
+            let (address, path) = (self.array_address, Ledger::path(ledgers, desktop));
+            async move {
+                let volume = disk_name(desktop);
+                let written = Control::connect(address).await?.written(&volume).await?;
+                compare(&volume, &written, &Ledger::load(&path)?)
+            }
+        });
+        self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
+    }
+}
+
+/// Blocks that the array was never sent still hold the image, so only those that either side wrote can differ.
+fn compare(volume: &str, written: &[(u64, Written)], ledger: &Ledger) -> Result<()> {
+    let sent: BTreeSet<u64> = written.iter().map(|(block, _)| *block).collect();
+    let never_sent = ledger.written_blocks().filter(|block| !sent.contains(block));
+    let untouched: Vec<_> = never_sent.map(|block| (block, Written::Pattern(ledger.image().pattern(block)))).collect();
+    let mut generated = [0; BLOCK_BYTES];
+    for (block, content) in written.iter().chain(&untouched) {
+        let bytes: &[u8] = match content {
+            Written::Pattern(pattern) if ledger.whole_pattern(*block) == Some(*pattern) => continue,
+            Written::Pattern(pattern) => {
+                pattern.fill(0, &mut generated);
+                &generated
+            }
+            Written::Bytes(bytes) => bytes,
+        };
+        let is_right = ledger.first_wrong(block * BLOCK_BYTES as u64, bytes, &[]).is_none();
+        ensure!(is_right, "after the drain, block {block} of {volume} is wrong on the array");
+    }
+    Ok(())
+}
