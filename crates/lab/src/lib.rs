@@ -3,6 +3,6 @@
 pub mod array;
 pub mod cluster;
 pub mod content;
-pub mod yardsticks;
 pub mod desktops;
 pub mod scenario;
+pub mod yardsticks;

@@ -26,8 +26,6 @@ enum Command {
     Array(blockpool_lab::array::Options),
     /// Time single requests with fio, in turn with `nbdkit memory`
     Yardsticks(blockpool_lab::yardsticks::Yardsticks),
-    /// List the scenarios that `run` knows
-    Scenarios,
     /// Run a scenario on a new cluster, and print its figures
     Run(Box<scenario::cli::Run>),
     /// Show a small boot storm on the bare array and through blockpool
@@ -44,7 +42,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Down(down) => down.run(),
         Command::Array(array) => array.run(),
         Command::Yardsticks(yardsticks) => yardsticks.run(),
-        Command::Scenarios => Ok(()),
         Command::Run(run) => run.run(),
         Command::Demo(demo) => demo.run(),
         Command::Desktops(desktops) => desktops.run(),

@@ -93,7 +93,7 @@ impl Scripts {
 /// The reads come first, since the boot would overwrite yesterday's content before it was read.
 fn reboot(boot: &[Request]) -> Script {
     let written: Vec<u64> = touched(boot, Kind::Write, BLOCK).into_iter().collect();
-    let runs = written.chunk_by(|a, b| a + 1 == *b && b * BLOCK % OP_BYTES != 0);
+    let runs = written.chunk_by(|a, b| a + 1 == *b && !(b * BLOCK).is_multiple_of(OP_BYTES));
     let tick = Duration::from_nanos(1);
     let reads = runs.zip(0..).map(|(run, i)| {
         let (offset, length) = (run[0] * BLOCK, (run.len() * BLOCK_BYTES) as u32);

@@ -50,7 +50,8 @@ pub(super) fn array_stopped(rig: &Rig) -> Result<Findings> {
         rig.lab.resume(Node::Array);
         Ok(())
     })?;
-    let seconds = || seen.outcome.seconds.iter().take(stopped.end.as_secs() as usize).skip(stopped.start.as_secs() as usize + 1);
+    let seconds =
+        || seen.outcome.seconds.iter().take(stopped.end.as_secs() as usize).skip(stopped.start.as_secs() as usize + 1);
     let while_stopped = json!({
         "seconds": (stopped.end - stopped.start).as_secs_f64(),
         "reads": seconds().map(|second| second.reads).sum::<u64>(),
@@ -66,14 +67,16 @@ fn run(rig: &Rig, meddle: impl FnOnce(Instant) -> Result<()> + Send) -> Result<(
     let plan = Plan { seed, desktops: desktops(scale, seed, scale.spread(), 1), outages: Vec::new() };
     let boots = |round: u32| -> Vec<Assignment> {
         let boot = |image: u32| {
-            let (desktop, host) = (scale.desktops + round * IMAGES + image, (round * IMAGES + image) as usize % scale.hosts);
+            let (desktop, host) =
+                (scale.desktops + round * IMAGES + image, (round * IMAGES + image) as usize % scale.hosts);
             Assignment { desktop, image, host, power_on: Duration::ZERO, load: scale.boot(), group: Group::Ordinary }
         };
         (0..IMAGES).map(boot).collect()
     };
     rig.create_disks(&[plan.desktops.clone(), boots(0), boots(1)].concat())?;
     rig.play("booting each image", boots(0), Then::Drain)?;
-    let quiet = desktops(scale, seed, scale.spread() / 4, 0).into_iter().filter(|desktop| desktop.group == Group::Ordinary);
+    let quiet =
+        desktops(scale, seed, scale.spread() / 4, 0).into_iter().filter(|desktop| desktop.group == Group::Ordinary);
     let calm = rig.play("the quiet desktops alone", quiet.collect(), Then::Drain)?;
     let (seen, ()) = rig.play_while("burst", &plan, Then::CarryOn, meddle)?;
     let after = rig.play("booting each image again", boots(1), Then::Drain)?;
@@ -91,10 +94,13 @@ fn run(rig: &Rig, meddle: impl FnOnce(Instant) -> Result<()> + Send) -> Result<(
 pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
     let full = full_seconds(seen, scale);
     let writers = || seen.outcome.desktops.iter().filter(|desktop| desktop.group == Group::Heavy);
-    let writes = |desktop: &DesktopOutcome| desktop.writes.iter().take(full.end).skip(full.start).map(|n| f64::from(*n)).sum::<f64>();
+    let writes = |desktop: &DesktopOutcome| {
+        desktop.writes.iter().take(full.end).skip(full.start).map(|n| f64::from(*n)).sum::<f64>()
+    };
     let mut by_host = BTreeMap::<usize, Vec<f64>>::new();
     writers().for_each(|desktop| by_host.entry(desktop.host).or_default().push(writes(desktop)));
-    let busy_s = seen.array.at(full.end, Measure::ArrayBusySeconds) - seen.array.at(full.start, Measure::ArrayBusySeconds);
+    let busy_s =
+        seen.array.at(full.end, Measure::ArrayBusySeconds) - seen.array.at(full.start, Measure::ArrayBusySeconds);
     let once_full = json!({
         "from_s": full.start,
         "array_busy_percent": 100.0 * busy_s / full.len() as f64,
@@ -119,7 +125,8 @@ fn full_seconds(seen: &Observation, scale: &Scale) -> Range<usize> {
 
 /// 1 if all shares are equal, and 1/n if one of n has everything.
 fn jain(shares: impl Iterator<Item = f64>) -> f64 {
-    let (count, sum, squares) = shares.fold((0.0, 0.0, 0.0), |(n, sum, squares), x| (n + 1.0, sum + x, squares + x * x));
+    let (count, sum, squares) =
+        shares.fold((0.0, 0.0, 0.0), |(n, sum, squares), x| (n + 1.0, sum + x, squares + x * x));
     sum * sum / (count * squares)
 }
 

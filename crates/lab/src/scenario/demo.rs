@@ -8,12 +8,23 @@ pub struct Demo {}
 impl Demo {
     pub fn run(self) -> anyhow::Result<()> {
         let standard = Scale::of(Scenario::StormSmall);
-        let scale = Scale { hosts: 4, memory_bytes: 256 << 20, desktops: 72, sample: 64, spread_s: 24.0, array_iops: 2_000, ..standard };
+        let scale = Scale {
+            hosts: 4,
+            memory_bytes: 256 << 20,
+            desktops: 72,
+            sample: 64,
+            spread_s: 24.0,
+            array_iops: 2_000,
+            ..standard
+        };
         println!(
             "{} desktops power on within {} s on {} hosts, each replaying 1/{} of a Windows 11 boot.",
             scale.desktops, scale.spread_s, scale.hosts, scale.sample
         );
-        println!("Their array can do {} operations a second, and each takes {} ms.", scale.array_iops, scale.array_latency_ms);
+        println!(
+            "Their array can do {} operations a second, and each takes {} ms.",
+            scale.array_iops, scale.array_latency_ms
+        );
         let setup = Setup::new(Scenario::StormSmall, Rival::Array, scale);
         println!("\nFirst on the bare array (about a minute):");
         let bare = super::run(&setup)?;

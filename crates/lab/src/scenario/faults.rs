@@ -75,7 +75,8 @@ pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     })?;
 
     let desktops = || seen.outcome.desktops.iter();
-    let (others, restarted) = (|| desktops().filter(|d| d.restarted.is_none()), || desktops().filter(|d| d.restarted.is_some()));
+    let (others, restarted) =
+        (|| desktops().filter(|d| d.restarted.is_none()), || desktops().filter(|d| d.restarted.is_some()));
     let seconds = |longest: Option<Duration>| longest.map(|longest| longest.as_secs_f64());
     let figures = json!({
         "count": plan.outages.len(),

@@ -94,8 +94,12 @@ fn array(seen: &Observation) -> Value {
     })
 }
 
-const SOURCES: [(&str, Measure); 4] =
-    [("local", Measure::ReadLocal), ("remote", Measure::ReadRemote), ("log", Measure::ReadLog), ("array", Measure::ReadArray)];
+const SOURCES: [(&str, Measure); 4] = [
+    ("local", Measure::ReadLocal),
+    ("remote", Measure::ReadRemote),
+    ("log", Measure::ReadLog),
+    ("array", Measure::ReadArray),
+];
 
 fn served(all: &Readings) -> Value {
     SOURCES.iter().map(|(name, measure)| (*name, all.last(*measure) / MIB)).collect()

@@ -56,7 +56,8 @@ impl Report {
     /// Prints the figures a group to a line and then as one line of JSON. Only the file gets the series.
     pub fn publish(mut self, file: Option<&Path>) -> anyhow::Result<()> {
         if let Some(path) = file {
-            std::fs::write(path, serde_json::to_vec(&self)?).with_context(|| format!("can't write {}", path.display()))?;
+            std::fs::write(path, serde_json::to_vec(&self)?)
+                .with_context(|| format!("can't write {}", path.display()))?;
         }
         self.findings.series.clear();
         let report = serde_json::to_value(&self)?;

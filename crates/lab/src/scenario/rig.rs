@@ -131,7 +131,8 @@ impl Rig<'_> {
     ) -> Result<(Observation, T)> {
         let array = self.lab.array().context("the lab has no array")?;
         let hosts = self.lab.hosts();
-        let endpoint = |i: usize| hosts.get(i).map_or(Endpoint::Tcp(array.address), |host| Endpoint::Unix(host.socket.clone()));
+        let endpoint =
+            |i: usize| hosts.get(i).map_or(Endpoint::Tcp(array.address), |host| Endpoint::Unix(host.socket.clone()));
         let endpoints: Vec<_> = (0..self.scale().hosts).map(|i| (i, endpoint(i))).collect();
         let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path())?;
 

@@ -47,9 +47,14 @@ impl Scale {
         };
         let wide = Scale { hosts: 120, memory_bytes: 128 << 20, ..small };
         match scenario {
-            Scenario::Storm => {
-                Scale { memory_bytes: 8_000_000_000, desktops: 4_000, array_iops: 20_000, sample: 1, spread_s: 900.0, ..wide }
-            }
+            Scenario::Storm => Scale {
+                memory_bytes: 8_000_000_000,
+                desktops: 4_000,
+                array_iops: 20_000,
+                sample: 1,
+                spread_s: 900.0,
+                ..wide
+            },
             Scenario::StormWide | Scenario::HotBlocks => {
                 Scale { desktops: 4_000, array_iops: 5_000, sample: 64, spread_s: 60.0, ..wide }
             }
@@ -128,7 +133,9 @@ impl Overrides {
             replicas: self.replicas.unwrap_or(standard.replicas),
             desktops: self.desktops.unwrap_or(standard.desktops),
             array_iops: self.array_iops.unwrap_or(standard.array_iops),
-            array_latency_ms: self.array_latency.map_or(standard.array_latency_ms, |latency| latency.as_secs_f64() * 1e3),
+            array_latency_ms: self
+                .array_latency
+                .map_or(standard.array_latency_ms, |latency| latency.as_secs_f64() * 1e3),
             array_bandwidth: self.array_bandwidth.map(|bandwidth| bandwidth.0),
             array_write_cost: self.array_write_cost.unwrap_or(standard.array_write_cost),
             trace: self.trace.unwrap_or(standard.trace),

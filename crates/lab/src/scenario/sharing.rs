@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::json;
 
+use super::Observation;
 use super::figures::{self, MIB};
 use super::report::Findings;
 use super::rig::{Rig, Then};
 use super::storm::fleet;
 use super::watch::{Measure, Readings};
-use super::Observation;
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::trace::OP_BYTES;
 use crate::desktops::{Assignment, FREE_BYTES, FREE_START, Group, Kind, Load};
@@ -51,7 +51,10 @@ pub(super) fn scan(rig: &Rig) -> Result<Findings> {
     let scale = rig.scale();
     let working_set = (scale.pool_bytes() / 2 / u64::from(IMAGES)).next_multiple_of(REGION_BYTES);
     let scanned = 2 * scale.pool_bytes();
-    ensure!(working_set + scanned <= FREE_BYTES, "the images are too small to scan twice this pool; give less --memory");
+    ensure!(
+        working_set + scanned <= FREE_BYTES,
+        "the images are too small to scan twice this pool; give less --memory"
+    );
     let everyone: Vec<Assignment> = fleet(scale, rig.setup.seed);
     rig.create_disks(&everyone)?;
     let (scanners, others) = everyone.split_at(everyone.len().div_ceil(10));
@@ -78,7 +81,9 @@ pub(super) fn scan(rig: &Rig) -> Result<Findings> {
     let during = rig.play("steady load and scan", desktops.collect(), Then::Drain)?;
 
     // Only a hit can be answered sooner than the array answers. A slow hit counts as a miss.
-    let hit_rate = |seen: &Observation| 100.0 * seen.outcome.latencies(Group::Ordinary, Kind::Read).share_below(scale.array_latency());
+    let hit_rate = |seen: &Observation| {
+        100.0 * seen.outcome.latencies(Group::Ordinary, Kind::Read).share_below(scale.array_latency())
+    };
     let (before, during_scan) = (hit_rate(&before), hit_rate(&during));
     let hits = json!({ "before": before, "during_scan": during_scan, "fall": before - during_scan });
     Ok(figures::common(&during, scale).with("hit_percent", hits))
@@ -111,7 +116,8 @@ pub(super) fn one_pool(rig: &Rig) -> Result<Findings> {
     let (compared, filled) = ((scale.pool_bytes() / 128).next_multiple_of(REGION_BYTES), scale.pool_bytes() / 4 * 3);
     ensure!(compared + filled <= FREE_BYTES, "an image is too small to fill this pool; give less --memory");
 
-    let one_of_each = (0..IMAGES).map(|image| at_once(image, image, image as usize % scale.hosts, slice(0, compared, 0, 1)));
+    let one_of_each =
+        (0..IMAGES).map(|image| at_once(image, image, image as usize % scale.hosts, slice(0, compared, 0, 1)));
     let readers = |host: usize| -> Vec<Assignment> {
         let number = |n: usize| IMAGES + (host * READERS + n) as u32;
         (0..READERS).map(|n| at_once(number(n), 0, host, slice(compared, filled, n, READERS))).collect()

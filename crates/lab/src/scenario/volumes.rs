@@ -29,7 +29,7 @@ impl Volumes {
     pub fn connect(array_address: SocketAddr, config: Option<&Path>) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        let connect = |path| anyhow::Ok(runtime.block_on(Operator::connect(&Config::load(path)?))?);
+        let connect = |path| runtime.block_on(Operator::connect(&Config::load(path)?));
         let operator = config.map(connect).transpose()?;
         Ok(Volumes { array_address, array, operator, runtime })
     }
@@ -51,7 +51,7 @@ impl Volumes {
         let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
         self.runtime.block_on(async {
             if let Some(operator) = &self.operator {
-                return Ok(operator.clone_disks(&clones).await?);
+                return operator.clone_disks(&clones).await;
             }
             for (disk, image) in &clones {
                 self.array.clone_volume(disk, image).await?;
@@ -63,7 +63,7 @@ impl Volumes {
     /// Says whether there was a cache to drain.
     pub fn drain(&self) -> Result<bool> {
         let Some(operator) = &self.operator else { return Ok(false) };
-        self.runtime.block_on(operator.drain(&[]))?;
+        self.runtime.block_on(operator.drain(&[""; 0]))?;
         Ok(true)
     }
 

@@ -116,7 +116,8 @@ fn follow(url: &str, start: Instant, stopped: &mpsc::Receiver<()>) -> Readings {
     let mut rows = vec![values.clone()];
     loop {
         let next = start + Duration::from_secs(rows.len() as u64);
-        let is_last = stopped.recv_timeout(next.saturating_duration_since(Instant::now())) != Err(RecvTimeoutError::Timeout);
+        let is_last =
+            stopped.recv_timeout(next.saturating_duration_since(Instant::now())) != Err(RecvTimeoutError::Timeout);
         let now = read();
         // A process that was slow to answer leaves its old values in the seconds that it missed.
         rows.resize(rows.len().max(start.elapsed().as_secs() as usize), values.clone());

@@ -1,0 +1,118 @@
+//! Small runs of the scenarios, and proof that their checks can fail.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, SystemTime};
+
+use blockpool_lab::array::{Control, Options};
+use blockpool_lab::content::{BLOCK_BYTES, Image};
+use blockpool_lab::desktops::trace::Trace;
+use blockpool_lab::desktops::{Assignment, Group, Kind, Ledger, Load, Outcome, Plan, disk_name};
+use blockpool_lab::scenario::Report;
+use blockpool_lab::scenario::volumes::Volumes;
+use clap::Parser;
+use tokio::runtime::Runtime;
+
+const LAB: &str = env!("CARGO_BIN_EXE_blockpool-lab");
+const SAMPLE: u32 = 64;
+
+fn run(arguments: &str) -> Report {
+    let small = "--hosts 3 --memory 256MiB --desktops 18 --sample 64 --spread 3s --array-iops 100000";
+    let output = Command::new(LAB).arg("run").args(arguments.split(' ')).args(small.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap()
+}
+
+#[test]
+fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
+    let [array, per_host, pool] = ["array", "per-host", "blockpool"].map(|rival| {
+        let report = run(&format!("storm-small --against {rival}"));
+        assert!(report.scaled);
+        assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(18.0), Some(0.0)));
+        report
+    });
+    let read_ops = |report: &Report| report.figure("array/read_ops").unwrap();
+    assert!(read_ops(&per_host) < read_ops(&array));
+    // Each of the three hosts runs all six images.
+    assert!(read_ops(&pool) < 0.6 * read_ops(&per_host));
+}
+
+#[test]
+fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
+    assert_eq!(run("morning").figure("desktops/errors"), Some(0.0));
+}
+
+/// One desktop's disk on a bare array, which the test can reach behind the desktop's back.
+struct Disk {
+    dir: tempfile::TempDir,
+    plan: Plan,
+    array: SocketAddr,
+    volumes: Volumes,
+    runtime: Runtime,
+}
+
+impl Disk {
+    fn new() -> Disk {
+        let (dir, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let folder = format!("--dir={}/volumes", dir.path().display());
+        let options = Options::parse_from(["array", "--listen=127.0.0.1:0", "--latency=0s", "--iops=1e6", &folder]);
+        let array = runtime.block_on(async { options.start() }).unwrap();
+        let load = Load::Boot { trace: Trace::Windows, sample: SAMPLE };
+        let desktop =
+            Assignment { desktop: 0, image: 0, host: 0, power_on: Duration::ZERO, load, group: Group::Ordinary };
+        let plan = Plan { seed: 1, desktops: vec![desktop], outages: Vec::new() };
+        let volumes = Volumes::connect(array, None).unwrap();
+        volumes.create_images(plan.seed).unwrap();
+        volumes.create_disks(&plan.desktops).unwrap();
+        Disk { dir, plan, array, volumes, runtime }
+    }
+
+    fn boot(&self) -> Outcome {
+        std::fs::write(self.dir.path().join("plan"), serde_json::to_vec(&self.plan).unwrap()).unwrap();
+        let mut desktops = Command::new(LAB);
+        desktops.current_dir(&self.dir).args(["desktops", "--plan=plan", "--ledgers=ledgers", "--out=outcome"]);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        desktops.args([format!("--host=0={}", self.array), format!("--start-at={}", now + 1.0)]);
+        assert!(desktops.output().unwrap().status.success());
+        serde_json::from_slice(&std::fs::read(self.dir.path().join("outcome")).unwrap()).unwrap()
+    }
+
+    fn ledgers(&self) -> impl AsRef<Path> {
+        self.dir.path().join("ledgers")
+    }
+
+    fn flip_a_bit(&self, offset: u64) {
+        self.runtime.block_on(async {
+            let client = Control::connect(self.array).await.unwrap().open(&disk_name(0)).await.unwrap();
+            let byte = client.read(offset, 1).await.unwrap()[0];
+            client.write(offset, &[byte ^ 1]).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn one_wrong_bit_in_a_read_voids_a_run() {
+    let disk = Disk::new();
+    let read = Trace::Windows.sample(SAMPLE).into_iter().find(|request| request.kind == Kind::Read).unwrap();
+    disk.flip_a_bit(Image::new(disk.plan.seed, 0).place(read.offset) + 100);
+    assert!(disk.boot().check().is_err());
+}
+
+#[test]
+fn one_wrong_bit_or_a_lost_write_on_the_array_voids_a_run() {
+    let disk = Disk::new();
+    disk.boot().check().unwrap();
+    let is_right = || disk.volumes.check(disk.ledgers().as_ref()).is_ok();
+    let ledger = Ledger::load(&Ledger::path(disk.ledgers().as_ref(), 0)).unwrap();
+    let written = ledger.written_blocks().next().unwrap();
+    let unwritten = (0..).find(|block| ledger.written_blocks().all(|other| other != *block)).unwrap();
+    for block in [written, unwritten] {
+        assert!(is_right());
+        disk.flip_a_bit(block * BLOCK_BYTES as u64 + 4000);
+        assert!(!is_right());
+        disk.flip_a_bit(block * BLOCK_BYTES as u64 + 4000);
+    }
+    let never_written = Disk::new();
+    assert!(never_written.volumes.check(disk.ledgers().as_ref()).is_err());
+}
