@@ -3,7 +3,9 @@
 use blockpool_fuzz::samples;
 
 fn main() -> std::io::Result<()> {
-    for (target, samples) in [("nbd_server", samples::nbd_server()), ("nbd_client", samples::nbd_client())] {
+    let targets =
+        [("nbd_server", samples::nbd_server()), ("nbd_client", samples::nbd_client()), ("bitmap", samples::bitmap())];
+    for (target, samples) in targets {
         let folder = format!("{}/../../fuzz/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
         std::fs::create_dir_all(&folder)?;
         for (index, sample) in samples.iter().enumerate() {

@@ -34,3 +34,8 @@ pub fn nbd_client() -> Vec<Vec<u8>> {
     }
     vec![session, b"nbd://[::1]:10809/a%20b".into(), b"nbd+unix:///disk?socket=/run/nbd".into()]
 }
+
+/// Bodies: disk 1, a shift, and three runs.
+pub fn bitmap() -> Vec<Vec<u8>> {
+    [4, 16, 31].map(|shift| vec![1, shift, 3, 0, 2, 0xff, 0xff, 0x7f, 9, 5, 0xff, 0xff, 0xff, 0xff, 0x0f]).into()
+}

@@ -73,6 +73,11 @@ fn nbd_client() {
     fuzz(blockpool_fuzz::nbd_client, &samples::nbd_client(), 100_000, 1 << 20);
 }
 
+#[test]
+fn bitmap() {
+    fuzz(blockpool_fuzz::bitmap, &samples::bitmap(), 3000, 16 << 20);
+}
+
 /// Small numbers choose real kinds of message, and short lists.
 #[test]
 fn host_decoder() {
