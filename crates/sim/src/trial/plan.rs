@@ -30,7 +30,8 @@ impl Plan {
         faults.retain(|_| dice.percent(share));
         faults.push(dice.pick(&[Fault::Crash, Fault::Pause, Fault::Migrate, Fault::Trap]));
         let faults_end = dice.span(SECOND, 16 * SECOND);
-        let extent_blocks = dice.pick(&[1, 2, 4, 4, 12, 48]);
+        // A few seeds have logs and reads too long for one message.
+        let extent_blocks = if dice.percent(1) { 300 } else { dice.pick(&[1, 2, 4, 4, 12, 40]) };
         Plan {
             setup: choose_setup(dice),
             weather: choose_weather(dice),
