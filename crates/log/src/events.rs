@@ -43,11 +43,13 @@ impl Log {
 
     pub fn handle_link_down(&mut self, host: Incarnation) {
         self.cx.peers.link_down(self.cx.now, host);
-        self.touch_where(|disk| disk.owner().is_none_or(|owner| owner.peers().contains(&host)));
+        self.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
     }
 
     pub fn handle_message(&mut self, from: Incarnation, message: Message) {
         match message {
+            // The process is about to end, so it must not be taken for a peer.
+            _ if self.has_left => {}
             Message::Append { head, batch, spent, entries } => {
                 self.holder.handle_append(&mut self.cx, from, head, batch, spent, entries);
             }

@@ -3,6 +3,7 @@
 use crate::disk::Disk;
 use crate::limits::TICK;
 use crate::message::SegmentHead;
+use crate::owner::Owner;
 use crate::{DiskStatus, Log, Message, Output, Stats};
 use blockpool_block::Incarnation;
 use std::collections::BTreeMap;
@@ -53,8 +54,8 @@ impl Log {
         cx.peers.beat_wanted = false;
         let mut heads: BTreeMap<Incarnation, Vec<SegmentHead>> =
             cx.peers.watched().map(|peer| (peer, vec![])).collect();
-        for owner in self.disks.values().filter_map(Disk::owner) {
-            owner.peers().iter().for_each(|peer| heads.entry(*peer).or_default().extend(owner.head()));
+        for (peer, head) in self.disks.values().filter_map(Disk::owner).flat_map(Owner::heads) {
+            heads.entry(peer).or_default().push(head);
         }
         let beaten = heads.keys().copied().collect();
         for (peer, segments) in heads {

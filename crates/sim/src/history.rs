@@ -104,12 +104,9 @@ impl History {
     pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
         for versions in self.cells.values_mut() {
             let kept: Vec<usize> = sources(versions, drained, now, |_| true).collect();
-            let loosen = |version: Version| Version {
-                life: 0,
-                effective_by: if version.effective_by == Moment::MAX { Moment::MAX } else { now },
-                in_force_at: 0,
-                took_effect: false,
-                ..version
+            let loosen = |version: Version| match version.effective_by {
+                Moment::MAX => version,
+                _ => Version { life: 0, effective_by: now, in_force_at: 0, took_effect: false, ..version },
             };
             *versions = kept.into_iter().map(|index| loosen(versions[index])).collect();
         }

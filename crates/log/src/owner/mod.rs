@@ -18,7 +18,7 @@ use crate::entries::Entries;
 use crate::holder::Stopped;
 use crate::map::{Maps, OwnMap};
 use crate::tally::Charge;
-use crate::{DiskStatus, Epoch, Record, Throttled, Version};
+use crate::{DiskStatus, Epoch, Record, Revision, Throttled, Version};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Map, Time};
 use commit::{Base, Numbered};
 use destage::Destage;
@@ -54,7 +54,10 @@ pub(crate) struct Owner {
 
     /// The segment that writes go to, or that step 5 copies to. None while the record is clean or about to be.
     stream: Option<Stream>,
+    /// The next segment, until its peers know of it and it can be proposed.
+    candidate: Option<Stream>,
     segments_proposed: u32,
+    last_stamp: Option<Revision>,
     /// N peers can't be had, so the data must go to the array instead.
     lacks_peers: bool,
     /// Hosts that held this log when we took it over, and so can be sent fingerprints instead of blocks.
@@ -94,7 +97,9 @@ impl Owner {
             paused_until: Time::default(),
             slowed_at: None,
             stream: None,
+            candidate: None,
             segments_proposed: 0,
+            last_stamp: None,
             lacks_peers: false,
             earlier_holders: peers.chain(record.writer.map(|writer| writer.host)).collect(),
             used_at: cx.now,

@@ -25,8 +25,17 @@ impl Owner {
     }
 
     pub fn head(&self) -> Option<SegmentHead> {
-        let Segment { id, stamp, .. } = self.stream.as_ref()?.segment;
-        Some(SegmentHead { disk: self.disk, segment: id, stamp, watermark: self.log.watermark() })
+        self.stream.as_ref().map(|stream| self.head_of(&stream.segment))
+    }
+
+    fn head_of(&self, segment: &Segment) -> SegmentHead {
+        SegmentHead { disk: self.disk, segment: segment.id, stamp: segment.stamp, watermark: self.log.watermark() }
+    }
+
+    /// What each peer's heartbeat says of this disk.
+    pub fn heads(&self) -> impl Iterator<Item = (Incarnation, SegmentHead)> {
+        let segments = self.stream.iter().chain(&self.candidate).map(|stream| &stream.segment);
+        segments.flat_map(|segment| segment.peers.iter().map(|peer| (*peer, self.head_of(segment))))
     }
 
     /// Only meaningful once the takeover is over, when the stream's segment is one in the record.
@@ -35,7 +44,7 @@ impl Owner {
     }
 
     pub fn handle_lease(&mut self, peer: Incarnation, segment: SegmentId, asked_at: Time) {
-        if let Some(stream) = self.stream.as_mut().filter(|stream| stream.segment.id == segment) {
+        if let Some(stream) = self.stream.iter_mut().chain(&mut self.candidate).find(|it| it.segment.id == segment) {
             stream.leased(peer, asked_at);
         }
     }
@@ -75,6 +84,7 @@ impl Owner {
     fn new_segment(&mut self, cx: &mut Context, view: &View) -> Option<Segment> {
         let peers = cx.peers.choose(cx.now)?;
         self.segments_proposed += 1;
+        self.last_stamp = Some(view.known().revision);
         let id = SegmentId { epoch: self.epoch, index: self.segments_proposed };
         Some(Segment { id, stamp: view.known().revision, peers })
     }
@@ -102,7 +112,7 @@ impl Owner {
         }
         self.lacks_peers = self.stream.is_none();
         let segments = match &self.stream {
-            Some(stream) if stream.is_copied() => vec![stream.segment.clone()],
+            Some(stream) if stream.is_copied() && stream.is_known_to_peers() => vec![stream.segment.clone()],
             None if self.is_empty(cx) => Vec::new(),
             _ => return,
         };
@@ -134,22 +144,37 @@ impl Owner {
         let has_lapsed_peer = self.peers().iter().any(|peer| !cx.peers.is_member(*peer));
         let wants_segment = if self.stream.is_some() { is_failing || has_lapsed_peer } else { demand.clients > 0 };
         let wants_clean = self.stream.is_some() && is_unused && self.is_empty(cx);
-        let segment = if wants_segment && !wants_clean { self.new_segment(cx, view) } else { None };
-        self.lacks_peers = segment.is_none() && (is_failing || self.stream.is_none());
+        self.seek_candidate(cx, view, wants_segment && !wants_clean);
+        self.lacks_peers = self.candidate.is_none() && (is_failing || self.stream.is_none());
 
-        if let Some(segment) = segment {
+        if let Some(Stream { segment, .. }) = self.candidate.take_if(|candidate| candidate.is_known_to_peers()) {
             if self.stream.is_some() {
                 tracing::info!(disk = %view.record().volume, from = ?self.peers(), to = ?segment.peers, "replacing peers");
                 cx.stats.peers_replaced += 1;
             }
             view.propose(|record| record.segments.push(segment));
+        } else if self.candidate.is_some() {
+            // Any other change would void its stamp.
         } else if wants_clean || is_failing && self.is_empty(cx) {
             self.stream = None;
             view.propose(|record| record.segments.clear());
         } else if view.record().segments.len() > 1 && self.stream.as_ref().is_some_and(Stream::is_copied) {
             view.propose(|record| drop(record.segments.drain(..record.segments.len() - 1)));
+        } else if self.last_stamp == Some(view.known().revision) {
+            // The peers of an abandoned candidate can let it go only at a later revision (R4).
+            view.propose(|_| ());
         } else if cx.leaving {
             self.leave(cx, view, is_failing);
+        }
+    }
+
+    fn seek_candidate(&mut self, cx: &mut Context, view: &View, is_wanted: bool) {
+        self.candidate.take_if(|Stream { segment, .. }| {
+            let is_failing = segment.peers.iter().any(|peer| cx.peers.is_failing(*peer));
+            !is_wanted || is_failing || segment.stamp != view.known().revision
+        });
+        if is_wanted && self.candidate.is_none() {
+            self.candidate = self.new_segment(cx, view).map(|segment| Stream::new(cx, segment, self.committed));
         }
     }
 

@@ -51,6 +51,12 @@ impl Stream {
         self.leases_until.iter().all(|until| now < *until)
     }
 
+    /// The record may name only peers that know of it. Any other would neither take over from a dead owner nor stay
+    /// for the takeover when it is stopped, and one crash could leave the disk waiting (R8).
+    pub fn is_known_to_peers(&self) -> bool {
+        self.has_lease(Time::default())
+    }
+
     /// A lease counts from when it was asked for (R9).
     pub fn leased(&mut self, peer: Incarnation, asked_at: Time) {
         if let Some(index) = self.index_of(peer) {

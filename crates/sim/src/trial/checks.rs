@@ -50,11 +50,13 @@ impl Trial {
         for (index, cell) in open.cells.clone().enumerate() {
             disk.history.acknowledge(cell, write.life, open.sent, now);
             let on_array = || Value::of(&volume.read_flushed(cell / CELLS_PER_BLOCK), cell);
-            if is_write_through && !disk.history.is_as_new_as(cell, on_array(), open.sent) {
+            let is_flushed = || disk.history.is_as_new_as(cell, on_array(), open.sent);
+            if is_write_through && !is_flushed() {
                 return Err(format!("acknowledged early: with write-through, cell {cell} is not flushed"));
             }
             let peers = write.witnesses.get(index).map(|machines| machines & !(1 << machine_of(open.socket.host)));
-            if peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas) {
+            // A peer may also have the block from the array, if a takeover has put it there.
+            if peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas) && !is_flushed() {
                 return Err(format!("acknowledged early: cell {cell} has reached fewer than N peers"));
             }
         }
