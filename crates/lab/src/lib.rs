@@ -5,4 +5,5 @@ pub mod cluster;
 pub mod content;
 pub mod desktops;
 pub mod scenario;
+pub mod torture;
 pub mod yardsticks;

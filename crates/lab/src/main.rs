@@ -22,6 +22,8 @@ enum Command {
     Restart(cluster::cli::Restart),
     /// End every process of a lab
     Down(cluster::cli::Down),
+    /// Faults under load, then a check of the record against each promise
+    Torture(blockpool_lab::torture::cli::Torture),
     /// Serve the stand-in array
     Array(blockpool_lab::array::Options),
     /// Time single requests with fio, in turn with `nbdkit memory`
@@ -40,6 +42,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(up) => up.run(),
         Command::Restart(restart) => restart.run(),
         Command::Down(down) => down.run(),
+        Command::Torture(torture) => torture.run(),
         Command::Array(array) => array.run(),
         Command::Yardsticks(yardsticks) => yardsticks.run(),
         Command::Run(run) => run.run(),

@@ -2,7 +2,7 @@
 
 use super::network::Network;
 use super::process::Process;
-use super::{Lab, Node};
+use super::{ArraySpec, Lab, Node};
 use anyhow::{Context, Result};
 use std::process::ExitStatus;
 use std::time::Duration;
@@ -47,6 +47,13 @@ impl Lab {
         self.kill(node)?;
         self.start(node)?;
         self.wait_until_serving(node)
+    }
+
+    /// Restarts the array with other limits, which last until its next restart.
+    pub fn restart_array_as(&self, array: ArraySpec) -> Result<()> {
+        let mut layout = self.layout.clone();
+        layout.spec.array = array;
+        Lab { layout, guardian: None }.restart(Node::Array)
     }
 
     /// Starts a node that has ended, without waiting. A host can't serve until it has reached etcd.

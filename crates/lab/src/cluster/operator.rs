@@ -14,6 +14,7 @@ pub struct DiskStatus {
     pub peers: Vec<String>,
     pub epoch: u64,
     pub dirty_bytes: u64,
+    pub short_of_copies: bool,
 }
 
 impl Lab {

@@ -1,0 +1,60 @@
+//! `blockpool-lab torture`, and the two scenarios of `run` that are judged by the same checker.
+
+use super::{Plan, Scale};
+use anyhow::Result;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+#[derive(clap::Args)]
+pub struct Torture {
+    /// For how long faults go on. The last checks take about half a minute more
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Go on until there have been at least this many faults
+    #[arg(long, default_value_t = 0)]
+    faults: u64,
+    /// Picks the faults and the requests [default: from the clock]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many peers mirror each write [default: 1 for an odd seed, 2 for an even one]
+    #[arg(long)]
+    replicas: Option<usize>,
+    /// Make the lab's folder in this one. It is kept if a promise is broken [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The folder of the two programs to run [default: this one's]
+    #[arg(long)]
+    programs: Option<PathBuf>,
+}
+
+impl Torture {
+    pub fn run(self) -> Result<()> {
+        let seed = self.seed.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 % 1_000_000_000);
+        let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
+        eprintln!("seed {seed}, N = {replicas}");
+        let duration = Duration::from_secs(self.seconds);
+        let plan = Plan { seed, duration, faults: self.faults, replicas, programs: self.programs };
+        super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
+    }
+}
+
+/// `blockpool-lab run move`.
+pub fn run_move(parent: Option<&Path>, scale: &Scale, seed: u64) -> Result<()> {
+    super::run_move(&new_dir(parent, "move"), scale, seed)?.print()
+}
+
+/// `blockpool-lab run backlog-crash`: with N = 1, then with N = 2. The last line is of both.
+pub fn run_backlog_crash(parent: Option<&Path>, scale: &Scale, seed: u64) -> Result<()> {
+    let mut runs = Vec::new();
+    for replicas in [1, 2] {
+        let report = super::run_backlog_crash(&new_dir(parent, "backlog-crash"), scale, replicas, seed)?;
+        report.print()?;
+        runs.push(report);
+    }
+    println!("{}", serde_json::json!({"scenario": "backlog-crash", "passed": true, "runs": runs}));
+    Ok(())
+}
+
+fn new_dir(parent: Option<&Path>, name: &str) -> PathBuf {
+    parent.map_or_else(std::env::temp_dir, Path::to_owned).join(format!("blockpool-{name}-{}", std::process::id()))
+}

@@ -1,0 +1,229 @@
+//! A few faults that overlap, then their undoing, then the wait for the cluster to be whole again.
+//!
+//! An episode crashes at most N hosts, and the next begins only when the operator's listing shows every copy restored.
+//! Pauses, cuts and orderly exits have no such limit, since none of them destroys a copy.
+
+use super::Draw;
+use super::check::Promise;
+use super::fault::{Deck, Fault};
+use super::guest::Guest;
+use super::history::{Time, What};
+use super::rig::Rig;
+use crate::cluster::Node;
+use anyhow::{Result, ensure};
+use blockpool_block::Random;
+use std::thread::sleep;
+use std::time::Duration;
+
+pub struct Episode<'a> {
+    rig: &'a Rig<'a>,
+    random: &'a mut Random,
+    /// The owner of one disk, then its peers. Faults gather on them, because that is where overlap hurts.
+    holders: Vec<Node>,
+    crashes_left: usize,
+    /// Killed, and not started again.
+    down: Vec<Node>,
+    /// Started, and perhaps not yet serving.
+    starting: Vec<Node>,
+    leaving: Vec<Node>,
+    /// Hosts with too few peers, and since when.
+    starved: Vec<(usize, Time)>,
+}
+
+impl<'a> Episode<'a> {
+    /// Returns the faults that it was made of.
+    pub fn play(rig: &'a Rig<'a>, guests: &[Guest], deck: &mut Deck, random: &'a mut Random) -> Result<Vec<Fault>> {
+        let disk = guests[random.index(guests.len())].export;
+        let focus = rig.eventually(|| rig.status(disk))?;
+        let holders = focus.owner.iter().chain(&focus.peers).map(|name| rig.lab.node(name)).collect::<Result<_>>()?;
+        let (down, starting, leaving, starved) = Default::default();
+        let crashes_left = rig.lab.spec().replicas;
+        let mut episode = Episode { rig, random, holders, crashes_left, down, starting, leaving, starved };
+
+        let mut faults = Vec::new();
+        for index in 0..[1, 2, 2, 3, 3][episode.random.index(5)] {
+            if index > 0 {
+                sleep(episode.gap());
+            }
+            let fault = deck.draw(episode.random, episode.crashes_left > 0);
+            let victims = episode.inject(fault)?;
+            let names: Vec<String> = victims.iter().map(Node::to_string).collect();
+            rig.recorder.note(format!("{fault:?} {}", names.join(" ")));
+            faults.push(fault);
+        }
+        sleep(episode.hold());
+        episode.undo()?;
+        episode.await_recovery(guests)?;
+        Ok(faults)
+    }
+
+    /// From none, through the middle of a takeover, to just when a membership ends.
+    fn gap(&mut self) -> Duration {
+        let (least, most) = [(0, 5), (5, 100), (100, 1200), (2000, 4500)][self.random.index(4)];
+        self.random.millis(least, most)
+    }
+
+    /// The longest outlasts every lease, of which etcd's 3 s and the grace after it are the longest.
+    fn hold(&mut self) -> Duration {
+        let (least, most) = [(20, 500), (500, 3000), (5500, 8000)][self.random.index(3)];
+        self.random.millis(least, most)
+    }
+
+    /// Returns the processes that it chose.
+    fn inject(&mut self, fault: Fault) -> Result<Vec<Node>> {
+        let (lab, host) = (self.rig.lab, self.victim());
+        let victims = match fault {
+            Fault::KillCopies => {
+                let mut hosts: Vec<Node> = self.holders.iter().copied().filter(|it| self.is_up(*it)).collect();
+                hosts.retain(|other| *other != host);
+                [host].into_iter().chain(hosts).take(self.crashes_left).collect()
+            }
+            Fault::PauseOthers | Fault::CutFromPeers => self.all_but_too_few(host),
+            Fault::PauseEtcd | Fault::RestartEtcd => self.some_of_etcd(),
+            Fault::PauseArray | Fault::RestartArray => vec![Node::Array],
+            _ => vec![host],
+        };
+        match fault {
+            Fault::Kill | Fault::KillCopies | Fault::RestartEtcd => self.kill(&victims)?,
+            Fault::KillAndRestart => self.kill(&victims).and_then(|()| self.start(host))?,
+            Fault::RestartArray if self.random.one_in(2) => self.kill(&victims)?,
+            Fault::RestartArray => self.kill(&victims).and_then(|()| self.start(Node::Array))?,
+            Fault::Terminate => self.terminate(host)?,
+            Fault::Pause | Fault::PauseEtcd | Fault::PauseArray => victims.iter().for_each(|node| lab.pause(*node)),
+            Fault::PauseOthers => victims.iter().for_each(|node| lab.pause(*node)),
+            Fault::Isolate => self.cut(&victims, &others(lab.nodes(), &victims))?,
+            Fault::CutFromPeers => self.cut(&[host], &victims)?,
+            Fault::CutFromEtcd => self.cut(&victims, &self.etcd())?,
+            Fault::CutFromArray => self.cut(&victims, &[Node::Array])?,
+            Fault::CutLink => return self.cut_link(host),
+            Fault::Partition => return self.partition(),
+        }
+        if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate, Node::Host(index)) = (fault, host) {
+            // A signal takes a moment to stop every thread.
+            sleep(Duration::from_millis(50));
+            self.starved.push((index, self.rig.recorder.now()));
+        }
+        Ok(if fault == Fault::CutFromPeers { vec![host] } else { victims })
+    }
+
+    fn is_up(&self, node: Node) -> bool {
+        !self.down.contains(&node) && !self.leaving.contains(&node)
+    }
+
+    fn victim(&mut self) -> Node {
+        loop {
+            let hosts =
+                if self.holders.is_empty() || self.random.one_in(3) { self.rig.hosts() } else { self.holders.clone() };
+            let host = hosts[self.random.index(hosts.len())];
+            if self.is_up(host) {
+                return host;
+            }
+        }
+    }
+
+    fn etcd(&self) -> Vec<Node> {
+        (0..self.rig.lab.spec().etcd_members).map(Node::Etcd).collect()
+    }
+
+    fn some_of_etcd(&mut self) -> Vec<Node> {
+        let members = self.etcd();
+        if self.random.one_in(2) { members } else { vec![members[self.random.index(members.len())]] }
+    }
+
+    /// Every other host, except for N - 1.
+    fn all_but_too_few(&mut self, host: Node) -> Vec<Node> {
+        let mut hosts = others(self.rig.hosts(), &[host]);
+        for _ in 1..self.rig.lab.spec().replicas {
+            hosts.swap_remove(self.random.index(hosts.len()));
+        }
+        hosts
+    }
+
+    fn kill(&mut self, nodes: &[Node]) -> Result<()> {
+        for host in nodes.iter().filter(|node| matches!(node, Node::Host(_))) {
+            self.rig.inspect(*host)?;
+            self.crashes_left -= 1;
+        }
+        nodes.iter().for_each(|node| self.rig.lab.signal(*node, libc::SIGKILL));
+        for &node in nodes {
+            self.rig.lab.kill(node)?;
+            self.starting.retain(|other| *other != node);
+            self.down.extend(self.is_up(node).then_some(node));
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, node: Node) -> Result<()> {
+        self.down.retain(|other| *other != node);
+        self.starting.push(node);
+        self.rig.lab.start(node)
+    }
+
+    fn terminate(&mut self, host: Node) -> Result<()> {
+        self.rig.inspect(host)?;
+        self.rig.lab.signal(host, libc::SIGTERM);
+        self.leaving.push(host);
+        Ok(())
+    }
+
+    /// Both ways, or either one.
+    fn cut(&mut self, side: &[Node], other_side: &[Node]) -> Result<()> {
+        match self.random.below(4) {
+            0 => self.rig.lab.cut_one_way(side, other_side),
+            1 => self.rig.lab.cut_one_way(other_side, side),
+            _ => self.rig.lab.cut(side, other_side),
+        }
+    }
+
+    fn cut_link(&mut self, host: Node) -> Result<Vec<Node>> {
+        let other = std::iter::repeat_with(|| self.victim()).find(|other| *other != host).unwrap_or(host);
+        self.cut(&[host], &[other]).map(|()| vec![host, other])
+    }
+
+    fn partition(&mut self) -> Result<Vec<Node>> {
+        let mut rest = self.rig.hosts();
+        let side: Vec<Node> = (0..rest.len() / 2).map(|_| rest.swap_remove(self.random.index(rest.len()))).collect();
+        self.cut(&side, &rest).map(|()| side)
+    }
+
+    /// Undoes everything but the absence of hosts, which the cluster must get over by itself.
+    fn undo(&mut self) -> Result<()> {
+        let lab = self.rig.lab;
+        for (host, since) in self.starved.drain(..) {
+            self.rig.recorder.event(since, What::TooFewPeers { host });
+        }
+        self.rig.recorder.note("undo");
+        if lab.spec().namespaces {
+            lab.heal()?;
+        }
+        lab.nodes().into_iter().for_each(|node| lab.resume(node));
+        others(self.down.clone(), &self.rig.hosts()).into_iter().try_for_each(|service| self.start(service))?;
+        for host in std::mem::take(&mut self.leaving) {
+            let status = lab.wait_for_exit(host)?;
+            // One that was still starting held nothing, and may not have been listening for the signal yet.
+            let is_clean = status.is_some_and(|status| status.success()) || self.starting.contains(&host);
+            self.rig.expect(Promise::LeavesCleanly, is_clean, || format!("{status:?}: {}", lab.last_words(host)));
+            ensure!(is_clean, "{host} did not leave cleanly");
+            self.starting.retain(|other| *other != host);
+            self.down.push(host);
+        }
+        self.starting.drain(..).try_for_each(|node| lab.wait_until_serving(node))
+    }
+
+    fn await_recovery(&mut self, guests: &[Guest]) -> Result<()> {
+        let (rig, undone) = (self.rig, self.rig.recorder.now());
+        let recovery =
+            rig.await_copies(&self.down).and_then(|()| rig.await_guests(guests, undone, Guest::working_since));
+        others(rig.hosts(), &self.down).into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+        recovery?;
+        rig.expect(Promise::Recovers, true, String::new);
+        rig.recorder.note("recovered");
+        self.down.iter().try_for_each(|host| rig.lab.start(*host))?;
+        self.down.iter().try_for_each(|host| rig.lab.wait_until_serving(*host))
+    }
+}
+
+fn others(mut nodes: Vec<Node>, except: &[Node]) -> Vec<Node> {
+    nodes.retain(|node| !except.contains(node));
+    nodes
+}

@@ -1,0 +1,143 @@
+//! The checks that need the cluster in a known state, and so come after the faults.
+
+use super::check::Promise;
+use super::guest::{Guest, Habits};
+use super::history::{Action, Via, What};
+use super::rig::Rig;
+use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
+use super::workload::Order;
+use crate::cluster::Node;
+use anyhow::{Context, Result, ensure};
+use std::thread::sleep;
+use std::time::Duration;
+
+/// Longer than any lease, and than the grace after it.
+const PAST_EVERY_LEASE: Duration = Duration::from_secs(6);
+
+/// Guests that stay where they are must go on reading and writing for as long as etcd is down.
+pub fn outlast_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
+    let habits: Vec<Habits> = guests.iter().map(Guest::habits).collect();
+    guests.iter().for_each(|guest| guest.set_habits(Habits { stay: None, patience: None, ..guest.habits() }));
+    // Connections that they have left may still read, and so ask for their disks.
+    sleep(Duration::from_secs(1));
+    rig.await_guests(guests, rig.recorder.now(), Guest::working_here_since)?;
+    rig.await_copies(&[])?;
+
+    rig.recorder.note("etcd is down");
+    let members: Vec<Node> = (0..rig.lab.spec().etcd_members).map(Node::Etcd).collect();
+    members.iter().try_for_each(|member| rig.lab.kill(*member))?;
+    sleep(PAST_EVERY_LEASE);
+    let outcome = rig.await_guests(guests, rig.recorder.now(), Guest::working_since);
+    rig.expect(Promise::WorksWithoutEtcd, outcome.is_ok(), || format!("{outcome:?}"));
+    members.iter().try_for_each(|member| rig.lab.start(*member))?;
+
+    rig.recorder.note("etcd is back");
+    guests.iter().zip(habits).for_each(|(guest, habits)| guest.set_habits(habits));
+    rig.await_copies(&[])
+}
+
+/// Reads every disk whole through a host, then from the array. The array crashes the moment that the drain returns,
+/// with the hosts paused so that they can't make good what they had not flushed.
+pub fn read_back(rig: &Rig, disks: &[usize], restart_array: impl Fn() -> Result<()>) -> Result<()> {
+    rig.recorder.note("reading everything through the hosts");
+    rig.read_whole(disks, |disk| Via::Host(disk % rig.lab.spec().hosts))?;
+    rig.recorder.note("draining");
+    rig.drain(disks)?;
+    rig.hosts().into_iter().for_each(|host| rig.lab.pause(host));
+    restart_array()?;
+    rig.recorder.note("reading everything from the array");
+    rig.read_whole(disks, |_| Via::DrainedArray)?;
+    rig.hosts().into_iter().for_each(|host| rig.lab.resume(host));
+    Ok(())
+}
+
+/// Once every disk is clean, the whole site may lose power. The hosts come back with no cached block and no map.
+pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
+    await_clean(rig)?;
+    rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+    rig.recorder.note("the site loses power");
+    let nodes = rig.lab.nodes();
+    nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
+    nodes.iter().try_for_each(|node| rig.lab.kill(*node).and_then(|()| rig.lab.start(*node)))?;
+    nodes.iter().try_for_each(|node| rig.lab.wait_until_serving(*node))?;
+    rig.read_whole(exports, |export| Via::Host((export + 1) % rig.lab.spec().hosts))
+}
+
+pub fn await_clean(rig: &Rig) -> Result<()> {
+    rig.eventually(|| {
+        let unclean = rig.lab.disks()?.into_iter().find(|row| row.state != "clean" || !row.peers.is_empty());
+        ensure!(unclean.is_none(), "a drained disk with no client does not become clean: {unclean:?}");
+        Ok(())
+    })
+}
+
+/// Pauses the array, and writes and reads what is cached. Then kills the owner and all its peers, which hold the only
+/// copies of those writes: the disk must wait, through their restart too, until the operator accepts the loss.
+pub fn lose_too_many(rig: &Rig, export: usize) -> Result<()> {
+    let (name, line) = (rig.name(export), rig.connect(export, Via::Host(0))?);
+    rig.perform(&line, each_block(|block| Action::Write(version(1, block))))?;
+    rig.drain(&[export])?;
+    rig.perform(&line, each_block(|_| Action::Read))?;
+
+    rig.recorder.note("the array is paused");
+    rig.lab.pause(Node::Array);
+    let at_risk_since = rig.recorder.now();
+    let reads = rig.perform(&line, each_block(|_| Action::Read));
+    let outcome = reads.and_then(|()| rig.perform(&line, each_block(|block| Action::Write(version(2, block)))));
+    rig.expect(Promise::WorksWithoutArray, outcome.is_ok(), || format!("{outcome:?}"));
+
+    let row = rig.status(export)?;
+    let holders: Vec<Node> = row.owner.iter().chain(&row.peers).map(|it| rig.lab.node(it)).collect::<Result<_>>()?;
+    rig.recorder.note(format!("killing every holder of {row:?}"));
+    holders.iter().for_each(|host| rig.lab.pause(*host));
+    holders.iter().try_for_each(|host| rig.lab.kill(*host))?;
+    line.hang_up();
+    rig.lab.restart(Node::Array)?;
+
+    let survivor = (0..rig.lab.spec().hosts).find(|host| !holders.contains(&Node::Host(*host)));
+    expect_waiting(rig, export, survivor.context("no host is left")?)?;
+    holders.iter().try_for_each(|host| rig.lab.restart(*host))?;
+    expect_waiting(rig, export, 0)?;
+    let is_refused = rig.operate(&["disk", "reopen", &name]).is_err();
+    rig.expect(Promise::WaitsAfterLoss, is_refused, || "the disk was reopened without --accept-data-loss".to_owned());
+
+    rig.recorder.note("accepting the loss");
+    rig.operate(&["disk", "reopen", &name, "--accept-data-loss"])?;
+    rig.recorder.event(at_risk_since, What::LossAccepted { export });
+    let line = rig.connect(export, Via::Host(1))?;
+    rig.perform(&line, each_block(|_| Action::Read))?;
+    rig.perform(&line, each_block(|block| Action::Write(version(3, block))).step_by(2))?;
+    rig.drain(&[export])?;
+    rig.read_whole(&[export], |_| Via::DrainedArray)
+}
+
+/// The disk must be listed as waiting, and no read, write or drain of it may succeed.
+fn expect_waiting(rig: &Rig, export: usize, host: usize) -> Result<()> {
+    let line = rig.runtime.block_on(rig.dialler.connect(export, Via::Host(host))).ok();
+    let requests = [Action::Read, Action::Write(version(4, 0))];
+    let answers: Vec<_> = line.iter().flat_map(|line| requests.map(|action| line.send(action, 0, BLOCK))).collect();
+    let is_listed = rig.eventually(|| {
+        let row = rig.status(export)?;
+        ensure!(row.state == "waiting", "a disk that has lost all its copies is listed as {row:?}");
+        Ok(())
+    });
+    rig.expect(Promise::WaitsAfterLoss, is_listed.is_ok(), || format!("{is_listed:?}"));
+    let has_drained = rig.operate_within(Duration::from_secs(3), &["drain", &rig.name(export)]).is_ok();
+    rig.expect(Promise::WaitsAfterLoss, !has_drained, || "a drain succeeded, though writes were lost".to_owned());
+    sleep(Duration::from_secs(1));
+    line.iter().for_each(|line| line.hang_up());
+    for (action, answer) in requests.into_iter().zip(answers) {
+        let has_succeeded = rig.runtime.block_on(answer)?;
+        rig.expect(Promise::WaitsAfterLoss, !has_succeeded, || format!("a waiting disk served {action:?}"));
+    }
+    Ok(())
+}
+
+fn each_block(action: impl Fn(u32) -> Action) -> impl Iterator<Item = Order> {
+    (0..64).map(move |block| (action(block), block * BLOCK, BLOCK))
+}
+
+/// Content that no guest writes.
+fn version(number: u32, block: u32) -> Stamp {
+    Stamp::series(u32::MAX / 2 + number).after(block * BLOCK)
+}

@@ -1,0 +1,53 @@
+//! Faults under load on real processes, judged only by what can be seen from outside.
+//!
+//! Guests (`guest`, `workload`) use their disks through connections (`line`) that record all they send and get
+//! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
+//! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
+
+mod backlog;
+pub mod check;
+pub mod cli;
+mod episode;
+mod fault;
+mod finale;
+mod fleet;
+mod guest;
+pub mod history;
+mod line;
+mod moves;
+mod report;
+mod rig;
+mod run;
+mod stamp;
+mod watcher;
+mod workload;
+
+pub use backlog::run_backlog_crash;
+pub use fleet::Scale;
+pub use moves::run_move;
+pub use report::Report;
+pub use run::{Plan, run};
+
+use blockpool_block::Random;
+use std::time::Duration;
+
+/// Ways of drawing that this module needs often.
+trait Draw {
+    fn one_in(&mut self, chances: u64) -> bool;
+    fn index(&mut self, count: usize) -> usize;
+    fn millis(&mut self, least: u64, most: u64) -> Duration;
+}
+
+impl Draw for Random {
+    fn one_in(&mut self, chances: u64) -> bool {
+        self.below(chances) == 0
+    }
+
+    fn index(&mut self, count: usize) -> usize {
+        self.below(count as u64) as usize
+    }
+
+    fn millis(&mut self, least: u64, most: u64) -> Duration {
+        Duration::from_millis(least + self.below(most - least + 1))
+    }
+}

@@ -1,0 +1,146 @@
+//! One torture run, from a new lab to the verdict.
+
+use super::episode::Episode;
+use super::fault::Deck;
+use super::guest::{Guest, Habits};
+use super::report::Report;
+use super::rig::{Rig, on_new_lab};
+use super::workload::Mix;
+use super::{Draw, finale, watcher};
+use crate::cluster::{ArraySpec, LabSpec, Node, check_namespaces};
+use anyhow::Result;
+use blockpool_block::Random;
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+/// Together the disks are about twice the hosts' memory, so that blocks are evicted all the time.
+const DISKS: usize = 10;
+const DISK_BYTES: u64 = 48 << 20;
+const MEMORY_BYTES: u64 = 48 << 20;
+
+const AT_WORK: Habits = Habits {
+    mix: Mix::Everything,
+    requests_per_second: 250,
+    stay: Some(Duration::from_secs(4)),
+    restarts: true,
+    patience: None,
+    linger: Duration::from_secs(10),
+};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Picks the faults and the requests. How they interleave is up to the machine.
+    pub seed: u64,
+    /// Faults go on for at least this long, and until there have been at least `faults`.
+    pub duration: Duration,
+    pub faults: u64,
+    pub replicas: usize,
+    /// As in `LabSpec`.
+    pub programs: Option<PathBuf>,
+}
+
+pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
+    let namespaces = check_namespaces().inspect_err(|why| eprintln!("No host will be cut off: {why:#}")).is_ok();
+    let mut random = Random::new(plan.seed);
+    let array = ArraySpec {
+        iops: 4_000,
+        latency: Duration::from_millis(2),
+        extra_args: vec!["--volatile-cache".to_owned()],
+        ..ArraySpec::default()
+    };
+    let spec = LabSpec {
+        // An episode may take three hosts away, and writes need N + 1.
+        hosts: plan.replicas + 4,
+        memory_bytes: MEMORY_BYTES,
+        replicas: plan.replicas,
+        array,
+        etcd_members: if random.one_in(2) { 3 } else { 1 },
+        failure_domains: random.one_in(2).then_some(3),
+        namespaces,
+        programs: plan.programs.clone(),
+        ..LabSpec::default()
+    };
+    on_new_lab(dir, &spec, |rig, report| {
+        report.figures =
+            json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "cuts": namespaces});
+        torture(rig, plan, &mut random, report)
+    })
+}
+
+fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> Result<()> {
+    let images = [rig.import_image("red", DISK_BYTES, 0)?, rig.import_image("blue", DISK_BYTES, 4096)?];
+    let make = |index: usize| match (format!("vm-{index}"), index % 3) {
+        (name, 2) => rig.create_disk(&name, DISK_BYTES),
+        (name, image) => rig.clone_disk(&name, images[image]),
+    };
+    let disks: Vec<usize> = (0..DISKS).map(make).collect::<Result<_>>()?;
+    let mut start = |export: usize, habits: Habits| {
+        Guest::start(&rig.dialler, export, export % rig.lab.spec().hosts, habits, random.next_u64())
+    };
+    let guests: Vec<Guest> = disks.iter().map(|disk| start(*disk, AT_WORK)).collect();
+    let readers = images.map(|image| start(image, Habits { mix: Mix::ReadOnly, restarts: false, ..AT_WORK }));
+
+    let array_watcher = tokio::spawn(watcher::watch_array(rig.dialler.clone(), random.next_u64()));
+    let (is_over, seed) = (AtomicBool::new(false), random.next_u64());
+    let outcome = std::thread::scope(|scope| {
+        scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
+        let outcome = play_episodes(rig, plan, &guests, random, report);
+        is_over.store(true, Ordering::Relaxed);
+        outcome
+    });
+    report.count_moves(&guests);
+    report.measure(&rig.recorder.history());
+    outcome?;
+
+    finale::outlast_etcd(rig, &guests)?;
+    rig.stop_guests(&guests).and_then(|()| rig.stop_guests(&readers))?;
+    array_watcher.abort();
+    let fast_array = ArraySpec { iops: 1_000_000, ..rig.lab.spec().array.clone() };
+    finale::read_back(rig, &disks, || rig.lab.restart_array_as(fast_array.clone()))?;
+    finale::lose_power(rig, &[&disks[..], &images].concat())?;
+    await_quiet(rig)?;
+    finale::lose_too_many(rig, rig.clone_disk("doomed", images[0])?)
+}
+
+/// So that the deliberate loss strikes only the disk that it is meant for.
+fn await_quiet(rig: &Rig) -> Result<()> {
+    rig.operate(&["drain"])?;
+    finale::await_clean(rig)
+}
+
+fn play_episodes(rig: &Rig, plan: &Plan, guests: &[Guest], random: &mut Random, report: &mut Report) -> Result<()> {
+    rig.await_guests(guests, 1, Guest::working_since)?;
+    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec().namespaces));
+    while began.elapsed() < plan.duration || report.faults < plan.faults {
+        let is_flood = random.one_in(4);
+        guests.iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
+        if is_flood {
+            report.episodes_with_full_buffers += u64::from(await_full_buffers(rig));
+        }
+        std::thread::sleep(random.millis(0, 700));
+        let faults = Episode::play(rig, guests, &mut deck, random)?;
+        faults.into_iter().for_each(|fault| report.count_fault(fault));
+    }
+    guests.iter().for_each(|guest| guest.set_habits(AT_WORK));
+    Ok(())
+}
+
+/// Some guests wait out any fault, and the others are restarted elsewhere, before or after the leases end.
+fn draw_habits(random: &mut Random, is_flood: bool) -> Habits {
+    let patience = (!random.one_in(3)).then(|| random.millis(200, 4000));
+    let habits = Habits { patience, stay: (!random.one_in(3)).then(|| random.millis(1000, 8000)), ..AT_WORK };
+    if is_flood && !random.one_in(4) { Habits { mix: Mix::Flood, requests_per_second: 2500, ..habits } } else { habits }
+}
+
+/// Whether some host came to hold writers back.
+fn await_full_buffers(rig: &Rig) -> bool {
+    let is_full = |host: Node| rig.lab.metrics(host).is_ok_and(|it| it.sum("blockpool_disks_throttled") > 0.0);
+    let came_to = (0..40).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        rig.hosts().into_iter().any(is_full)
+    });
+    rig.recorder.note(if came_to { "flood, with buffers full" } else { "flood" });
+    came_to
+}

@@ -1,0 +1,147 @@
+//! What a guest asks of its disk.
+
+use super::Draw;
+use super::history::{Action, Export};
+use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
+use blockpool_block::Random;
+
+/// A few places of this many sectors take most requests, so that versions of a block follow each other closely.
+pub const SPOT_SECTORS: u32 = 128;
+const SPOTS: usize = 6;
+const REMEMBERED_WRITES: usize = 4096;
+
+/// What images hold. Guests also write it, so that dirty blocks meet each other and clean ones in the pool.
+pub const COMMON_CONTENT: Stamp = Stamp(1 << 32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mix {
+    /// Every kind of request, in any size and alignment.
+    Everything,
+    /// Mostly writes of new content, all over.
+    Flood,
+    /// Only new blocks, of which no two are neighbours, so that the array must take them one by one.
+    Burst,
+    /// Three reads to a write.
+    Quiet,
+    ReadOnly,
+}
+
+/// What to do, from which sector, and for how many.
+pub type Order = (Action, u32, u32);
+
+#[derive(Clone)]
+pub struct Workload {
+    random: Random,
+    sectors: u32,
+    spots: [u32; SPOTS],
+    fresh: Stamp,
+    written: Vec<(u32, u32)>,
+    burst_blocks: u32,
+}
+
+impl Workload {
+    pub fn new(index: usize, export: &Export, seed: u64) -> Workload {
+        let mut random = Random::new(seed);
+        let spots = [(); SPOTS].map(|()| random.below((export.sectors / SPOT_SECTORS).into()) as u32 * SPOT_SECTORS);
+        let fresh = Stamp::series(index as u32 + 1);
+        Workload { random, sectors: export.sectors, spots, fresh, written: Vec::new(), burst_blocks: 0 }
+    }
+
+    pub fn next(&mut self, mix: Mix) -> Order {
+        match (mix, self.random.below(100)) {
+            (Mix::Everything, 0..45) | (Mix::Flood, 0..10) | (Mix::ReadOnly, _) => self.read(),
+            (Mix::Everything, 45) => (Action::Flush, 0, 0),
+            (Mix::Everything, _) => self.write(),
+            (Mix::Flood, _) => {
+                let sectors = if self.random.one_in(8) { self.length() } else { BLOCK };
+                let (sector, sectors) = self.place_in(0, self.sectors / 3, sectors);
+                (Action::Write(self.new_content(sector, sectors)), sector, sectors)
+            }
+            (Mix::Burst, _) => {
+                // A prime stride visits every other block once before it comes round.
+                self.burst_blocks += 1;
+                let sector = (u64::from(self.burst_blocks) * 7919 % u64::from(self.sectors / (2 * BLOCK))) as u32;
+                (Action::Write(self.new_content(0, BLOCK)), sector * 2 * BLOCK, BLOCK)
+            }
+            (Mix::Quiet, 0..25) => {
+                let (sector, sectors) = self.hot_place(BLOCK);
+                (Action::Write(self.new_content(sector, sectors)), sector, sectors)
+            }
+            (Mix::Quiet, draw) => {
+                let place = if draw < 33 { self.place_in(0, self.sectors, BLOCK) } else { self.hot_place(BLOCK) };
+                (Action::Read, place.0, place.1)
+            }
+        }
+    }
+
+    /// A read of what the guest is most likely to overwrite next.
+    pub fn hot_read(&mut self) -> Order {
+        (Action::Read, self.spots[self.random.index(SPOTS)], SPOT_SECTORS)
+    }
+
+    fn read(&mut self) -> Order {
+        let sectors = self.length();
+        let (sector, sectors) = match self.random.below(4) {
+            0 => self.place_in(0, self.sectors, sectors),
+            1 if !self.written.is_empty() => self.written[self.random.index(self.written.len())],
+            _ => self.hot_place(sectors),
+        };
+        (Action::Read, sector, sectors)
+    }
+
+    /// Scattered writes keep to the first third, so that the rest of a clone diverges bit by bit, all through a run.
+    fn write(&mut self) -> Order {
+        if self.random.one_in(400) {
+            self.spots[self.random.index(SPOTS)] = self.below(self.sectors / SPOT_SECTORS) * SPOT_SECTORS;
+        }
+        let (sectors, is_scattered) = (self.length(), self.random.one_in(3));
+        let place = if is_scattered { self.place_in(0, self.sectors / 3, sectors) } else { self.hot_place(sectors) };
+        if self.written.len() == REMEMBERED_WRITES {
+            self.written.swap_remove(self.random.index(REMEMBERED_WRITES));
+        }
+        self.written.push(place);
+        let (sector, sectors) = place;
+        let action = match self.random.below(100) {
+            0..3 => Action::Trim,
+            3..5 => Action::WriteZeroes,
+            5 => Action::Write(Stamp::ZERO),
+            6..16 => Action::Write(COMMON_CONTENT.after(self.below(64) * BLOCK + sector % BLOCK)),
+            16..20 => Action::WriteWithFua(self.new_content(sector, sectors)),
+            _ => Action::Write(self.new_content(sector, sectors)),
+        };
+        (action, sector, sectors)
+    }
+
+    fn new_content(&mut self, sector: u32, sectors: u32) -> Stamp {
+        let first = self.fresh.after(sector % BLOCK);
+        self.fresh = self.fresh.after((sector % BLOCK + sectors).next_multiple_of(BLOCK));
+        first
+    }
+
+    fn length(&mut self) -> u32 {
+        match self.random.below(2000) {
+            0 => 1 + self.below(8192),
+            1..10 => 1 + self.below(1024),
+            10..200 => BLOCK * (2 + self.below(15)),
+            200..700 => 1 + self.below(20),
+            _ => BLOCK,
+        }
+    }
+
+    fn hot_place(&mut self, sectors: u32) -> (u32, u32) {
+        let spot = self.spots[self.random.index(SPOTS)];
+        self.place_in(spot, SPOT_SECTORS, sectors)
+    }
+
+    /// Whole blocks are nearly always aligned, and all else is not.
+    fn place_in(&mut self, first: u32, room: u32, sectors: u32) -> (u32, u32) {
+        let sectors = sectors.min(room);
+        let offset = self.below(room - sectors + 1);
+        let is_aligned = sectors.is_multiple_of(BLOCK) && !self.random.one_in(10);
+        (first + if is_aligned { offset / BLOCK * BLOCK } else { offset }, sectors)
+    }
+
+    fn below(&mut self, bound: u32) -> u32 {
+        self.random.below(bound.into()) as u32
+    }
+}
