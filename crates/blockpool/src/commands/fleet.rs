@@ -8,6 +8,7 @@ use blockpool_cluster::tls::Credentials;
 use blockpool_log::DiskStatus;
 use futures::future::join_all;
 use std::collections::{BTreeMap, HashMap};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -79,6 +80,15 @@ impl Fleet {
             self.hang_up(address).await;
         }
         answer.map(Arc::new)
+    }
+
+    /// Gives how many clients the export has there. A host whose port is closed has none.
+    pub async fn withdraw(&self, address: SocketAddr, export: &str) -> Answer<usize> {
+        let ask = async { HostClient::connect(address, &self.credentials).await?.withdraw(export).await };
+        match timeout(STATUS_TIMEOUT, ask).await.map_err(|_| "timed out")? {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(0),
+            answer => answer.map_err(|error| error.to_string()),
+        }
     }
 
     pub async fn client(&self, address: SocketAddr) -> Answer<HostClient> {

@@ -3,7 +3,8 @@
 use super::{Operator, some_of};
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{BLOCK_BYTES, DiskId, Image};
-use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
+use blockpool_cluster::etcd::{Claim, Claimed, HostEntry, Name, Named};
+use futures::future::join_all;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -41,7 +42,7 @@ impl Operator {
                 (Named::Image(image), _) => self.claim_image(&found, image, delete_volume).await?,
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
-                    self.ensure_no_clients(name).await?;
+                    self.ensure_no_clients(kind, name).await?;
                     self.etcd.reclaim(&found, Claim::new(left.delete_volume && delete_volume, left.slot)).await?
                 }
             };
@@ -59,7 +60,7 @@ impl Operator {
             let Some(stored) = self.etcd.record(id).await? else { bail!("etcd has the name but not the record") };
             let disk = stored.trusted()?;
             let name = disk.record.volume.clone();
-            self.ensure_no_clients(&name).await?;
+            self.ensure_no_clients(Kind::Disk, &name).await?;
             if disk.record.deleted {
                 return Ok(None);
             } else if disk.record.is_clean() {
@@ -82,31 +83,34 @@ impl Operator {
             0 => {}
             clones => bail!("image {} is in use by {clones} clones; delete or release them first", name.name),
         }
-        self.ensure_no_clients(&name.name).await?;
+        self.ensure_no_clients(Kind::Image, &name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume, &slots).await? else { return Ok(None) };
-        if let Err(in_use) = self.ensure_no_clients(&name.name).await {
+        if let Err(in_use) = self.ensure_no_clients(Kind::Image, &name.name).await {
             self.etcd.publish_image(&claimed, image.clone()).await?;
             return Err(in_use);
         }
         Ok(Some(claimed))
     }
 
-    async fn ensure_no_clients(&self, name: &str) -> Result<()> {
+    /// A disk's record guards it against a host that is cut off from etcd. An image has no such guard, so for one of
+    /// those every host must answer, member or not.
+    async fn ensure_no_clients(&self, kind: Kind, name: &str) -> Result<()> {
         let start = Instant::now();
         loop {
-            let survey = self.fleet.survey().await?;
-            let users = survey.answers().filter(|host| host.clients.get(name).is_some_and(|clients| *clients > 0));
-            let users: Vec<&str> = users.map(|host| host.name.as_str()).collect();
-            let silent = survey.statuses.iter().find_map(|(host, answer)| Some((*host, answer.as_ref().err()?)));
-            match silent {
+            let (hosts, members) = (self.etcd.hosts().await?, self.fleet.members_now().await?);
+            let matters = |host: &&HostEntry| members.contains_key(&host.id) || (kind == Kind::Image && !host.retired);
+            let hosts = hosts.iter().map(|host| &host.entry).filter(matters);
+            let ask = async |host: &HostEntry| (host.name.clone(), self.fleet.withdraw(host.address, name).await);
+            let answers = join_all(hosts.map(ask)).await;
+            let users = answers.iter().filter(|(_, clients)| clients.as_ref().is_ok_and(|clients| *clients > 0));
+            let users: Vec<&String> = users.map(|(host, _)| host).collect();
+            match answers.iter().find_map(|(host, clients)| Some((host, clients.as_ref().err()?))) {
                 None if users.is_empty() => return Ok(()),
                 _ if start.elapsed() < HANG_UP_WITHIN => sleep(POLL).await,
-                Some((host, why)) if users.is_empty() => {
-                    bail!(
-                        "can't tell whether {name} is in use: {} doesn't answer ({why}); try again",
-                        survey.name(host)
-                    )
-                }
+                Some((host, why)) if users.is_empty() => bail!(
+                    "can't tell whether {name} is in use, since {host} doesn't answer ({why}); \
+                     bring it back, or if it is off run `blockpool forget {host}`"
+                ),
                 _ => bail!("{name} is in use on {}; disconnect its clients first", some_of(&users)),
             }
         }

@@ -35,9 +35,12 @@ impl Catalog {
         Catalog { etcd, state: Arc::default() }
     }
 
-    /// Clients in their handshakes, by export.
-    pub fn opening(&self) -> BTreeMap<String, usize> {
-        self.state().opening.clone()
+    /// Clients in their handshakes, by export. In the same instant it forgets an export that is being deleted: an old
+    /// reading of an image would show whatever volume has its name next.
+    pub fn opening(&self, withdrawn: Option<&str>) -> BTreeMap<String, usize> {
+        let mut state = self.state();
+        withdrawn.and_then(|name| state.seen.remove(name));
+        state.opening.clone()
     }
 
     async fn find(&self, name: &str) -> Result<Export, String> {

@@ -55,12 +55,8 @@ impl Reception {
 
     async fn answer(self, question: Question) -> Option<Answer> {
         match question {
-            Question::Status => {
-                let opening = self.catalog.opening();
-                let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
-                opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
-                Some(Answer::Status(Box::new(status)))
-            }
+            Question::Status => self.status(None).await,
+            Question::Withdraw(export) => self.status(Some(&export)).await,
             Question::Drain(disk) => {
                 self.mailbox.ask(|operator| Event::Drain(disk, operator)).await.map(Answer::Drained)
             }
@@ -69,6 +65,13 @@ impl Reception {
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)
             }
         }
+    }
+
+    async fn status(&self, withdrawn: Option<&str>) -> Option<Answer> {
+        let opening = self.catalog.opening(withdrawn);
+        let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
+        opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
+        Some(Answer::Status(Box::new(status)))
     }
 
     async fn greet_tcp_client(self, mut socket: TcpStream, tls: Option<Arc<ServerConfig>>) -> io::Result<()> {

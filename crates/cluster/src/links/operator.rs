@@ -40,6 +40,8 @@ pub struct HostStatus {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
+    /// Forget any earlier reading of this export, which may be about to be deleted. Gives `Status`.
+    Withdraw(String),
     Drain(Box<Revised>),
     Leave,
 }
@@ -70,6 +72,14 @@ impl HostClient {
     pub async fn status(&self) -> io::Result<HostStatus> {
         let Answer::Status(status) = self.ask(Question::Status).await? else { return Err(wrong_answer()) };
         Ok(*status)
+    }
+
+    /// Gives how many clients the export has. From now on, another can open it only by asking etcd.
+    pub async fn withdraw(&self, export: &str) -> io::Result<usize> {
+        let Answer::Status(status) = self.ask(Question::Withdraw(export.into())).await? else {
+            return Err(wrong_answer());
+        };
+        Ok(status.clients.get(export).copied().unwrap_or(0))
     }
 
     /// Returns once all that the disk had acknowledged is flushed on the array.

@@ -7,11 +7,16 @@ mod harness;
 mod bad_input;
 mod clients;
 mod file_back_end;
+mod in_and_out;
 mod interface;
 mod monitoring;
 mod nbd_features;
 mod outages;
 mod package;
+mod records;
+mod restoring_etcd;
+mod security;
+mod status;
 #[cfg(target_arch = "x86_64")]
 mod virtual_machines;
 mod write_buffers;

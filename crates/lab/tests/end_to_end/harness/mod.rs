@@ -1,6 +1,7 @@
 //! What every end-to-end test shares: a cluster, ways to run programs, and a bare NBD client.
 
 mod cluster;
+mod etcd;
 pub mod nbd;
 mod programs;
 mod workload;

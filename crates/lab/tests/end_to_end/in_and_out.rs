@@ -1,0 +1,234 @@
+//! Bringing volumes into blockpool, and taking them and hosts out again.
+
+use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
+use blockpool_array::Array;
+use blockpool_lab::cluster::Node;
+use serde_json::{Value, json};
+
+fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T, blockpool_array::Error>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(work(Array::new(&cluster.config().array))).unwrap()
+}
+
+/// One that blockpool knows nothing of.
+fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
+    on_array(cluster, async |array| {
+        array.create(name, content.len() as u64).await?;
+        array.store(name, 0, content.to_vec().into()).await
+    });
+}
+
+fn volumes(cluster: &Cluster) -> Vec<String> {
+    on_array(cluster, async |array| array.list().await)
+}
+
+fn is_exported(cluster: &Cluster, host: usize, name: &str) -> bool {
+    nbd::Client::negotiating(&cluster.socket(host)).go(name.as_bytes()).unwrap() == nbd::REPLY_ACK
+}
+
+fn array_bytes(cluster: &Cluster, op: &str) -> usize {
+    cluster.array_metrics().get("array_bytes_total", &format!("op=\"{op}\"")) as usize
+}
+
+#[test]
+fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
+    let cluster = Cluster::start();
+    let mut content = random_bytes(1, 4 * MIB);
+    plain_volume(&cluster, "old", &content);
+    plain_volume(&cluster, "golden", &content);
+    assert!(cluster.fails("disk create old --size 1MiB").contains("adopt"));
+    assert!(cluster.fails("disk adopt absent").contains("absent"));
+    let written = array_bytes(&cluster, "write");
+    cluster.ok("disk adopt old");
+    cluster.ok("image adopt golden");
+    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (0, written));
+    assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
+
+    let mut client = cluster.connect(0, "old");
+    content[5000..9000].fill(7);
+    client.write(5000, &content[5000..9000]);
+    assert!(cluster.fails("disk release old").contains("in use on host-0"));
+    drop(client);
+    cluster.ok("disk release old");
+    cluster.ok("image release golden");
+    assert!(!is_exported(&cluster, 0, "old") && !is_exported(&cluster, 1, "golden"));
+    assert_eq!(volumes(&cluster), ["golden", "old"]);
+    assert_same("the released volume", &cluster.content(&cluster.array_uri("old")), &content);
+
+    // What is written past blockpool meanwhile must not be hidden by anything that it remembers.
+    let content = random_bytes(2, 4 * MIB);
+    on_array(&cluster, async |array| array.store("old", 0, content.clone().into()).await);
+    cluster.ok("disk adopt old");
+    cluster.assert_holds(0, "old", &content);
+}
+
+#[test]
+fn a_scan_finds_what_a_volume_shares_with_an_image() {
+    let cluster = Cluster::start();
+    let image = random_bytes(1, 16 * MIB + 512);
+    cluster.import("golden", &image);
+    let mut longer = [image.clone(), random_bytes(2, MIB)].concat();
+    longer[4095] ^= 1;
+    longer[8 * MIB..9 * MIB].fill(0);
+    let shorter = &image[..MIB + 1024];
+    plain_volume(&cluster, "longer", &longer);
+    plain_volume(&cluster, "shorter", shorter);
+    assert!(cluster.ok("disk adopt longer --scan-against golden").contains("15.0 MiB"));
+    cluster.ok("disk adopt shorter --scan-against golden");
+
+    cluster.content(&cluster.uri(0, "golden"));
+    let read = array_bytes(&cluster, "read");
+    assert_same("the longer disk", &cluster.content(&cluster.uri(0, "longer")), &longer);
+    assert!(array_bytes(&cluster, "read") - read < 8 * MIB, "what is shared should come from the pool");
+    cluster.assert_holds(1, "shorter", shorter);
+}
+
+#[test]
+fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
+    let cluster = Cluster::start();
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.ok("disk clone vm --from golden");
+    let (mut reader, mut writer) = (cluster.connect(1, "golden"), cluster.connect(0, "vm"));
+    reader.read(0, MIB);
+    writer.write(0, &[7; 8192]);
+    let images: Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
+    assert_eq!(images, json!([{"name": "golden", "size_bytes": MIB, "clones": 1, "clients": 1}]));
+    assert!(cluster.fails("image delete golden").contains("clone"));
+    assert!(cluster.fails("image delete vm").contains("disk"));
+    assert!(cluster.fails("disk delete vm").contains("in use on host-0"));
+    drop(writer);
+    cluster.ok("disk delete vm");
+    assert!(cluster.fails("image delete golden").contains("in use on host-1"));
+    drop(reader);
+    cluster.ok("image delete golden");
+    assert!(volumes(&cluster).is_empty());
+
+    let image = random_bytes(2, 2 * MIB);
+    cluster.import("golden", &image);
+    cluster.ok("disk clone vm --from golden");
+    // Without etcd, a host falls back on what it last knew of a name.
+    cluster.kill(Node::Etcd(0)).unwrap();
+    assert!(!is_exported(&cluster, 1, "golden"));
+    cluster.start(Node::Etcd(0)).unwrap();
+    assert_same("the new image", &cluster.content(&cluster.uri(1, "golden")), &image);
+    cluster.assert_holds(0, "vm", &image);
+}
+
+#[test]
+fn an_image_is_not_deleted_behind_a_host_that_is_cut_off() {
+    let cluster = Cluster::start();
+    cluster.import("golden", &random_bytes(1, MIB));
+    let _client = cluster.connect(2, "golden");
+    cluster.pause(Node::Host(2));
+    wait_until("it has expired", || cluster.metrics(0).sum("blockpool_members") == 2.0);
+    assert!(cluster.fails("image delete golden").contains("host-2"));
+    cluster.kill(Node::Host(2)).unwrap();
+    cluster.ok("image delete golden");
+}
+
+#[test]
+fn a_delete_that_races_a_client_loses_no_write_of_one_that_stays() {
+    let cluster = Cluster::start();
+    for round in 0..16 {
+        let name = format!("vm-{round}");
+        cluster.ok(&format!("disk create {name} --size 1MiB"));
+        let mut delete = cluster.command(&["disk", "delete", &name]).start();
+        std::thread::sleep(std::time::Duration::from_millis(round * 2));
+        let mut client = nbd::Client::negotiating(&cluster.socket(0));
+        let write = [nbd::request(nbd::WRITE, 0, 512), vec![7; 512]].concat();
+        let is_written = client.go(name.as_bytes()).unwrap() == nbd::REPLY_ACK
+            && client.send(&write).and_then(|()| client.reply()).is_ok_and(|error| error == 0);
+        assert!(!(is_written && delete.finish().status.success()), "{name} was deleted under its client");
+        if is_written {
+            assert_eq!(client.read(0, 512), [7; 512]);
+        }
+    }
+}
+
+#[test]
+fn an_interrupted_import_is_never_served_and_can_be_cleared() {
+    let cluster = Cluster::with(|spec| spec.array.iops = 20);
+    let file = cluster.file("large.raw", &random_bytes(1, 64 * MIB));
+    let import = cluster.command(&["image", "import", "golden", &file]).start();
+    wait_until("the copy has begun", || array_bytes(&cluster, "write") > 0);
+    drop(import);
+    assert!(!is_exported(&cluster, 0, "golden"));
+    assert!(cluster.fails("image adopt golden").contains("interrupted"));
+    assert!(cluster.ok("status").contains("golden"));
+    cluster.ok("disk delete golden");
+    let image = random_bytes(2, 8192);
+    cluster.import("golden", &image);
+    assert_same("the image", &cluster.content(&cluster.uri(0, "golden")), &image);
+}
+
+#[test]
+fn commands_that_run_at_once_share_no_name_and_no_bitmap() {
+    let cluster = Cluster::start();
+    let image = random_bytes(1, MIB);
+    cluster.import("golden", &image);
+    let clone = |name: &str| cluster.command(&["disk", "clone", name, "--from", "golden"]).start();
+    let mut clones: Vec<_> = (0..12).map(|index| clone(&format!("vm-{}", index / 2))).collect();
+    assert_eq!(clones.iter_mut().map(|clone| clone.finish().status.success()).filter(|won| *won).count(), 6);
+    assert!(cluster.ok("image list --json").contains("\"clones\":6"));
+    (0..6).for_each(|index| cluster.assert_holds(index % 3, &format!("vm-{index}"), &image));
+}
+
+#[test]
+fn write_through_is_switched_while_a_client_writes() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    let (mut client, mut content) = (cluster.connect(0, "vm"), random_bytes(0, MIB));
+    client.write(0, &content);
+    cluster.ok("disk write-through vm on");
+    assert_eq!(cluster.disk("vm")["write_through"], true);
+    for round in 1..10 {
+        assert_same("the volume", &cluster.content(&cluster.array_uri("vm")), &content);
+        let range = round * 5000..round * 5000 + 6000;
+        content[range.clone()].fill(round as u8);
+        client.write(range.start, &content[range]);
+    }
+
+    cluster.ok("disk write-through vm off");
+    client.read(0, MIB);
+    cluster.pause(Node::Array);
+    content[..4096].fill(99);
+    client.write(0, &content[..4096]);
+    cluster.resume(Node::Array);
+    cluster.assert_holds(1, "vm", &content);
+}
+
+#[test]
+fn an_evacuated_host_takes_nothing_with_it() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create own --size 4MiB");
+    cluster.ok("disk create mirrored --size 4MiB");
+    let workload = Workload::start(cluster.connect(0, "mirrored"), vec![0; 4 * MIB], 1);
+    workload.goes_on();
+    let peer = cluster.disk("mirrored")["peers"][0].as_str().unwrap().to_owned();
+    let node @ Node::Host(index) = cluster.node(&peer).unwrap() else { unreachable!() };
+    let (mut client, content) = (cluster.connect(index, "own"), random_bytes(2, 4 * MIB));
+    client.write(0, &content);
+
+    assert!(cluster.fails(&format!("evacuate {peer}")).contains("own"));
+    assert!(cluster.fails(&format!("forget {peer}")).contains("running"));
+    cluster.ok(&format!("evacuate {peer} --disconnect"));
+    cluster.wait_for_exit(node).unwrap();
+    workload.goes_on();
+    let mirrored = workload.stop();
+    // The cluster can lose N more hosts at once.
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.start(node).unwrap();
+    cluster.assert_holds(index, "own", &content);
+    cluster.assert_holds(index, "mirrored", &mirrored);
+}
+
+#[test]
+fn a_disk_needs_more_than_n_hosts() {
+    let cluster = Cluster::with(|spec| spec.hosts = 2);
+    cluster.terminate(Node::Host(1)).unwrap();
+    cluster.ok("forget host-1");
+    assert!(cluster.fails("disk create vm --size 1MiB").contains("2 hosts"));
+    cluster.start(Node::Host(1)).unwrap();
+    cluster.ok("disk create vm --size 1MiB");
+    tool("nbdinfo").arg(cluster.uri(1, "vm")).succeeds();
+}

@@ -1,0 +1,157 @@
+//! What hosts rely on etcd for, against the real server.
+
+use crate::harness::{Cluster, PATIENCE};
+use blockpool_block::{DiskId, HostId, Incarnation, Member, SessionId};
+use blockpool_cluster::etcd::{Etcd, EtcdError, LiveHost, Membership};
+use blockpool_host::Export;
+use blockpool_lab::cluster::Node;
+use blockpool_log::{Epoch, EtcdOp, EtcdReply, Record, Revised, Revision};
+use futures::future::join_all;
+use std::collections::BTreeSet;
+
+async fn open(etcd: &Etcd, name: &str) -> Revised {
+    let Some(Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("{name} should be a disk") };
+    *disk
+}
+
+async fn swap(etcd: &Etcd, from: &Revised, epoch: u32) -> Revised {
+    let record = Box::new(Record { epoch: Epoch(epoch), ..from.record.clone() });
+    match etcd.execute(EtcdOp::Swap { expected: from.revision, record }).await {
+        EtcdReply::Record(after) => *after,
+        other => panic!("a swap gave {other:?}"),
+    }
+}
+
+async fn start(etcd: &Etcd, name: &str) -> (Incarnation, Membership) {
+    let address = "127.0.0.1:1".parse().unwrap();
+    let id = etcd.register(name, name, address, 1).await.unwrap();
+    let member = Member { id, domain: name.into(), memory_bytes: 1 << 30, leaving: false };
+    (id, etcd.join(LiveHost { member, name: name.into(), address }))
+}
+
+async fn sees(watcher: &Membership, what: &str, holds: impl Fn(&[LiveHost]) -> bool) {
+    let mut members = watcher.members();
+    let seen = tokio::time::timeout(PATIENCE, members.wait_for(|members| holds(members))).await;
+    assert!(seen.is_ok_and(|seen| seen.is_ok()), "gave up waiting until {what}");
+}
+
+fn has(members: &[LiveHost], host: Incarnation) -> bool {
+    members.iter().any(|live| live.member.id == host)
+}
+
+#[tokio::test]
+async fn of_many_swaps_from_one_revision_one_wins_and_all_learn_which() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    let etcd = cluster.connect_etcd().await;
+    let before = open(&etcd, "vm").await;
+    let answers = join_all((1..=20).map(|epoch| swap(&etcd, &before, epoch))).await;
+    let after = open(&etcd, "vm").await;
+    assert!(after.revision > before.revision && answers.iter().all(|answer| *answer == after));
+
+    let stranger = Box::new(Record { id: DiskId(7), ..after.record });
+    let create = etcd.execute(EtcdOp::Swap { expected: Revision(0), record: stranger }).await;
+    assert!(matches!(create, EtcdReply::Missing));
+    assert!(matches!(etcd.execute(EtcdOp::Read { disk: DiskId(7) }).await, EtcdReply::Missing));
+}
+
+#[tokio::test]
+async fn a_deleted_disk_leaves_a_tombstone_and_its_name_to_a_new_one() {
+    let cluster = Cluster::start();
+    let etcd = cluster.connect_etcd().await;
+    cluster.ok("disk create vm --size 1MiB");
+    let old = open(&etcd, "vm").await;
+    cluster.ok("disk delete vm");
+    assert!(etcd.lookup("vm").await.unwrap().is_none());
+    cluster.ok("disk create vm --size 1MiB");
+    assert_ne!(open(&etcd, "vm").await.record.id, old.record.id);
+    assert!(swap(&etcd, &old, 1).await.record.deleted);
+}
+
+#[tokio::test]
+async fn sessions_are_listed_by_incarnation_until_they_are_forgotten() {
+    let cluster = Cluster::start();
+    let etcd = cluster.connect_etcd().await;
+    // More than one transaction holds, and with numbers that are prefixes of each other.
+    let hosts: Vec<Incarnation> = (1..=150).map(|run| Incarnation { host: HostId(900), run }).collect();
+    for (host, session) in hosts.iter().copied().zip((0..).map(SessionId)) {
+        assert!(matches!(etcd.execute(EtcdOp::RecordSession { host, session }).await, EtcdReply::Done));
+    }
+    let list = async |hosts: &[Incarnation]| match etcd.execute(EtcdOp::ListSessions { hosts: hosts.to_vec() }).await {
+        EtcdReply::Sessions(sessions) => sessions,
+        other => panic!("a listing gave {other:?}"),
+    };
+    assert_eq!(list(&hosts[..1]).await, [(hosts[0], SessionId(0))]);
+    etcd.execute(EtcdOp::ForgetSession { host: hosts[0], session: SessionId(0) }).await;
+    assert_eq!(list(&hosts[..1]).await, []);
+    assert_eq!(list(&hosts).await.len(), 149);
+}
+
+#[tokio::test]
+async fn requests_get_past_any_one_silent_or_dead_member_of_etcd() {
+    let cluster = Cluster::with(|spec| spec.etcd_members = 3);
+    cluster.ok("disk create vm --size 1MiB");
+    let etcd = cluster.connect_etcd().await;
+    let mut disk = open(&etcd, "vm").await;
+    for member in 0..3 {
+        cluster.pause(Node::Etcd(member));
+        disk = swap(&etcd, &disk, member as u32).await;
+        cluster.resume(Node::Etcd(member));
+    }
+    for member in 0..3 {
+        cluster.kill(Node::Etcd(member)).unwrap();
+        disk = swap(&etcd, &disk, 10 + member as u32).await;
+        cluster.start(Node::Etcd(member)).unwrap();
+    }
+    assert_eq!(open(&etcd, "vm").await.record.epoch, Epoch(12));
+    let (me, watcher) = start(&etcd, "watcher").await;
+    sees(&watcher, "every host is a member", |members| members.len() == 4 && has(members, me)).await;
+}
+
+#[tokio::test]
+async fn a_paused_host_expires_and_rejoins_as_the_same_incarnation() {
+    let cluster = Cluster::start();
+    let etcd = cluster.connect_etcd().await;
+    let paused = etcd.hosts().await.unwrap().into_iter().find(|host| host.entry.name == "host-1").unwrap().entry.id;
+    let (_, watcher) = start(&etcd, "watcher").await;
+    sees(&watcher, "it is a member", |members| has(members, paused)).await;
+    cluster.pause(Node::Host(1));
+    sees(&watcher, "it has expired", |members| !has(members, paused)).await;
+    cluster.resume(Node::Host(1));
+    sees(&watcher, "it is back", |members| has(members, paused)).await;
+}
+
+#[tokio::test]
+async fn a_new_incarnation_replaces_a_running_one_for_good() {
+    let cluster = Cluster::start();
+    let etcd = cluster.connect_etcd().await;
+    let (old, old_membership) = start(&etcd, "twin").await;
+    sees(&old_membership, "the first has joined", |members| has(members, old)).await;
+    let (new, new_membership) = start(&etcd, "twin").await;
+    assert!(new.host == old.host && new.run > old.run);
+    assert!(!has(&etcd.members().await.unwrap(), old));
+    sees(&old_membership, "the first sees the second", |members| has(members, new) && !has(members, old)).await;
+
+    old_membership.set_leaving();
+    old_membership.leave().await;
+    new_membership.set_leaving();
+    let is_leaving = |live: &LiveHost| live.member.id == new && live.member.leaving;
+    sees(&new_membership, "the second is leaving", |members| members.iter().any(is_leaving)).await;
+    new_membership.leave().await;
+    assert!(etcd.members().await.unwrap().iter().all(|live| live.name != "twin"));
+}
+
+#[tokio::test]
+async fn hosts_that_start_at_once_get_numbers_of_their_own_and_must_agree_on_n() {
+    let cluster = Cluster::start();
+    let etcd = cluster.connect_etcd().await;
+    let address = "127.0.0.1:1".parse().unwrap();
+    let register = async |index| etcd.register(&format!("new-{index}"), "rack", address, 1).await.unwrap().host;
+    assert_eq!(join_all((0..200).map(register)).await.into_iter().collect::<BTreeSet<_>>().len(), 200);
+
+    let refusal = etcd.register("odd", "rack", address, 2).await;
+    assert!(matches!(refusal, Err(EtcdError::ReplicasDiffer { mine: 2, agreed: 1 })), "{refusal:?}");
+    (0..3).for_each(|host| drop(cluster.terminate(Node::Host(host)).unwrap()));
+    etcd.register("odd", "rack", address, 2).await.unwrap();
+    assert_eq!(etcd.replicas().await.unwrap(), Some(2));
+}

@@ -1,0 +1,85 @@
+//! A backup of etcd is older than what hosts have done since, so it must not be believed (R8).
+
+use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, tool, wait_until};
+use blockpool_lab::cluster::Node;
+
+const ETCD: Node = Node::Etcd(0);
+
+/// Saves a snapshot, and gives the command that restores it, less the token.
+fn back_up(cluster: &Cluster) -> std::process::Command {
+    let snapshot = cluster.path("snapshot.db");
+    cluster.etcdctl().args(["snapshot", "save", &snapshot]).succeeds();
+    let members = cluster.etcdctl().args(["member", "list"]).succeeds();
+    let peer_url = members.split(", ").nth(3).unwrap();
+    let mut restore = tool("etcdctl");
+    restore.args(["snapshot", "restore", &snapshot, "--name=etcd-0", "--initial-advertise-peer-urls", peer_url]);
+    restore
+        .arg(format!("--initial-cluster=etcd-0={peer_url}"))
+        .arg("--data-dir")
+        .arg(cluster.dir().join("etcd/etcd-0"));
+    restore
+}
+
+fn restore(cluster: &Cluster, mut command: std::process::Command, token: &str) {
+    cluster.kill(ETCD).unwrap();
+    std::fs::remove_dir_all(cluster.dir().join("etcd/etcd-0")).unwrap();
+    command.args(["--initial-cluster-token", token]).succeeds();
+    cluster.start(ETCD).unwrap();
+}
+
+fn cluster_id(cluster: &Cluster) -> serde_json::Value {
+    let status = cluster.etcdctl().args(["get", "nothing", "--write-out=json"]).succeeds();
+    serde_json::from_str::<serde_json::Value>(&status).unwrap()["header"]["cluster_id"].clone()
+}
+
+#[test]
+fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
+    let cluster = Cluster::start();
+    let image = random_bytes(1, 4 * MIB);
+    cluster.import("golden", &image);
+    cluster.ok("disk clone vm idle --from golden");
+    // In the backup, `vm` is clean and has never had an owner.
+    let backup = back_up(&cluster);
+    let workload = Workload::start(cluster.connect(0, "vm"), image.clone(), 2);
+    workload.goes_on();
+
+    restore(&cluster, backup, "after-the-restore");
+    cluster.wait_for_state("vm", "waiting");
+    assert_eq!(cluster.disk("idle")["state"], "waiting");
+    assert!(cluster.fails("drain").contains("restored"));
+    assert!(cluster.fails("disk write-through vm on").contains("restored"));
+    assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("host-0"));
+    // To a running host, etcd is only down: its disks work, and it takes none that it doesn't have.
+    workload.goes_on();
+    assert!(tool("nbdinfo").arg(cluster.uri(1, "vm")).start().finish().stderr.contains("vm"));
+
+    let content = workload.stop();
+    wait_until("all is destaged", || cluster.metrics(0).sum("blockpool_dirty_bytes") == 0.0);
+    (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+    (0..3).for_each(|host| cluster.start(Node::Host(host)).unwrap());
+    assert!(!tool("nbdinfo").arg(cluster.uri(1, "vm")).start().finish().status.success());
+    assert_eq!(cluster.content(&cluster.uri(1, "golden")), image);
+
+    cluster.ok("disk reopen vm --accept-data-loss");
+    cluster.assert_holds(1, "vm", &content);
+    assert_eq!(cluster.disk("idle")["state"], "waiting");
+    cluster.ok("disk reopen --all --accept-data-loss");
+    cluster.assert_holds(2, "idle", &image);
+}
+
+#[tokio::test]
+async fn a_restore_that_keeps_the_cluster_id_is_caught_by_a_process_that_has_seen_later_revisions() {
+    let cluster = Cluster::start();
+    let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", cluster.pid(ETCD))).unwrap();
+    let token = arguments.split('\0').find_map(|argument| argument.strip_prefix("--initial-cluster-token=")).unwrap();
+    cluster.ok("disk create vm --size 1MiB");
+    let (backup, id) = (back_up(&cluster), cluster_id(&cluster));
+    (0..50).for_each(|index| drop(cluster.ok(&format!("disk create later-{index} --size 1MiB"))));
+    let witness = cluster.connect_etcd().await;
+    witness.lookup("vm").await.unwrap();
+
+    restore(&cluster, backup, token);
+    assert_eq!(cluster_id(&cluster), id);
+    assert!(witness.lookup("vm").await.is_err());
+    assert_eq!(cluster.disk("vm")["state"], "waiting");
+}
