@@ -4,6 +4,8 @@ mod array;
 mod content;
 mod eviction;
 mod ids;
+#[cfg(debug_assertions)]
+pub mod planted;
 mod random;
 mod store;
 mod table;
@@ -20,3 +22,21 @@ pub use time::Time;
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// See [`Map`].
 pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// Whether the simulator has planted this bug. Always `false` in a release build, which lacks the means to plant one.
+#[cfg(debug_assertions)]
+#[macro_export]
+macro_rules! planted {
+    ($bug:ident) => {
+        $crate::planted::is_planted($crate::planted::Bug::$bug)
+    };
+}
+
+/// Whether the simulator has planted this bug. Always `false` in a release build, which lacks the means to plant one.
+#[cfg(not(debug_assertions))]
+#[macro_export]
+macro_rules! planted {
+    ($bug:ident) => {
+        false
+    };
+}

@@ -83,8 +83,11 @@ impl Peers {
 
     /// It doesn't answer, or is about to stop.
     pub fn is_failing(&self, host: Incarnation) -> bool {
-        self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS)
-            || self.members.get(&host).is_some_and(|member| member.leaving)
+        self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS) || self.is_leaving(host)
+    }
+
+    pub fn is_leaving(&self, host: Incarnation) -> bool {
+        self.members.get(&host).is_some_and(|member| member.leaving)
     }
 
     pub fn has_no_room(&mut self, now: Time, host: Incarnation) {

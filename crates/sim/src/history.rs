@@ -23,11 +23,21 @@ struct Version {
     effective_by: Moment,
     /// It was not yet overwritten at this moment.
     in_force_at: Moment,
+    is_acknowledged: bool,
     /// It was acknowledged or read.
     took_effect: bool,
 }
 
 impl Version {
+    fn new(value: Value, life: Life, sent: Moment) -> Version {
+        let (effective_by, in_force_at) = (Moment::MAX, sent);
+        Version { value, life, sent, effective_by, in_force_at, is_acknowledged: false, took_effect: false }
+    }
+
+    fn acknowledged(self, now: Moment) -> Version {
+        Version { is_acknowledged: true, ..self.read_between(0, now) }
+    }
+
     fn precedes(&self, other: &Version) -> bool {
         self.effective_by < other.in_force_at || self.life < other.life
     }
@@ -47,12 +57,11 @@ pub struct History {
 impl History {
     /// Cells that are given no first value hold zeros for ever.
     pub fn begin_with(&mut self, cell: Cell, value: Value) {
-        let first = Version { value, life: 0, sent: 0, effective_by: 0, in_force_at: 0, took_effect: true };
-        self.cells.insert(cell, vec![first]);
+        self.cells.insert(cell, vec![Version::new(value, 0, 0).acknowledged(0)]);
     }
 
     pub fn write(&mut self, cell: Cell, value: Value, life: Life, sent: Moment) {
-        let version = Version { value, life, sent, effective_by: Moment::MAX, in_force_at: sent, took_effect: false };
+        let version = Version::new(value, life, sent);
         self.cells.get_mut(&cell).expect("guests write only cells with a first value").push(version);
     }
 
@@ -64,7 +73,7 @@ impl History {
             }
         }
         for version in self.cells.get_mut(&cell).into_iter().flatten().filter(|version| version.sent == sent) {
-            *version = version.read_between(0, now);
+            *version = version.acknowledged(now);
         }
     }
 
@@ -103,12 +112,14 @@ impl History {
     /// After the operator accepts a loss, each cell may settle on any value that it had since the last drain (R8).
     pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
         for versions in self.cells.values_mut() {
-            let kept: Vec<usize> = sources(versions, drained, now, |_| true).collect();
-            let loosen = |version: Version| match version.effective_by {
-                Moment::MAX => version,
-                _ => Version { life: 0, effective_by: now, in_force_at: 0, took_effect: false, ..version },
+            let possible: Vec<usize> = sources(versions, drained, now, |_| true).collect();
+            let loosen = |(index, version): (usize, &Version)| {
+                let forgotten = Version { effective_by: Moment::MAX, in_force_at: 0, took_effect: false, ..*version };
+                let is_open = !version.is_acknowledged && version.life >= self.latest_acknowledged_life;
+                let settled = possible.contains(&index).then_some(Version { life: 0, effective_by: now, ..forgotten });
+                if is_open { Some(forgotten) } else { settled }
             };
-            *versions = kept.into_iter().map(|index| loosen(versions[index])).collect();
+            *versions = versions.iter().enumerate().filter_map(loosen).collect();
         }
     }
 }

@@ -163,8 +163,11 @@ impl Owner {
         } else if self.last_stamp == Some(view.known().revision) {
             // The peers of an abandoned candidate can let it go only at a later revision (R4).
             view.propose(|_| ());
+        } else if is_failing && !self.uncommitted.is_empty() && keeps_a_leaver(cx, view.record()) {
+            // They can neither commit nor be abandoned, but a takeover may destage them.
+            view.propose(|record| record.raise_epoch(Some(cx.me)));
         } else if cx.leaving {
-            self.leave(cx, view, is_failing);
+            self.ask_adoption(cx, view);
         }
     }
 
@@ -179,11 +182,8 @@ impl Owner {
     }
 
     /// Destage runs meanwhile, and whichever ends first lets the host go.
-    fn leave(&mut self, cx: &mut Context, view: &mut View, is_failing: bool) {
-        if is_failing && !self.uncommitted.is_empty() {
-            // They can neither commit nor be abandoned, but a takeover may destage them.
-            view.propose(|record| record.raise_epoch(Some(cx.me)));
-        } else if cx.now >= self.ask_adoption_at
+    fn ask_adoption(&mut self, cx: &mut Context, view: &View) {
+        if cx.now >= self.ask_adoption_at
             && let Some(peer) = self.peers().iter().find(|peer| !cx.peers.is_failing(**peer))
         {
             cx.calls.send(*peer, Message::Adopt(Box::new(view.known().clone())));
@@ -226,4 +226,9 @@ impl Owner {
             writes.chain(&mut stream.copies).for_each(|batch| Stream::resend_if_lost(&stream.segment, cx, head, batch));
         }
     }
+}
+
+/// Whether a host that wants to stop has to wait for these segments.
+fn keeps_a_leaver(cx: &Context, record: &Record) -> bool {
+    cx.leaving || record.segments.iter().flat_map(|segment| &segment.peers).any(|peer| cx.peers.is_leaving(*peer))
 }

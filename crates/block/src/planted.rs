@@ -1,0 +1,43 @@
+//! Bugs planted on purpose, so that a test can show that the simulator finds them (docs/design.md has the rules).
+//! This module exists only in builds with debug assertions. In a release build `planted!` is plain `false`.
+
+use std::cell::Cell;
+
+macro_rules! bugs {
+    ($($rule:literal: $($bug:ident),+;)+) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug { $($($bug,)+)+ }
+
+        /// Each with the number of the rule that it breaks.
+        pub const BUGS: &[(u32, Bug)] = &[$($(($rule, Bug::$bug),)+)+];
+    };
+}
+
+bugs! {
+    1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted, MergeOntoStaleBase;
+    2: PeerKeepsLastArrived, MarkPastUncommitted, MarkPastOverwritten;
+    3: DropBeforeCopy, DropSomeSegments, NoResendToNewPeers;
+    4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
+    5: CleanAssumedFailed, AppendAssumedDone;
+    6: NoFlush, RewriteWithoutFence, PassSpansSessions;
+    7: NoFence, FenceLastOwnerOnly, HandoverNeverFences, OwnWritesOutstanding, IgnoreMarks, SwapBeforeCopy,
+        ServeBeforeSwap, SealSkipsLease;
+    8: SealLastSegmentOnly, GiveUpSealing;
+    9: NoLease, LeaseFromOnePeer, LeaseFromAnswer, DrainWithoutRead;
+    10: GhostsMayWrite, FirstWriteNotCounted, HungUpWritesStay;
+    11: MapsSurviveTakeover, StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty;
+    12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
+}
+
+thread_local! {
+    static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+}
+
+/// For the hosts that this thread drives.
+pub fn plant(bug: Bug) {
+    PLANTED.set(Some(bug));
+}
+
+pub fn is_planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
