@@ -14,12 +14,12 @@ macro_rules! bugs {
 }
 
 bugs! {
-    1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted, MergeOntoStaleBase;
-    2: PeerKeepsLastArrived, MarkPastUncommitted, MarkPastOverwritten;
-    3: DropBeforeCopy, DropSomeSegments, NoResendToNewPeers;
+    1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted;
+    2: PeerKeepsLastArrived, MarkBeforeDestage, MarkPastOverwritten;
+    3: DropWithoutCopy, DropSomeSegments, OldPeersCount;
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
-    5: CleanAssumedFailed, AppendAssumedDone;
-    6: NoFlush, RewriteWithoutFence, PassSpansSessions;
+    5: SwapAssumedFailed, AppendAssumedDone;
+    6: NoFlush, RewriteWithoutFence, FailedWriteCounts;
     7: NoFence, FenceLastOwnerOnly, HandoverNeverFences, OwnWritesOutstanding, IgnoreMarks, SwapBeforeCopy,
         ServeBeforeSwap, SealSkipsLease;
     8: SealLastSegmentOnly, GiveUpSealing;

@@ -58,7 +58,8 @@ impl Entries {
 
     /// Ignores a version that is no longer needed, so entries may come late, twice or out of order.
     pub fn insert(&mut self, Entry { addr, version, block }: Entry) {
-        let is_old = version <= self.watermark || self.get(addr).is_some_and(|(held, _)| held >= version);
+        let is_replaced = self.get(addr).is_some_and(|(held, _)| held >= version) && !planted!(PeerKeepsLastArrived);
+        let is_old = version <= self.watermark || is_replaced;
         if is_old || self.by_version.contains_key(&version) {
             return;
         }

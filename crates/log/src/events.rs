@@ -66,7 +66,7 @@ impl Log {
                 self.holder.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
             }
             Message::HeartbeatReply { asked_at, credit, leased, refused } => {
-                let asked_at = asked_at.min(self.cx.now);
+                let asked_at = if planted!(LeaseFromAnswer) { self.cx.now } else { asked_at.min(self.cx.now) };
                 self.cx.peers.heartbeat_answered(from, asked_at);
                 self.credit_granted(from, credit);
                 for (disk, segment) in leased {

@@ -4,6 +4,10 @@
 //! A host plays up to three parts for a disk. `disk` has its clients and decides when to take it over, `takeover`
 //! and then `owner` serve it, and `holder` mirrors it for another host.
 
+// In a release build every `planted!` is plain `false`.
+#[macro_use(planted)]
+extern crate blockpool_block;
+
 pub mod bitmap;
 mod calls;
 mod client;

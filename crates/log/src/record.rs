@@ -54,7 +54,7 @@ impl FirstWrites {
     /// Whether no other host has been counted since a handshake that saw this count.
     pub fn allows(&self, host: Incarnation, count_at_handshake: u64) -> bool {
         let by_another = if self.last_host == Some(host) { self.count_before_host } else { self.count };
-        by_another <= count_at_handshake
+        by_another <= count_at_handshake || planted!(GhostsMayWrite)
     }
 
     pub(crate) fn add(&mut self, host: Incarnation) {

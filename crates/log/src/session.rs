@@ -61,7 +61,7 @@ impl Session {
     /// Fences the session, if it is still the present one, and then opens another.
     pub fn give_up(&mut self, session: SessionId) {
         if self.state == State::Usable(session) {
-            self.state = State::Fencing(session);
+            self.state = if planted!(RewriteWithoutFence) { State::None } else { State::Fencing(session) };
         }
     }
 
@@ -101,6 +101,9 @@ impl Session {
     pub fn handle_array(&mut self, result: ArrayResult) {
         self.calling = false;
         match (self.state, result) {
+            (State::None, Ok(ArrayReply::Session(session))) if planted!(SessionNotRecorded) => {
+                self.state = State::Usable(session)
+            }
             (State::None, Ok(ArrayReply::Session(session))) => self.state = State::Recording(session),
             (State::Fencing(session), Ok(_)) => {
                 self.unknown.clear();

@@ -80,7 +80,7 @@ impl Log {
     }
 
     pub(crate) fn try_to_leave(&mut self) {
-        if self.holder.is_needed() || !self.disks.values().all(Disk::is_dispensable) {
+        if self.holder.is_needed() && !planted!(LeaveWhileNeeded) || !self.disks.values().all(Disk::is_dispensable) {
             self.cx.session.stay_open();
         } else if self.cx.session.close() && !std::mem::replace(&mut self.has_left, true) {
             self.cx.calls.output(Output::Left);

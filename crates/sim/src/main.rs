@@ -24,6 +24,17 @@ enum Command {
     },
     /// Prints all that happens in one seed.
     Replay { seed: u64 },
+    /// Plants each known bug in turn, and says how soon it is found.
+    #[cfg(debug_assertions)]
+    Planted {
+        #[arg(long, default_value_t = 100_000)]
+        seeds: u64,
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Go on until this many seeds have failed.
+        #[arg(long, default_value_t = 1)]
+        enough: usize,
+    },
     /// Shows how each host's costs grow with the size of the cluster.
     Scale {
         #[arg(default_values_t = [16, 120, 1000])]
@@ -37,13 +48,14 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Search { seeds, first, threads, enough } => search(first..first + seeds, threads, enough),
         Command::Replay { seed } => replay(seed),
+        #[cfg(debug_assertions)]
+        Command::Planted { seeds, threads, enough } => planted(seeds, threads, enough),
         Command::Scale { hosts, seed } => scale(&hosts, seed).inspect_err(|why| eprintln!("{why}")).is_ok(),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) -> bool {
-    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let began = Instant::now();
     let findings = blockpool_sim::search(seeds, threads, enough, || ());
     for failure in &findings.failures {
@@ -58,6 +70,20 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
         began.elapsed()
     );
     findings.failures.is_empty()
+}
+
+#[cfg(debug_assertions)]
+fn planted(seeds: u64, threads: Option<usize>, enough: usize) -> bool {
+    use blockpool_block::planted::{BUGS, plant};
+    println!("| Rule | Bug | Seeds that fail | First | What it shows |\n|---|---|--:|--:|---|");
+    let is_found = |&&(rule, bug): &&(u32, _)| {
+        let findings = blockpool_sim::search(0..seeds, threads, enough, || plant(bug));
+        let (seed, why) = findings.failures.first().map_or((0, "NOT FOUND"), |first| (first.seed, &first.why));
+        let kind = why.split(':').next().unwrap_or_default();
+        println!("| R{rule} | {bug:?} | {} of {} | {seed} | {kind} |", findings.failures.len(), findings.seeds);
+        !findings.failures.is_empty()
+    };
+    BUGS.iter().filter(is_found).count() == BUGS.len()
 }
 
 fn replay(seed: u64) -> bool {

@@ -32,7 +32,7 @@ impl Disk {
         self.drains.retain_mut(|drain| {
             let result = match (&self.role, record.owner) {
                 _ if record.deleted => Err(DrainError::Deleted),
-                _ if !self.view.has_read(drain.ticket) => return true,
+                _ if !self.view.has_read(drain.ticket) && !planted!(DrainWithoutRead) => return true,
                 _ if record.is_clean() => Ok(()),
                 (Role::Owner(owner), _) if !record.is_recovering() => {
                     if !owner.has_flushed(*drain.through.get_or_insert(owner.committed())) {

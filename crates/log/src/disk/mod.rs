@@ -126,7 +126,8 @@ impl Disk {
         let (stopped, reads) = owner.stop(cx, &mut self.writes);
         self.reads.extend(reads.into_iter().map(|read| (read, None)));
         // One that never got to serve was no writer, and must not displace the log of an earlier ownership.
-        self.view.record().writer.is_some_and(|writer| writer.epoch == stopped.epoch).then_some(stopped)
+        let is_writer = self.view.record().writer.is_some_and(|writer| writer.epoch == stopped.epoch);
+        (is_writer && !planted!(WriterLetsGo)).then_some(stopped)
     }
 
     /// Asks this host to take the disk over, unless somebody does so first.
@@ -201,7 +202,7 @@ impl Disk {
             Role::Recovering(_) => {}
             Role::Owner(owner) => {
                 owner.step_segments(cx, &mut self.view, demand);
-                if !self.view.record().is_recovering() {
+                if !self.view.record().is_recovering() || planted!(ServeBeforeSwap) {
                     if self.view.is_settled() && self.writes.need_counting() {
                         self.view.propose(|record| self.writes.count(cx.me, &mut record.first_writes));
                     }
@@ -217,7 +218,7 @@ impl Disk {
     /// R9: by a lease that holds now, or by a read of the record that began after the request came.
     fn admit_reads(&mut self, cx: &mut Context) {
         let Role::Owner(owner) = &mut self.role else { return };
-        let has_lease = owner.has_lease(cx.now);
+        let has_lease = owner.has_lease(cx.now) || planted!(NoLease);
         for _ in 0..self.reads.len() {
             let Some((read, ticket)) = self.reads.pop_front() else { break };
             if has_lease || ticket.is_some_and(|ticket| self.view.has_read(ticket)) {

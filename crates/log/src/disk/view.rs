@@ -70,7 +70,7 @@ impl View {
 
     /// Whether the owner of `epoch` may write through the session. If not, finds out.
     pub fn confirms(&mut self, session: SessionId, epoch: Epoch) -> bool {
-        let confirmed = self.confirmed == Some((session, epoch));
+        let confirmed = self.confirmed == Some((session, epoch)) || planted!(NoConfirm);
         if !confirmed && self.call.is_none() {
             self.read_again();
         }
@@ -99,6 +99,7 @@ impl View {
                 self.answered = self.begun;
                 self.confirmed = call.session.map(|session| (session, found.record.epoch));
             }
+            None if planted!(SwapAssumedFailed) => self.proposal = None,
             None => self.retry_at = now + TICK / 2,
         }
     }

@@ -66,12 +66,15 @@ impl Writes {
 
     pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64) {
         let (uncounted, unanswered) = Default::default();
-        self.connections.insert(id, Connection { count_at_handshake, counted: false, uncounted, unanswered });
+        self.connections.insert(
+            id,
+            Connection { count_at_handshake, counted: planted!(FirstWriteNotCounted), uncounted, unanswered },
+        );
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
         self.connections.remove(&id);
-        self.queue.retain(|part| part.write.connection != id);
+        self.queue.retain(|part| part.write.connection != id || planted!(HungUpWritesStay));
         self.parked.retain(|part| part.write.connection != id);
     }
 

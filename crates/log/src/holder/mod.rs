@@ -90,7 +90,8 @@ impl Holder {
         let segments = record.segments.iter().map(|segment| segment.id).collect();
         let seen = Seen { revision: *revision, epoch: record.epoch, segments };
         if let Some(held) = self.held.get_mut(&record.id) {
-            held.mirrors.retain(|segment, mirror| !seen.has_dropped(*segment, mirror.stamp));
+            let stamp = |mirror: &Mirror| if planted!(PeerTrustsAnyRecord) { Revision(0) } else { mirror.stamp };
+            held.mirrors.retain(|segment, mirror| !seen.has_dropped(*segment, stamp(mirror)));
             held.stopped.take_if(|log| record.deleted || record.writer.is_none_or(|writer| writer.epoch != log.epoch));
             if held.mirrors.is_empty() && held.stopped.is_none() {
                 self.held.remove(&record.id);
@@ -102,7 +103,8 @@ impl Holder {
 
     /// The segment's log, begun if need be and trimmed to the watermark. None if it takes nothing more.
     fn mirror(&mut self, now: Time, owner: Incarnation, head: SegmentHead) -> Option<&mut Mirror> {
-        let seen = self.seen.get(&head.disk);
+        let seen =
+            self.seen.get(&head.disk).filter(|_| !planted!(SealDiesWithLog) || self.held.contains_key(&head.disk));
         if seen.is_some_and(|seen| seen.epoch > head.segment.epoch || seen.has_dropped(head.segment, head.stamp)) {
             return None;
         }
@@ -164,7 +166,7 @@ impl Holder {
         let mut page = match source {
             Source::Segment(segment) if !seen.segments.contains(&segment) => return SealReply::Refused,
             Source::Segment(segment) => match held.and_then(|held| held.mirrors.get(&segment)) {
-                Some(mirror) if cx.now < mirror.lease_until => {
+                Some(mirror) if cx.now < mirror.lease_until && !planted!(SealSkipsLease) => {
                     return SealReply::AskAgainIn(mirror.lease_until.since(cx.now));
                 }
                 Some(mirror) => pages::page(&mirror.entries, None, cursor),
@@ -180,12 +182,13 @@ impl Holder {
                 page
             }
         };
-        page.quiet = quiet;
+        page.quiet = quiet || planted!(HandoverNeverFences);
         SealReply::Page(Box::new(page))
     }
 
     /// Silence means that a log has been dropped from the record, or that its owner is gone. The record tells which.
     pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
+        self.held.retain(|_, held| !(planted!(PeerLetsGo) && held.is_silent(cx.now)));
         for (&disk, held) in &mut self.held {
             if !held.reading && held.is_silent(cx.now) && (members_changed || cx.now >= held.read_at) {
                 cx.calls.etcd(Caller::Holder(disk), EtcdOp::Read { disk });

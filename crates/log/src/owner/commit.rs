@@ -68,6 +68,9 @@ impl Owner {
     }
 
     fn commit(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes) {
+        if planted!(CommitOutOfOrder) {
+            self.uncommitted.make_contiguous().sort_by_key(|numbered| !numbered.batch.is_held_by_all());
+        }
         while let Some(mut numbered) = self.uncommitted.pop_front_if(|numbered| numbered.batch.is_held_by_all()) {
             let must_wait = record.write_through || !self.unflushed.is_empty();
             let entries = &mut numbered.batch.entries;

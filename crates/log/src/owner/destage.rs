@@ -112,7 +112,7 @@ impl Owner {
         });
         let (awaited, sent) = Default::default();
         let mut pass = Pass { session, stage: Stage::Write, awaited, unsent, sent, committed: self.committed };
-        if let Some(origin) = record.origin.as_ref().filter(|_| !is_marked) {
+        if let Some(origin) = record.origin.as_ref().filter(|_| !is_marked && !planted!(NoBitmap)) {
             // It marks all that is dirty, so the passes over the rest of a backlog need no write of their own. And a
             // gap is shorter than a region, so it lies in the regions of the blocks around it.
             let slot = self.maps.diverged.encode(record.id);
@@ -152,14 +152,18 @@ impl Owner {
 
     pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, succeeded: bool) {
         let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
-        if !succeeded {
+        if !succeeded && !planted!(FailedWriteCounts) {
             self.destage.backoff = (self.destage.backoff * 2).clamp(TICK / 2, LONGEST_BACKOFF);
             self.destage.retry_at = cx.now + self.destage.backoff;
             return;
         }
         pass.stage = match std::mem::replace(&mut pass.stage, Stage::Write) {
             Stage::WriteBitmap(marked) => {
-                pass.flush(cx, record, METADATA_VOLUME.into());
+                pass.flush(
+                    cx,
+                    record,
+                    if planted!(BitmapNotFlushed) { record.volume.clone() } else { METADATA_VOLUME.into() },
+                );
                 Stage::FlushBitmap(marked)
             }
             Stage::FlushBitmap(marked) => {
@@ -167,6 +171,9 @@ impl Owner {
                 Stage::Write
             }
             Stage::Write if pass.awaited.is_empty() && pass.unsent.is_empty() => {
+                if planted!(NoFlush) {
+                    return self.end_pass(cx, pass);
+                }
                 pass.flush(cx, record, record.volume.clone());
                 Stage::Flush
             }
@@ -180,7 +187,8 @@ impl Owner {
         self.destage.backoff = Duration::ZERO;
         cx.stats.blocks_destaged += pass.sent.len() as u64;
         for (addr, version) in pass.sent {
-            let is_overwritten = self.log.get(addr).is_some_and(|(newest, _)| newest > version);
+            let is_overwritten =
+                self.log.get(addr).is_some_and(|(newest, _)| newest > version) && !planted!(MarkPastOverwritten);
             self.dirty.flushed(addr, is_overwritten.then(|| pass.committed.next()));
         }
         let mut clean = Vec::new();

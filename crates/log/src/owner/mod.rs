@@ -123,7 +123,7 @@ impl Owner {
     /// The newest numbered content of a block, if it is above the watermark or its write is unanswered.
     fn newest(&self, addr: BlockAddr) -> Option<&Block> {
         let unanswered = self.unflushed.iter().chain(&self.uncommitted).rev().find_map(|numbered| numbered.get(addr));
-        unanswered.or_else(|| self.log.get(addr).map(|(_, block)| block))
+        unanswered.filter(|_| !planted!(MergeOntoCommitted)).or_else(|| self.log.get(addr).map(|(_, block)| block))
     }
 
     /// Gives back the reads and writes that have no answer yet, and leaves the log for the next owner.

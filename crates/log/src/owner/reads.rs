@@ -139,7 +139,7 @@ impl Owner {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == spoiled.len() => {
                 cx.stats.blocks_from_array += blocks.len() as u64;
                 for ((addr, block), spoiled) in range.zip(&blocks).zip(spoiled) {
-                    if !spoiled {
+                    if !spoiled || planted!(StaleReadEntersMap) {
                         self.maps.own.insert(addr, block.fingerprint());
                     }
                     open.set(addr, block.clone());

@@ -29,7 +29,8 @@ impl Owner {
     }
 
     fn head_of(&self, segment: &Segment) -> SegmentHead {
-        SegmentHead { disk: self.disk, segment: segment.id, stamp: segment.stamp, watermark: self.log.watermark() }
+        let watermark = if planted!(MarkBeforeDestage) { self.committed } else { self.log.watermark() };
+        SegmentHead { disk: self.disk, segment: segment.id, stamp: segment.stamp, watermark }
     }
 
     /// What each peer's heartbeat says of this disk.
@@ -129,7 +130,8 @@ impl Owner {
         if last.map(|segment| segment.id) == self.stream.as_ref().map(|stream| stream.segment.id) {
             return;
         }
-        self.stream = last.map(|segment| Stream::new(cx, segment.clone(), self.committed));
+        let through = if planted!(DropWithoutCopy) { self.log.watermark() } else { self.committed };
+        self.stream = last.map(|segment| Stream::new(cx, segment.clone(), through));
         if let (Some(head), Some(stream)) = (self.head(), &self.stream) {
             for numbered in &mut self.uncommitted {
                 stream.send(cx, head, &mut numbered.batch, |_, _| false);
@@ -152,6 +154,9 @@ impl Owner {
                 tracing::info!(disk = %view.record().volume, from = ?self.peers(), to = ?segment.peers, "replacing peers");
                 cx.stats.peers_replaced += 1;
             }
+            if planted!(AppendAssumedDone) {
+                self.stream = Some(Stream::new(cx, segment.clone(), self.committed));
+            }
             view.propose(|record| record.segments.push(segment));
         } else if self.candidate.is_some() {
             // Any other change would void its stamp.
@@ -159,7 +164,8 @@ impl Owner {
             self.stream = None;
             view.propose(|record| record.segments.clear());
         } else if view.record().segments.len() > 1 && self.stream.as_ref().is_some_and(Stream::is_copied) {
-            view.propose(|record| drop(record.segments.drain(..record.segments.len() - 1)));
+            let first = usize::from(planted!(DropSomeSegments) && view.record().segments.len() > 2);
+            view.propose(|record| drop(record.segments.drain(first..record.segments.len() - 1)));
         } else if self.last_stamp == Some(view.known().revision) {
             // The peers of an abandoned candidate can let it go only at a later revision (R4).
             view.propose(|_| ());

@@ -35,7 +35,7 @@ impl Batch {
     }
 
     pub fn is_held_by_all(&self) -> bool {
-        self.awaited == 0
+        self.awaited == 0 || planted!(CommitWithoutPeers)
     }
 }
 
@@ -48,7 +48,8 @@ impl Stream {
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
-        self.leases_until.iter().all(|until| now < *until)
+        let needed = if planted!(LeaseFromOnePeer) { 1 } else { usize::MAX };
+        self.leases_until.iter().take(needed).all(|until| now < *until)
     }
 
     /// The record may name only peers that know of it. Any other would neither take over from a dead owner nor stay
@@ -69,7 +70,7 @@ impl Stream {
     }
 
     pub fn is_copied(&self) -> bool {
-        self.to_copy.is_none() && self.copies.is_empty()
+        self.to_copy.is_none() && self.copies.is_empty() || planted!(SwapBeforeCopy)
     }
 
     /// Sends to every peer, forgetting what any peer of an earlier segment said. `is_known` guesses whether a peer
@@ -81,7 +82,8 @@ impl Stream {
         batch: &mut Batch,
         is_known: impl Fn(Incarnation, usize) -> bool,
     ) {
-        batch.awaited = (1 << self.segment.peers.len()) - 1;
+        batch.awaited =
+            if planted!(OldPeersCount) { batch.awaited } else { u64::MAX } & ((1 << self.segment.peers.len()) - 1);
         for &peer in &self.segment.peers {
             send_to(cx, peer, head, batch, |index| is_known(peer, index));
         }
@@ -111,6 +113,7 @@ impl Stream {
         let batch = write.or_else(|| self.copies.iter_mut().find(|batch| batch.number == number));
         let Some(batch) = batch.filter(|batch| batch.awaited & bit != 0) else { return };
         match outcome {
+            Outcome::Held if planted!(CommitOnOnePeer) => batch.awaited = 0,
             Outcome::Held => batch.awaited &= !bit,
             Outcome::SendWhole => send_to(cx, peer, head, batch, |_| false),
             Outcome::NoRoom => {

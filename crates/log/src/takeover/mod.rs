@@ -70,6 +70,9 @@ impl Takeover {
         let caller = Caller::Takeover(record.id);
         while self.call.is_none() && cx.now >= self.retry_at {
             match &mut self.stage {
+                Stage::Seal if planted!(GiveUpSealing) && cx.now.since(self.stage_began) > STUCK => {
+                    self.stage = Stage::ListSessions
+                }
                 Stage::Seal if !self.sealing.step(cx) => break,
                 Stage::Seal => {
                     self.maps = self.sealing.take_maps();
@@ -77,16 +80,24 @@ impl Takeover {
                 }
                 Stage::ListSessions => {
                     let needs_fence = |host: &Incarnation| *host != cx.me && Some(*host) != self.sealing.quiet_writer;
-                    let hosts: Vec<_> = record.former_owners.iter().copied().filter(needs_fence).collect();
-                    if hosts.is_empty() {
+                    let skipped =
+                        if planted!(FenceLastOwnerOnly) { record.former_owners.len().saturating_sub(1) } else { 0 };
+                    let hosts: Vec<_> =
+                        record.former_owners.iter().skip(skipped).copied().filter(needs_fence).collect();
+                    if hosts.is_empty() || planted!(NoFence) {
                         self.stage = Stage::Fence(Vec::new());
                     } else {
                         self.call = Some(cx.calls.etcd(caller, EtcdOp::ListSessions { hosts }));
                     }
                 }
                 Stage::Fence(sessions) => match sessions.last() {
-                    Some(&(_, session)) => self.call = Some(cx.calls.array(caller, ArrayOp::Fence { session })),
-                    None if cx.session.is_quiet(record.id) => {
+                    Some(&(host, session)) => {
+                        if planted!(ForgetBeforeFence) {
+                            cx.calls.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
+                        }
+                        self.call = Some(cx.calls.array(caller, ArrayOp::Fence { session }));
+                    }
+                    None if cx.session.is_quiet(record.id) || planted!(OwnWritesOutstanding) => {
                         self.unfenced.clear();
                         self.load_maps(cx, record);
                         self.stage = Stage::Flush(None);
@@ -196,7 +207,7 @@ fn maps_from_slot(record: &Record, read: ArrayResult) -> Maps {
     let mut maps = Maps::default();
     if let Some(diverged) = bitmap::decode(record.id, &slot, record.blocks()) {
         maps.diverged = diverged;
-    } else {
+    } else if !planted!(DamagedBitmapIsEmpty) {
         tracing::warn!(disk = %record.volume, "no usable diverged bitmap: the clone no longer shares its image's map");
         maps.diverged.insert_range(0..record.blocks());
     }

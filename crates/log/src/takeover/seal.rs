@@ -71,7 +71,9 @@ impl Sealing {
             writer.host == cx.me || cx.peers.is_member(writer.host) && !cx.peers.is_down(cx.now, writer.host)
         });
         let has_head_start = writer_may_answer && cx.now < self.head_start_until;
-        let has_every_segment = record.segments.iter().all(|segment| self.has(Source::Segment(segment.id)));
+        let needed = if planted!(SealLastSegmentOnly) { 1 } else { usize::MAX };
+        let has_every_segment =
+            record.segments.iter().rev().take(needed).all(|segment| self.has(Source::Segment(segment.id)));
         if self.has(Source::Writer) || has_every_segment && !has_head_start {
             return true;
         }
@@ -125,7 +127,9 @@ impl Sealing {
     fn merge(&mut self, cx: &Context, source: Source, page: Page) {
         let record = &self.record.record;
         let blocks = record.blocks();
-        self.entries.raise_watermark(page.watermark, |_, _| ());
+        if !planted!(IgnoreMarks) {
+            self.entries.raise_watermark(page.watermark, |_, _| ());
+        }
         for (addr, version, block) in page.entries {
             if addr < blocks && version.epoch < record.epoch {
                 self.entries.insert(Entry { addr, version, block: cx.store.pin(block) });
@@ -144,7 +148,8 @@ impl Sealing {
     /// The writer's maps, if this is a handover with no other takeover in between (R11).
     pub fn take_maps(&mut self) -> Option<Maps> {
         let Record { epoch, writer, .. } = self.record.record;
-        let is_unbroken = self.has(Source::Writer) && writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0);
+        let is_next = writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0) || planted!(MapsSurviveTakeover);
+        let is_unbroken = self.has(Source::Writer) && is_next;
         is_unbroken.then(|| std::mem::take(&mut self.maps))
     }
 }

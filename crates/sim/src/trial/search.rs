@@ -19,8 +19,9 @@ pub struct Findings {
     pub requests_answered: u64,
 }
 
-/// Stops early after `enough` failures. Each thread calls `prepare` first.
-pub fn search(seeds: Range<u64>, threads: usize, enough: usize, prepare: impl Fn() + Sync) -> Findings {
+/// Stops early after `enough` failures. There is a thread for each core, unless told. Each calls `prepare` first.
+pub fn search(seeds: Range<u64>, threads: Option<usize>, enough: usize, prepare: impl Fn() + Sync) -> Findings {
+    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (next, findings) = (AtomicU64::new(seeds.start), Mutex::new(Findings::default()));
     let work = || {
         prepare();
