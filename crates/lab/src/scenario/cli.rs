@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use super::{Overrides, Rival, Scenario, Setup};
+use crate::torture;
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -36,14 +37,17 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
         let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
-        let report = super::run(&Setup {
+        let setup = Setup {
             seed: self.seed.unwrap_or(usual.seed),
             dir: self.dir,
             programs: self.programs,
             settings: self.settings,
             generators: self.generators.unwrap_or(usual.generators).max(1),
             ..usual
-        })?;
-        report.publish(self.out.as_deref())
+        };
+        match self.scenario {
+            Scenario::Move | Scenario::BacklogCrash => torture::cli::run_scenario(&setup, self.out.as_deref()),
+            _ => super::run(&setup)?.publish(self.out.as_deref()),
+        }
     }
 }

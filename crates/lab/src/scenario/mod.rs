@@ -61,6 +61,10 @@ pub enum Scenario {
     StormCut,
     /// Disks with 64 MiB dirty move to another host
     Handover,
+    /// Disks hop between hosts, and back, while their blocks are overwritten and read
+    Move,
+    /// With buffers full, an owner is killed and then its successor; with N = 1, then N = 2
+    BacklogCrash,
 }
 
 /// What the desktops' disks are served by.
@@ -95,6 +99,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::StormPause => |rig: &Rig| faults::storm(rig, Fault::Pause),
         Scenario::StormCut => |rig: &Rig| faults::storm(rig, Fault::Cut),
         Scenario::Handover => faults::handover,
+        Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is played by the torture module"),
     };
     Rig::with(setup, play)
 }

@@ -59,7 +59,9 @@ impl Scale {
                 Scale { desktops: 4_000, array_iops: 5_000, sample: 64, spread_s: 60.0, ..wide }
             }
             Scenario::StormDebian => Scale { trace: Trace::Debian, sample: 4, ..small },
-            Scenario::Burst | Scenario::BurstArrayStopped => Scale { spread_s: 120.0, ..small },
+            Scenario::Burst | Scenario::BurstArrayStopped | Scenario::BacklogCrash => {
+                Scale { spread_s: 120.0, ..small }
+            }
             Scenario::BurstWide => Scale { spread_s: 120.0, ..wide },
             _ => small,
         }

@@ -1,13 +1,14 @@
 //! The `backlog-crash` scenario: with buffers full, an owner dies, and then its successor.
 
 use super::fault::Fault;
-use super::fleet::{self, Scale};
+use super::fleet;
 use super::guest::{Guest, Habits};
 use super::history::{Time, Via, seconds};
 use super::report::Report;
 use super::rig::{Rig, STUCK_AFTER, on_new_lab};
 use super::workload::Mix;
 use crate::cluster::Node;
+use crate::scenario::{Scale, Setup};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -26,10 +27,11 @@ const QUIET: Habits = Habits {
 };
 
 /// With N = 1 the successor dies once the copies are restored, and with N = 2 in the middle of its takeover.
-pub fn run_backlog_crash(dir: &Path, scale: &Scale, replicas: usize, seed: u64) -> Result<Report> {
-    on_new_lab(dir, &scale.spec(replicas), |rig, report| {
+pub fn run(dir: &Path, setup: &Setup, replicas: usize) -> Result<Report> {
+    let Setup { scale, seed, .. } = setup;
+    on_new_lab(dir, &fleet::lab_spec(setup, replicas), |rig, report| {
         report.figures = json!({"scenario": "backlog-crash", "seed": seed, "replicas": replicas, "scale": scale});
-        let guests = start_burst(rig, scale, seed)?;
+        let guests = start_burst(rig, setup)?;
         report.figures["seconds_to_fill"] = json!(await_full_buffers(rig, scale)?);
         report.episodes_with_full_buffers = 1;
 
@@ -53,8 +55,9 @@ pub fn run_backlog_crash(dir: &Path, scale: &Scale, replicas: usize, seed: u64) 
 }
 
 /// Half of the desktops, on every host, offer ten times what the array can take.
-fn start_burst(rig: &Rig, scale: &Scale, seed: u64) -> Result<Vec<Guest>> {
-    let writers = scale.desktops / 2;
+fn start_burst(rig: &Rig, setup: &Setup) -> Result<Vec<Guest>> {
+    let scale = &setup.scale;
+    let writers = scale.desktops as usize / 2;
     let requests_per_second = (10 * scale.array_iops / writers as u64) as u32;
     // They write every other block, and so have room to fill the hosts' whole memory without an overwrite.
     let writer_bytes = (2 * scale.hosts as u64 * scale.memory_bytes / writers as u64).next_multiple_of(1 << 20);
@@ -64,7 +67,7 @@ fn start_burst(rig: &Rig, scale: &Scale, seed: u64) -> Result<Vec<Guest>> {
         false => rig.clone_disk(name, image),
     };
     let habits = |index| if index < writers { Habits { mix: Mix::Burst, requests_per_second, ..QUIET } } else { QUIET };
-    fleet::start_desktops(rig, scale.desktops, seed, make_disk, habits)
+    fleet::start_desktops(rig, setup, make_disk, habits)
 }
 
 /// Buffers are full when writers are held back, and what is dirty has all but stopped growing.
@@ -73,7 +76,7 @@ fn await_full_buffers(rig: &Rig, scale: &Scale) -> Result<f64> {
     let total =
         |name: &str| rig.hosts().into_iter().map(|host| Ok(rig.lab.metrics(host)?.sum(name))).sum::<Result<f64>>();
     let (began, mut before) = (Instant::now(), 0.0);
-    while began.elapsed() < Duration::from_secs(scale.seconds).max(STUCK_AFTER) {
+    while began.elapsed() < scale.spread().max(STUCK_AFTER) {
         std::thread::sleep(STEP);
         let dirty_bytes = total("blockpool_dirty_bytes")?;
         let blocks_per_second = (dirty_bytes - before) / 4096.0 / STEP.as_secs_f64();

@@ -1,7 +1,9 @@
 //! `blockpool-lab torture`, and the two scenarios of `run` that are judged by the same checker.
 
-use super::{Plan, Scale};
-use anyhow::Result;
+use super::{Plan, backlog, moves};
+use crate::scenario::{self, Rival, Scenario, Setup};
+use anyhow::{Result, ensure};
+use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -38,21 +40,22 @@ impl Torture {
     }
 }
 
-/// `blockpool-lab run move`.
-pub fn run_move(parent: Option<&Path>, scale: &Scale, seed: u64) -> Result<()> {
-    super::run_move(&new_dir(parent, "move"), scale, seed)?.print()
-}
-
-/// `blockpool-lab run backlog-crash`: with N = 1, then with N = 2. The last line is of both.
-pub fn run_backlog_crash(parent: Option<&Path>, scale: &Scale, seed: u64) -> Result<()> {
-    let mut runs = Vec::new();
-    for replicas in [1, 2] {
-        let report = super::run_backlog_crash(&new_dir(parent, "backlog-crash"), scale, replicas, seed)?;
+/// `blockpool-lab run move`, or `run backlog-crash` with N = 1 and then N = 2, whose last line is of both.
+pub fn run_scenario(setup: &Setup, out: Option<&Path>) -> Result<()> {
+    let name = scenario::name(&setup.scenario);
+    ensure!(setup.against != Rival::Array, "{name} is about hosts, so it can't run against the bare array");
+    let dir = new_dir(setup.dir.as_deref(), &name);
+    let json = if setup.scenario == Scenario::Move {
+        let report = moves::run(&dir, setup)?;
         report.print()?;
-        runs.push(report);
-    }
-    println!("{}", serde_json::json!({"scenario": "backlog-crash", "passed": true, "runs": runs}));
-    Ok(())
+        json!(report)
+    } else {
+        let run = |replicas| backlog::run(&dir, setup, replicas).and_then(|report| report.print().map(|()| report));
+        let both = json!({"scenario": name, "passed": true, "runs": [run(1)?, run(2)?]});
+        println!("{both}");
+        both
+    };
+    Ok(out.map_or(Ok(()), |file| std::fs::write(file, json.to_string()))?)
 }
 
 fn new_dir(parent: Option<&Path>, name: &str) -> PathBuf {

@@ -5,50 +5,41 @@ use super::guest::{Guest, Habits};
 use super::report::Report;
 use super::rig::Rig;
 use crate::cluster::{ArraySpec, LabSpec, Node};
+use crate::scenario::{Rival, Setup};
 use anyhow::Result;
 use blockpool_block::mix;
-use serde::Serialize;
 use serde_json::json;
-use std::path::PathBuf;
 
-#[derive(Clone, Debug, Serialize)]
-pub struct Scale {
-    pub hosts: usize,
-    pub memory_bytes: u64,
-    pub desktops: usize,
-    pub array_iops: u64,
-    /// How long disks move, or the longest that buffers get to fill.
-    pub seconds: u64,
-    /// As in `LabSpec`.
-    #[serde(skip)]
-    pub programs: Option<PathBuf>,
-}
-
-impl Scale {
-    pub const FULL: Scale =
-        Scale { hosts: 16, memory_bytes: 512 << 20, desktops: 533, array_iops: 2_667, seconds: 120, programs: None };
-    /// For two cores.
-    pub const TINY: Scale =
-        Scale { hosts: 5, memory_bytes: 32 << 20, desktops: 20, array_iops: 300, seconds: 20, programs: None };
-
-    pub(super) fn spec(&self, replicas: usize) -> LabSpec {
-        let extra_args = vec!["--volatile-cache".to_owned()];
-        let array = ArraySpec { iops: self.array_iops, extra_args, ..ArraySpec::default() };
-        let (hosts, memory_bytes, programs) = (self.hosts, self.memory_bytes, self.programs.clone());
-        LabSpec { hosts, memory_bytes, replicas, array, programs, ..LabSpec::default() }
+pub(super) fn lab_spec(setup: &Setup, replicas: usize) -> LabSpec {
+    let scale = &setup.scale;
+    let array = ArraySpec {
+        iops: scale.array_iops,
+        latency: scale.array_latency(),
+        bandwidth: scale.array_bandwidth,
+        write_cost: scale.array_write_cost,
+        extra_args: vec!["--volatile-cache".to_owned()],
+    };
+    LabSpec {
+        hosts: scale.hosts,
+        memory_bytes: scale.memory_bytes,
+        replicas,
+        array,
+        sharing: setup.against != Rival::PerHost,
+        settings: setup.settings.clone(),
+        programs: setup.programs.clone(),
+        ..LabSpec::default()
     }
 }
 
 /// Makes a disk for each desktop, and starts them all, evenly over the hosts.
 pub(super) fn start_desktops(
     rig: &Rig,
-    desktops: usize,
-    seed: u64,
+    setup: &Setup,
     make_disk: impl Fn(usize, &str) -> Result<usize> + Sync,
     habits: impl Fn(usize) -> Habits,
 ) -> Result<Vec<Guest>> {
     let mut disks = Vec::new();
-    for batch in (0..desktops).collect::<Vec<_>>().chunks(8) {
+    for batch in (0..setup.scale.desktops as usize).collect::<Vec<_>>().chunks(8) {
         std::thread::scope(|scope| {
             let make = |&index: &usize| {
                 let make_disk = &make_disk;
@@ -64,7 +55,7 @@ pub(super) fn start_desktops(
             disk?,
             index % rig.lab.spec().hosts,
             habits(index),
-            mix(seed ^ mix(index as u64)),
+            mix(setup.seed ^ mix(index as u64)),
         ))
     };
     disks.into_iter().enumerate().map(start).collect()

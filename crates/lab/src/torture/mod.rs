@@ -22,9 +22,6 @@ mod stamp;
 mod watcher;
 mod workload;
 
-pub use backlog::run_backlog_crash;
-pub use fleet::Scale;
-pub use moves::run_move;
 pub use report::Report;
 pub use run::{Plan, run};
 

@@ -1,12 +1,13 @@
 //! The `move` scenario: disks hop between hosts, and back, while their blocks are overwritten and read.
 
-use super::fleet::{self, Scale};
+use super::fleet;
 use super::guest::Habits;
 use super::history::{Action, History, Time, Via};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::Mix;
+use crate::scenario::Setup;
 use anyhow::Result;
 use serde_json::{Value, json};
 use std::collections::HashSet;
@@ -25,14 +26,14 @@ const HOPPING: Habits = Habits {
     linger: Duration::from_millis(500),
 };
 
-pub fn run_move(dir: &Path, scale: &Scale, seed: u64) -> Result<Report> {
-    on_new_lab(dir, &scale.spec(1), |rig, report| {
+pub fn run(dir: &Path, setup: &Setup) -> Result<Report> {
+    let Setup { scale, seed, .. } = setup;
+    on_new_lab(dir, &fleet::lab_spec(setup, scale.replicas), |rig, report| {
         report.figures = json!({"scenario": "move", "seed": seed, "scale": scale});
         let image = rig.import_image("image", DISK_BYTES, 0)?;
-        let guests =
-            fleet::start_desktops(rig, scale.desktops, seed, |_, name| rig.clone_disk(name, image), |_| HOPPING)?;
+        let guests = fleet::start_desktops(rig, setup, |_, name| rig.clone_disk(name, image), |_| HOPPING)?;
         rig.recorder.note("disks are moving");
-        std::thread::sleep(Duration::from_secs(scale.seconds / 3));
+        std::thread::sleep(scale.spread());
         report.measure(&rig.recorder.history());
         report.figures["handover_ms"] = percentiles(first_writes(&rig.recorder.history()));
 

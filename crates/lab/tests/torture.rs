@@ -1,0 +1,56 @@
+//! A few minutes of faults under load. The seeds are fixed, but the machine interleaves them anew each time: a failure
+//! here is a bug even if the next run passes. Its logs and its record are kept, in the folder that it names.
+
+use serde_json::Value;
+use std::process::Command;
+use std::sync::Mutex;
+
+/// Runs `blockpool-lab`, and gives its last line. On a small machine, only one runs at a time.
+fn passes(arguments: &str) -> Value {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = (std::thread::available_parallelism().map_or(1, usize::from) < 8).then(|| TURN.lock());
+    let output = Command::new(env!("CARGO_BIN_EXE_blockpool-lab")).args(arguments.split(' ')).output().unwrap();
+    let (out, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{errors}\n{out}");
+    let report: Value = serde_json::from_str(out.lines().next_back().unwrap()).unwrap();
+    assert_eq!(report["passed"], true);
+    report
+}
+
+fn assert_checked(report: &Value, promises: &[&str]) {
+    for promise in promises {
+        assert!(report["checked"][promise].as_u64() > Some(0), "{promise} was never put to the test: {report}");
+    }
+}
+
+fn torture(seed: u64, replicas: usize) {
+    let report = passes(&format!("torture --seconds 60 --faults 20 --seed {seed} --replicas {replicas}"));
+    assert_checked(&report, &["writes_survive", "reads_are_latest", "array_never_goes_back"]);
+    assert_checked(&report, &["no_unsafe_acknowledgement", "clean_data_is_expendable", "no_ghost_writes"]);
+    assert_checked(&report, &["works_without_etcd", "works_without_array", "waits_after_loss"]);
+}
+
+#[test]
+fn the_promises_hold_through_faults_with_one_peer() {
+    torture(1, 1);
+}
+
+#[test]
+fn the_promises_hold_through_faults_with_two_peers() {
+    torture(2, 2);
+}
+
+#[test]
+fn disks_move_while_they_are_overwritten_and_read() {
+    let report = passes("run move --seed 3 --hosts 4 --memory 32MiB --desktops 24 --spread 15s");
+    assert!(report["migrations"].as_u64() > Some(0));
+    assert_checked(&report, &["writes_survive", "reads_are_latest"]);
+}
+
+#[test]
+fn an_owner_and_its_successor_die_with_full_buffers() {
+    let report = passes("run backlog-crash --seed 4 --hosts 5 --memory 32MiB --desktops 20 --array-iops 400");
+    for run in report["runs"].as_array().unwrap() {
+        assert_checked(run, &["writes_survive", "reads_are_latest"]);
+    }
+}
