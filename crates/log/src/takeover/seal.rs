@@ -113,6 +113,8 @@ impl Sealing {
                 asked.ask_at = cx.now + wait.min(RESEND);
                 cx.alarms.insert((asked.ask_at, self.record.record.id));
             }
+            // No earlier owner can have such a watermark, and it would hide our own writes.
+            SealReply::Page(page) if page.watermark.epoch >= self.record.record.epoch => {}
             SealReply::Page(page) => {
                 (asked.cursor, asked.ask_at) = (page.next, cx.now);
                 if source == Source::Writer && page.next.is_none() && page.quiet {
