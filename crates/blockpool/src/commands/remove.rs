@@ -11,6 +11,7 @@ use tokio::time::sleep;
 /// A host may not have noticed yet that a client has just hung up.
 const HANG_UP_WITHIN: Duration = Duration::from_secs(1);
 const CLEAN_WITHIN: Duration = Duration::from_secs(60);
+const KEEP_TOMBSTONES: Duration = Duration::from_secs(7 * 24 * 3600);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +48,8 @@ impl Operator {
                 }
             };
             if let Some(claimed) = claimed {
-                return self.clear(&claimed).await;
+                self.clear(&claimed).await?;
+                return Ok(self.etcd.prune_tombstones(KEEP_TOMBSTONES).await?);
             }
         }
     }
@@ -58,6 +60,11 @@ impl Operator {
         let mut drained_at = None;
         loop {
             let Some(stored) = self.etcd.record(id).await? else { bail!("etcd has the name but not the record") };
+            // Its volume may be gone already, and then it can't be reopened.
+            if stored.from_backup && delete_volume {
+                self.ensure_no_host_outlived_etcd().await?;
+                return Ok(self.etcd.claim_disk(&stored.revised, true).await?);
+            }
             let disk = stored.trusted()?;
             let name = disk.record.volume.clone();
             self.ensure_no_clients(Kind::Disk, &name).await?;

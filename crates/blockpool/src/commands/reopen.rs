@@ -49,7 +49,10 @@ impl Operator {
                 Some(wait @ Wait::ToFence(_)) => {
                     bail!("disk {name} has lost nothing: it is {}", wait.explain(&name, survey))
                 }
-                Some(Wait::FromBackup) => record.accept_data_loss(|_| false),
+                Some(Wait::FromBackup) => {
+                    record.size_bytes = self.size_since_backup(&name).await?;
+                    record.accept_data_loss(|_| false);
+                }
                 Some(Wait::ToSeal(lost)) => {
                     self.ensure_gone(&lost, survey).await.with_context(|| format!("disk {name} need not lose data"))?;
                     record.accept_data_loss(|host| survey.is_member(host) && !lost.contains(&host));
@@ -62,6 +65,16 @@ impl Operator {
                 return Ok(disk.revised);
             }
             fresh_survey = Some(self.fleet.survey().await?);
+        }
+    }
+
+    /// The name may have been deleted since the backup, or given to another disk.
+    async fn size_since_backup(&self, name: &str) -> Result<u64> {
+        match self.array.size(name).await {
+            Err(blockpool_array::Error::NotFound(_)) => {
+                bail!("disk {name} was deleted after the backup; run `blockpool disk delete {name}`")
+            }
+            size_bytes => Ok(size_bytes?),
         }
     }
 
@@ -79,7 +92,7 @@ impl Operator {
     }
 
     /// Such a host goes on serving its disks, with sessions that the backup doesn't know and so can't fence.
-    async fn ensure_no_host_outlived_etcd(&self) -> Result<()> {
+    pub(super) async fn ensure_no_host_outlived_etcd(&self) -> Result<()> {
         let hosts = self.etcd.hosts().await?;
         let old: Vec<_> = hosts.iter().filter(|host| host.from_backup).map(|host| &host.entry).collect();
         let answers = join_all(old.iter().map(|entry| self.fleet.status_now(entry.address))).await;

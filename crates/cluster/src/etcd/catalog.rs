@@ -4,6 +4,7 @@
 //! interrupted leaves a claim, and never an export that is half made.
 
 use super::client::{decode, delete, encode, get, get_all, put, unchanged};
+use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, StoredRecord, keys};
 use blockpool_block::{DiskId, Image, ImageId};
 use blockpool_host::Export;
@@ -161,9 +162,10 @@ impl Etcd {
     pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let key = keys::record(disk.record.id);
         let tombstone = put(&key, self.stamp(Record { deleted: true, ..disk.record.clone() }));
+        let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let claim = Claim::new(delete_volume, disk.record.origin.as_ref().map(|origin| origin.bitmap_slot));
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
-        self.claim_when(&disk.record.volume, claim, when, vec![tombstone]).await
+        self.claim_when(&disk.record.volume, claim, when, vec![tombstone, date]).await
     }
 
     /// Whether the claim still stood.

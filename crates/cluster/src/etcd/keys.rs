@@ -11,6 +11,7 @@ pub const MEMBERS: &str = "/blockpool/members/";
 pub const NAMES: &str = "/blockpool/names/";
 pub const RECORDS: &str = "/blockpool/records/";
 pub const SLOTS: &str = "/blockpool/slots/";
+pub const TOMBSTONES: &str = "/blockpool/tombstones/";
 /// Never written.
 pub const NOTHING: &str = "/blockpool/nothing";
 
@@ -46,6 +47,11 @@ pub fn disk_id(name: &str, unique: u32) -> DiskId {
 /// The prefix of the records of every disk that ever had this name.
 pub fn records_named(name: &str) -> String {
     format!("{RECORDS}{:08x}", name_hash(name))
+}
+
+/// These sort by the time of the deletion.
+pub fn tombstone(unix_seconds: u32, disk: DiskId) -> String {
+    format!("{TOMBSTONES}{unix_seconds:010}-{:016x}", disk.0)
 }
 
 pub fn sessions_of_host(host: HostId) -> String {

@@ -1,13 +1,16 @@
 //! Disks' records and hosts' array sessions: all that the log asks of etcd.
 
 use super::client::{Stamped, decode, delete, encode, get, get_all, put, unchanged};
+use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
 use blockpool_log::{EtcdOp, EtcdReply, Record, Revised, Revision};
-use etcd_client::{Compare, CompareOp, KeyValue};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
+use std::time::Duration;
 
 /// etcd allows 128 operations in a transaction.
 const GETS_PER_TXN: usize = 100;
+const PRUNED_AT_ONCE: i64 = 50;
 
 #[derive(Clone, Debug)]
 pub struct StoredRecord {
@@ -71,6 +74,18 @@ impl Etcd {
         let when = vec![exists, unchanged(&key, expected.0.cast_signed())];
         let outcome = self.txn(when, vec![put(&key, self.stamp(record)), get(&key)], vec![get(&key)]).await?;
         outcome.first(0).map(|stored| self.decode_record(stored)).transpose()
+    }
+
+    /// Removes some records of disks that were deleted this long ago. A host that has still not seen one then holds on
+    /// to what it has of that disk until it restarts, which is safe (R4).
+    pub async fn prune_tombstones(&self, age: Duration) -> Result<(), EtcdError> {
+        let end = keys::tombstone(unix_seconds().saturating_sub(age.as_secs() as u32) + 1, DiskId(0));
+        let oldest = GetOptions::new().with_range(end).with_limit(PRUNED_AT_ONCE);
+        let mut deletes = Vec::new();
+        for stored in self.read(vec![TxnOp::get(keys::TOMBSTONES, Some(oldest))]).await?.all(0) {
+            deletes.extend([delete(&keys::record(decode(stored)?)), TxnOp::delete(stored.key(), None)]);
+        }
+        self.txn(vec![], deletes, vec![]).await.map(drop)
     }
 
     pub(super) fn decode_record(&self, stored: &KeyValue) -> Result<StoredRecord, EtcdError> {

@@ -110,6 +110,6 @@ impl Etcd {
     }
 }
 
-fn unix_seconds() -> u32 {
+pub(super) fn unix_seconds() -> u32 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
 }

@@ -8,6 +8,7 @@ use blockpool_lab::cluster::Node;
 use blockpool_log::{Epoch, EtcdOp, EtcdReply, Record, Revised, Revision};
 use futures::future::join_all;
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 async fn open(etcd: &Etcd, name: &str) -> Revised {
     let Some(Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("{name} should be a disk") };
@@ -66,6 +67,12 @@ async fn a_deleted_disk_leaves_a_tombstone_and_its_name_to_a_new_one() {
     cluster.ok("disk create vm --size 1MiB");
     assert_ne!(open(&etcd, "vm").await.record.id, old.record.id);
     assert!(swap(&etcd, &old, 1).await.record.deleted);
+
+    etcd.prune_tombstones(Duration::from_secs(3600)).await.unwrap();
+    assert!(etcd.record(old.record.id).await.unwrap().is_some());
+    etcd.prune_tombstones(Duration::ZERO).await.unwrap();
+    assert!(etcd.record(old.record.id).await.unwrap().is_none());
+    open(&etcd, "vm").await;
 }
 
 #[tokio::test]
@@ -154,4 +161,45 @@ async fn hosts_that_start_at_once_get_numbers_of_their_own_and_must_agree_on_n()
     (0..3).for_each(|host| drop(cluster.terminate(Node::Host(host)).unwrap()));
     etcd.register("odd", "rack", address, 2).await.unwrap();
     assert_eq!(etcd.replicas().await.unwrap(), Some(2));
+}
+
+/// A measurement, not a test: `HOSTS=1000 cargo test --test end_to_end membership_costs -- --ignored --nocapture`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 6)]
+#[ignore]
+async fn membership_costs() {
+    let hosts: usize = std::env::var("HOSTS").map_or(120, |hosts| hosts.parse().unwrap());
+    let cluster = Cluster::start();
+    let etcd_cpu_ticks = || -> u64 {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(Node::Etcd(0)))).unwrap();
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    };
+    let began = Instant::now();
+    let join = async |index| start(&cluster.connect_etcd().await, &format!("new-{index}")).await.1;
+    let mut all = join_all((0..hosts).map(join)).await;
+    let all_see = async |all: &[Membership], count| {
+        join_all(all.iter().map(|one| sees(one, "all agree", move |members| members.len() == count))).await
+    };
+    all_see(&all, hosts + 3).await;
+    println!("{hosts} hosts saw each other after {:?}", began.elapsed());
+
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let before = etcd_cpu_ticks();
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    println!("at rest, etcd takes {:.1}% of a core", (etcd_cpu_ticks() - before) as f64 / 20.0);
+
+    let began = Instant::now();
+    drop(all.pop());
+    all_see(&all, hosts + 2).await;
+    println!("all saw a silent death after {:?}", began.elapsed());
+
+    let watches: Vec<_> = all.iter().map(Membership::members).collect();
+    cluster.pause(Node::Etcd(0));
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    cluster.resume(Node::Etcd(0));
+    let mut misled = BTreeSet::new();
+    for _ in 0..1000 {
+        misled.extend((0..watches.len()).filter(|index| watches[*index].borrow().len() < hosts + 2));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    println!("after etcd stalled for 6 s, {} hosts were told of a death that didn't happen", misled.len());
 }

@@ -37,9 +37,12 @@ fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
     let cluster = Cluster::start();
     let image = random_bytes(1, 4 * MIB);
     cluster.import("golden", &image);
-    cluster.ok("disk clone vm idle --from golden");
+    cluster.ok("disk clone vm idle gone reborn --from golden");
     // In the backup, `vm` is clean and has never had an owner.
     let backup = back_up(&cluster);
+    cluster.ok("disk delete gone");
+    cluster.ok("disk delete reborn");
+    cluster.ok("disk create reborn --size 8MiB");
     let workload = Workload::start(cluster.connect(0, "vm"), image.clone(), 2);
     workload.goes_on();
 
@@ -63,8 +66,11 @@ fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
     cluster.ok("disk reopen vm --accept-data-loss");
     cluster.assert_holds(1, "vm", &content);
     assert_eq!(cluster.disk("idle")["state"], "waiting");
+    assert!(cluster.fails("disk reopen gone --accept-data-loss").contains("disk delete gone"));
+    cluster.ok("disk delete gone");
     cluster.ok("disk reopen --all --accept-data-loss");
     cluster.assert_holds(2, "idle", &image);
+    cluster.assert_holds(2, "reborn", &vec![0; 8 * MIB]);
 }
 
 #[tokio::test]
