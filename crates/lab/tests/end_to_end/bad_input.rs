@@ -86,17 +86,17 @@ fn a_malformed_or_oversized_request_is_refused() {
     beside_a_bystander(|cluster| {
         cluster.ok("disk create large --size 8GiB");
         let mut client = cluster.connect(0, "large");
-        for bad in [nbd::request(999, 0, 512), nbd::request(nbd::READ, 0, u32::MAX)] {
+        let oversized_write = [nbd::request(nbd::WRITE, 0, 65 << 20), vec![1; 65 << 20]].concat();
+        for bad in [nbd::request(999, 0, 512), nbd::request(nbd::READ, 0, u32::MAX), oversized_write] {
             client.send(&bad).unwrap();
-            assert_ne!(client.reply().unwrap(), 0, "{bad:?} should fail");
+            assert_ne!(client.reply().unwrap(), 0, "{:?} should fail", &bad[..28]);
         }
         assert_eq!(client.read(0, 8), [0; 8]);
+        client.send(&[0x5a; 28]).unwrap();
+        assert!(client.is_hung_up_on());
 
-        for fatal in [nbd::request(nbd::WRITE, 0, u32::MAX), vec![0x5a; 28]] {
-            let mut client = cluster.connect(0, "large");
-            client.send(&fatal).unwrap();
-            assert!(client.is_hung_up_on(), "after {fatal:?}");
-        }
+        let mut endless = cluster.connect(0, "vm");
+        endless.send(&nbd::request(nbd::WRITE, 0, u32::MAX)).unwrap();
 
         // Half a write must not be applied, and a client that stops in the middle of one must hold up nobody.
         let half = [nbd::request(nbd::WRITE, 0, 8192), vec![1; 4096]].concat();

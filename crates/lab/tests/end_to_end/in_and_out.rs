@@ -228,7 +228,7 @@ fn a_disk_needs_more_than_n_hosts() {
     cluster.terminate(Node::Host(1)).unwrap();
     cluster.ok("forget host-1");
     assert!(cluster.fails("disk create vm --size 1MiB").contains("2 hosts"));
-    cluster.start(Node::Host(1)).unwrap();
+    cluster.restart(Node::Host(1)).unwrap();
     cluster.ok("disk create vm --size 1MiB");
     tool("nbdinfo").arg(cluster.uri(1, "vm")).succeeds();
 }

@@ -4,7 +4,7 @@ use crate::harness::{Background, Cluster, PATIENCE, Run, target_dir, tool, wait_
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -25,17 +25,18 @@ pub enum Layout {
 }
 
 impl Layout {
-    /// The `-blockdev` that docs/operations.md recommends.
-    pub fn blockdev(self, cluster: &Cluster, host: usize) -> Value {
-        let server = json!({"type": "unix", "path": cluster.socket(host)});
-        let nbd = |export: &str| json!({"driver": "nbd", "server": server, "export": export, "reconnect-delay": 600});
-        let mut node = json!({"driver": "raw", "node-name": "disk", "discard": "unmap", "file": nbd("vm")});
-        node["cache"] = json!({"direct": true});
-        if self == Layout::Overlay {
-            node["driver"] = "qcow2".into();
-            node["backing"] = json!({"driver": "raw", "read-only": true, "file": nbd("golden")});
+    /// The `-blockdev`s that docs/operations.md recommends.
+    fn blockdevs(self, socket: &Path) -> Vec<String> {
+        let server = format!("file.server.type=unix,file.server.path={}", socket.display());
+        let nbd = format!("file.driver=nbd,{server},file.reconnect-delay=600");
+        let disk = format!("node-name=disk,discard=unmap,cache.direct=on,{nbd},file.export=vm");
+        match self {
+            Layout::Raw => vec![format!("driver=raw,{disk}")],
+            Layout::Overlay => vec![
+                format!("driver=raw,node-name=image,read-only=on,{nbd},file.export=golden"),
+                format!("driver=qcow2,backing=image,{disk}"),
+            ],
         }
-        node
     }
 }
 
@@ -74,7 +75,10 @@ impl Vm {
         command.args(["-kernel", &guest_file("vmlinuz"), "-initrd", &guest_file("initrd.img")]);
         // On a busy machine an emulated timer is late, which the kernel would take for broken hardware.
         command.args(["-append", "root=/dev/vda ro console=ttyS0 quiet no_timer_check"]);
-        command.args(["-blockdev", &layout.blockdev(cluster, host).to_string()]);
+        for blockdev in layout.blockdevs(&cluster.socket(host)) {
+            command.args(["-blockdev", &blockdev]);
+        }
+        // Errors go to the guest and are counted, where an operator would have the VM paused.
         command.args(["-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report"]);
         command.args(["-serial", &format!("unix:{console},server=on,wait=off")]);
         command.args(["-qmp", &format!("unix:{monitor},server=on,wait=off")]);
