@@ -57,8 +57,10 @@ impl Peers {
         ring.rotate_left(after_me);
         let mut ring: Vec<Incarnation> = ring.into_iter().map(|(.., id)| id).filter(|id| *id != self.me).collect();
         ring.sort_by_key(|id| self.same_domain(*id, self.me));
+        let watched: Vec<Incarnation> = self.watched().collect();
         self.ring = ring;
-        self.beat_wanted = true;
+        // Most changes in a large cluster are far away, and heartbeats must not grow with its size.
+        self.beat_wanted |= !self.watched().eq(watched);
     }
 
     fn same_domain(&self, a: Incarnation, b: Incarnation) -> bool {

@@ -5,8 +5,8 @@
 //! Korach, 1997). That is exact where values are unique. Where they recur, a read that could have come from several
 //! writes teaches us nothing, so there is never a false alarm.
 
-use crate::content::{Cell, Value};
-use blockpool_block::Map;
+use crate::content::{CELLS_PER_BLOCK, Cell, Value};
+use blockpool_block::{BlockAddr, Map, Set};
 
 /// Orders all that clients see. Finer than time, since much happens in one instant.
 pub type Moment = u64;
@@ -52,6 +52,7 @@ impl Version {
 pub struct History {
     cells: Map<Cell, Vec<Version>>,
     latest_acknowledged_life: Life,
+    unordered_blocks: Set<BlockAddr>,
 }
 
 impl History {
@@ -96,7 +97,11 @@ impl History {
     pub fn check(&self, cell: Cell, value: Value, began: Moment, ended: Moment) -> Result<(), String> {
         let versions = self.cells.get(&cell).map_or(&[][..], Vec::as_slice);
         let is_untouched = versions.is_empty() && value == Value::Zero;
-        if is_untouched || sources(versions, began, ended, |candidate| candidate == value).next().is_some() {
+        let is_unordered = self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK)) && value != Value::Garbage;
+        if is_untouched
+            || is_unordered
+            || sources(versions, began, ended, |candidate| candidate == value).next().is_some()
+        {
             return Ok(());
         }
         let right: Vec<Value> = sources(versions, began, ended, |_| true).map(|index| versions[index].value).collect();
@@ -106,20 +111,20 @@ impl History {
     /// Whether the value can be that of the write sent at that moment, or of a later one.
     pub fn is_as_new_as(&self, cell: Cell, value: Value, sent: Moment) -> bool {
         let mut versions = self.cells.get(&cell).into_iter().flatten();
-        versions.any(|version| version.value == value && version.effective_by >= sent)
+        self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK))
+            || versions.any(|version| version.value == value && version.effective_by >= sent)
     }
 
     /// After the operator accepts a loss, each cell may settle on any value that it had since the last drain (R8).
+    /// A write that is still open may later bring back the lost rest of its block, so such blocks keep no order.
     pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
-        for versions in self.cells.values_mut() {
-            let possible: Vec<usize> = sources(versions, drained, now, |_| true).collect();
-            let loosen = |(index, version): (usize, &Version)| {
-                let forgotten = Version { effective_by: Moment::MAX, in_force_at: 0, took_effect: false, ..*version };
-                let is_open = !version.is_acknowledged && version.life >= self.latest_acknowledged_life;
-                let settled = possible.contains(&index).then_some(Version { life: 0, effective_by: now, ..forgotten });
-                if is_open { Some(forgotten) } else { settled }
-            };
-            *versions = versions.iter().enumerate().filter_map(loosen).collect();
+        for (cell, versions) in &mut self.cells {
+            if versions.iter().any(|version| !version.is_acknowledged && version.life >= self.latest_acknowledged_life)
+            {
+                self.unordered_blocks.insert(cell / CELLS_PER_BLOCK);
+            }
+            let loosen = |old| Version { life: 0, effective_by: now, in_force_at: 0, took_effect: false, ..old };
+            *versions = sources(versions, drained, now, |_| true).map(|index| loosen(versions[index])).collect();
         }
     }
 }

@@ -48,6 +48,8 @@ pub struct Array {
     pub read_errors: u64,
     /// Writes that may still land.
     pub writes_on_their_way: u64,
+    /// Writes that nobody waits for, held back to land when they do most harm: after a later write is flushed.
+    stragglers: Vec<Call>,
     open_sessions: Set<SessionId>,
     sessions_opened: u64,
     busy_until: Nanos,
@@ -136,9 +138,22 @@ impl Cluster {
         self.events.push(at, Event::Array(Call { op, reply_to, from }));
     }
 
+    pub fn release_stragglers(&mut self) {
+        for call in std::mem::take(&mut self.array.stragglers) {
+            let at = self.now + self.dice.span(MILLISECOND / 8, SECOND);
+            self.events.push(at, Event::Array(call));
+        }
+    }
+
     pub(super) fn apply_array(&mut self, call: Call) {
-        self.array.writes_on_their_way -= u64::from(is_write(&call.op));
         let is_orphan = call.reply_to.is_none() || !self.is_alive(call.from);
+        if is_orphan && is_write(&call.op) && self.dice.percent(self.weather.stragglers) {
+            return self.array.stragglers.push(call);
+        }
+        if matches!(call.op, ArrayOp::Flush { .. }) && self.dice.percent(30) {
+            self.release_stragglers();
+        }
+        self.array.writes_on_their_way -= u64::from(is_write(&call.op));
         let is_torn = is_orphan && self.dice.percent(30);
         let result = self.perform(&call.op, is_torn);
         if !matches!(call.op, ArrayOp::Read { .. }) {

@@ -55,6 +55,7 @@ pub struct Weather {
     pub array_errors: u64,
     pub array_read_errors: u64,
     pub late_array_ops: u64,
+    pub stragglers: u64,
     /// A short pause, after which a host gets its inputs in one batch.
     pub hiccups: u64,
 }

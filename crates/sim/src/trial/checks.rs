@@ -21,6 +21,9 @@ impl Trial {
             _ => Err(format!("wrong reply: {reply:?}")),
         };
         self.answered += 1;
+        if open.write.is_some() {
+            self.read_after_write(open.disk, open.cells.clone());
+        }
         self.try_switch(open.disk);
         checked.map_err(|why| format!("{why} (request #{} of disk {})", open.sent, open.disk))
     }

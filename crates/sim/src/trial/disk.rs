@@ -6,7 +6,7 @@ use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
 use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, VolumeName};
-use blockpool_log::{Origin, Record, bitmap};
+use blockpool_log::{Origin, Record, Revised, bitmap};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -21,6 +21,8 @@ pub struct Disk {
     pub extents: Vec<Range<Cell>>,
     pub first_content: Rc<Blocks>,
     pub history: History,
+    /// For handshakes while etcd is down, and drains that were long on their way.
+    pub earlier_record: Box<Revised>,
     /// The array holds nothing older than the disk was at this moment.
     pub drained: Moment,
     /// Since when the record has asked for write-through, and since when its owner must have known.
@@ -73,15 +75,15 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             }
         };
         last_image = image.clone().map(|image| (image, layout.clone()));
-        let disk = Disk::new(DiskId(number), image, &layout);
+        let (id, volume): (_, VolumeName) = (DiskId(number), format!("disk-{number}").into());
         if is_clone && cluster.dice.percent(95) {
-            let bitmap = Block::split(&bitmap::encode(disk.id, std::iter::empty()));
+            let bitmap = Block::split(&bitmap::encode(id, std::iter::empty()));
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
         }
-        let origin = disk.image.clone().map(|image| Origin { image, bitmap_slot: number as u32 });
-        cluster.array.create(disk.volume.clone(), layout.size_bytes, layout.blocks);
-        cluster.etcd.put(Record::new(disk.id, disk.volume.clone(), layout.size_bytes, origin));
-        disks.push(disk);
+        let origin = image.map(|image| Origin { image, bitmap_slot: number as u32 });
+        cluster.array.create(volume.clone(), layout.size_bytes, layout.blocks.clone());
+        cluster.etcd.put(Record::new(id, volume, layout.size_bytes, origin));
+        disks.push(Disk::new(cluster.etcd.get(id), layout));
     }
     let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
     cluster.array.create(METADATA_VOLUME.into(), metadata_bytes, Rc::new(bitmaps));
@@ -95,13 +97,14 @@ fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
 }
 
 impl Disk {
-    fn new(id: DiskId, image: Option<Image>, layout: &Layout) -> Disk {
+    fn new(revised: Box<Revised>, layout: Layout) -> Disk {
         let mut disk = Disk {
-            id,
-            volume: format!("disk-{}", id.0).into(),
-            image,
+            id: revised.record.id,
+            volume: revised.record.volume.clone(),
+            image: revised.record.origin.clone().map(|origin| origin.image),
             extents: layout.extents.clone(),
-            first_content: layout.blocks.clone(),
+            first_content: layout.blocks,
+            earlier_record: revised,
             history: History::default(),
             drained: 0,
             write_through_asked: None,

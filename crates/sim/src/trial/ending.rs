@@ -30,6 +30,12 @@ impl Trial {
             if self.cluster.dice.percent(15) {
                 self.reopen_if_lost(disk);
             }
+            if self.cluster.dice.percent(20) {
+                self.disks[disk].earlier_record = self.cluster.etcd.get(self.disks[disk].id);
+            }
+            if self.phase == Phase::Faults {
+                self.restart_if_hanging(disk);
+            }
             self.run_errands(disk);
         }
         match self.unfinished() {
@@ -74,7 +80,8 @@ impl Trial {
         let disks = 0..self.disks.len();
         self.phase = match self.phase {
             Phase::Faults => {
-                (self.cluster.weather, self.cluster.trap) = (Weather::default(), None);
+                self.cluster.weather = Weather { stragglers: self.plan.weather.stragglers, ..Weather::default() };
+                self.cluster.trap = None;
                 for disk in disks {
                     if !self.guests[disk].is_off && self.cluster.dice.percent(80) {
                         self.guests[disk].errands.push(Errand::Write);
@@ -95,6 +102,8 @@ impl Trial {
             Phase::Settle => {
                 let now = self.next_moment();
                 disks.clone().try_for_each(|disk| self.check_drained(disk, now))?;
+                self.cluster.weather.stragglers = 0;
+                self.cluster.release_stragglers();
                 Phase::Drain
             }
             Phase::Drain => {

@@ -56,7 +56,17 @@ impl Trial {
 
     pub(super) fn handle_trapped(&mut self, machine: usize) {
         let disk = self.cluster.dice.index(self.disks.len());
-        let fault = self.cluster.dice.pick(&[Crash, Crash, Crash, Pause, Pause, Isolate, CutFromArray, RestartArray]);
+        let fault = self.cluster.dice.pick(&[
+            Crash,
+            Crash,
+            Crash,
+            Pause,
+            Pause,
+            Isolate,
+            CutFromArray,
+            CutFromEtcd,
+            RestartArray,
+        ]);
         let victim = if self.cluster.dice.percent(75) { machine } else { self.choose_victim(disk) };
         self.strike(fault, disk, victim);
         if self.cluster.dice.percent(40) {
@@ -75,7 +85,7 @@ impl Trial {
     pub(super) fn strike(&mut self, fault: Fault, disk: usize, victim: usize) {
         let cluster = &mut self.cluster;
         let shortest = cluster.dice.pick(&[2 * MILLISECOND, 500 * MILLISECOND]);
-        let (span, machines) = (cluster.dice.span(shortest, LONGEST_FAULT), cluster.machines.len());
+        let (span, machines) = (cluster.dice.span(shortest, self.plan.longest_fault), cluster.machines.len());
         cluster.note(format_args!("fault {fault:?}: disk {disk}, machine {victim}, {} ms", span / MILLISECOND));
         match fault {
             Crash => self.crash(victim, span),
@@ -106,11 +116,17 @@ impl Trial {
                 self.guests[disk].is_off = true;
                 self.after(span, Step::PowerOn { disk });
             }
-            Onlooker => self.add_onlooker(disk),
+            Onlooker => self.add_onlooker(disk, victim),
             Drain => self.drain(disk),
             WriteThrough => self.switch_write_through(disk),
         }
-        if matches!(fault, Pause | Isolate | CutFromArray) {
+        if self.cluster.dice.percent(self.plan.follow_up_percent) {
+            let fault = self.cluster.dice.pick(&[Crash, Crash, Trap, Trap, RestartGuest, Migrate, Drain, fault]);
+            let delay = self.cluster.dice.span(MILLISECOND, 3 * SECOND);
+            self.after(delay, Step::Strike { fault, disk });
+        }
+        if matches!(fault, Pause | Isolate | CutLinks | CutFromEtcd | CutFromArray) {
+            self.add_onlooker(disk, victim);
             // The guest gives up on a host that hangs. When that host is back, what it still holds is out of date.
             if self.cluster.dice.percent(50) {
                 let (patience, fault) =
@@ -121,14 +137,15 @@ impl Trial {
         }
     }
 
-    fn restart_guest(&mut self, disk: usize) {
+    pub(super) fn restart_guest(&mut self, disk: usize) {
         self.kill_guest(disk);
         self.rouse(disk);
     }
 
     fn isolate(&mut self, victim: usize, span: Nanos) {
         let cluster = &mut self.cluster;
-        for other in 0..cluster.machines.len() {
+        let spared = cluster.dice.index(3 * cluster.machines.len());
+        for other in (0..cluster.machines.len()).filter(|other| *other != spared) {
             cluster.cut_link(victim, other, span);
             cluster.cut_link(other, victim, span);
         }

@@ -4,10 +4,10 @@ use super::disk::COMMON_BLOCKS;
 use super::{Step, Trial};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::history::{Life, Moment};
-use crate::queue::{MICROSECOND, MILLISECOND, SECOND};
+use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::Incarnation;
 use blockpool_host::{Export, Input};
-use blockpool_log::{ConnectionId, Request, RequestId, Revised};
+use blockpool_log::{ConnectionId, Request, RequestId};
 use std::ops::Range;
 
 const MOST_ONLOOKERS: usize = 3;
@@ -29,9 +29,8 @@ pub struct Guest {
     /// The far end of a live migration, which reads until the guest has no write open and then takes its place.
     destination: Option<Socket>,
     is_switching: bool,
-    /// Where it last ran, and the record as its first handshake saw it.
+    /// Where it last ran.
     machine: usize,
-    old_record: Option<Box<Revised>>,
     pub is_off: bool,
     /// What it has yet to do, once the faults have ended.
     pub errands: Vec<Errand>,
@@ -49,6 +48,7 @@ pub struct Open {
     pub socket: Socket,
     pub cells: Range<Cell>,
     pub sent: Moment,
+    pub sent_at: Nanos,
     pub write: Option<OpenWrite>,
     pub errand: Option<Errand>,
 }
@@ -73,14 +73,29 @@ impl Trial {
         let is_onlooker = !readers.is_empty() && dice.percent(25);
         let socket = if is_onlooker { dice.pick(&readers) } else { own };
         let writes = !is_onlooker && !guest.is_switching && dice.percent(self.plan.write_percent);
-        if self.open.values().filter(|open| open.socket == socket).count() < self.plan.queue_depth {
+        if self.has_room(socket) {
             let cells = self.choose_cells(disk);
             if writes { self.write(disk, socket, cells, None) } else { self.read(disk, socket, cells, None) }
         }
         if requests > 1 {
             let gap = self.cluster.dice.span(4 * MICROSECOND, 30 * MILLISECOND);
             self.after(gap, Step::Burst { disk, requests: requests - 1 });
+        } else if self.cluster.dice.percent(self.plan.drain_percent) {
+            self.drain(disk);
         }
+    }
+
+    /// What has just been acknowledged is what a former owner would get wrong, so onlookers read it at once.
+    pub(super) fn read_after_write(&mut self, disk: usize, cells: Range<Cell>) {
+        for socket in self.guests[disk].onlookers.clone() {
+            if self.cluster.dice.percent(40) && self.has_room(socket) {
+                self.read(disk, socket, cells.clone(), None);
+            }
+        }
+    }
+
+    fn has_room(&self, socket: Socket) -> bool {
+        self.open.values().filter(|open| open.socket == socket).count() < self.plan.queue_depth
     }
 
     pub(super) fn run_errands(&mut self, disk: usize) {
@@ -111,7 +126,8 @@ impl Trial {
 
     fn read(&mut self, disk: usize, socket: Socket, cells: Range<Cell>, errand: Option<Errand>) {
         let (offset, length) = byte_range(&cells);
-        let open = Open { disk, socket, cells, sent: self.next_moment(), write: None, errand };
+        let open =
+            Open { disk, socket, cells, sent: self.next_moment(), sent_at: self.cluster.now, write: None, errand };
         self.submit(open, Request::Read { offset, length }, "reads");
     }
 
@@ -144,7 +160,8 @@ impl Trial {
             0 if self.cluster.dice.percent(80) => Request::Zero { offset, length },
             _ => Request::Write { offset, data: content::bytes(cells.start, &values).into() },
         };
-        let open = Open { disk, socket, cells, sent, write: Some(OpenWrite { life, witnesses }), errand };
+        let write = Some(OpenWrite { life, witnesses });
+        let open = Open { disk, socket, cells, sent, sent_at: self.cluster.now, write, errand };
         self.submit(open, request, &format!("writes {:?}.. to", values[0]));
     }
 
@@ -161,7 +178,7 @@ impl Trial {
     fn ensure_connected(&mut self, disk: usize) -> bool {
         if self.guests[disk].sockets.is_empty() {
             let stays =
-                self.cluster.machines[self.guests[disk].machine].takes_clients() && self.cluster.dice.percent(50);
+                self.cluster.machines[self.guests[disk].machine].takes_clients() && self.cluster.dice.percent(25);
             let Some(machine) = (if stays { Some(self.guests[disk].machine) } else { self.any_machine() }) else {
                 return false;
             };
@@ -176,12 +193,10 @@ impl Trial {
     fn connect(&mut self, disk: usize, machine: usize, wants_image: bool) -> Socket {
         let host = self.cluster.machines[machine].incarnation().expect("the machine takes clients");
         let record = self.cluster.etcd.get(self.disks[disk].id);
-        let old_record = self.guests[disk].old_record.get_or_insert_with(|| record.clone());
         let export = match self.disks[disk].image.clone() {
             Some(image) if wants_image => Export::Image(image),
-            // As when etcd is down during the handshake.
             _ if self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(5) => {
-                Export::Disk(old_record.clone())
+                Export::Disk(self.disks[disk].earlier_record.clone())
             }
             _ => Export::Disk(record),
         };
@@ -201,6 +216,13 @@ impl Trial {
     pub(super) fn kill_guest(&mut self, disk: usize) {
         self.cluster.note(format_args!("guest {disk} hangs up"));
         std::mem::take(&mut self.guests[disk].sockets).into_iter().for_each(|socket| self.hang_up(socket));
+    }
+
+    pub(super) fn restart_if_hanging(&mut self, disk: usize) {
+        let is_overdue = |open: &Open| open.sent_at + self.plan.guest_patience < self.cluster.now;
+        if self.open.values().any(|open| self.guests[disk].sockets.contains(&open.socket) && is_overdue(open)) {
+            self.restart_guest(disk);
+        }
     }
 
     pub(super) fn close_all(&mut self, disk: usize) {
@@ -225,9 +247,9 @@ impl Trial {
         self.open.retain(|_, open| !is_closed(&open.socket));
     }
 
-    pub(super) fn add_onlooker(&mut self, disk: usize) {
-        if let Some(machine) = self.any_machine() {
-            let wants_image = self.cluster.dice.percent(25);
+    pub(super) fn add_onlooker(&mut self, disk: usize, machine: usize) {
+        if self.cluster.machines[machine].takes_clients() {
+            let wants_image = self.cluster.dice.percent(15);
             let socket = self.connect(disk, machine, wants_image);
             self.keep_as_onlooker(disk, socket);
         }

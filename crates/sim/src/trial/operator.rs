@@ -14,11 +14,12 @@ pub struct OpenDrain {
 impl Trial {
     /// Asks the owner, or any host if there is none.
     pub(super) fn drain(&mut self, disk: usize) {
-        let revised = self.cluster.etcd.get(self.disks[disk].id);
+        let is_out_of_date = self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(25);
+        let state = &self.disks[disk];
+        let revised = if is_out_of_date { state.earlier_record.clone() } else { self.cluster.etcd.get(state.id) };
         let owner = revised.record.owner.filter(|owner| self.cluster.is_alive(*owner));
         let any = self.any_machine().and_then(|machine| self.cluster.machines[machine].incarnation());
-        let is_misdirected = self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(15);
-        if let Some(host) = owner.filter(|_| !is_misdirected).or(any) {
+        if let Some(host) = owner.or(any) {
             let tag = self.next_moment();
             self.drains.insert(tag, OpenDrain { disk, host });
             self.cluster.tell(host, Input::Drain { tag, disk: revised });

@@ -1,7 +1,7 @@
 //! What a seed chooses before anything runs. Each kind of fault is left out of many seeds, since a few kinds at full
 //! strength reach states that a little of everything doesn't.
 
-use super::faults::Fault;
+use super::faults::{Fault, LONGEST_FAULT};
 use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
@@ -15,21 +15,29 @@ pub struct Plan {
     pub fault_gap: Nanos,
     /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
     pub loses_too_many: bool,
+    /// How often a fault is soon followed by another on the same disk.
+    pub follow_up_percent: u64,
+    /// How often a burst ends with a drain, which keeps destage going.
+    pub drain_percent: u64,
     pub disks: usize,
     pub extent_blocks: u64,
     pub longest_request_blocks: u64,
     pub write_percent: u64,
     pub queue_depth: usize,
     pub burst_gap: Nanos,
+    /// How long a guest waits for an answer before it is restarted. Without that, little happens during a long fault.
+    pub guest_patience: Nanos,
+    pub longest_fault: Nanos,
 }
 
 impl Plan {
     pub fn new(dice: &mut Dice) -> Plan {
         let mut faults = Fault::ALL.to_vec();
-        let share = dice.pick(&[25, 50, 90]);
+        let share = dice.pick(&[10, 25, 50, 90]);
         faults.retain(|_| dice.percent(share));
-        faults.push(dice.pick(&[Fault::Crash, Fault::Pause, Fault::Migrate, Fault::Trap]));
-        let faults_end = dice.span(SECOND, 16 * SECOND);
+        faults.push(dice.pick(&[Fault::Crash, Fault::Pause, Fault::Isolate, Fault::CutLinks, Fault::Trap]));
+        faults.push(dice.pick(&[Fault::Migrate, Fault::RestartGuest]));
+        let faults_end = dice.span(2 * SECOND, 40 * SECOND);
         // A few seeds have logs and reads too long for one message.
         let extent_blocks = if dice.percent(1) { 300 } else { dice.pick(&[1, 2, 4, 4, 12, 40]) };
         Plan {
@@ -37,14 +45,18 @@ impl Plan {
             weather: choose_weather(dice),
             faults,
             faults_end,
-            fault_gap: faults_end / dice.pick(&[4, 12, 30]),
+            fault_gap: faults_end / dice.pick(&[6, 15, 30]),
             loses_too_many: dice.percent(8),
+            follow_up_percent: dice.pick(&[0, 40, 65]),
+            drain_percent: dice.pick(&[0, 0, 20, 70]),
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
             longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
             write_percent: dice.pick(&[25, 50, 80]),
             queue_depth: dice.pick(&[1, 4, 16]),
-            burst_gap: faults_end / dice.pick(&[4, 12, 24]),
+            burst_gap: faults_end / dice.pick(&[6, 20, 40]),
+            guest_patience: dice.pick(&[SECOND / 4, SECOND, 3 * SECOND, faults_end]),
+            longest_fault: dice.pick(&[SECOND, 4 * SECOND, LONGEST_FAULT]),
         }
     }
 }
@@ -82,5 +94,6 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         array_read_errors: chance(12) / 4,
         late_array_ops: chance(25),
         hiccups: chance(20),
+        stragglers: 80,
     }
 }
