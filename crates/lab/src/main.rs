@@ -32,6 +32,11 @@ enum Command {
     Run(Box<scenario::cli::Run>),
     /// Show a small boot storm on the bare array and through blockpool
     Demo(scenario::demo::Demo),
+    /// Run a scenario on separate machines
+    #[command(subcommand)]
+    Fleet(blockpool_lab::fleet::Fleet),
+    /// Run the scenarios, and write their figures and charts into docs/results.md
+    Results(blockpool_lab::results::Results),
     /// One load generator, as `run` starts it
     #[command(hide = true)]
     Desktops(desktops::cli::Desktops),
@@ -47,6 +52,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Yardsticks(yardsticks) => yardsticks.run(),
         Command::Run(run) => run.run(),
         Command::Demo(demo) => demo.run(),
+        Command::Fleet(fleet) => fleet.run(),
+        Command::Results(results) => results.run(),
         Command::Desktops(desktops) => desktops.run(),
     }
 }

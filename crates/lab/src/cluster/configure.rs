@@ -13,7 +13,10 @@ const OPERATOR: &str = "operator";
 
 impl Layout {
     pub fn write_configuration(&self) -> Result<()> {
-        let authority = Authority::create(&self.credentials("authority"))?;
+        let authority = match &self.spec.placement {
+            Some(placement) => Authority::open(&placement.authority)?,
+            None => Authority::create(&self.credentials("authority"))?,
+        };
         authority.enrol(Role::Operator, OPERATOR, &[], &self.credentials(OPERATOR))?;
         let members = self.etcd_members().map(|member| (Role::Etcd, member));
         for (role, node) in members.chain(self.hosts().map(|host| (Role::Host, host))) {

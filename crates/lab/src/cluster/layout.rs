@@ -68,6 +68,7 @@ impl Layout {
             Node::Host(index) => 1 + self.spec.etcd_members + index,
         };
         let ip = if self.spec.namespaces { network::address(node) } else { Ipv4Addr::LOCALHOST };
+        let ip = self.spec.placement.as_ref().map_or(ip.into(), |placement| placement.address(node));
         (ip, self.ports.start + (PORTS_PER_NODE * place) as u16).into()
     }
 

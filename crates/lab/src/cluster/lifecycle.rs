@@ -27,7 +27,11 @@ impl Lab {
         spec.check()?;
         let programs = find_programs(spec)?;
         clear(dir)?;
-        let ports = Ports::claim(Layout::ports_needed(spec))?;
+        let count = Layout::ports_needed(spec);
+        let ports = match &spec.placement {
+            Some(placement) => Ports::join(placement.first_port..placement.first_port.saturating_add(count as u16))?,
+            None => Ports::claim(count)?,
+        };
         let name = format!("blockpool-lab-{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as u64 >> 8);
         let name = format!("{name}-{}", ports.range.start);
         let layout =
@@ -66,7 +70,8 @@ impl Lab {
             network.create(&self.nodes())?;
         }
         let services: Vec<Node> = layout.array().into_iter().chain(layout.etcd_members()).collect();
-        for nodes in [services, layout.hosts().collect()] {
+        for mut nodes in [services, layout.hosts().collect()] {
+            nodes.retain(|node| self.is_here(*node));
             nodes.iter().try_for_each(|node| self.spawn(*node))?;
             nodes.iter().try_for_each(|node| self.wait_ready(*node, layout.spec.hosts))?;
         }

@@ -11,6 +11,7 @@ mod manifest;
 mod metrics;
 mod network;
 mod operator;
+mod placement;
 mod ports;
 mod process;
 mod spec;
@@ -19,6 +20,7 @@ pub use manifest::{ArrayInfo, EtcdInfo, HostInfo, Manifest};
 pub use metrics::{Metrics, scrape};
 pub use network::check_namespaces;
 pub use operator::DiskStatus;
+pub use placement::Placement;
 pub use spec::{ArraySpec, Backend, LabSpec};
 
 use anyhow::{Context, Result, bail};
@@ -58,6 +60,11 @@ impl Lab {
 
     pub fn nodes(&self) -> Vec<Node> {
         self.layout.nodes()
+    }
+
+    /// Whether the node runs on this machine, as all do unless the lab has a [`Placement`].
+    pub fn is_here(&self, node: Node) -> bool {
+        self.spec().placement.as_ref().is_none_or(|placement| placement.is_here(node))
     }
 
     pub fn hosts(&self) -> Vec<HostInfo> {

@@ -1,5 +1,6 @@
 //! What a lab is made of.
 
+use super::Placement;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -24,6 +25,8 @@ pub struct LabSpec {
     pub settings: Vec<String>,
     /// The folder of `blockpool` and `blockpool-lab`, if they are not beside the running program.
     pub programs: Option<PathBuf>,
+    /// Without one, everything is on this machine.
+    pub placement: Option<Placement>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +63,7 @@ impl Default for LabSpec {
             namespaces: false,
             settings: Vec::new(),
             programs: None,
+            placement: None,
         }
     }
 }

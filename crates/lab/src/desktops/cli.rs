@@ -12,6 +12,7 @@ use super::generator::Generator;
 use super::load::Scripts;
 use super::{Assignment, Endpoint, Ledger, Plan};
 use crate::content::Image;
+use crate::json_file;
 
 /// Plays a share of a plan. Prints how many desktops are ready, a line at a time, from when it is prepared.
 #[derive(clap::Args)]
@@ -43,8 +44,7 @@ impl Desktops {
     pub fn run(self) -> anyhow::Result<()> {
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-        let plan = std::fs::read(&self.plan).with_context(|| format!("reading {}", self.plan.display()))?;
-        let plan: Plan = serde_json::from_slice(&plan).context("the plan is malformed")?;
+        let plan: Plan = json_file::read(&self.plan)?;
         std::fs::create_dir_all(&self.ledgers)?;
         let desktops = self.prepare(&plan)?;
         let progress = |ready: usize| writeln!(std::io::stdout(), "{ready}");
@@ -54,8 +54,7 @@ impl Desktops {
         for desktop in desktops {
             desktop.ledger.save(&Ledger::path(&self.ledgers, desktop.outcome.desktop))?;
         }
-        std::fs::write(&self.out, serde_json::to_vec(&outcome)?)
-            .with_context(|| format!("writing {}", self.out.display()))
+        json_file::write(&self.out, &outcome)
     }
 
     fn prepare(&self, plan: &Plan) -> anyhow::Result<Vec<Desktop>> {

@@ -74,19 +74,9 @@ pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
         plan.outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
     })?;
 
-    let desktops = || seen.outcome.desktops.iter();
-    let (others, restarted) =
-        (|| desktops().filter(|d| d.restarted.is_none()), || desktops().filter(|d| d.restarted.is_some()));
-    let seconds = |longest: Option<Duration>| longest.map(|longest| longest.as_secs_f64());
-    let figures = json!({
-        "count": plan.outages.len(),
-        "others_wait_s": figures::waits(others()),
-        "others_longest_stall_s": figures::longest_stall_s(others()),
-        "restarted": restarted().count(),
-        "restarted_wait_s": figures::waits(restarted()),
-        "serving_again_s": seconds(desktops().filter_map(|desktop| desktop.restarted).max()),
-        "copies_restored_s": seconds(repairs.into_iter().max()),
-    });
+    let mut figures = figures::restarts(&seen.outcome);
+    figures["copies_restored_s"] = repairs.iter().max().map(Duration::as_secs_f64).into();
+    figures["count"] = plan.outages.len().into();
     Ok(storm::findings(&seen, scale).with("faults", figures))
 }
 

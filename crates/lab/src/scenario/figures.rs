@@ -38,6 +38,19 @@ pub fn waits<'a>(desktops: impl Iterator<Item = &'a DesktopOutcome>) -> Value {
     json!({ "p99": nearest_rank(&waits, 99), "median": nearest_rank(&waits, 50), "worst": nearest_rank(&waits, 100) })
 }
 
+/// What failing hosts cost the desktops that had to restart, and the others.
+pub fn restarts(outcome: &Outcome) -> Value {
+    let others = || outcome.desktops.iter().filter(|desktop| desktop.restarted.is_none());
+    let restarted = || outcome.desktops.iter().filter(|desktop| desktop.restarted.is_some());
+    json!({
+        "others_wait_s": waits(others()),
+        "others_longest_stall_s": longest_stall_s(others()),
+        "restarted": restarted().count(),
+        "restarted_wait_s": waits(restarted()),
+        "serving_again_s": restarted().filter_map(|desktop| desktop.restarted).max().map(|time| time.as_secs_f64()),
+    })
+}
+
 pub fn nearest_rank(values: &[f64], percent: usize) -> Option<f64> {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);

@@ -8,7 +8,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 
+use crate::cluster::Lab;
 use crate::desktops::{Endpoint, Outcome, Plan};
+use crate::json_file;
 
 pub struct Generators(Vec<Generator>);
 
@@ -22,7 +24,7 @@ impl Generators {
     /// Starts the processes, and returns when they need only to be told the start. `dir` is for their files.
     pub fn prepare(plan: &Plan, hosts: &[(usize, Endpoint)], count: usize, dir: &Path) -> Result<Generators> {
         let plan_path = dir.join("plan.json");
-        std::fs::write(&plan_path, serde_json::to_vec(plan)?)?;
+        json_file::write(&plan_path, plan)?;
         let shares = count.min(plan.desktops.len());
         let spawn = |share| {
             let out = dir.join(format!("outcome-{share}.json"));
@@ -59,10 +61,18 @@ impl Generators {
         }
         let mut outcome = Outcome::default();
         for generator in &self.0 {
-            outcome.merge(serde_json::from_slice(&std::fs::read(&generator.out)?)?);
+            outcome.merge(json_file::read(&generator.out)?);
         }
         Ok(outcome)
     }
+}
+
+/// Where a host's desktops connect to: the host or, in a lab without hosts, the array.
+pub fn endpoint(lab: &Lab, host: usize) -> Result<Endpoint> {
+    if lab.spec().hosts == 0 {
+        return Ok(Endpoint::Tcp(lab.array().context("the lab has no array")?.address));
+    }
+    Ok(Endpoint::Unix(lab.host(host).socket))
 }
 
 /// Where the generators that work in `dir` keep their ledgers.

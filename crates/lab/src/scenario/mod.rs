@@ -1,11 +1,12 @@
 //! The scenarios of `docs/scenarios.md`: each starts a cluster, puts a load on it, checks it, and reports figures.
 
-mod burst;
+pub mod burst;
 pub mod cli;
 pub mod demo;
 mod faults;
 pub mod figures;
-mod generators;
+pub mod generators;
+pub mod progress;
 mod report;
 mod rig;
 mod scale;
@@ -14,7 +15,7 @@ pub mod storm;
 pub mod volumes;
 pub mod watch;
 
-pub use report::Report;
+pub use report::{Findings, Report};
 pub use rig::{Observation, Setup};
 pub use scale::{Overrides, Scale};
 

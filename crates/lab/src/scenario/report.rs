@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::{Rival, Scale, Scenario, Setup};
+use crate::json_file;
 
 /// What a scenario has to say.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,8 +56,7 @@ impl Report {
     /// Prints the figures a group to a line and then as one line of JSON. Only the file gets the series.
     pub fn publish(mut self, file: Option<&Path>) -> anyhow::Result<()> {
         if let Some(path) = file {
-            std::fs::write(path, serde_json::to_vec(&self)?)
-                .with_context(|| format!("can't write {}", path.display()))?;
+            json_file::write(path, &self)?;
         }
         self.findings.series.clear();
         let report = serde_json::to_value(&self)?;

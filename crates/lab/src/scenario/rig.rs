@@ -4,22 +4,22 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 
-use super::generators::{Generators, ledgers};
+use super::generators::{Generators, endpoint, ledgers};
+use super::progress::{progress_bar, spinner};
 use super::report::Findings;
 use super::volumes::Volumes;
 use super::watch::{Readings, Watch};
 use super::{Report, Rival, Scale, Scenario, name};
 use crate::cluster::{ArraySpec, Lab, LabSpec};
-use crate::desktops::{Assignment, Endpoint, Outcome, Plan};
+use crate::desktops::{Assignment, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
 const LEAD: Duration = Duration::from_millis(300);
 
 /// All that decides a run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
     pub scenario: Scenario,
     pub against: Rival,
@@ -62,7 +62,7 @@ impl Setup {
 }
 
 /// What was seen while one plan played, and during the drain after it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Observation {
     pub outcome: Outcome,
     pub hosts: Vec<Readings>,
@@ -129,15 +129,12 @@ impl Rig<'_> {
         then: Then,
         meddle: impl FnOnce(Instant) -> Result<T> + Send,
     ) -> Result<(Observation, T)> {
-        let array = self.lab.array().context("the lab has no array")?;
-        let hosts = self.lab.hosts();
-        let endpoint =
-            |i: usize| hosts.get(i).map_or(Endpoint::Tcp(array.address), |host| Endpoint::Unix(host.socket.clone()));
-        let endpoints: Vec<_> = (0..self.scale().hosts).map(|i| (i, endpoint(i))).collect();
+        let endpoints = (0..self.scale().hosts).map(|host| Ok((host, endpoint(self.lab, host)?)));
+        let endpoints = endpoints.collect::<Result<Vec<_>>>()?;
         let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path())?;
 
         let start = Instant::now() + LEAD;
-        let watch = Watch::start(hosts.into_iter().map(|host| host.metrics).chain([array.metrics]), start);
+        let watch = Watch::start(self.lab, start)?;
         let (outcome, meddled) = std::thread::scope(|scope| {
             let meddler = scope.spawn(move || meddle(start));
             let start = SystemTime::now() + start.saturating_duration_since(Instant::now());
@@ -147,8 +144,7 @@ impl Rig<'_> {
         outcome.check()?;
 
         let drain = (then == Then::Drain).then(|| self.drain(start + outcome.last_ready())).transpose()?;
-        let mut hosts = watch.stop();
-        let array = hosts.pop().expect("the array was watched");
+        let (hosts, array) = watch.stop();
         if then == Then::Drain {
             let _bar = spinner("checking the array's bytes");
             self.volumes.check(&ledgers(self.work.path()))?;
@@ -160,23 +156,4 @@ impl Rig<'_> {
         let _bar = spinner("draining");
         Ok(if self.volumes.drain()? { last_ready.elapsed() } else { Duration::ZERO })
     }
-}
-
-pub fn progress_bar(title: &str, desktops: usize) -> ProgressBar {
-    styled(title, "{msg} [{elapsed_precise}] {wide_bar} {pos}/{len} desktops", ProgressBar::new(desktops as u64))
-}
-
-fn spinner(title: &str) -> ProgressBar {
-    styled(title, "{msg} [{elapsed_precise}] {spinner}", ProgressBar::new_spinner())
-}
-
-fn styled(title: &str, template: &str, bar: ProgressBar) -> ProgressBar {
-    // A log shows no bars, so it gets a line for each stage.
-    if bar.is_hidden() {
-        eprintln!("{title}...");
-    }
-    bar.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
-    bar.set_message(title.to_owned());
-    bar.enable_steady_tick(Duration::from_millis(250));
-    bar
 }

@@ -67,6 +67,12 @@ impl Volumes {
         Ok(true)
     }
 
+    /// Whether any disk has a client.
+    pub fn is_in_use(&self) -> Result<bool> {
+        let Some(operator) = &self.operator else { return Ok(false) };
+        Ok(self.runtime.block_on(operator.list_disks())?.iter().any(|disk| disk.clients > 0))
+    }
+
     /// Whether any disk lacks copies, or still counts on a host that has failed.
     pub fn any_disk_depends_on(&self, host: &str) -> Result<bool> {
         let Some(operator) = &self.operator else { return Ok(false) };

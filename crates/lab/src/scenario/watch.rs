@@ -4,9 +4,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::scrape;
+use crate::cluster::{Lab, scrape};
 
 /// Declares what is watched: a name, how it behaves, the metric, and the label that picks its series.
 macro_rules! measures {
@@ -90,18 +91,23 @@ impl Readings {
 pub struct Watch(Vec<(mpsc::Sender<()>, JoinHandle<Readings>)>);
 
 impl Watch {
-    pub fn start(urls: impl IntoIterator<Item = String>, start: Instant) -> Watch {
+    pub fn start(lab: &Lab, start: Instant) -> Result<Watch> {
+        let array = lab.array().context("the lab has no array")?;
+        let urls = lab.hosts().into_iter().map(|host| host.metrics).chain([array.metrics]);
         let spawn = |url: String| {
             let (stop, stopped) = mpsc::channel();
             (stop, std::thread::spawn(move || follow(&url, start, &stopped)))
         };
-        Watch(urls.into_iter().map(spawn).collect())
+        Ok(Watch(urls.map(spawn).collect()))
     }
 
-    /// In the order of the URLs.
-    pub fn stop(self) -> Vec<Readings> {
+    /// The hosts' readings, and the array's.
+    pub fn stop(self) -> (Vec<Readings>, Readings) {
         let threads: Vec<_> = self.0.into_iter().map(|(_, thread)| thread).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a watcher doesn't panic")).collect()
+        let join = |thread: JoinHandle<Readings>| thread.join().expect("a watcher doesn't panic");
+        let mut hosts: Vec<Readings> = threads.into_iter().map(join).collect();
+        let array = hosts.pop().expect("the array is watched last");
+        (hosts, array)
     }
 }
 

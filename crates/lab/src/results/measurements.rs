@@ -1,0 +1,37 @@
+//! The runs behind `docs/results.md`.
+
+pub struct Measurement {
+    pub name: &'static str,
+    /// What follows `blockpool-lab run`.
+    pub arguments: &'static str,
+}
+
+const fn run(name: &'static str, arguments: &'static str) -> Measurement {
+    Measurement { name, arguments }
+}
+
+pub const MEASUREMENTS: &[Measurement] = &[
+    run("storm-small", "storm-small"),
+    run("per-host", "storm-small --against per-host"),
+    run("array", "storm-small --against array"),
+    run("alone", "alone"),
+    run("morning", "morning"),
+    run("storm-debian", "storm-debian"),
+    // Half of the 167 MiB/s that the array's ops could otherwise carry.
+    run("harsh-array", "storm-small --array-write-cost 2 --array-bandwidth 83MiB"),
+    run("storm-wide", "storm-wide"),
+    // The load of each host, and the array's ops for each host, are those of storm-wide.
+    run("storm-narrow", "storm-wide --hosts 16 --desktops 533 --array-iops 667"),
+    run("hot-blocks", "hot-blocks"),
+    run("one-pool", "one-pool"),
+    run("patch", "patch"),
+    run("scan", "scan"),
+    run("burst", "burst"),
+    run("burst-wide", "burst-wide"),
+    run("array-stopped", "burst-array-stopped"),
+    run("one-kill", "storm-kill"),
+    run("kills", "storm-kill --faults 4"),
+    run("pauses", "storm-pause --faults 4"),
+    run("cuts", "storm-cut --faults 4"),
+    run("handover", "handover"),
+];

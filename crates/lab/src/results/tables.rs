@@ -1,0 +1,150 @@
+//! The document's tables, in Markdown.
+
+use std::collections::BTreeSet;
+
+use super::runs::{Run, Runs, Spread};
+use super::targets::{self, Bound, Target};
+
+/// How far a host's resident memory may exceed `--memory`.
+const RSS_ALLOWANCE_MIB: f64 = 48.0;
+
+const RIVALS: [(&str, &str); 4] = [
+    ("storm-small", "blockpool"),
+    ("baseline", "blockpool at `baseline`"),
+    ("per-host", "`per-host`"),
+    ("array", "`array`"),
+];
+
+const STORM_FIGURES: &[(&str, &str)] = &[
+    ("**Storage wait, p99, s**", "wait_s/p99"),
+    ("Storage wait, median, s", "wait_s/median"),
+    ("Storage wait, worst, s", "wait_s/worst"),
+    ("Read p50, µs", "read_us/p50"),
+    ("Read p99, µs", "read_us/p99"),
+    ("Read p99.9, µs", "read_us/p99.9"),
+    ("Write p50, µs", "write_us/p50"),
+    ("Write p99, µs", "write_us/p99"),
+    ("Write p99.9, µs", "write_us/p99.9"),
+    ("Longest stall, s", "longest_stall_s"),
+    ("Array ops, reads", "array/read_ops"),
+    ("Array ops, writes", "array/write_ops"),
+    ("Peak dirty, MiB", "dirty/peak_mib"),
+    ("Drain, s (limit 18.7)", "dirty/drain_s"),
+    ("Busiest host's CPU, times the mean", "hosts/cpu_busiest_to_mean"),
+    ("CPU of a host, s", "hosts/cpu_s_mean"),
+    ("CPU for a request, µs", "hosts/cpu_us_per_request"),
+    ("Peak RSS of a host, MiB", "hosts/rss_mib_peak"),
+    ("Generator's lateness, p99, µs", "desktops/sent_late_p99_us"),
+];
+
+/// Each table, by the name of its place in the document.
+pub fn all(runs: &Runs) -> Vec<(&'static str, String)> {
+    vec![
+        ("storm", storm(runs)),
+        ("reads", judged(targets::READS, runs)),
+        ("writes", judged(targets::WRITES, runs)),
+        ("faults", judged(targets::FAULTS, runs)),
+        ("scale", judged(targets::SCALE, runs)),
+        ("memory", memory(runs)),
+        ("runs", provenance(runs)),
+    ]
+}
+
+fn storm(runs: &Runs) -> String {
+    let rivals: Vec<_> = RIVALS.into_iter().filter(|(name, _)| runs.0.contains_key(*name)).collect();
+    let row = |(title, figure): &(&str, &str)| {
+        let cells = rivals.iter().map(|(name, _)| runs.spread(name, figure).map_or(String::new(), with_range));
+        [title.to_string()].into_iter().chain(cells).collect()
+    };
+    let head: Vec<&str> = [""].into_iter().chain(rivals.iter().map(|(_, title)| *title)).collect();
+    table(&head, STORM_FIGURES.iter().map(row))
+}
+
+fn judged(targets: &[Target], runs: &Runs) -> String {
+    let row = |target: &Target| {
+        let (Target(text, .., bound), measured) = (target, target.measured(runs));
+        let wanted = match bound {
+            Bound::AtLeast(limit) => format!("≥ {}", number(*limit)),
+            Bound::AtMost(limit) => format!("≤ {}", number(*limit)),
+            Bound::Reported => String::new(),
+        };
+        let verdict = measured.map_or("not measured", |spread| verdict(*bound, spread));
+        vec![text.to_string(), measured.map_or(String::new(), with_range), wanted, verdict.to_owned()]
+    };
+    table(&["", "measured", "target", ""], targets.iter().map(row))
+}
+
+fn verdict(bound: Bound, spread: Spread) -> &'static str {
+    match (bound, bound.allows(spread.least) && bound.allows(spread.most), bound.allows(spread.median)) {
+        (Bound::Reported, ..) => "",
+        (_, true, _) => "met",
+        (_, false, true) => "**missed in the worst run**",
+        (_, false, false) => "**missed**",
+    }
+}
+
+fn memory(runs: &Runs) -> String {
+    let excess = |name: &String| Some((runs.spread(name, "hosts/rss_mib_over_memory")?.most, name.clone()));
+    let current = runs.0.keys().filter(|name| *name != "baseline");
+    let Some((most, name)) = current.filter_map(excess).max_by(|a, b| a.0.total_cmp(&b.0)) else {
+        return String::new();
+    };
+    let verdict = if most <= RSS_ALLOWANCE_MIB { "met" } else { "**missed**" };
+    format!(
+        "Over all runs, a host's peak RSS exceeded `--memory` by at most {} MiB, in `{name}`. \
+         The target is {RSS_ALLOWANCE_MIB} MiB: {verdict}.\n",
+        number(most)
+    )
+}
+
+fn provenance(runs: &Runs) -> String {
+    let row = |(name, runs): (&String, &Vec<Run>)| {
+        let distinct = |of: &dyn Fn(&Run) -> Option<String>| {
+            runs.iter().filter_map(of).collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>().join("; ")
+        };
+        let count = match runs.iter().filter(|run| run.report.is_none()).count() {
+            0 => runs.len().to_string(),
+            failed => format!("{}, **{failed} failed**", runs.len()),
+        };
+        vec![
+            format!("[{name}](results/runs/{name}.json)"),
+            distinct(&|run| Some(format!("`{}`", run.command))),
+            distinct(&scale),
+            count,
+            distinct(&|run| Some(run.commit.clone())),
+            distinct(&|run| Some(run.machine.clone())),
+            runs.iter().filter_map(|run| run.busy_cores).reduce(f64::max).map_or(String::new(), number),
+        ]
+    };
+    table(
+        &["measurement", "command", "scale", "runs", "commit", "machine", "cores busy before"],
+        runs.0.iter().map(row),
+    )
+}
+
+fn scale(run: &Run) -> Option<String> {
+    let report = run.report.as_ref()?;
+    let (scale, label) = (&report.scale, if report.scaled { "scaled: " } else { "" });
+    let (hosts, mib, desktops, sample) = (scale.hosts, scale.memory_bytes >> 20, scale.desktops, scale.sample);
+    Some(format!("{label}{hosts} × {mib} MiB, {desktops} desktops, 1/{sample}, {} ops/s", scale.array_iops))
+}
+
+fn table(head: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rows = rows.map(|cells| format!("| {} |\n", cells.join(" | "))).collect::<String>();
+    format!("\n| {} |\n|{}\n{rows}\n", head.join(" | "), "---|".repeat(head.len()))
+}
+
+fn with_range(spread: Spread) -> String {
+    let [least, median, most] = [spread.least, spread.median, spread.most].map(number);
+    if least == most { median } else { format!("{median} ({least}–{most})") }
+}
+
+/// Three significant digits, or a whole number with its thousands marked.
+fn number(value: f64) -> String {
+    if value.abs() < 999.5 || !value.is_finite() {
+        return format!("{value:.2e}").parse().unwrap_or(value).to_string();
+    }
+    let whole = value.round() as i64;
+    let thousands = whole / 1000;
+    format!("{},{:03}", number(thousands as f64), (whole % 1000).abs())
+}

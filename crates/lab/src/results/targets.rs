@@ -1,0 +1,109 @@
+//! What the project set out to reach, each as a bound on a measured figure.
+
+use super::runs::{Runs, Spread};
+
+use Bound::{AtLeast, AtMost, Reported};
+
+#[derive(Clone, Copy)]
+pub enum Bound {
+    AtLeast(f64),
+    AtMost(f64),
+    /// A figure without a target.
+    Reported,
+}
+
+/// What is asked; the figure, as `MEASUREMENT PATH` or as two of those with ` / ` between them; and its bound.
+pub struct Target(pub &'static str, pub &'static str, pub Bound);
+
+impl Target {
+    pub fn measured(&self, runs: &Runs) -> Option<Spread> {
+        let spread = |figure: &str| figure.split_once(' ').and_then(|(name, path)| runs.spread(name, path));
+        match self.1.split_once(" / ") {
+            Some((above, below)) => Some(spread(above)?.over(spread(below)?)),
+            None => spread(self.1),
+        }
+    }
+}
+
+impl Bound {
+    pub fn allows(self, value: f64) -> bool {
+        match self {
+            AtLeast(limit) => value >= limit,
+            AtMost(limit) => value <= limit,
+            Reported => true,
+        }
+    }
+}
+
+#[rustfmt::skip]
+pub const READS: &[Target] = &[
+    Target("`storm-small`: p99 wait, times shorter than `array`", "array wait_s/p99 / storm-small wait_s/p99", AtLeast(50.0)),
+    Target("`storm-small`: p99 wait, times shorter than `per-host`", "per-host wait_s/p99 / storm-small wait_s/p99", AtLeast(5.0)),
+    Target("`storm-small`: p99 wait, times shorter than at `baseline`", "baseline wait_s/p99 / storm-small wait_s/p99", Reported),
+    Target("`alone`: wait on a warm cache, s", "alone wait_s/median", Reported),
+    Target("`storm-small`: median wait, times `alone`", "storm-small wait_s/median / alone wait_s/median", AtMost(3.0)),
+    Target("`storm-small`: array reads of each image block that it is asked for", "storm-small array/reads_per_distinct_image_block", AtMost(1.05)),
+    Target("`storm-debian`: p99 wait, s", "storm-debian wait_s/p99", Reported),
+    Target("`morning`: p99 wait, times `alone`", "morning wait_s/p99 / alone wait_s/median", AtMost(3.0)),
+    Target("`morning`: share of bytes read without the array", "morning array/reads_spared", AtLeast(0.99)),
+    Target("`storm-wide`: pool requests to the busiest host, times the mean", "storm-wide hosts/pool_requests_busiest_to_mean", AtMost(2.0)),
+    Target("`hot-blocks`: the same", "hot-blocks hosts/pool_requests_busiest_to_mean", AtMost(2.0)),
+    Target("`hot-blocks`: more pool requests with twice the desktops, %", "hot-blocks doubling/growth_percent", AtMost(10.0)),
+    Target("`one-pool`: hits through the second host, %", "one-pool hit_percent", AtLeast(95.0)),
+    Target("`one-pool`: bytes kept of six images, times their distinct content", "one-pool six_images/kept_mib / one-pool six_images/distinct_mib", Reported),
+    Target("`patch`: most memory pinned, for each byte written", "patch patch/peak_pinned_mib / patch patch/written_mib", Reported),
+    Target("`patch`: mirroring traffic, for each byte written", "patch patch/mirrored_to_written", Reported),
+    Target("`scan`: fall in the others' hit rate, points", "scan hit_percent/fall", AtMost(5.0)),
+];
+
+#[rustfmt::skip]
+pub const WRITES: &[Target] = &[
+    Target("`storm-small`: array ops for writes, flushes and metadata, times those issued", "storm-small array/write_ops_to_issued", AtMost(0.7)),
+    Target("`storm-small`: drain, s", "storm-small dirty/drain_s", AtMost(18.66)),
+    Target("On the harsher array: p99 wait, times `storm-small`'s", "harsh-array wait_s/p99 / storm-small wait_s/p99", Reported),
+    Target("On the harsher array: drain, s", "harsh-array dirty/drain_s", Reported),
+    Target("`burst`: errors", "burst desktops/errors", AtMost(0.0)),
+    Target("`burst`: array busy once buffers are full, %", "burst once_full/array_busy_percent", AtLeast(90.0)),
+    Target("`burst`: longest write, µs", "burst writer_write_us/max", AtMost(2e6)),
+    Target("`burst`: Jain's index of the writers", "burst once_full/jain_of_writers", AtLeast(0.9)),
+    Target("`burst`: Jain's index of the hosts", "burst once_full/jain_of_hosts", AtLeast(0.9)),
+    Target("`burst`: quiet desktops' p99 write, times that without the burst", "burst quiet_write_p99_us/ratio", AtMost(3.0)),
+    Target("`burst`: the same for uncached reads", "burst quiet_uncached_read_p99_us/ratio", AtMost(3.0)),
+    Target("`burst`: boot set still in the pool afterwards, %", "burst boot_set_retained_percent", Reported),
+    Target("`burst-wide`: array busy, %", "burst-wide once_full/array_busy_percent", AtLeast(90.0)),
+    Target("`burst-wide`: longest write, µs", "burst-wide writer_write_us/max", AtMost(2e6)),
+    Target("`burst-wide`: Jain's index of the writers", "burst-wide once_full/jain_of_writers", AtLeast(0.9)),
+    Target("`burst-wide`: quiet desktops' p99 uncached read, times that without", "burst-wide quiet_uncached_read_p99_us/ratio", AtMost(3.0)),
+    Target("Array stopped for 60 s: errors", "array-stopped desktops/errors", AtMost(0.0)),
+    Target("Array stopped for 60 s: reads answered in the worst second", "array-stopped while_stopped/fewest_reads_in_a_second", AtLeast(1.0)),
+    Target("Array stopped for 60 s: writes accepted meanwhile", "array-stopped while_stopped/writes", Reported),
+];
+
+#[rustfmt::skip]
+pub const FAULTS: &[Target] = &[
+    Target("Host killed: other desktops' longest stall, s", "kills faults/others_longest_stall_s", AtMost(0.5)),
+    Target("Host paused: the same", "pauses faults/others_longest_stall_s", AtMost(1.5)),
+    Target("Host cut off: the same", "cuts faults/others_longest_stall_s", AtMost(1.5)),
+    Target("Host killed: other desktops' errors", "kills desktops/errors", AtMost(0.0)),
+    Target("Host paused: the same", "pauses desktops/errors", AtMost(0.0)),
+    Target("Host cut off: the same", "cuts desktops/errors", AtMost(0.0)),
+    Target("Host killed: until the last of its disks serves elsewhere, s", "kills faults/serving_again_s", AtMost(5.0)),
+    Target("Host paused: the same", "pauses faults/serving_again_s", AtMost(5.0)),
+    Target("Host cut off: the same", "cuts faults/serving_again_s", AtMost(5.0)),
+    Target("Host killed: until every disk has N+1 copies, s", "kills faults/copies_restored_s", AtMost(10.0)),
+    Target("Host paused: the same", "pauses faults/copies_restored_s", AtMost(10.0)),
+    Target("Host cut off: the same", "cuts faults/copies_restored_s", AtMost(10.0)),
+    Target("Handover with 64 MiB dirty, worst of 10, ms", "handover handover/worst_ms", AtMost(300.0)),
+    Target("One host killed: the others' p99 wait, times `storm-small`'s", "one-kill faults/others_wait_s/p99 / storm-small wait_s/p99", AtMost(1.25)),
+    Target("One host killed: its own desktops' median wait, takeover included, s", "one-kill faults/restarted_wait_s/median", Reported),
+];
+
+#[rustfmt::skip]
+pub const SCALE: &[Target] = &[
+    Target("`storm-wide`: p99 wait, s", "storm-wide wait_s/p99", Reported),
+    Target("`storm-wide`: median wait, s", "storm-wide wait_s/median", Reported),
+    Target("`storm-wide`: drain, s", "storm-wide dirty/drain_s", AtMost(20.0)),
+    Target("CPU for a request on 120 hosts, times that on 16", "storm-wide hosts/cpu_us_per_request / storm-narrow hosts/cpu_us_per_request", AtMost(1.25)),
+    Target("etcd ops for each desktop, at 1/64 of a boot", "storm-wide hosts/etcd_ops / storm-wide desktops/count", Reported),
+    Target("etcd ops for each desktop, at four times that I/O", "storm-small hosts/etcd_ops / storm-small desktops/count", Reported),
+];
