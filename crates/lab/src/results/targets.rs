@@ -42,7 +42,7 @@ pub const READS: &[Target] = &[
     Target("`storm-small`: p99 wait, times shorter than at `baseline`", "baseline wait_s/p99 / storm-small wait_s/p99", Reported),
     Target("`alone`: wait on a warm cache, s", "alone wait_s/median", Reported),
     Target("`storm-small`: median wait, times `alone`", "storm-small wait_s/median / alone wait_s/median", AtMost(3.0)),
-    Target("`storm-small`: array reads of each image block that it is asked for", "storm-small array/reads_per_distinct_image_block", AtMost(1.05)),
+    Target("`storm-small`: times that an image's block is read from the array", "storm-small array/reads_per_distinct_image_block", AtMost(1.05)),
     Target("`storm-debian`: p99 wait, s", "storm-debian wait_s/p99", Reported),
     Target("`morning`: p99 wait, times `alone`", "morning wait_s/p99 / alone wait_s/median", AtMost(3.0)),
     Target("`morning`: share of bytes read without the array", "morning array/reads_spared", AtLeast(0.99)),
