@@ -83,6 +83,10 @@ impl Store {
         Pinned { block: table.block(slot).clone(), slot, store: self.clone() }
     }
 
+    pub fn is_pinned(&self, fingerprint: &Fingerprint) -> bool {
+        self.0.borrow().is_pinned(fingerprint)
+    }
+
     /// The memory taken by distinct pinned blocks.
     pub fn pinned_bytes(&self) -> usize {
         self.0.borrow().pinned * BLOCK_BYTES

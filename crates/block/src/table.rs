@@ -104,6 +104,10 @@ impl Table {
         }
     }
 
+    pub fn is_pinned(&self, fingerprint: &Fingerprint) -> bool {
+        self.find(fingerprint).is_some_and(|slot| self.entries[slot as usize].pins > 0)
+    }
+
     pub fn pin(&mut self, slot: Slot) {
         self.dequeue(slot);
         self.entries[slot as usize].pins += 1;

@@ -73,8 +73,13 @@ impl Context {
         self.own.size().plus(self.mirrored).overhead_bytes()
     }
 
+    /// What all logs take.
+    pub fn log_bytes(&self) -> usize {
+        self.store.pinned_bytes() + self.overhead_bytes()
+    }
+
     pub fn has_reserve(&self) -> bool {
-        self.store.pinned_bytes() + self.overhead_bytes() < self.limits.recovery_bytes
+        self.log_bytes() < self.limits.recovery_bytes
     }
 
     /// How full the buffers for this host's own writes are, from 0 to about 1.

@@ -2,7 +2,8 @@
 
 use crate::calls::{Caller, DestageOp};
 use crate::disk::{Disk, Role};
-use crate::message::{Forwarded, Outcome};
+use crate::entries::FULL_ENTRY_BYTES;
+use crate::message::{Forwarded, Outcome, Page, SealReply};
 use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
 use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, SessionId};
 
@@ -84,6 +85,7 @@ impl Log {
                 let reply = self.holder.seal(&self.cx, disk, epoch, source, cursor);
                 self.cx.calls.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
             }
+            Message::Sealed { reply: SealReply::Page(page), .. } if self.must_wait_for_room(&page) => {}
             Message::Sealed { disk, epoch, source, cursor, reply } => {
                 if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
                     && takeover.epoch == epoch
@@ -106,6 +108,15 @@ impl Log {
                 }
             }
         }
+    }
+
+    /// A page that doesn't fit is asked for again, for as long as destage can make room. With nothing to destage it is
+    /// taken anyway, or hosts that hold each other's logs could wait for ever.
+    fn must_wait_for_room(&self, page: &Page) -> bool {
+        let can_destage = self.disks.values().filter_map(Disk::owner).any(|owner| owner.dirty_bytes() > 0);
+        let is_new = |block: &Block| !block.is_zero() && !self.cx.store.is_pinned(&block.fingerprint());
+        let new_bytes = page.entries.iter().filter(|(.., block)| is_new(block)).count() * FULL_ENTRY_BYTES;
+        can_destage && new_bytes > 0 && self.cx.log_bytes() + new_bytes > self.cx.limits.takeover_bytes
     }
 
     fn credit_granted(&mut self, peer: Incarnation, credit: u64) {

@@ -106,6 +106,10 @@ impl Owner {
             host_bytes: cx.memory_of(cx.own.size()),
             disk_bytes: self.log.size().plus(self.uncommitted_charge.size()).bytes(),
         };
+        // The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
+        if load.disk_bytes >= load.limit_bytes {
+            return Err(Throttled::BuffersFull);
+        }
         let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);
         if admitted != Ok(None) {
             self.slowed_at = Some(cx.now);
