@@ -27,6 +27,8 @@ enum Command {
     /// Plants each known bug in turn, and says how soon it is found.
     #[cfg(debug_assertions)]
     Planted {
+        /// All, unless some are named.
+        bugs: Vec<String>,
         #[arg(long, default_value_t = 100_000)]
         seeds: u64,
         #[arg(long)]
@@ -49,7 +51,7 @@ fn main() -> ExitCode {
         Command::Search { seeds, first, threads, enough } => search(first..first + seeds, threads, enough),
         Command::Replay { seed } => replay(seed),
         #[cfg(debug_assertions)]
-        Command::Planted { seeds, threads, enough } => planted(seeds, threads, enough),
+        Command::Planted { bugs, seeds, threads, enough } => planted(&bugs, seeds, threads, enough),
         Command::Scale { hosts, seed } => scale(&hosts, seed).inspect_err(|why| eprintln!("{why}")).is_ok(),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -73,7 +75,7 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
 }
 
 #[cfg(debug_assertions)]
-fn planted(seeds: u64, threads: Option<usize>, enough: usize) -> bool {
+fn planted(names: &[String], seeds: u64, threads: Option<usize>, enough: usize) -> bool {
     use blockpool_block::planted::{BUGS, plant};
     println!("| Rule | Bug | Seeds that fail | First | What it shows |\n|---|---|--:|--:|---|");
     let is_found = |&&(rule, bug): &&(u32, _)| {
@@ -83,7 +85,8 @@ fn planted(seeds: u64, threads: Option<usize>, enough: usize) -> bool {
         println!("| R{rule} | {bug:?} | {} of {} | {seed} | {kind} |", findings.failures.len(), findings.seeds);
         !findings.failures.is_empty()
     };
-    BUGS.iter().filter(is_found).count() == BUGS.len()
+    let named = BUGS.iter().filter(|(_, bug)| names.is_empty() || names.contains(&format!("{bug:?}")));
+    named.filter(is_found).count() == if names.is_empty() { BUGS.len() } else { names.len() }
 }
 
 fn replay(seed: u64) -> bool {

@@ -111,9 +111,8 @@ impl Trial {
         for (index, status) in self.cluster.machines.iter().map(|machine| machine.status()).enumerate() {
             let Some(status) = status else { continue };
             let pool = &status.pool;
-            let clean = pool.kept_bytes + pool.local_copy_bytes;
-            // A block may be counted both as clean and as pinned.
-            let used = status.log.pinned_bytes.max(clean) + pool.map_bytes + pool.directory_bytes;
+            let blocks = status.log.pinned_bytes + pool.kept_bytes + pool.local_copy_bytes;
+            let used = blocks + pool.map_bytes + pool.directory_bytes;
             if used > self.plan.setup.memory_bytes as u64 {
                 return Err(format!("too much memory: machine {index} uses {used} bytes: {status:?}"));
             }

@@ -91,7 +91,10 @@ impl Trial {
             Crash => self.crash(victim, span),
             Pause => cluster.pause(victim, span),
             Leave => cluster.leave(victim),
-            Isolate => self.isolate(victim, span),
+            Isolate => {
+                let companion = self.choose_victim(disk);
+                self.isolate(victim, companion, span);
+            }
             CutLinks => {
                 for _ in 0..cluster.dice.between(1, 3) {
                     let other = cluster.dice.index(machines);
@@ -142,18 +145,21 @@ impl Trial {
         self.rouse(disk);
     }
 
-    fn isolate(&mut self, victim: usize, span: Nanos) {
+    /// Cuts off the victim, alone or with one other machine, and often from etcd or the array as well.
+    fn isolate(&mut self, victim: usize, companion: usize, span: Nanos) {
         let cluster = &mut self.cluster;
-        let spared = cluster.dice.index(3 * cluster.machines.len());
-        for other in (0..cluster.machines.len()).filter(|other| *other != spared) {
-            cluster.cut_link(victim, other, span);
-            cluster.cut_link(other, victim, span);
-        }
-        if cluster.dice.percent(60) {
-            cluster.cut_from_etcd(victim, span);
-        }
-        if cluster.dice.percent(30) {
-            cluster.cut_from_array(victim, span);
+        let (loses_etcd, loses_array) = (cluster.dice.percent(60), cluster.dice.percent(30));
+        for inside in [victim, companion] {
+            for outside in (0..cluster.machines.len()).filter(|other| ![victim, companion].contains(other)) {
+                cluster.cut_link(inside, outside, span);
+                cluster.cut_link(outside, inside, span);
+            }
+            if loses_etcd {
+                cluster.cut_from_etcd(inside, span);
+            }
+            if loses_array {
+                cluster.cut_from_array(inside, span);
+            }
         }
     }
 

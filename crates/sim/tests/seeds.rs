@@ -1,0 +1,40 @@
+//! The simulator, as continuous integration runs it.
+
+use blockpool_sim::{run, search};
+
+#[test]
+fn ten_thousand_seeds_keep_the_promises() {
+    let findings = search(0..10_000, None, 3, || ());
+    assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
+    assert!(findings.requests_answered > 50 * findings.seeds, "the guests got too little done to prove anything");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let first = run(seed, true);
+        let on_another_thread = std::thread::spawn(move || run(seed, true)).join().unwrap();
+        assert!(first == on_another_thread, "seed {seed} ran differently");
+        assert_eq!(run(seed, false).events, first.events, "tracing changed seed {seed}");
+    }
+}
+
+#[test]
+fn a_fleet_boots_and_drains_while_hosts_fail() {
+    blockpool_sim::scale::measure(16, 0).unwrap();
+}
+
+/// Most are found within a hundred seeds. The rarest takes a few thousand, so this limit leaves nothing to luck.
+#[cfg(debug_assertions)]
+#[test]
+fn every_planted_bug_is_found() {
+    use blockpool_block::planted::{BUGS, plant};
+    for rule in 1..=12 {
+        assert!(BUGS.iter().any(|(broken, _)| *broken == rule), "no bug is planted against R{rule}");
+    }
+    for &(rule, bug) in BUGS {
+        let findings = search(0..100_000, None, 1, || plant(bug));
+        let failure = findings.failures.first().unwrap_or_else(|| panic!("{bug:?}, against R{rule}, was not found"));
+        assert_eq!(run(failure.seed, false).verdict, Ok(()), "seed {} fails without {bug:?} too", failure.seed);
+    }
+}
