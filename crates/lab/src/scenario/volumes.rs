@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use blockpool::commands::Operator;
+use blockpool::commands::{DiskRow, DiskState, Operator};
 use blockpool::config::Config;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
@@ -77,7 +77,13 @@ impl Volumes {
     pub fn any_disk_depends_on(&self, host: &str) -> Result<bool> {
         let Some(operator) = &self.operator else { return Ok(false) };
         let disks = self.runtime.block_on(operator.list_disks())?;
-        Ok(disks.iter().any(|disk| disk.short_of_copies || disk.peers.iter().any(|peer| peer == host)))
+        // A disk without peers is clean, and needs nothing of its owner.
+        let holds_log =
+            |disk: &DiskRow| !disk.peers.is_empty() && disk.owner.iter().chain(&disk.peers).any(|name| name == host);
+        let is_moving = |disk: &DiskRow| matches!(disk.state, DiskState::Recovering | DiskState::Waiting);
+        Ok(disks
+            .iter()
+            .any(|disk| disk.short_of_copies || holds_log(disk) || is_moving(disk) && !disk.peers.is_empty()))
     }
 
     /// Checks the volume of every desktop that has a ledger in this folder.
