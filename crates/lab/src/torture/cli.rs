@@ -1,6 +1,7 @@
 //! `blockpool-lab torture`, and the two scenarios of `run` that are judged by the same checker.
 
 use super::{Plan, backlog, moves};
+use crate::cluster::Backend;
 use crate::scenario::{self, Rival, Scenario, Setup};
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -21,6 +22,9 @@ pub struct Torture {
     /// How many peers mirror each write [default: 1 for an odd seed, 2 for an even one]
     #[arg(long)]
     replicas: Option<usize>,
+    /// What holds the volumes. With files there is no fault of the array, and the operator's word fences
+    #[arg(long, value_enum, default_value_t = Backend::StandIn)]
+    backend: Backend,
     /// Make the lab's folder in this one. It is kept if a promise is broken [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -35,7 +39,8 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let plan = Plan { seed, duration, faults: self.faults, replicas, programs: self.programs };
+        let plan =
+            Plan { seed, duration, faults: self.faults, replicas, backend: self.backend, programs: self.programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

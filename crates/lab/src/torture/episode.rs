@@ -9,7 +9,7 @@ use super::fault::{Deck, Fault};
 use super::guest::Guest;
 use super::history::{Time, What};
 use super::rig::Rig;
-use crate::cluster::Node;
+use crate::cluster::{Backend, Node};
 use anyhow::{Result, ensure};
 use blockpool_block::Random;
 use std::thread::sleep;
@@ -45,7 +45,7 @@ impl<'a> Episode<'a> {
             if index > 0 {
                 sleep(episode.gap());
             }
-            let fault = deck.draw(episode.random, episode.crashes_left > 0);
+            let fault = deck.draw(episode.random, index == 0, episode.crashes_left > 0);
             let victims = episode.inject(fault)?;
             let names: Vec<String> = victims.iter().map(Node::to_string).collect();
             rig.recorder.note(format!("{fault:?} {}", names.join(" ")));
@@ -89,6 +89,7 @@ impl<'a> Episode<'a> {
             Fault::RestartArray if self.random.one_in(2) => self.kill(&victims)?,
             Fault::RestartArray => self.kill(&victims).and_then(|()| self.start(Node::Array))?,
             Fault::Terminate => self.terminate(host)?,
+            Fault::Evacuate => self.evacuate(host)?,
             Fault::Pause | Fault::PauseEtcd | Fault::PauseArray => victims.iter().for_each(|node| lab.pause(*node)),
             Fault::PauseOthers => victims.iter().for_each(|node| lab.pause(*node)),
             Fault::Isolate => self.cut(&victims, &others(lab.nodes(), &victims))?,
@@ -166,6 +167,14 @@ impl<'a> Episode<'a> {
         Ok(())
     }
 
+    fn evacuate(&mut self, host: Node) -> Result<()> {
+        self.rig.inspect(host)?;
+        let outcome = self.rig.operate(&["evacuate", &host.to_string(), "--disconnect"]);
+        self.rig.expect(Promise::LeavesCleanly, outcome.is_ok(), || format!("{outcome:?}"));
+        self.down.push(host);
+        outcome.and_then(|()| self.rig.lab.kill(host))
+    }
+
     /// Both ways, or either one.
     fn cut(&mut self, side: &[Node], other_side: &[Node]) -> Result<()> {
         match self.random.below(4) {
@@ -212,6 +221,11 @@ impl<'a> Episode<'a> {
 
     fn await_recovery(&mut self, guests: &[Guest]) -> Result<()> {
         let (rig, undone) = (self.rig, self.rig.recorder.now());
+        if rig.lab.spec().backend == Backend::Files {
+            // With no fence agent, it takes the operator's word, which is refused while the host still seems to run.
+            let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
+            self.down.iter().try_for_each(fence)?;
+        }
         let recovery =
             rig.await_copies(&self.down).and_then(|()| rig.await_guests(guests, undone, Guest::working_since));
         others(rig.hosts(), &self.down).into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;

@@ -1,6 +1,7 @@
 //! The kinds of harm, and how often each is drawn.
 
 use super::Draw;
+use crate::cluster::{Backend, LabSpec};
 use blockpool_block::Random;
 use serde::Serialize;
 
@@ -14,6 +15,8 @@ pub enum Fault {
     /// A disk's owner and its peers, as many as N allows, at the same moment.
     KillCopies,
     Terminate,
+    /// `blockpool evacuate`, and a kill the moment that it returns.
+    Evacuate,
     Pause,
     /// Pauses so many hosts that one is left with too few peers.
     PauseOthers,
@@ -34,11 +37,12 @@ pub enum Fault {
     Partition,
 }
 
-const WEIGHTS: [(Fault, u64); 16] = [
+const WEIGHTS: [(Fault, u64); 17] = [
     (Fault::Kill, 4),
     (Fault::KillAndRestart, 4),
     (Fault::KillCopies, 2),
     (Fault::Terminate, 3),
+    (Fault::Evacuate, 1),
     (Fault::Pause, 5),
     (Fault::PauseOthers, 1),
     (Fault::PauseEtcd, 1),
@@ -58,27 +62,30 @@ impl Fault {
         matches!(self, Fault::Kill | Fault::KillAndRestart | Fault::KillCopies)
     }
 
-    fn needs_namespaces(self) -> bool {
-        self >= Fault::Isolate
+    fn is_possible(self, spec: &LabSpec) -> bool {
+        let needs_stand_in = matches!(self, Fault::PauseArray | Fault::RestartArray | Fault::CutFromArray);
+        (spec.namespaces || self < Fault::Isolate) && (spec.backend == Backend::StandIn || !needs_stand_in)
     }
 }
 
 /// Deals faults like cards, so that even a short run sees many kinds.
 pub struct Deck {
-    can_cut: bool,
+    full: Vec<Fault>,
     cards: Vec<Fault>,
 }
 
 impl Deck {
-    pub fn new(can_cut: bool) -> Deck {
-        Deck { can_cut, cards: Vec::new() }
+    pub fn new(spec: &LabSpec) -> Deck {
+        let possible = WEIGHTS.into_iter().filter(|(fault, _)| fault.is_possible(spec));
+        Deck { full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(), cards: Vec::new() }
     }
 
-    pub fn draw(&mut self, random: &mut Random, may_crash: bool) -> Fault {
-        let is_allowed = |fault: &Fault| may_crash || !fault.crashes_a_host();
+    /// An evacuation is waited for, so it can only come first, before anything that would hold it up.
+    pub fn draw(&mut self, random: &mut Random, is_first: bool, may_crash: bool) -> Fault {
+        let is_allowed =
+            |fault: &Fault| (may_crash || !fault.crashes_a_host()) && (is_first || *fault != Fault::Evacuate);
         if !self.cards.iter().any(is_allowed) {
-            let possible = WEIGHTS.into_iter().filter(|(fault, _)| self.can_cut || !fault.needs_namespaces());
-            self.cards.extend(possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)));
+            self.cards.extend(&self.full);
         }
         loop {
             let index = random.index(self.cards.len());

@@ -6,7 +6,7 @@ use super::history::{Action, Via, What};
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::Order;
-use crate::cluster::Node;
+use crate::cluster::{ArraySpec, Node};
 use anyhow::{Context, Result, ensure};
 use std::thread::sleep;
 use std::time::Duration;
@@ -38,13 +38,15 @@ pub fn outlast_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
 
 /// Reads every disk whole through a host, then from the array. The array crashes the moment that the drain returns,
 /// with the hosts paused so that they can't make good what they had not flushed.
-pub fn read_back(rig: &Rig, disks: &[usize], restart_array: impl Fn() -> Result<()>) -> Result<()> {
+pub fn read_back(rig: &Rig, disks: &[usize], restarted_array: &ArraySpec) -> Result<()> {
     rig.recorder.note("reading everything through the hosts");
     rig.read_whole(disks, |disk| Via::Host(disk % rig.lab.spec().hosts))?;
     rig.recorder.note("draining");
     rig.drain(disks)?;
     rig.hosts().into_iter().for_each(|host| rig.lab.pause(host));
-    restart_array()?;
+    if rig.lab.array().is_some() {
+        rig.lab.restart_array_as(restarted_array.clone())?;
+    }
     rig.recorder.note("reading everything from the array");
     rig.read_whole(disks, |_| Via::DrainedArray)?;
     rig.hosts().into_iter().for_each(|host| rig.lab.resume(host));
@@ -63,7 +65,7 @@ pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
     rig.read_whole(exports, |export| Via::Host((export + 1) % rig.lab.spec().hosts))
 }
 
-pub fn await_clean(rig: &Rig) -> Result<()> {
+fn await_clean(rig: &Rig) -> Result<()> {
     rig.eventually(|| {
         let unclean = rig.lab.disks()?.into_iter().find(|row| row.state != "clean" || !row.peers.is_empty());
         ensure!(unclean.is_none(), "a drained disk with no client does not become clean: {unclean:?}");
@@ -73,12 +75,18 @@ pub fn await_clean(rig: &Rig) -> Result<()> {
 
 /// Pauses the array, and writes and reads what is cached. Then kills the owner and all its peers, which hold the only
 /// copies of those writes: the disk must wait, through their restart too, until the operator accepts the loss.
-pub fn lose_too_many(rig: &Rig, export: usize) -> Result<()> {
+/// A disk in write-through mode on the same host loses nothing.
+pub fn lose_too_many(rig: &Rig, image: usize) -> Result<()> {
+    rig.operate(&["drain"]).and_then(|()| await_clean(rig))?;
+    let (export, careful) = (rig.clone_disk("doomed", image)?, rig.clone_disk("careful", image)?);
+    rig.operate(&["disk", "write-through", "careful", "on"])?;
+    let careful_line = rig.connect(careful, Via::Host(0))?;
     let (name, line) = (rig.name(export), rig.connect(export, Via::Host(0))?);
     rig.perform(&line, each_block(|block| Action::Write(version(1, block))))?;
     rig.drain(&[export])?;
     rig.perform(&line, each_block(|_| Action::Read))?;
 
+    rig.perform(&careful_line, each_block(|block| Action::Write(version(5, block))))?;
     rig.recorder.note("the array is paused");
     rig.lab.pause(Node::Array);
     let at_risk_since = rig.recorder.now();
@@ -107,8 +115,12 @@ pub fn lose_too_many(rig: &Rig, export: usize) -> Result<()> {
     let line = rig.connect(export, Via::Host(1))?;
     rig.perform(&line, each_block(|_| Action::Read))?;
     rig.perform(&line, each_block(|block| Action::Write(version(3, block))).step_by(2))?;
-    rig.drain(&[export])?;
-    rig.read_whole(&[export], |_| Via::DrainedArray)
+    if rig.status(careful)?.state == "waiting" {
+        rig.operate(&["disk", "reopen", "careful", "--accept-data-loss"])?;
+    }
+    rig.perform(&rig.connect(careful, Via::Host(1))?, each_block(|_| Action::Read))?;
+    rig.drain(&[export, careful])?;
+    rig.read_whole(&[export, careful], |_| Via::DrainedArray)
 }
 
 /// The disk must be listed as waiting, and no read, write or drain of it may succeed.

@@ -71,5 +71,5 @@ pub(super) fn finish(rig: &Rig, guests: &[Guest], disks: &[usize], report: &mut 
     let unlimited = ArraySpec { iops: 10_000_000, latency: Default::default(), ..rig.lab.spec().array.clone() };
     rig.lab.restart_array_as(unlimited.clone())?;
     rig.stop_guests(guests)?;
-    finale::read_back(rig, disks, || rig.lab.restart_array_as(unlimited.clone()))
+    finale::read_back(rig, disks, &unlimited)
 }

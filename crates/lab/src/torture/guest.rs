@@ -5,6 +5,7 @@ use super::history::{Action, Time, Via};
 use super::line::{Dialler, Line, lock};
 use super::workload::{Mix, Workload};
 use blockpool_block::Random;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -64,14 +65,24 @@ struct Vm {
 
 impl Guest {
     pub fn start(dialler: &Dialler, export: usize, host: usize, habits: Habits, seed: u64) -> Guest {
+        static STARTED: AtomicU32 = AtomicU32::new(0);
         let mut random = Random::new(seed);
-        let workload = Workload::new(export, &dialler.recorder.history().exports[export], random.next_u64());
+        let index = STARTED.fetch_add(1, Ordering::Relaxed);
+        let workload = Workload::new(index, &dialler.recorder.history().exports[export], random.next_u64());
         let shared = Shared { habits, is_stopping: false, at_work: None, working_since: 0, migrations: 0, restarts: 0 };
         let (shared, dialler) = (Arc::new(Mutex::new(shared)), dialler.clone());
         let left_behind = Vec::new();
         let vm =
             Vm { dialler, export, shared: shared.clone(), workload, random, host, previous_host: host, left_behind };
         Guest { export, shared, task: tokio::spawn(vm.run()) }
+    }
+
+    /// A guest like this one, which has stopped, and whose moves it goes on counting.
+    pub fn start_again(&self, dialler: &Dialler, export: usize, host: usize, seed: u64) -> Guest {
+        let (guest, (migrations, restarts)) = (Guest::start(dialler, export, host, self.habits(), seed), self.moves());
+        lock(&guest.shared).migrations += migrations;
+        lock(&guest.shared).restarts += restarts;
+        guest
     }
 
     pub fn habits(&self) -> Habits {

@@ -35,6 +35,8 @@ pub struct Export {
     pub sectors: u32,
     /// What its first sector held at the start.
     pub initial: Stamp,
+    /// Its name may now be another export's.
+    pub is_deleted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

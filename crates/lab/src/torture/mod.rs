@@ -6,9 +6,11 @@
 
 mod backlog;
 pub mod check;
+mod chores;
 pub mod cli;
 mod episode;
 mod fault;
+mod file_server;
 mod finale;
 mod fleet;
 mod guest;

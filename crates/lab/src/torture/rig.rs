@@ -1,6 +1,7 @@
 //! A lab with a recorder on it: what every test here starts from.
 
 use super::check::{Promise, Verdict, check};
+use super::file_server::FileServer;
 use super::guest::Guest;
 use super::history::{Action, Export, Recorder, Time, Via, What};
 use super::line::{Dialler, Line, lock};
@@ -30,6 +31,7 @@ pub struct Rig<'a> {
     /// Has one thread, so that a hang-up has happened before the guest's next connection is made.
     pub runtime: Runtime,
     verdict: Mutex<Verdict>,
+    _files: Option<FileServer>,
 }
 
 /// Runs `test` on a new lab, and judges the record even if the test got stuck. The folder is kept only if a promise
@@ -66,10 +68,11 @@ impl<'a> Rig<'a> {
     fn new(lab: &'a Lab) -> Result<Rig<'a>> {
         let recorder = Recorder::start();
         let hosts = lab.hosts().into_iter().map(|host| host.nbd).collect();
-        let array = lab.array().context("these tests need the stand-in array")?.nbd.into();
+        let files = lab.array().is_none().then(|| FileServer::start(lab)).transpose()?;
+        let array = lab.array().map_or_else(|| FileServer::uri(lab), |array| array.nbd).into();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let dialler = Dialler { recorder: recorder.clone(), hosts, array };
-        Ok(Rig { lab, recorder, dialler, runtime, verdict: Mutex::default() })
+        Ok(Rig { lab, recorder, dialler, runtime, verdict: Mutex::default(), _files: files })
     }
 
     fn judge(&self, mut report: Report) -> Result<Report> {
@@ -111,6 +114,12 @@ impl<'a> Rig<'a> {
         self.recorder.history().exports[export].name.clone()
     }
 
+    /// The export that has this one's name now.
+    pub fn latest_namesake(&self, export: usize) -> usize {
+        let exports = &self.recorder.history().exports;
+        exports.iter().rposition(|other| other.name == exports[export].name).unwrap_or(export)
+    }
+
     fn add_export(&self, export: Export) -> usize {
         let exports = &mut self.recorder.history().exports;
         exports.push(export);
@@ -124,7 +133,7 @@ impl<'a> Rig<'a> {
         fs::write(&file, initial.generate(sectors))?;
         self.operate(&["image", "import", name, &file.display().to_string()])?;
         fs::remove_file(file)?;
-        Ok(self.add_export(Export { name: name.to_owned(), sectors, initial }))
+        Ok(self.add_export(Export { name: name.to_owned(), sectors, initial, is_deleted: false }))
     }
 
     pub fn clone_disk(&self, name: &str, image: usize) -> Result<usize> {
@@ -136,7 +145,7 @@ impl<'a> Rig<'a> {
     pub fn create_disk(&self, name: &str, bytes: u64) -> Result<usize> {
         self.operate(&["disk", "create", name, "--size", &bytes.to_string()])?;
         let sectors = (bytes / SECTOR_BYTES as u64) as u32;
-        Ok(self.add_export(Export { name: name.to_owned(), sectors, initial: Stamp::ZERO }))
+        Ok(self.add_export(Export { name: name.to_owned(), sectors, initial: Stamp::ZERO, is_deleted: false }))
     }
 
     /// Runs an operator's command, and ends it if it is stuck.

@@ -6,8 +6,8 @@ use super::guest::{Guest, Habits};
 use super::report::Report;
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
-use super::{Draw, finale, watcher};
-use crate::cluster::{ArraySpec, LabSpec, Node, check_namespaces};
+use super::{Draw, chores, finale, watcher};
+use crate::cluster::{ArraySpec, Backend, LabSpec, Node, check_namespaces};
 use anyhow::Result;
 use blockpool_block::Random;
 use serde_json::json;
@@ -37,6 +37,7 @@ pub struct Plan {
     pub duration: Duration,
     pub faults: u64,
     pub replicas: usize,
+    pub backend: Backend,
     /// As in `LabSpec`.
     pub programs: Option<PathBuf>,
 }
@@ -56,6 +57,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         memory_bytes: MEMORY_BYTES,
         replicas: plan.replicas,
         array,
+        backend: plan.backend,
         etcd_members: if random.one_in(2) { 3 } else { 1 },
         failure_domains: random.one_in(2).then_some(3),
         namespaces,
@@ -63,8 +65,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
-        report.figures =
-            json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "cuts": namespaces});
+        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "cuts": namespaces});
         torture(rig, plan, &mut random, report)
     })
 }
@@ -79,14 +80,16 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     let mut start = |export: usize, habits: Habits| {
         Guest::start(&rig.dialler, export, export % rig.lab.spec().hosts, habits, random.next_u64())
     };
-    let guests: Vec<Guest> = disks.iter().map(|disk| start(*disk, AT_WORK)).collect();
+    let mut guests: Vec<Guest> = disks.iter().map(|disk| start(*disk, AT_WORK)).collect();
     let readers = images.map(|image| start(image, Habits { mix: Mix::ReadOnly, restarts: false, ..AT_WORK }));
 
-    let array_watcher = tokio::spawn(watcher::watch_array(rig.dialler.clone(), random.next_u64()));
+    // A file that is read while it is written may show a torn sector.
+    let (has_stand_in, seed) = (plan.backend == Backend::StandIn, random.next_u64());
+    let array_watcher = has_stand_in.then(|| tokio::spawn(watcher::watch_array(rig.dialler.clone(), seed)));
     let (is_over, seed) = (AtomicBool::new(false), random.next_u64());
     let outcome = std::thread::scope(|scope| {
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
-        let outcome = play_episodes(rig, plan, &guests, random, report);
+        let outcome = play_episodes(rig, plan, &mut guests, &images, random, report);
         is_over.store(true, Ordering::Relaxed);
         outcome
     });
@@ -96,23 +99,25 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
 
     finale::outlast_etcd(rig, &guests)?;
     rig.stop_guests(&guests).and_then(|()| rig.stop_guests(&readers))?;
-    array_watcher.abort();
+    array_watcher.inspect(|watcher| watcher.abort());
+    let disks: Vec<usize> = guests.iter().map(|guest| guest.export).collect();
     let fast_array = ArraySpec { iops: 1_000_000, ..rig.lab.spec().array.clone() };
-    finale::read_back(rig, &disks, || rig.lab.restart_array_as(fast_array.clone()))?;
+    finale::read_back(rig, &disks, &fast_array)?;
     finale::lose_power(rig, &[&disks[..], &images].concat())?;
-    await_quiet(rig)?;
-    finale::lose_too_many(rig, rig.clone_disk("doomed", images[0])?)
+    if has_stand_in { finale::lose_too_many(rig, images[0]) } else { Ok(()) }
 }
 
-/// So that the deliberate loss strikes only the disk that it is meant for.
-fn await_quiet(rig: &Rig) -> Result<()> {
-    rig.operate(&["drain"])?;
-    finale::await_clean(rig)
-}
-
-fn play_episodes(rig: &Rig, plan: &Plan, guests: &[Guest], random: &mut Random, report: &mut Report) -> Result<()> {
+fn play_episodes(
+    rig: &Rig,
+    plan: &Plan,
+    guests: &mut [Guest],
+    images: &[usize],
+    random: &mut Random,
+    report: &mut Report,
+) -> Result<()> {
     rig.await_guests(guests, 1, Guest::working_since)?;
-    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec().namespaces));
+    chores::check_domains(rig)?;
+    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec()));
     while began.elapsed() < plan.duration || report.faults < plan.faults {
         let is_flood = random.one_in(4);
         guests.iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
@@ -122,6 +127,10 @@ fn play_episodes(rig: &Rig, plan: &Plan, guests: &[Guest], random: &mut Random, 
         std::thread::sleep(random.millis(0, 700));
         let faults = Episode::play(rig, guests, &mut deck, random)?;
         faults.into_iter().for_each(|fault| report.count_fault(fault));
+        if random.one_in(5) {
+            // The first disk is the one whose write-through is switched.
+            chores::renew(rig, &mut guests[1 + random.index(DISKS - 1)], images, random)?;
+        }
     }
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK));
     Ok(())

@@ -32,7 +32,8 @@ fn lately_written(dialler: &Dialler, random: &mut Random) -> Option<(usize, u32)
     let horizon = if random.one_in(2) { 2_000 } else { 50_000 };
     let mut earlier = history.requests.iter().rev().skip(random.index(horizon)).take(20);
     let write = earlier.find(|request| request.action.written().is_some())?;
-    Some((history.connection_of(write).export, write.sector))
+    let export = history.connection_of(write).export;
+    (!history.exports[export].is_deleted).then_some((export, write.sector))
 }
 
 /// Now and then drains one disk, or switches write-through for the first. A command may fail while a fault lasts; only
@@ -44,7 +45,7 @@ pub fn operate(rig: &Rig, disks: &[usize], seed: u64, is_over: &AtomicBool) {
     while !is_over.load(Ordering::Relaxed) {
         std::thread::sleep(random.millis(200, 2500));
         if !random.one_in(4) {
-            let _ = rig.drain(&[disks[random.index(disks.len())]]);
+            let _ = rig.drain(&[rig.latest_namesake(disks[random.index(disks.len())])]);
         } else if let Some(since) = through_since.take() {
             rig.recorder.event(since, What::WriteThrough { export });
             let _ = rig.operate(&["disk", "write-through", &name, "off"]);

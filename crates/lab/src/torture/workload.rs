@@ -40,10 +40,11 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(index: usize, export: &Export, seed: u64) -> Workload {
+    /// Each workload of a run needs an `index` of its own, for content of its own.
+    pub fn new(index: u32, export: &Export, seed: u64) -> Workload {
         let mut random = Random::new(seed);
         let spots = [(); SPOTS].map(|()| random.below((export.sectors / SPOT_SECTORS).into()) as u32 * SPOT_SECTORS);
-        let fresh = Stamp::series(index as u32 + 1);
+        let fresh = Stamp::series(index + 1);
         Workload { random, sectors: export.sectors, spots, fresh, written: Vec::new(), burst_blocks: 0 }
     }
 

@@ -33,6 +33,7 @@ pub enum Promise {
     WorksWithoutArray,
     WaitsAfterLoss,
     MemoryIsBounded,
+    CopiesSpanDomains,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

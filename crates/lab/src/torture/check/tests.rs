@@ -23,7 +23,7 @@ struct Story(History);
 fn story() -> Story {
     let ways = [Via::Host(0), Via::Host(1), Via::Array, Via::Array, Via::DrainedArray];
     Story(History {
-        exports: vec![Export { name: "vm".into(), sectors: 64, initial: INITIAL }],
+        exports: vec![Export { name: "vm".into(), sectors: 64, initial: INITIAL, is_deleted: false }],
         connections: ways.map(|via| Connection { export: 0, via, abandoned: NEVER }).to_vec(),
         ..History::default()
     })
