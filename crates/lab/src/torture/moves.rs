@@ -2,20 +2,18 @@
 
 use super::fleet;
 use super::guest::Habits;
-use super::history::{Action, History, Time, Via};
+use super::history::{History, Time};
 use super::report::{Report, percentiles};
-use super::rig::{Rig, on_new_lab};
-use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
+use super::rig::on_new_lab;
 use super::workload::Mix;
 use crate::scenario::Setup;
 use anyhow::Result;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::collections::HashSet;
 use std::path::Path;
 use std::time::Duration;
 
 const DISK_BYTES: u64 = 4 << 20;
-const HEAVY_HANDOVERS: u32 = 10;
 
 const HOPPING: Habits = Habits {
     mix: Mix::Everything,
@@ -36,12 +34,7 @@ pub fn run(dir: &Path, setup: &Setup) -> Result<Report> {
         std::thread::sleep(scale.spread());
         report.measure(&rig.recorder.history());
         report.figures["handover_ms"] = percentiles(first_writes(&rig.recorder.history()));
-
-        // 64 MiB at full scale.
-        let dirty_bytes = scale.memory_bytes / 8;
-        let heavy = rig.create_disk("heavy", 2 * dirty_bytes)?;
-        report.figures["heavy_handover"] = hand_over_dirty(rig, heavy, dirty_bytes)?;
-        let disks: Vec<usize> = guests.iter().map(|guest| guest.export).chain([heavy]).collect();
+        let disks: Vec<usize> = guests.iter().map(|guest| guest.export).collect();
         fleet::finish(rig, &guests, &disks, report)
     })
 }
@@ -53,23 +46,4 @@ fn first_writes(history: &History) -> Vec<Time> {
     let firsts = writes.filter(|write| connections.insert(write.connection));
     let moves = firsts.filter(|write| !exports.insert(history.connection_of(write).export));
     moves.filter(|write| write.is_done()).map(|write| write.answered - write.sent).collect()
-}
-
-/// Dirties a disk with blocks that can't be merged, and times its next write, on the next host.
-fn hand_over_dirty(rig: &Rig, disk: usize, dirty_bytes: u64) -> Result<Value> {
-    let (mut times, mut dirty) = (Vec::new(), Vec::new());
-    let mut source = rig.connect(disk, Via::Host(0))?;
-    for round in 1..=HEAVY_HANDOVERS {
-        let content = Stamp::series(u32::MAX / 2 + round);
-        let sectors = (0..(dirty_bytes / 4096) as u32).map(|block| 2 * block * BLOCK);
-        rig.perform(&source, sectors.map(|sector| (Action::Write(content.after(sector)), sector, BLOCK)))?;
-        let destination = rig.connect(disk, Via::Host(round as usize % rig.lab.spec().hosts))?;
-        dirty.push(rig.status(disk)?.dirty_bytes);
-        let began = rig.recorder.now();
-        rig.perform(&destination, [(Action::Write(content.after(BLOCK)), BLOCK, BLOCK)])?;
-        times.push(rig.recorder.now() - began);
-        rig.perform(&source, [(Action::Flush, 0, 0), (Action::Read, 0, 64 * BLOCK)])?;
-        source = destination;
-    }
-    Ok(json!({"ms": percentiles(times), "dirty_bytes": dirty}))
 }
