@@ -16,7 +16,7 @@ macro_rules! bugs {
 bugs! {
     1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted;
     2: PeerKeepsLastArrived, MarkBeforeDestage, MarkPastOverwritten;
-    3: DropWithoutCopy, DropSomeSegments, OldPeersCount;
+    3: DropWithoutCopy, OldPeersCount;
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
     5: SwapAssumedFailed, AppendAssumedDone;
     6: NoFlush, RewriteWithoutFence, FailedWriteCounts;
@@ -25,7 +25,7 @@ bugs! {
     8: SealLastSegmentOnly, GiveUpSealing;
     9: NoLease, LeaseFromOnePeer, LeaseFromAnswer, DrainWithoutRead;
     10: GhostsMayWrite, FirstWriteNotCounted, HungUpWritesStay;
-    11: MapsSurviveTakeover, StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty;
+    11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
 }
 

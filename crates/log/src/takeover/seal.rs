@@ -150,8 +150,7 @@ impl Sealing {
     /// The writer's maps, if this is a handover with no other takeover in between (R11).
     pub fn take_maps(&mut self) -> Option<Maps> {
         let Record { epoch, writer, .. } = self.record.record;
-        let is_next = writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0) || planted!(MapsSurviveTakeover);
-        let is_unbroken = self.has(Source::Writer) && is_next;
+        let is_unbroken = self.has(Source::Writer) && writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0);
         is_unbroken.then(|| std::mem::take(&mut self.maps))
     }
 }

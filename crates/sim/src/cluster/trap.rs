@@ -5,10 +5,14 @@ use blockpool_block::{ArrayOp, Incarnation};
 use blockpool_host::{Message, Output};
 use blockpool_log::{EtcdOp, Reply};
 
+const MOST_TRAPS: usize = 3;
+
 #[derive(Clone, Copy, Debug)]
 enum Bait {
     /// Whatever a host does while it recovers a disk, so that every step of R7 is hit.
     Takeover,
+    /// Whatever an owner does while it replaces a peer (R3).
+    Replacement,
     Swap,
     Session,
     ArrayWrite,
@@ -26,11 +30,13 @@ pub struct Trap {
 }
 
 impl Cluster {
+    /// Several traps may wait at once, since the bait of one may never come.
     pub fn set_trap(&mut self) {
         use Bait::*;
         let (bait, most_to_let_pass) = self.dice.pick(&[
             (Takeover, 6),
             (Takeover, 16),
+            (Replacement, 10),
             (Swap, 3),
             (Swap, 1),
             (Session, 3),
@@ -40,15 +46,25 @@ impl Cluster {
             (LogMessage, 8),
         ]);
         let to_let_pass = self.dice.below(most_to_let_pass);
-        self.trap = Some(Trap { bait, to_let_pass, stops_after: self.dice.percent(60) });
+        self.traps.truncate(MOST_TRAPS - 1);
+        self.traps.insert(0, Trap { bait, to_let_pass, stops_after: self.dice.percent(60) });
     }
 
     pub(super) fn spring_trap(&mut self, host: Incarnation, output: &Output) -> Option<Trap> {
-        let trap = self.trap.as_mut()?;
-        let is_bait = match (trap.bait, output) {
-            (Bait::Takeover, Output::Send { message: Message::Pool(_), .. }) => false,
+        let index = self.traps.iter().position(|trap| self.is_bait(trap.bait, host, output))?;
+        let Some(fewer) = self.traps[index].to_let_pass.checked_sub(1) else { return Some(self.traps.remove(index)) };
+        self.traps[index].to_let_pass = fewer;
+        None
+    }
+
+    fn is_bait(&self, bait: Bait, host: Incarnation, output: &Output) -> bool {
+        match (bait, output) {
+            (Bait::Takeover | Bait::Replacement, Output::Send { message: Message::Pool(_), .. }) => false,
             (Bait::Takeover, _) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.is_recovering())
+            }
+            (Bait::Replacement, _) => {
+                self.etcd.records().any(|record| record.owner == Some(host) && record.segments.len() > 1)
             }
             (Bait::Swap, Output::Etcd { op: EtcdOp::Swap { .. }, .. })
             | (Bait::Session, Output::Etcd { op: EtcdOp::RecordSession { .. } | EtcdOp::ListSessions { .. }, .. })
@@ -58,11 +74,6 @@ impl Cluster {
             | (Bait::Acknowledgement, Output::Reply { reply: Reply::Written, .. })
             | (Bait::LogMessage, Output::Send { message: Message::Log(_), .. }) => true,
             _ => false,
-        };
-        if is_bait && trap.to_let_pass == 0 {
-            return self.trap.take();
         }
-        trap.to_let_pass -= u64::from(is_bait);
-        None
     }
 }

@@ -81,7 +81,7 @@ impl Trial {
         self.phase = match self.phase {
             Phase::Faults => {
                 self.cluster.weather = Weather { stragglers: self.plan.weather.stragglers, ..Weather::default() };
-                self.cluster.trap = None;
+                self.cluster.traps.clear();
                 for disk in disks {
                     if !self.guests[disk].is_off && self.cluster.dice.percent(80) {
                         self.guests[disk].errands.push(Errand::Write);

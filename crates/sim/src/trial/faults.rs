@@ -165,8 +165,12 @@ impl Trial {
 
     fn crash(&mut self, victim: usize, downtime: Nanos) {
         if self.plan.loses_too_many || self.cluster.can_lose(victim) {
+            let running = self.cluster.machines.iter().filter(|machine| machine.takes_clients()).count();
+            let is_for_good = running > self.plan.setup.replicas + 1 && self.cluster.dice.percent(10);
             self.cluster.crash(victim);
-            self.after(downtime, Step::Start { machine: victim });
+            if !is_for_good {
+                self.after(downtime, Step::Start { machine: victim });
+            }
         }
     }
 }
