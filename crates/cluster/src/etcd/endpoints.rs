@@ -48,7 +48,7 @@ impl Endpoints {
         F: Future<Output = Result<T, EtcdError>>,
     {
         let deadline = Instant::now() + patience.time;
-        let mut allowed = if self.urls.len() == 1 { patience.time } else { FIRST_ATTEMPT };
+        let mut allowed = if self.has_spare() { FIRST_ATTEMPT } else { patience.time };
         let mut failures = 0;
         loop {
             let (turn, client) = self.client().await?;
@@ -69,6 +69,10 @@ impl Endpoints {
                 sleep(PAUSE_AFTER_ROUND).await;
             }
         }
+    }
+
+    pub fn has_spare(&self) -> bool {
+        self.urls.len() > 1
     }
 
     /// For a stream that has gone silent.

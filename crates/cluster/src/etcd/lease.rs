@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 const LEASE_SECONDS: i64 = 3;
+const LEASE: Duration = Duration::from_secs(LEASE_SECONDS.cast_unsigned());
 const RENEW_EVERY: Duration = Duration::from_millis(700);
 /// Leaves time to try another of etcd's members before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_millis(700);
@@ -63,13 +64,14 @@ impl Lease {
         };
         self.announce(id).await?;
         self.steady_since.send_replace(Some(Instant::now()));
+        let within = if self.etcd.endpoints.has_spare() { RENEW_WITHIN } else { LEASE - RENEW_EVERY };
         loop {
             tokio::select! {
                 () = sleep(RENEW_EVERY) => {}
                 Ok(()) = self.entry.changed() => self.announce(id).await?,
             }
             keeper.keep_alive().await?;
-            match timeout(RENEW_WITHIN, answers.message()).await {
+            match timeout(within, answers.message()).await {
                 Ok(answer) => match answer? {
                     Some(answer) if answer.ttl() > 0 => {}
                     Some(_) => return Ok(()),

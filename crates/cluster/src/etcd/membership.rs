@@ -5,7 +5,7 @@ use super::endpoints::Patience;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::Member;
-use etcd_client::{Client, EventType, KeyValue, WatchOptions};
+use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,10 +16,12 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// Changes that come this close together are told as one.
+/// Changes that come this close together are told as one. Each telling costs in proportion to the hosts.
 const COALESCE: Duration = Duration::from_millis(30);
+const COALESCE_PER_HOST: Duration = Duration::from_micros(300);
 /// When etcd stalls, every lease expires at once. Others get this long to come back before they are told as gone.
 const GRACE: Duration = Duration::from_secs(1);
+const GRACE_PER_HOST: Duration = Duration::from_millis(8);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
 const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1 };
 
@@ -47,7 +49,15 @@ impl Etcd {
         let (told, members) = watch::channel(Arc::default());
         let id = Arc::<AtomicI64>::default();
         let lease = Lease { etcd: self.clone(), entry: entry.subscribe(), steady_since: steady_sender, id: id.clone() };
-        let watcher = Watcher { etcd: self.clone(), entry: entry.clone(), steady_since, told, listed: BTreeMap::new() };
+        let watcher = Watcher {
+            etcd: self.clone(),
+            entry: entry.clone(),
+            steady_since,
+            told,
+            listed: BTreeMap::new(),
+            revision: 0,
+            list_at: Instant::now(),
+        };
         let mut tasks = JoinSet::new();
         tasks.spawn(lease.keep());
         tasks.spawn(watcher.run());
@@ -88,52 +98,68 @@ struct Watcher {
     told: watch::Sender<Arc<Vec<LiveHost>>>,
     /// What etcd has, by key.
     listed: BTreeMap<Vec<u8>, LiveHost>,
+    /// As of which `listed` is true.
+    revision: i64,
+    list_at: Instant,
 }
 
 impl Watcher {
     async fn run(mut self) {
         loop {
-            if let Err(error) = self.list_and_follow().await {
+            if let Err(error) = self.follow().await {
                 tracing::debug!(%error, "can't follow the membership");
                 sleep(RETRY_AFTER.mul_f64(0.5 + rand::random::<f64>())).await;
             }
         }
     }
 
-    async fn list_and_follow(&mut self) -> Result<(), EtcdError> {
-        let revision = self.list().await?;
-        let options = WatchOptions::new().with_prefix().with_start_revision(revision + 1);
+    /// After a broken connection this goes on from the last revision. If every host read the whole list instead, an
+    /// etcd that was slow for a moment would be kept slow.
+    async fn follow(&mut self) -> Result<(), EtcdError> {
+        if Instant::now() >= self.list_at {
+            self.list().await?;
+        }
+        let mut tell_at = self.tell();
+        let options = WatchOptions::new().with_prefix().with_start_revision(self.revision + 1);
         let watch = |mut client: Client| {
             let options = options.clone();
             async move { Ok(client.watch(keys::MEMBERS, Some(options)).await?) }
         };
-        let mut tell_at = self.tell();
         let mut events = self.etcd.endpoints.call(ONE_ROUND, watch).await?;
         let mut turns = self.etcd.endpoints.turns();
-        let list_at = Instant::now() + relist_after(self.listed.len());
         loop {
             tokio::select! {
-                () = sleep_until(list_at) => return Ok(()),
+                () = sleep_until(self.list_at) => return Ok(()),
                 _ = turns.changed() => return Ok(()),
-                () = sleep_until(tell_at.unwrap_or(list_at)), if tell_at.is_some() => tell_at = self.tell(),
+                () = sleep_until(tell_at.unwrap_or(self.list_at)), if tell_at.is_some() => tell_at = self.tell(),
                 answer = events.message() => {
-                    let answer = answer?.filter(|answer| !answer.canceled());
-                    let answer = answer.ok_or_else(|| EtcdError::Unreachable("it ended the watch".into()))?;
-                    for event in answer.events() {
-                        event.kv().into_iter().for_each(|stored| self.apply(event.event_type(), stored));
-                    }
-                    let soon = Instant::now() + COALESCE;
+                    self.take(answer?)?;
+                    let soon = Instant::now() + COALESCE + COALESCE_PER_HOST * self.listed.len() as u32;
                     tell_at = Some(tell_at.map_or(soon, |at| at.min(soon)));
                 }
             }
         }
     }
 
-    async fn list(&mut self) -> Result<i64, EtcdError> {
+    async fn list(&mut self) -> Result<(), EtcdError> {
         let outcome = self.etcd.read(vec![get_all(keys::MEMBERS)]).await?;
         self.listed.clear();
         outcome.all(0).iter().for_each(|stored| self.apply(EventType::Put, stored));
-        Ok(outcome.revision)
+        (self.revision, self.list_at) = (outcome.revision, Instant::now() + relist_after(self.listed.len()));
+        Ok(())
+    }
+
+    fn take(&mut self, answer: Option<WatchResponse>) -> Result<(), EtcdError> {
+        let Some(answer) = answer.filter(|answer| !answer.canceled()) else {
+            // The revision may have been compacted away.
+            self.list_at = Instant::now();
+            return Err(EtcdError::Unreachable("it ended the watch".into()));
+        };
+        for (event, stored) in answer.events().iter().filter_map(|event| Some((event.event_type(), event.kv()?))) {
+            self.apply(event, stored);
+            self.revision = self.revision.max(stored.mod_revision());
+        }
+        Ok(())
     }
 
     fn apply(&mut self, event: EventType, stored: &KeyValue) {
@@ -155,13 +181,13 @@ impl Watcher {
         if !am_listed && steady_since.is_some() {
             self.entry.send_modify(|_| {});
         }
-        let listed = members.len();
-        if !(replaced || am_listed && steady_since.is_some_and(|since| since.elapsed() >= GRACE)) {
+        let (listed, grace) = (members.len(), GRACE + GRACE_PER_HOST * self.told.borrow().len() as u32);
+        if !(replaced || am_listed && steady_since.is_some_and(|since| since.elapsed() >= grace)) {
             for live in self.told.borrow().iter() {
                 members.entry(live.member.id.host).or_insert_with(|| live.clone());
             }
         }
-        let again = (members.len() > listed).then(|| Instant::now() + GRACE / 4);
+        let again = (members.len() > listed).then(|| Instant::now() + grace / 4);
         let members = Arc::new(members.into_values().collect());
         if *self.told.borrow() != members {
             self.told.send_replace(members);
