@@ -158,7 +158,7 @@ async fn hosts_that_start_at_once_get_numbers_of_their_own_and_must_agree_on_n()
 
     let refusal = etcd.register("odd", "rack", address, 2).await;
     assert!(matches!(refusal, Err(EtcdError::ReplicasDiffer { mine: 2, agreed: 1 })), "{refusal:?}");
-    (0..3).for_each(|host| drop(cluster.terminate(Node::Host(host)).unwrap()));
+    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
     etcd.register("odd", "rack", address, 2).await.unwrap();
     assert_eq!(etcd.replicas().await.unwrap(), Some(2));
 }

@@ -109,3 +109,22 @@ fn every_command_has_a_manual_page_and_a_completion() {
         assert!(text.replace('\\', "").contains(option) && completions.contains(option), "{page}");
     }
 }
+
+#[test]
+fn long_commands_draw_a_bar_on_a_terminal_and_nowhere_else() {
+    let cluster = Cluster::start();
+    let file = cluster.file("golden.raw", &random_bytes(1, 4 * MIB));
+    let on_terminal = |words: &str| {
+        let line = format!("stty cols 100 rows 24; {} {words}", program("blockpool").display());
+        let mut script = Command::new("script");
+        script.args(["-qec", &line, "/dev/null"]).env("TERM", "xterm").env("BLOCKPOOL_CONFIG", cluster.config_path());
+        script.succeeds()
+    };
+    assert!(on_terminal(&format!("image import golden {file}")).contains("importing ["));
+    assert_eq!(cluster.command(&["image", "import", "vm", &file]).start().finish().stderr, "");
+    cluster.ok("image release vm");
+    assert!(on_terminal("disk adopt vm --scan-against golden").contains("scanning ["));
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[1; 4096]);
+    assert!(on_terminal("drain").contains("draining ["));
+}
