@@ -29,6 +29,39 @@ impl Pool {
     /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
     pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         self.now = now;
+        self.start_read(tag, reader, image, range.clone());
+        for (page, mask) in page::split(image.id, range.clone()) {
+            if self.peers.homes.owner(page.key()) == self.config.me {
+                self.read_ahead(image, page, mask);
+            }
+        }
+        let stretch = self.orders.follow(image.id, reader, &range);
+        self.prefetch(image, stretch);
+    }
+
+    fn prefetch(&mut self, image: &Image, ranges: Vec<BlockRange>) {
+        let mut lacking: Vec<(PageId, Mask)> = Vec::new();
+        for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
+            let mask = self.lacking(page, mask & page.extent(image));
+            match lacking.iter_mut().find(|(other, _)| *other == page) {
+                Some((_, all)) => *all |= mask,
+                None => lacking.extend((mask != 0).then_some((page, mask))),
+            }
+        }
+        for (page, mask) in lacking {
+            self.open_page(image, page);
+            self.obtain(page, mask);
+        }
+    }
+
+    /// Those of the blocks that this host doesn't have.
+    fn lacking(&self, page: PageId, mask: Mask) -> Mask {
+        let Some(map) = self.maps.peek(page) else { return mask };
+        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.peek(it).is_some());
+        page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
+    }
+
+    fn start_read(&mut self, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         let id = self.next_id();
         let mut read = Read { tag, start: range.start, blocks: Vec::new(), open_parts: 0 };
         let mut lacking = Vec::new();
@@ -77,7 +110,8 @@ impl Pool {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let mask = open.asks.iter().fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
         let home = self.peers.homes.owner(page.key());
-        if home == self.config.me || mask == 0 {
+        let is_mapped = self.maps.peek(page).is_some_and(|map| mask & !map.known == 0);
+        if home == self.config.me || mask == 0 || (is_mapped && blockpool_block::trial!("AT_OWNER", 0.0) > 0.0) {
             return self.load(page, mask);
         }
         open.asks.push(Ask { mask, home, ticks: 0 });

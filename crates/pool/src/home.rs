@@ -30,11 +30,27 @@ impl Pool {
         let waiter = self.gather(page, mask, client, user);
         let missing = waiter.missing;
         if missing == 0 {
-            return self.answer(from, page, waiter);
+            self.answer(from, page, waiter);
+        } else {
+            self.waiting_hosts += 1;
+            self.open_page(image, page).waiters.push(waiter);
+            self.load(page, missing);
         }
-        self.waiting_hosts += 1;
-        self.open_page(image, page).waiters.push(waiter);
-        self.load(page, missing);
+        self.read_ahead(image, page, mask);
+    }
+
+    /// Comes after the blocks that were asked for, so that they don't queue behind it.
+    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask) {
+        let map = self.maps.open(page);
+        if asked & !map.used == 0 {
+            return;
+        }
+        map.used |= asked;
+        let mask = self.ahead.around(image.id, map.used, asked) & !map.known & page.extent(image);
+        if mask != 0 {
+            let loading = self.open_page(image, page).loading;
+            self.read_array(page, mask & !loading);
+        }
     }
 
     /// Gets blocks of an open page without its home: from the pool if their fingerprints are known, else the array.
@@ -74,7 +90,7 @@ impl Pool {
         let (tag, range) = (self.next_id(), page.addr(run.start)..page.addr(run.end));
         let open = self.open_pages.get_mut(&page).expect("a page is open while it loads");
         open.loading |= span(run.clone());
-        self.array_reads.insert(tag, (page, span(run)));
+        self.array_reads.insert(tag, (page, span(run), self.now));
         self.outputs.push_back(Output::Array { tag, op: ArrayOp::Read { volume: open.image.volume.clone(), range } });
     }
 
@@ -90,7 +106,9 @@ impl Pool {
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.now = now;
-        let Some((page, mask)) = self.array_reads.remove(&tag) else { return };
+        let Some((page, mask, began)) = self.array_reads.remove(&tag) else { return };
+        let waiters = self.open_pages[&page].waiters.iter().filter(|waiter| waiter.missing & mask != 0).count();
+        self.ahead.note_read(now, page.image, now.since(began), waiters);
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
         let blocks = match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => blocks,

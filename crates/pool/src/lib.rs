@@ -4,12 +4,14 @@
 //! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
 //! blocks come in by `keeping`, and are found again by `search`.
 
+mod ahead;
 mod asking;
 mod directory;
 mod home;
 mod keeping;
 mod maps;
 mod message;
+mod order;
 mod page;
 mod peers;
 mod placement;
@@ -22,15 +24,17 @@ pub use message::{Answer, Change, Message};
 pub use page::PageId;
 pub use stats::Stats;
 
-use blockpool_block::{ArrayOp, Block, Incarnation, Map, Random, Store, Time};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, Incarnation, Map, Random, Store, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
 const TICK: Duration = Duration::from_millis(100);
-/// The most of the memory that maps may take, and the directory.
+/// The most of the memory that each may take: maps, the directory, boot orders, and what is fetched ahead of a reader.
 const MAP_SHARE: usize = 16;
 const DIRECTORY_SHARE: usize = 16;
+const ORDER_SHARE: usize = 128;
+const LEAD_SHARE: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -61,13 +65,15 @@ pub struct Pool {
     config: Config,
     store: Store,
     maps: maps::Maps,
+    orders: order::Orders,
+    ahead: ahead::Ahead,
     directory: directory::Directory,
     peers: peers::Peers,
     keeping: keeping::Keeping,
     searches: search::Searches,
     reads: Map<u64, asking::Read>,
     open_pages: Map<PageId, waiting::OpenPage>,
-    array_reads: Map<u64, (PageId, page::Mask)>,
+    array_reads: Map<u64, (PageId, page::Mask, Time)>,
     /// How many of the open pages' waiters are other hosts.
     waiting_hosts: usize,
 
@@ -82,9 +88,13 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(config: Config, store: Store) -> Pool {
+        let lead_blocks =
+            (store.capacity_bytes() / BLOCK_BYTES / LEAD_SHARE).min(blockpool_block::trial!("LEAD", 1024.0) as usize);
         Pool {
             maps: maps::Maps::new(store.capacity_bytes() / MAP_SHARE),
             directory: directory::Directory::new(store.capacity_bytes() / DIRECTORY_SHARE),
+            orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE, lead_blocks),
+            ahead: ahead::Ahead::default(),
             peers: peers::Peers::new(config.me),
             keeping: keeping::Keeping::default(),
             searches: search::Searches::default(),
@@ -170,6 +180,6 @@ impl Pool {
     }
 
     fn charge_overhead(&self) {
-        self.store.set_pool_overhead_bytes(self.maps.bytes() + self.directory.bytes());
+        self.store.set_pool_overhead_bytes(self.maps.bytes() + self.orders.bytes() + self.directory.bytes());
     }
 }

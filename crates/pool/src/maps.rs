@@ -15,6 +15,8 @@ const PROBATION_SHARE: usize = 10;
 #[derive(Default)]
 pub struct MapPage {
     pub known: Mask,
+    /// The blocks that this host, as the home, has been asked for.
+    pub used: Mask,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
     uses: u8,
@@ -75,13 +77,17 @@ impl Maps {
             .all(|(index, block)| page.fingerprint(index).is_none_or(|f| *f == block.fingerprint()))
     }
 
-    pub fn learn(&mut self, id: PageId, mask: Mask, blocks: &[Block]) {
+    pub fn open(&mut self, id: PageId) -> &mut MapPage {
         self.make_way();
-        let page = self.pages.entry(id).or_insert_with(|| {
+        self.pages.entry(id).or_insert_with(|| {
             self.probation.push_back(id);
             MapPage::default()
-        });
-        self.fingerprint_bytes -= page.bytes();
+        })
+    }
+
+    pub fn learn(&mut self, id: PageId, mask: Mask, blocks: &[Block]) {
+        let page = self.open(id);
+        let before = page.bytes();
         page.fingerprints.reserve_exact((mask & !page.known).count_ones() as usize);
         for (index, block) in indices(mask).zip(blocks) {
             let place = rank(page.known, index);
@@ -92,7 +98,7 @@ impl Maps {
                 page.fingerprints[place] = block.fingerprint();
             }
         }
-        self.fingerprint_bytes += page.bytes();
+        self.fingerprint_bytes += page.bytes() - before;
     }
 
     /// As with blocks, a page that has had only one user goes first, so that a scan evicts only its own pages.

@@ -51,7 +51,7 @@ impl Pool {
         Stats {
             kept_bytes: self.store.clean_bytes(Role::Kept) as u64,
             local_copy_bytes: self.store.clean_bytes(Role::Copy) as u64,
-            map_bytes: self.maps.bytes() as u64,
+            map_bytes: (self.maps.bytes() + self.orders.bytes()) as u64,
             directory_bytes: self.directory.bytes() as u64,
             ..self.stats.clone()
         }

@@ -52,6 +52,7 @@ pub struct Testbed {
     pub disorder: Option<Duration>,
     /// Every `Output::Found`, for the caller to take.
     pub found: VecDeque<(u64, Vec<Option<Block>>)>,
+    pub blocks_sent: u64,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
     random: Random,
@@ -72,6 +73,7 @@ impl Testbed {
             tamper: Box::new(|_, _, _| true),
             disorder: None,
             found: VecDeque::new(),
+            blocks_sent: 0,
             events: BTreeMap::new(),
             scheduled: 0,
             random: Random::new(0),
@@ -147,6 +149,7 @@ impl Testbed {
             Message::Fetched { blocks, .. } | Message::Pass { blocks } => blocks.len(),
             _ => 0,
         };
+        self.blocks_sent += blocks as u64;
         let (from, arrival) = (self.hosts[host].id, self.now + LINK_DELAY + BLOCK_DELAY * blocks as u32);
         let Some(disorder) = self.disorder else { return self.schedule(arrival, Event::Message { from, to, message }) };
         for message in [message.clone(), message] {

@@ -1,0 +1,10 @@
+//! Switches between rival policies while they are measured.
+
+/// The number in the environment variable `TRIAL_<name>`, or the default.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var(concat!("TRIAL_", $name)).map_or($default, |text| text.parse().unwrap()))
+    }};
+}
