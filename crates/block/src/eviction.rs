@@ -17,20 +17,11 @@ pub(crate) struct Standing {
     newer: Slot,
     uses: u8,
     in_main: bool,
-    era: u8,
 }
 
 impl Standing {
-    fn aged(self, era: u8) -> Standing {
-        Standing { uses: self.uses.checked_shr(era.wrapping_sub(self.era).into()).unwrap_or(0), era, ..self }
-    }
-
     pub fn count_use(&mut self) {
-        self.uses = (self.uses + 1).min(if crate::trial!("POLICY", 1.0) == 2.0 {
-            crate::trial!("MAXU", 15.0) as u8
-        } else {
-            MAX_USES
-        });
+        self.uses = (self.uses + 1).min(MAX_USES);
     }
 }
 
@@ -72,12 +63,11 @@ pub(crate) struct Eviction {
     main: Queue,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
     ghosts: Vec<u32>,
-    contests: usize,
 }
 
 impl Eviction {
     pub fn new(capacity_blocks: usize) -> Eviction {
-        Eviction { contests: 0, probation: Queue::EMPTY, main: Queue::EMPTY, ghosts: vec![0; capacity_blocks.max(1)] }
+        Eviction { probation: Queue::EMPTY, main: Queue::EMPTY, ghosts: vec![0; capacity_blocks.max(1)] }
     }
 
     pub fn len(&self) -> usize {
@@ -86,16 +76,7 @@ impl Eviction {
 
     /// The standing of a block that has just come into the store.
     pub fn welcome(&mut self, key: u64) -> Standing {
-        let era = self.era();
         let (ghost, tag) = self.ghost(key);
-        if crate::trial!("POLICY", 1.0) == 2.0 {
-            let remembered = Standing { uses: *ghost as u8, era: (*ghost >> 8) as u8, ..Standing::default() };
-            return if *ghost >> 16 == tag >> 16 {
-                remembered.aged(era)
-            } else {
-                Standing { era, ..Standing::default() }
-            };
-        }
         Standing { in_main: *ghost == tag, ..Standing::default() }
     }
 
@@ -109,18 +90,6 @@ impl Eviction {
 
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], key_of: impl Fn(Slot) -> u64) -> Slot {
-        if crate::trial!("POLICY", 1.0) == 0.0 {
-            return self.probation.oldest;
-        }
-        if crate::trial!("POLICY", 1.0) == 2.0 {
-            let slot = self.contest(slots);
-            let Standing { uses, era, .. } = slots[slot as usize];
-            if uses > 0 {
-                let (ghost, tag) = self.ghost(key_of(slot));
-                *ghost = tag & 0xffff_0000 | u32::from(era) << 8 | u32::from(uses);
-            }
-            return slot;
-        }
         loop {
             let from_main = self.probation.len * PROBATION_SHARE < self.len();
             let slot = self.queue(from_main).oldest;
@@ -139,43 +108,6 @@ impl Eviction {
             slots[slot as usize].uses -= 1;
             slots[slot as usize].in_main = true;
             self.push(slots, slot);
-        }
-    }
-
-    fn era(&self) -> u8 {
-        (self.contests / (self.ghosts.len() * crate::trial!("ERA", 4.0) as usize)) as u8
-    }
-
-    fn contest(&mut self, slots: &mut [Standing]) -> Slot {
-        self.contests += 1;
-        let era = self.era();
-        let share = crate::trial!("PROBATION", 10.0) as usize;
-        loop {
-            if self.probation.len * share < self.len() {
-                return self.main.oldest;
-            }
-            let candidate = self.probation.oldest;
-            slots[candidate as usize] = slots[candidate as usize].aged(era);
-            let uses = slots[candidate as usize].uses;
-            if uses < USES_TO_STAY {
-                return candidate;
-            }
-            let is_full = self.main.len > 0 && (self.probation.len - 1) * share < self.len();
-            let victim = self.main.oldest;
-            if is_full {
-                slots[victim as usize] = slots[victim as usize].aged(era);
-                if slots[victim as usize].uses + crate::trial!("MARGIN", 0.0) as u8 >= uses {
-                    self.main.remove(slots, victim);
-                    self.main.push(slots, victim);
-                    return candidate;
-                }
-            }
-            self.remove(slots, candidate);
-            slots[candidate as usize].in_main = true;
-            self.push(slots, candidate);
-            if is_full {
-                return victim;
-            }
         }
     }
 

@@ -1,42 +1,37 @@
 //! Read-ahead at a page's home: which blocks to read from the array before anybody has asked for them.
+//!
+//! The more of a page has been used, the likelier the blocks around are to be. A wrong guess costs an op, which
+//! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
 use crate::page::{Mask, PAGE_BLOCKS, span};
-use blockpool_block::{ImageId, Map, trial};
+use blockpool_block::trial;
 use std::time::Duration;
 
-#[derive(Default)]
 pub struct Ahead {
-    fastest: Option<f64>,
-    latency: f64,
-    crowds: Map<ImageId, f64>,
-    last: Map<ImageId, blockpool_block::Time>,
+    /// Blocks to read ahead for each block of the page that has been used.
+    boldness: f64,
+    /// The array's latency with no queue.
+    least_latency: Duration,
+}
+
+impl Default for Ahead {
+    fn default() -> Ahead {
+        Ahead { boldness: trial!("MAX", 32.0), least_latency: Duration::MAX }
+    }
 }
 
 impl Ahead {
-    pub fn note_read(&mut self, now: blockpool_block::Time, image: ImageId, latency: Duration, waiters: usize) {
-        self.last.insert(image, now);
-        self.crowds.retain(|image, _| now.since(self.last[image]) < Duration::from_millis(400));
-        let latency = latency.as_secs_f64();
-        self.fastest = Some(self.fastest.map_or(latency, |fastest| fastest.min(latency)));
-        self.latency += (latency - self.latency) * trial!("EWMA", 0.125);
-        if waiters > 0 {
-            let crowd = self.crowds.entry(image).or_insert(1.0);
-            *crowd += (waiters as f64 - *crowd) / 4.0;
-        }
+    pub fn note_latency(&mut self, latency: Duration) {
+        // It creeps up, so that one lucky read doesn't set it for ever.
+        self.least_latency = self.least_latency.saturating_add(self.least_latency / 1024).min(latency);
+        let is_queued = latency > self.least_latency.mul_f64(trial!("QUEUED", 1.3));
+        let factor = if is_queued { trial!("DOWN", 0.7) } else { trial!("UP", 1.03) };
+        self.boldness = (self.boldness * factor).clamp(trial!("MIN", 1.5), trial!("MAX", 32.0));
     }
 
-    pub fn delay(&self, image: ImageId) -> f64 {
-        let crowd = self.crowds.get(&image).copied().unwrap_or(1.0);
-        self.crowds.values().copied().fold(1.0, f64::max) / crowd
-    }
-
-    pub fn around(&self, image: ImageId, used: Mask, asked: Mask) -> Mask {
-        let crowd = self.crowds.get(&image).copied().unwrap_or(1.0);
-        let slowdown = self.fastest.map_or(1.0, |fastest| (self.latency / fastest).max(1.0));
-        let boldness = trial!("K", 16.0) * crowd.powf(trial!("CROWD", 0.0))
-            / slowdown.powf(trial!("SLOW", 4.0))
-            / self.delay(image).powf(trial!("REL", 3.0));
-        let reach = (boldness * f64::from(used.count_ones())).min(256.0) as u32;
+    /// Forwards from what was just asked for, and half as far backwards.
+    pub fn around(&self, used: Mask, asked: Mask) -> Mask {
+        let reach = (self.boldness * f64::from(used.count_ones())) as u32;
         span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach)
     }
 }

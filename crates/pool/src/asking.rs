@@ -110,8 +110,7 @@ impl Pool {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let mask = open.asks.iter().fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
         let home = self.peers.homes.owner(page.key());
-        let is_mapped = self.maps.peek(page).is_some_and(|map| mask & !map.known == 0);
-        if home == self.config.me || mask == 0 || (is_mapped && blockpool_block::trial!("AT_OWNER", 0.0) > 0.0) {
+        if home == self.config.me || mask == 0 {
             return self.load(page, mask);
         }
         open.asks.push(Ask { mask, home, ticks: 0 });

@@ -46,7 +46,7 @@ impl Pool {
             return;
         }
         map.used |= asked;
-        let mask = self.ahead.around(image.id, map.used, asked) & !map.known & page.extent(image);
+        let mask = self.ahead.around(map.used, asked) & !map.known & page.extent(image);
         if mask != 0 {
             let loading = self.open_page(image, page).loading;
             self.read_array(page, mask & !loading);
@@ -107,8 +107,7 @@ impl Pool {
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.now = now;
         let Some((page, mask, began)) = self.array_reads.remove(&tag) else { return };
-        let waiters = self.open_pages[&page].waiters.iter().filter(|waiter| waiter.missing & mask != 0).count();
-        self.ahead.note_read(now, page.image, now.since(began), waiters);
+        self.ahead.note_latency(now.since(began));
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
         let blocks = match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => blocks,

@@ -21,12 +21,11 @@ pub struct Keeping {
     /// The hosts that last said they had room, and for how many blocks.
     room: BTreeMap<Incarnation, u32>,
     rebuild: Option<Rebuild>,
-    to_owners: BTreeMap<Incarnation, Vec<Block>>,
 }
 
 impl Keeping {
     pub fn is_idle(&self) -> bool {
-        self.to_owners.is_empty() && self.changes.is_empty() && self.spilled.is_empty() && self.rebuild.is_none()
+        self.changes.is_empty() && self.spilled.is_empty() && self.rebuild.is_none()
     }
 }
 
@@ -57,22 +56,13 @@ impl Pool {
     pub(crate) fn keep_block(&mut self, block: &Block, change: Change) {
         // An earlier eviction of this very block must be withdrawn before it is claimed again.
         self.collect_evicted();
-        if blockpool_block::trial!("AT_OWNER", 0.0) > 0.0 && self.config.sharing {
-            let owner = self.peers.directory.owner(block.fingerprint().key());
-            let is_mine = owner == self.config.me || change == Change::Inherit;
-            self.store.insert(block, if is_mine { Role::Kept } else { Role::Copy });
-            if !is_mine {
-                self.keeping.to_owners.entry(owner).or_default().push(block.clone());
-            }
-            return;
-        }
         if self.store.insert(block, Role::Kept) {
             self.tell_directory(block.fingerprint().key(), change);
         }
     }
 
     pub(crate) fn tell_directory(&mut self, key: u64, change: Change) {
-        if !self.config.sharing || blockpool_block::trial!("AT_OWNER", 0.0) > 0.0 {
+        if !self.config.sharing {
             return;
         }
         let owner = self.peers.directory.owner(key);
@@ -134,9 +124,6 @@ impl Pool {
 
     /// Takes no more than fits, or full hosts would pass blocks round for ever.
     pub(crate) fn handle_pass(&mut self, from: Incarnation, blocks: &[Block]) {
-        if blockpool_block::trial!("AT_OWNER", 0.0) > 0.0 {
-            return blocks.iter().for_each(|block| self.keep_block(block, Change::Inherit));
-        }
         let room = self.store.room_blocks().min(MAX_BLOCKS);
         blocks.iter().take(room).for_each(|block| self.keep_block(block, Change::Inherit));
         self.send(from, Message::Updated { duplicates: Vec::new(), room: self.room() });
@@ -163,9 +150,6 @@ impl Pool {
     }
 
     pub(crate) fn tick_keeping(&mut self) {
-        for (owner, blocks) in std::mem::take(&mut self.keeping.to_owners) {
-            blocks.chunks(MAX_BLOCKS).for_each(|blocks| self.send(owner, Message::Pass { blocks: blocks.to_vec() }));
-        }
         self.continue_rebuild();
         if !self.keeping.spilled.is_empty() {
             self.pass_spilled();

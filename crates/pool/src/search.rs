@@ -69,7 +69,7 @@ impl Pool {
         for places in missing.chunks(MAX_BLOCKS) {
             let key = self.searches.open[&id].fingerprints[places[0]].key();
             let to = self.peers.directory.owner(key);
-            if blockpool_block::trial!("AT_OWNER", 0.0) == 0.0 && places.len() > 1 && self.peers.answers(to) {
+            if places.len() > 1 && self.peers.answers(to) {
                 let request = self.open_request(Request { search: id, to, places: places.to_vec(), is_guess: true });
                 self.send(to, Message::Locate { request, keys: vec![key] });
             } else {
@@ -89,9 +89,7 @@ impl Pool {
             keys.push(key);
         }
         for (to, (places, keys)) in by_owner {
-            if self.peers.answers(to) && blockpool_block::trial!("AT_OWNER", 0.0) > 0.0 {
-                self.send_fetch(Request { search, to, places, is_guess: false });
-            } else if self.peers.answers(to) {
+            if self.peers.answers(to) {
                 let request = self.open_request(Request { search, to, places, is_guess: false });
                 self.send(to, Message::Locate { request, keys });
             }
