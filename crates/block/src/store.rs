@@ -40,6 +40,11 @@ impl Store {
         table.find(fingerprint).map(|slot| table.block(slot).clone())
     }
 
+    /// Quicker than `peek`, since it goes by the key alone, and so only a hint.
+    pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
+        *fingerprint == Fingerprint::ZERO || self.0.borrow().find_key(fingerprint.key()).is_some()
+    }
+
     /// Like `peek`, and counts as a use. Uses in a row by one `user` count once: a guest that reads a block in two
     /// halves has not made it popular.
     pub fn get(&self, fingerprint: &Fingerprint, user: u64) -> Option<Block> {

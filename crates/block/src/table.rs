@@ -58,6 +58,10 @@ impl Table {
         self.index.find(fingerprint.key(), |slot| self.block(*slot).fingerprint() == *fingerprint).copied()
     }
 
+    pub fn find_key(&self, key: u64) -> Option<Slot> {
+        self.index.find(key, |slot| self.entries[*slot as usize].key == key).copied()
+    }
+
     /// The caller gives a new slot a pin or a role.
     pub fn find_or_add(&mut self, block: &Block) -> Slot {
         if let Some(slot) = self.find(&block.fingerprint()) {
@@ -98,8 +102,7 @@ impl Table {
     }
 
     pub fn demote(&mut self, key: u64) {
-        let found = self.index.find(key, |slot| self.entries[*slot as usize].key == key).copied();
-        if let Some(slot) = found.filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
+        if let Some(slot) = self.find_key(key).filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
             self.set_role(slot, Role::Copy);
         }
     }

@@ -3,20 +3,28 @@
 //! The more of a page has been used, the likelier the blocks around are to be. A wrong guess costs an op, which
 //! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
-use crate::page::{Mask, PAGE_BLOCKS, span};
+use crate::page::{Mask, PAGE_BLOCKS, span, windows};
 use blockpool_block::trial;
 use std::time::Duration;
+
+/// Credit is counted in blocks. A guess costs its size and a right one earns this many times that, so guessing all but
+/// stops under random reads, where fewer than a quarter are right.
+const REWARD: u32 = 4;
+/// A miss earns this part of its size, so that guessing can start again.
+const MISS_REWARD_SHARE: u32 = 4;
+const MAX_CREDIT: u32 = 64 * PAGE_BLOCKS;
 
 pub struct Ahead {
     /// Blocks to read ahead for each block of the page that has been used.
     boldness: f64,
     /// The array's latency with no queue.
     least_latency: Duration,
+    credit: u32,
 }
 
 impl Default for Ahead {
     fn default() -> Ahead {
-        Ahead { boldness: trial!("MAX", 32.0), least_latency: Duration::MAX }
+        Ahead { boldness: trial!("START", 32.0), least_latency: Duration::MAX, credit: MAX_CREDIT }
     }
 }
 
@@ -24,14 +32,29 @@ impl Ahead {
     pub fn note_latency(&mut self, latency: Duration) {
         // It creeps up, so that one lucky read doesn't set it for ever.
         self.least_latency = self.least_latency.saturating_add(self.least_latency / 1024).min(latency);
-        let is_queued = latency > self.least_latency.mul_f64(trial!("QUEUED", 1.3));
+        let is_queued = latency.as_secs_f64() > self.least_latency.as_secs_f64() * trial!("QUEUED", 1.3);
         let factor = if is_queued { trial!("DOWN", 0.7) } else { trial!("UP", 1.03) };
-        self.boldness = (self.boldness * factor).clamp(trial!("MIN", 1.5), trial!("MAX", 32.0));
+        self.boldness = (self.boldness * factor).clamp(trial!("MIN", 1.5), trial!("MAX", 128.0));
     }
 
-    /// Forwards from what was just asked for, and half as far backwards.
-    pub fn around(&self, used: Mask, asked: Mask) -> Mask {
-        let reach = (self.boldness * f64::from(used.count_ones())) as u32;
-        span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach)
+    /// From 0 to 1: how much of the array's time is to spare.
+    pub fn slack(&self) -> f64 {
+        (self.boldness / trial!("START", 32.0)).min(1.0)
+    }
+
+    /// What to read now that `asked` has been asked for: forwards from there, and half as far backwards. `used` was
+    /// asked for before, and `have` has been read or is being read, other than for this ask.
+    pub fn guess(&mut self, asked: Mask, used: Mask, have: Mask) -> Mask {
+        let entered = windows(asked) & !windows(used);
+        let earned = (entered & have).count_ones() * REWARD + (entered & !have).count_ones() / MISS_REWARD_SHARE;
+        self.credit = (self.credit + earned).min(MAX_CREDIT);
+
+        let reach = (self.boldness * f64::from((used | asked).count_ones())) as u32;
+        let around =
+            span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach);
+        let guess = windows(around) & !windows(asked) & !have;
+        let Some(credit) = self.credit.checked_sub(guess.count_ones()) else { return 0 };
+        self.credit = credit;
+        guess
     }
 }

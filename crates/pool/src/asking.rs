@@ -1,6 +1,6 @@
 //! Reading an image: what this host lacks, it asks each page's home for.
 
-use crate::message::Answer;
+use crate::message::{Answer, Ask, Route};
 use crate::page::{self, Mask, PageId};
 use crate::peers::PROBE_AFTER_TICKS;
 use crate::waiting::{Client, Waiter};
@@ -11,9 +11,11 @@ const REPEAT_TICKS: u32 = 3;
 /// A home that answers probes but not asks may be cut off from the array. This host then tries for itself.
 const PATIENCE_TICKS: u32 = 20;
 
-pub struct Ask {
+#[derive(Clone, Copy)]
+pub struct OpenAsk {
     pub mask: Mask,
-    home: Incarnation,
+    to: Incarnation,
+    route: Route,
     ticks: u32,
 }
 
@@ -30,42 +32,17 @@ impl Pool {
     pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         self.now = now;
         self.start_read(tag, reader, image, range.clone());
-        for (page, mask) in page::split(image.id, range.clone()) {
-            if self.peers.homes.owner(page.key()) == self.config.me {
-                self.read_ahead(image, page, mask);
-            }
-        }
-        let stretch = self.orders.follow(image.id, reader, &range);
-        self.prefetch(image, stretch);
-    }
-
-    fn prefetch(&mut self, image: &Image, ranges: Vec<BlockRange>) {
-        let mut lacking: Vec<(PageId, Mask)> = Vec::new();
-        for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
-            let mask = self.lacking(page, mask & page.extent(image));
-            match lacking.iter_mut().find(|(other, _)| *other == page) {
-                Some((_, all)) => *all |= mask,
-                None => lacking.extend((mask != 0).then_some((page, mask))),
-            }
-        }
-        for (page, mask) in lacking {
-            self.open_page(image, page);
-            self.obtain(page, mask);
-        }
-    }
-
-    /// Those of the blocks that this host doesn't have.
-    fn lacking(&self, page: PageId, mask: Mask) -> Mask {
-        let Some(map) = self.maps.peek(page) else { return mask };
-        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.peek(it).is_some());
-        page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
+        self.prefetch_after(reader, image, &range);
     }
 
     fn start_read(&mut self, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         let id = self.next_id();
         let mut read = Read { tag, start: range.start, blocks: Vec::new(), open_parts: 0 };
-        let mut lacking = Vec::new();
+        let (mut lacking, mut guesses) = (Vec::new(), Vec::new());
         for (page, mask) in page::split(image.id, range) {
+            if self.peers.homes.owner(page.key()) == self.config.me {
+                guesses.extend(Some((page, self.guess(image, page, mask))).filter(|(_, guess)| *guess != 0));
+            }
             let mut waiter = self.gather(page, mask, Client::Read(id), reader);
             waiter.blocks.iter().flatten().for_each(|block| self.stats.count_local(block));
             // What lies past the image's end is an error, and nothing to wait for.
@@ -81,11 +58,12 @@ impl Pool {
             }
         }
         if lacking.is_empty() {
-            return self.outputs.push_back(Output::Found { tag, blocks: read.blocks });
+            self.outputs.push_back(Output::Found { tag, blocks: read.blocks });
+        } else {
+            self.reads.insert(id, Read { open_parts: lacking.len(), ..read });
+            lacking.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
         }
-        read.open_parts = lacking.len();
-        self.reads.insert(id, read);
-        lacking.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
+        guesses.into_iter().for_each(|(page, guess)| self.read_ahead(image, page, guess));
     }
 
     /// An image's block, if both its fingerprint and its content are on this host.
@@ -106,28 +84,50 @@ impl Pool {
     }
 
     /// Sends for those blocks of an open page that aren't on their way already.
-    fn obtain(&mut self, page: PageId, mask: Mask) {
-        let Some(open) = self.open_pages.get_mut(&page) else { return };
-        let mask = open.asks.iter().fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
+    pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
+        self.deputies.keep_time(self.now);
         let home = self.peers.homes.owner(page.key());
-        if home == self.config.me || mask == 0 {
+        let is_fit = |deputy: &Incarnation| ![home, self.config.me].contains(deputy) && self.peers.answers(*deputy);
+        match self.deputies.assigned(page).filter(is_fit) {
+            Some(deputy) => self.ask(page, mask, deputy, Route::ToDeputy),
+            None => self.ask(page, mask, home, Route::ToHome),
+        }
+    }
+
+    /// The same as a deputy. It never waits for another deputy, which might be waiting for it.
+    pub(crate) fn relay(&mut self, page: PageId, mask: Mask) {
+        self.ask(page, mask, self.peers.homes.owner(page.key()), Route::Relayed);
+    }
+
+    fn ask(&mut self, page: PageId, mask: Mask, to: Incarnation, route: Route) {
+        let Some(open) = self.open_pages.get_mut(&page) else { return };
+        let will_do = open.asks.iter().filter(|ask| route != Route::Relayed || ask.route != Route::ToDeputy);
+        let mask = will_do.fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
+        if to == self.config.me || mask == 0 {
             return self.load(page, mask);
         }
-        open.asks.push(Ask { mask, home, ticks: 0 });
-        let image = open.image.clone();
-        self.send(home, Message::Ask { image, page: page.number, mask });
+        let (image, ask) = (open.image.clone(), OpenAsk { mask, to, route, ticks: 0 });
+        open.asks.push(ask);
+        self.send_ask(image, page, ask);
+    }
+
+    fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, .. }: OpenAsk) {
+        self.send(to, Message::Ask(Ask { image, page: page.number, mask, route, load: self.deputies.load }));
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
-        let Answer { page, mask, blocks, from_array } = answer;
+        let Answer { page, mask, blocks, from_array, instead } = answer;
         let Some(open) = self.open_pages.get(&page) else { return };
-        if !open.asks.iter().any(|ask| ask.home == from && ask.mask & mask != 0) {
+        if !open.asks.iter().any(|ask| ask.to == from && ask.mask & mask != 0) {
             return;
         }
         let is_whole = blocks.len() == mask.count_ones() as usize && mask & !page.extent(&open.image) == 0;
         if !is_whole || !self.maps.agrees(page, mask, &blocks) {
             self.stats.answers_rejected += 1;
             return self.handle_refuse(from, page, mask);
+        }
+        if let Some(deputy) = instead {
+            self.deputies.assign(page, deputy);
         }
         self.maps.learn(page, mask, &blocks);
         self.charge_overhead();
@@ -138,12 +138,12 @@ impl Pool {
     }
 
     pub(crate) fn handle_refuse(&mut self, from: Incarnation, page: PageId, mask: Mask) {
-        let refused = self.drop_asks(page, |ask| ask.home == from && ask.mask & mask != 0);
+        let refused = self.drop_asks(page, |ask| ask.to == from && ask.mask & mask != 0);
         self.load(page, refused);
     }
 
     /// Returns the blocks that they were for.
-    fn drop_asks(&mut self, page: PageId, which: impl Fn(&Ask) -> bool) -> Mask {
+    fn drop_asks(&mut self, page: PageId, which: impl Fn(&OpenAsk) -> bool) -> Mask {
         let Some(open) = self.open_pages.get_mut(&page) else { return 0 };
         open.asks.extract_if(.., |ask| which(ask)).fold(0, |all, ask| all | ask.mask)
     }
@@ -151,9 +151,9 @@ impl Pool {
     pub(crate) fn redirect_asks(&mut self) {
         let mut orphans = Vec::new();
         for (page, open) in &mut self.open_pages {
-            orphans.extend(open.asks.extract_if(.., |ask| self.peers.is_absent(ask.home)).map(|ask| (*page, ask.mask)));
+            orphans.extend(open.asks.extract_if(.., |ask| self.peers.is_absent(ask.to)).map(|ask| (*page, ask.mask)));
         }
-        orphans.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
+        orphans.into_iter().for_each(|(page, mask)| self.relay(page, mask));
     }
 
     pub(crate) fn tick_asks(&mut self) {
@@ -161,14 +161,14 @@ impl Pool {
         for (page, open) in &mut self.open_pages {
             open.asks.iter_mut().for_each(|ask| ask.ticks += 1);
             let asks = open.asks.iter().filter(|ask| ask.ticks >= PROBE_AFTER_TICKS);
-            late.extend(asks.map(|ask| (*page, open.image.clone(), Ask { ..*ask })));
+            late.extend(asks.map(|ask| (*page, open.image.clone(), *ask)));
         }
         for (page, image, ask) in late {
-            self.probe(ask.home);
+            self.probe(ask.to);
             if ask.ticks >= PATIENCE_TICKS {
-                self.handle_refuse(ask.home, page, ask.mask);
+                self.handle_refuse(ask.to, page, ask.mask);
             } else if ask.ticks.is_multiple_of(REPEAT_TICKS) {
-                self.send(ask.home, Message::Ask { image, page: page.number, mask: ask.mask });
+                self.send_ask(image, page, ask);
             }
         }
     }

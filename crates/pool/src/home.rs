@@ -1,23 +1,21 @@
 //! A page's home: it finds the page's blocks for every host, and so reads the array once for all of them.
 //!
-//! A host serves whoever takes it for the home, and never passes an ask on. So hosts that disagree about the
+//! A host serves whoever takes it for the home, and never passes such an ask on. So hosts that disagree about the
 //! membership read a block twice, but never wait for each other.
 
-use crate::message::Change;
-use crate::page::{Mask, PageId, bit, indices, runs, span};
+use crate::message::{Ask, Change, Route};
+use crate::page::{Mask, PageId, bit, indices, runs, span, windows};
 use crate::search::Purpose;
-use crate::waiting::Client;
+use crate::waiting::{Client, Waiter};
 use crate::{Message, Output, Pool};
 use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, Image, Incarnation, Time};
 use std::ops::Range;
 
-/// The array charges as much for one block as for this many.
-const WINDOW_BLOCKS: u32 = 16;
 const MAX_WAITING_HOSTS: usize = 8192;
 
 impl Pool {
-    pub(crate) fn handle_ask(&mut self, from: Incarnation, image: &Image, page: u64, mask: Mask) {
-        let page = PageId { image: image.id, number: page };
+    pub(crate) fn handle_ask(&mut self, from: Incarnation, ask: &Ask) {
+        let (image, page, mask) = (&ask.image, PageId { image: ask.image.id, number: ask.page }, ask.mask);
         let (client, open) = (Client::Host(from), self.open_pages.get(&page));
         if open.is_some_and(|open| open.waiters.iter().any(|it| it.client == client && mask & !it.mask == 0)) {
             return;
@@ -27,29 +25,55 @@ impl Pool {
             return self.send(from, Message::Refuse { page, mask });
         }
         let user = self.next_id();
-        let waiter = self.gather(page, mask, client, user);
+        let waiter = Waiter { instead: self.shed_load(from, page, ask), ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
         if missing == 0 {
             self.answer(from, page, waiter);
         } else {
             self.waiting_hosts += 1;
             self.open_page(image, page).waiters.push(waiter);
-            self.load(page, missing);
         }
-        self.read_ahead(image, page, mask);
+        if ask.route == Route::ToDeputy {
+            // By whole windows, or deputies alone would keep the home busy.
+            self.relay(page, self.lacking(page, windows(missing) & page.extent(image)) | missing);
+        } else {
+            let guess = self.guess(image, page, mask);
+            self.load(page, missing);
+            self.read_ahead(image, page, guess);
+        }
+    }
+
+    /// Whom the asker should ask next time, if this host is too busy.
+    fn shed_load(&mut self, from: Incarnation, page: PageId, ask: &Ask) -> Option<Incarnation> {
+        self.deputies.keep_time(self.now);
+        self.deputies.count_ask(ask.load);
+        match ask.route {
+            Route::ToHome => self.deputies.choose(page, from, ask.load),
+            Route::ToDeputy => {
+                self.deputies.unassign(page);
+                None
+            }
+            Route::Relayed => None,
+        }
+    }
+
+    /// Notes that blocks are wanted, and returns those that will be next.
+    pub(crate) fn guess(&mut self, image: &Image, page: PageId, asked: Mask) -> Mask {
+        let map = self.maps.open(page);
+        if asked & !map.used == 0 {
+            return 0;
+        }
+        let have = map.known | self.open_pages.get(&page).map_or(0, |open| open.loading) | !page.extent(image);
+        let guess = self.ahead.guess(asked, map.used, have);
+        map.used |= asked;
+        guess
     }
 
     /// Comes after the blocks that were asked for, so that they don't queue behind it.
-    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask) {
-        let map = self.maps.open(page);
-        if asked & !map.used == 0 {
-            return;
-        }
-        map.used |= asked;
-        let mask = self.ahead.around(map.used, asked) & !map.known & page.extent(image);
-        if mask != 0 {
-            let loading = self.open_page(image, page).loading;
-            self.read_array(page, mask & !loading);
+    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, guess: Mask) {
+        if guess != 0 {
+            self.open_page(image, page);
+            self.read_array(page, guess);
         }
     }
 
@@ -80,9 +104,7 @@ impl Pool {
     /// Reads these blocks, and those around them that cost nothing more.
     fn read_array(&mut self, page: PageId, mask: Mask) {
         let Some(open) = self.open_pages.get_mut(&page).filter(|_| mask != 0) else { return };
-        let window = |index: u32| span(0..WINDOW_BLOCKS) << (index - index % WINDOW_BLOCKS);
-        let windows = indices(mask).fold(0, |all, index| all | window(index));
-        let wanted = windows & page.extent(&open.image) & !open.loading;
+        let wanted = windows(mask) & page.extent(&open.image) & !open.loading;
         runs(wanted).filter(|run| span(run.clone()) & mask != 0).for_each(|run| self.start_array_read(page, run));
     }
 

@@ -3,9 +3,12 @@
 //! A read of an image starts in `asking`, which asks a page's `home` for what this host lacks. The home has the
 //! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
 //! blocks come in by `keeping`, and are found again by `search`.
+//!
+//! The rest is only for speed: read-`ahead` at the home, `prefetch` along a boot `order`, and `deputies` for hot pages.
 
 mod ahead;
 mod asking;
+mod deputies;
 mod directory;
 mod home;
 mod keeping;
@@ -15,26 +18,26 @@ mod order;
 mod page;
 mod peers;
 mod placement;
+mod prefetch;
 mod search;
 mod stats;
 pub mod testbed;
 mod waiting;
 
-pub use message::{Answer, Change, Message};
+pub use message::{Answer, Ask, Change, Message, Route};
 pub use page::PageId;
 pub use stats::Stats;
 
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, Incarnation, Map, Random, Store, Time};
+use blockpool_block::{ArrayOp, Block, ImageId, Incarnation, Map, Random, Store, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
 const TICK: Duration = Duration::from_millis(100);
-/// The most of the memory that each may take: maps, the directory, boot orders, and what is fetched ahead of a reader.
+/// The most of the memory that each may take: maps, the directory, and boot orders.
 const MAP_SHARE: usize = 16;
 const DIRECTORY_SHARE: usize = 16;
 const ORDER_SHARE: usize = 128;
-const LEAD_SHARE: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -66,7 +69,9 @@ pub struct Pool {
     store: Store,
     maps: maps::Maps,
     orders: order::Orders,
+    readers: Map<(ImageId, u64), prefetch::Reader>,
     ahead: ahead::Ahead,
+    deputies: deputies::Deputies,
     directory: directory::Directory,
     peers: peers::Peers,
     keeping: keeping::Keeping,
@@ -88,13 +93,13 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(config: Config, store: Store) -> Pool {
-        let lead_blocks =
-            (store.capacity_bytes() / BLOCK_BYTES / LEAD_SHARE).min(blockpool_block::trial!("LEAD", 1024.0) as usize);
         Pool {
             maps: maps::Maps::new(store.capacity_bytes() / MAP_SHARE),
             directory: directory::Directory::new(store.capacity_bytes() / DIRECTORY_SHARE),
-            orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE, lead_blocks),
+            orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE),
+            readers: Map::default(),
             ahead: ahead::Ahead::default(),
+            deputies: deputies::Deputies::default(),
             peers: peers::Peers::new(config.me),
             keeping: keeping::Keeping::default(),
             searches: search::Searches::default(),
@@ -116,10 +121,10 @@ impl Pool {
 
     pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
         self.now = now;
-        let is_request = matches!(message, Message::Ask { .. } | Message::Locate { .. } | Message::Fetch { .. });
+        let is_request = matches!(message, Message::Ask(_) | Message::Locate { .. } | Message::Fetch { .. });
         self.stats.requests_served += u64::from(is_request && from != self.config.me);
         match message {
-            Message::Ask { image, page, mask } => self.handle_ask(from, &image, page, mask),
+            Message::Ask(ask) => self.handle_ask(from, &ask),
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
             Message::Locate { request, keys } => self.handle_locate(from, request, &keys),

@@ -9,12 +9,7 @@ pub const MAX_BLOCKS: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// To a page's home, which finds these blocks wherever they are. Repeated until it is answered.
-    Ask {
-        image: Image,
-        page: u64,
-        mask: Mask,
-    },
+    Ask(Ask),
     Answer(Answer),
     /// The home can't give these blocks, and the asker must find them itself.
     Refuse {
@@ -62,6 +57,25 @@ pub enum Message {
     Pong,
 }
 
+/// To a page's home, which finds these blocks wherever they are, or to its deputy. Repeated until it is answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub image: Image,
+    pub page: u64,
+    pub mask: Mask,
+    pub route: Route,
+    /// How many asks the sender has itself served lately.
+    pub load: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    ToHome,
+    ToDeputy,
+    /// From a deputy, which can't be sent elsewhere.
+    Relayed,
+}
+
 /// Says what it is about, so it is true however late or often it arrives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
@@ -71,6 +85,8 @@ pub struct Answer {
     pub blocks: Vec<Block>,
     /// Those for which the asker had to wait for the array.
     pub from_array: Mask,
+    /// The sender is busy, and this host should be asked for the page next time.
+    pub instead: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,8 @@ const NEAR_STEPS: usize = 64;
 const MAX_STRAYS: usize = 8;
 /// A step that was fetched this many times in a row, and never read, was one desktop's own affair.
 const MAX_WASTED: u8 = 4;
-const MAX_READERS: usize = 1024;
+/// The next stretch is fetched when no more than this is left of the last.
+const REFILL_STEPS: usize = 32;
 
 struct Step {
     start: BlockAddr,
@@ -30,7 +31,7 @@ struct Order {
 
 /// Where one reader is in an order.
 #[derive(Default)]
-struct Cursor {
+pub struct Cursor {
     place: usize,
     fetched_to: usize,
     /// Blocks that it has read in order. No more than that is fetched ahead, which bounds the waste.
@@ -40,17 +41,13 @@ struct Cursor {
 
 pub struct Orders {
     orders: Map<ImageId, Order>,
-    cursors: Map<(ImageId, u64), Cursor>,
     steps: usize,
     limit_steps: usize,
-    /// The most that is fetched ahead of one reader.
-    lead_blocks: usize,
 }
 
 impl Orders {
-    pub fn new(limit_bytes: usize, lead_blocks: usize) -> Orders {
-        let limit_steps = limit_bytes / STEP_BYTES;
-        Orders { orders: Map::default(), cursors: Map::default(), steps: 0, limit_steps, lead_blocks }
+    pub fn new(limit_bytes: usize) -> Orders {
+        Orders { orders: Map::default(), steps: 0, limit_steps: limit_bytes / STEP_BYTES }
     }
 
     pub fn bytes(&self) -> usize {
@@ -58,7 +55,13 @@ impl Orders {
     }
 
     /// Notes a read, and returns what to fetch for its reader now.
-    pub fn follow(&mut self, image: ImageId, reader: u64, range: &BlockRange) -> Vec<BlockRange> {
+    pub fn follow(
+        &mut self,
+        image: ImageId,
+        cursor: &mut Cursor,
+        range: &BlockRange,
+        lead_blocks: usize,
+    ) -> Vec<BlockRange> {
         self.make_way();
         let order = self.orders.entry(image).or_default();
         let place = *order.places.entry(range.start).or_insert(order.steps.len() as u32) as usize;
@@ -69,22 +72,17 @@ impl Orders {
             return Vec::new();
         };
         *step = Step { start: range.start, blocks: step.blocks.max(blocks), wasted: 0, repeated: true };
-        let cursor = self.cursors.entry((image, reader)).or_default();
         if !cursor.advance(place, blocks as usize) {
             return Vec::new();
         }
-        cursor.next_stretch(&mut order.steps, self.lead_blocks)
+        cursor.next_stretch(&mut order.steps, lead_blocks)
     }
 
     /// Forgets the reads that were never repeated, and if that is not enough, everything.
     fn make_way(&mut self) {
-        if self.cursors.len() > MAX_READERS {
-            self.cursors.clear();
-        }
         if self.steps <= self.limit_steps {
             return;
         }
-        self.cursors.clear();
         self.orders.retain(|_, order| {
             order.steps.retain(|step| step.repeated && step.wasted < MAX_WASTED);
             order.steps.shrink_to_fit();
@@ -116,10 +114,12 @@ impl Cursor {
     /// Fetches in stretches and not step by step, so that the steps of one page go in one message.
     fn next_stretch(&mut self, steps: &mut [Step], lead_blocks: usize) -> Vec<BlockRange> {
         self.fetched_to = self.fetched_to.max(self.place + 1);
-        if self.fetched_to - self.place > blockpool_block::trial!("LOW", 32.0) as usize {
+        if self.fetched_to - self.place > REFILL_STEPS {
             return Vec::new();
         }
-        let lead: usize = steps[self.place + 1..self.fetched_to].iter().map(|step| step.blocks as usize).sum();
+        // The order may have been shortened since the cursor last moved.
+        let fetched = steps.get(self.place + 1..self.fetched_to).unwrap_or_default();
+        let lead: usize = fetched.iter().map(|step| step.blocks as usize).sum();
         let mut budget = self.followed.min(lead_blocks).saturating_sub(lead);
         let mut stretch = Vec::new();
         while let Some(step) = steps.get_mut(self.fetched_to).filter(|_| budget > 0) {

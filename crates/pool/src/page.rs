@@ -7,6 +7,9 @@ use std::ops::Range;
 /// 512 KiB: most reads fall within one page, so one host answers them.
 pub const PAGE_BLOCKS: u32 = Mask::BITS;
 
+/// The array charges as much for one block as for this many.
+const WINDOW_BLOCKS: u32 = 16;
+
 /// Some of a page's blocks, one bit each.
 pub type Mask = u128;
 
@@ -52,6 +55,12 @@ pub fn split(image: ImageId, mut range: BlockRange) -> impl Iterator<Item = (Pag
 pub fn span(range: Range<u32>) -> Mask {
     let below = |end: u32| Mask::MAX.checked_shl(end).map_or(Mask::MAX, |above| !above);
     below(range.end) & !below(range.start)
+}
+
+/// Rounds out to whole windows. On the traces, aligned windows take fewer ops than ones that start at the miss.
+pub fn windows(mask: Mask) -> Mask {
+    let all = (0..PAGE_BLOCKS).step_by(WINDOW_BLOCKS as usize).map(|start| span(start..start + WINDOW_BLOCKS));
+    all.filter(|window| window & mask != 0).fold(0, |rounded, window| rounded | window)
 }
 
 pub fn bit(index: u32) -> Mask {

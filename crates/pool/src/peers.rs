@@ -14,6 +14,7 @@ pub const PROBE_AFTER_TICKS: u32 = 2;
 const SILENT_TICKS: u32 = 2;
 /// Moving a host's pages to other homes costs many, so that waits longer.
 const ABSENT_TICKS: u32 = 5;
+const GREETINGS_PER_TICK: usize = 8;
 
 pub struct Peers {
     me: Incarnation,
@@ -24,12 +25,21 @@ pub struct Peers {
     pub homes: Placement,
     /// For how many ticks each probe has gone unanswered.
     probes: BTreeMap<Incarnation, u32>,
+    /// New members. A ping makes the link now, or the first reads of a storm would wait for every handshake at once.
+    to_greet: Vec<Incarnation>,
 }
 
 impl Peers {
     pub fn new(me: Incarnation) -> Peers {
         let alone = || Placement::new(std::iter::empty(), me);
-        Peers { me, members: Set::default(), directory: alone(), homes: alone(), probes: BTreeMap::new() }
+        Peers {
+            me,
+            members: Set::default(),
+            directory: alone(),
+            homes: alone(),
+            probes: BTreeMap::new(),
+            to_greet: Vec::new(),
+        }
     }
 
     pub fn is_member(&self, host: Incarnation) -> bool {
@@ -46,7 +56,7 @@ impl Peers {
     }
 
     pub fn is_probing(&self) -> bool {
-        !self.probes.is_empty()
+        !self.probes.is_empty() || !self.to_greet.is_empty()
     }
 
     fn place_homes(&mut self) {
@@ -62,7 +72,10 @@ impl Pool {
             return;
         }
         let peers = &mut self.peers;
-        peers.members = placement::cell(peers.me, members).map(|member| member.id).collect();
+        let cell = || placement::cell(peers.me, members).map(|member| member.id);
+        peers.to_greet.extend(cell().filter(|host| *host != peers.me && !peers.members.contains(host)));
+        peers.members = cell().collect();
+        peers.to_greet.retain(|host| peers.members.contains(host));
         peers.probes.retain(|host, _| peers.members.contains(host));
         let staying = placement::cell(peers.me, members).filter(|member| !member.leaving);
         let directory = Placement::new(staying.map(|member| member.id), peers.me);
@@ -98,6 +111,11 @@ impl Pool {
     }
 
     pub(crate) fn tick_probes(&mut self) {
+        for _ in 0..GREETINGS_PER_TICK.min(self.peers.to_greet.len()) {
+            let drawn = self.random.below(self.peers.to_greet.len() as u64) as usize;
+            let peer = self.peers.to_greet.swap_remove(drawn);
+            self.send(peer, Message::Ping);
+        }
         self.peers.probes.values_mut().for_each(|ticks| *ticks += 1);
         let probes = self.peers.probes.clone();
         for (peer, ticks) in &probes {

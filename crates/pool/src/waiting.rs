@@ -1,6 +1,6 @@
 //! Who waits for which blocks of a page, and how blocks reach them.
 
-use crate::asking::Ask;
+use crate::asking::OpenAsk;
 use crate::message::Answer;
 use crate::page::{Mask, PageId, bit, indices, rank};
 use crate::{Message, Pool};
@@ -10,8 +10,8 @@ use blockpool_block::{Block, Image, Incarnation};
 pub struct OpenPage {
     pub image: Image,
     pub waiters: Vec<Waiter>,
-    /// Sent to the page's home.
-    pub asks: Vec<Ask>,
+    /// Sent to the page's home, or its deputy.
+    pub asks: Vec<OpenAsk>,
     /// Being searched for, or read from the array, by this host.
     pub loading: Mask,
 }
@@ -29,6 +29,8 @@ pub struct Waiter {
     pub mask: Mask,
     pub missing: Mask,
     pub from_array: Mask,
+    /// For the answer to another host.
+    pub instead: Option<Incarnation>,
     /// One for each of the mask. Held here, since the store may evict them at any moment.
     pub blocks: Vec<Option<Block>>,
 }
@@ -46,7 +48,7 @@ impl Pool {
         };
         let mut blocks = Vec::with_capacity(mask.count_ones() as usize);
         blocks.extend(indices(mask).map(find));
-        Waiter { client, user, mask, missing, from_array: 0, blocks }
+        Waiter { client, user, mask, missing, from_array: 0, instead: None, blocks }
     }
 
     pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
@@ -106,9 +108,9 @@ impl Pool {
     }
 
     pub(crate) fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
-        let Waiter { mask, from_array, blocks, .. } = waiter;
+        let Waiter { mask, from_array, instead, blocks, .. } = waiter;
         match blocks.into_iter().collect() {
-            Some(blocks) => self.send(to, Message::Answer(Answer { page, mask, blocks, from_array })),
+            Some(blocks) => self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, instead })),
             None => self.send(to, Message::Refuse { page, mask }),
         }
     }

@@ -1,0 +1,82 @@
+//! Fetching an image's blocks to this host before its reader asks: along the boot order, or along a stream.
+
+use crate::Pool;
+use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
+use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange, Image};
+
+/// The most that is fetched ahead of one reader, in blocks and as a part of the memory.
+const MAX_LEAD_BLOCKS: usize = 1024;
+const LEAD_SHARE: usize = 64;
+/// Reads in flight together may arrive out of order by this much.
+const STREAM_GAP_BLOCKS: u64 = PAGE_BLOCKS as u64;
+/// Shorter runs are left to the home's read-ahead within the page.
+const LEAST_STREAM_BLOCKS: u64 = 3 * PAGE_BLOCKS as u64;
+const MAX_READERS: usize = 1024;
+
+/// One reader of one image.
+#[derive(Default)]
+pub struct Reader {
+    cursor: crate::order::Cursor,
+    /// Its latest run of reads in address order.
+    run_end: BlockAddr,
+    run_blocks: u64,
+    streamed_to: BlockAddr,
+}
+
+impl Reader {
+    fn extend_run(&mut self, range: &BlockRange) {
+        if range.start.abs_diff(self.run_end) > STREAM_GAP_BLOCKS {
+            (self.run_end, self.run_blocks, self.streamed_to) = (range.start, 0, 0);
+        }
+        self.run_blocks += range.end.saturating_sub(self.run_end.max(range.start));
+        self.run_end = self.run_end.max(range.end);
+    }
+
+    /// The whole pages that come next in the run.
+    fn stream(&mut self, lead_blocks: u64) -> BlockRange {
+        let end = self.run_end + lead_blocks.min(self.run_blocks / 2);
+        let start = self.streamed_to.max(self.run_end);
+        self.streamed_to = start.max(end - end % u64::from(PAGE_BLOCKS));
+        start..self.streamed_to
+    }
+}
+
+impl Pool {
+    /// Notes a read, and fetches what its reader will want next.
+    pub(crate) fn prefetch_after(&mut self, reader: u64, image: &Image, range: &BlockRange) {
+        if self.readers.len() > MAX_READERS {
+            self.readers.clear();
+        }
+        let lead_blocks = (self.store.capacity_bytes() / BLOCK_BYTES / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
+        let reader = self.readers.entry((image.id, reader)).or_default();
+        reader.extend_run(range);
+        let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
+        if reader.run_blocks >= LEAST_STREAM_BLOCKS {
+            // A stream's blocks are mostly cold, and others' misses would queue behind them.
+            ranges.push(reader.stream((lead_blocks as f64 * self.ahead.slack()) as u64));
+        }
+        self.prefetch(image, ranges);
+    }
+
+    fn prefetch(&mut self, image: &Image, ranges: Vec<BlockRange>) {
+        let mut wanted: Vec<(PageId, Mask)> = Vec::new();
+        for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
+            let mask = self.lacking(page, mask & page.extent(image));
+            match wanted.iter_mut().find(|(other, _)| *other == page) {
+                Some((_, all)) => *all |= mask,
+                None => wanted.extend((mask != 0).then_some((page, mask))),
+            }
+        }
+        for (page, mask) in wanted {
+            self.open_page(image, page);
+            self.obtain(page, mask);
+        }
+    }
+
+    /// Those of the blocks that this host doesn't have.
+    pub(crate) fn lacking(&self, page: PageId, mask: Mask) -> Mask {
+        let Some(map) = self.maps.peek(page) else { return mask };
+        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.contains(it));
+        page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
+    }
+}
