@@ -8,7 +8,6 @@ const NONE: Slot = Slot::MAX;
 const MAX_USES: u8 = 4;
 /// A block's first use is the read that it came for, and says nothing about the future.
 const USES_TO_STAY: u8 = 2;
-const PROBATION_SHARE: usize = 10;
 
 /// What eviction knows of one slot.
 #[derive(Clone, Copy, Default)]
@@ -61,13 +60,20 @@ impl Queue {
 pub(crate) struct Eviction {
     probation: Queue,
     main: Queue,
+    /// Probation has one in this many of the blocks.
+    probation_share: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
     ghosts: Vec<u32>,
 }
 
 impl Eviction {
-    pub fn new(capacity_blocks: usize) -> Eviction {
-        Eviction { probation: Queue::EMPTY, main: Queue::EMPTY, ghosts: vec![0; capacity_blocks.max(1)] }
+    pub fn new(capacity_blocks: usize, probation_share: usize) -> Eviction {
+        Eviction {
+            probation: Queue::EMPTY,
+            main: Queue::EMPTY,
+            probation_share,
+            ghosts: vec![0; capacity_blocks.max(1)],
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -91,7 +97,7 @@ impl Eviction {
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
-            let from_main = self.probation.len * PROBATION_SHARE < self.len();
+            let from_main = self.probation.len * self.probation_share < self.len();
             let slot = self.queue(from_main).oldest;
             let uses = slots[slot as usize].uses;
             if from_main && uses == 0 {

@@ -10,7 +10,6 @@ mod random;
 mod store;
 mod table;
 mod time;
-mod trial;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};

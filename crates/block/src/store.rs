@@ -112,6 +112,11 @@ impl Store {
         self.0.borrow().room_blocks()
     }
 
+    /// How many new copies can come in before one that has not been used is evicted.
+    pub fn copy_probation_blocks(&self) -> usize {
+        self.0.borrow().copy_probation_blocks()
+    }
+
     /// Says how much the log's own tables take now, so that clean blocks make way for them too.
     pub fn set_log_overhead_bytes(&self, bytes: usize) {
         let mut table = self.0.borrow_mut();

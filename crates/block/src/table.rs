@@ -6,6 +6,9 @@ use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
 const COPY_SHARE: usize = 8;
+const KEPT_PROBATION_SHARE: usize = 10;
+/// Larger, since a prefetched copy waits there for its first use.
+const COPY_PROBATION_SHARE: usize = 4;
 /// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
 const MAX_RESERVED_SLOTS: usize = 16 << 20;
 
@@ -46,7 +49,7 @@ impl Table {
             entries: Vec::with_capacity(slots),
             standings: Vec::with_capacity(slots),
             free: Vec::new(),
-            queues: [Eviction::new(slots), Eviction::new(slots)],
+            queues: [Eviction::new(slots, KEPT_PROBATION_SHARE), Eviction::new(slots, COPY_PROBATION_SHARE)],
         }
     }
 
@@ -151,6 +154,10 @@ impl Table {
     pub fn room_blocks(&self) -> usize {
         let limit = self.clean_limit();
         (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Kept))
+    }
+
+    pub fn copy_probation_blocks(&self) -> usize {
+        (self.clean_limit() / COPY_SHARE + self.room_blocks()) / COPY_PROBATION_SHARE
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.

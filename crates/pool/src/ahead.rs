@@ -4,8 +4,18 @@
 //! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
 use crate::page::{Mask, PAGE_BLOCKS, span, windows};
-use blockpool_block::trial;
 use std::time::Duration;
+
+/// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
+const LEAST_BOLDNESS: f64 = 1.5;
+/// One block brings in its whole page.
+const GREATEST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
+/// Where boldness starts, and from where on the array counts as idle.
+const AT_EASE: f64 = 32.0;
+/// A read that takes this many times the least latency has queued.
+const QUEUED: f64 = 1.3;
+const SHRINK: f64 = 0.7;
+const GROW: f64 = 1.03;
 
 /// Credit is counted in blocks. A guess costs its size and a right one earns this many times that, so guessing all but
 /// stops under random reads, where fewer than a quarter are right.
@@ -24,7 +34,7 @@ pub struct Ahead {
 
 impl Default for Ahead {
     fn default() -> Ahead {
-        Ahead { boldness: trial!("START", 32.0), least_latency: Duration::MAX, credit: MAX_CREDIT }
+        Ahead { boldness: AT_EASE, least_latency: Duration::MAX, credit: MAX_CREDIT }
     }
 }
 
@@ -32,14 +42,14 @@ impl Ahead {
     pub fn note_latency(&mut self, latency: Duration) {
         // It creeps up, so that one lucky read doesn't set it for ever.
         self.least_latency = self.least_latency.saturating_add(self.least_latency / 1024).min(latency);
-        let is_queued = latency.as_secs_f64() > self.least_latency.as_secs_f64() * trial!("QUEUED", 1.3);
-        let factor = if is_queued { trial!("DOWN", 0.7) } else { trial!("UP", 1.03) };
-        self.boldness = (self.boldness * factor).clamp(trial!("MIN", 1.5), trial!("MAX", 128.0));
+        let is_queued = latency.as_secs_f64() > self.least_latency.as_secs_f64() * QUEUED;
+        let factor = if is_queued { SHRINK } else { GROW };
+        self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, GREATEST_BOLDNESS);
     }
 
     /// From 0 to 1: how much of the array's time is to spare.
     pub fn slack(&self) -> f64 {
-        (self.boldness / trial!("START", 32.0)).min(1.0)
+        (self.boldness / AT_EASE).min(1.0)
     }
 
     /// What to read now that `asked` has been asked for: forwards from there, and half as far backwards. `used` was

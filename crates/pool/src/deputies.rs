@@ -10,19 +10,45 @@ const PERIOD: Duration = Duration::from_secs(15);
 const MAX_PAGES: usize = 4096;
 /// A home is busy at this many times its askers' load.
 const BUSY: f64 = 1.2;
-const ASKERS_PER_DEPUTY: u32 = 32;
+const ASKERS_PER_DEPUTY: u32 = 16;
+/// Over all hot pages.
+const MAX_ASKERS: usize = 1 << 14;
 /// Below this load, differences between hosts are chance.
 const LEAST_BUSY_LOAD: u32 = 32;
 /// A page that few hosts ask for is not worth another copy.
-const HOT_TURNS: u32 = 4;
+const HOT_ASKERS: usize = 4;
+
+struct Asker {
+    load: u32,
+    /// Itself, if it is a deputy.
+    deputy: Option<Incarnation>,
+}
 
 #[derive(Default)]
 struct HotPage {
-    last_asker: Option<Incarnation>,
-    /// How often the asker has been another than the last.
-    turns: u32,
-    deputy: Option<Incarnation>,
-    sent_to_deputy: u32,
+    askers: Map<Incarnation, Asker>,
+    /// The latest deputy, and how many more it can take.
+    vacancies: Option<(Incarnation, u32)>,
+}
+
+impl HotPage {
+    /// Appoints the quietest asker when the latest deputy has enough to do.
+    fn next_deputy(&mut self, greatest_load: f64) -> Option<Incarnation> {
+        let (deputy, vacancies) = match self.vacancies {
+            Some((deputy, vacancies @ 1..)) => (deputy, vacancies),
+            _ => {
+                let others = self.askers.iter_mut().filter(|(host, asker)| asker.deputy != Some(**host));
+                let (host, quietest) = others.min_by_key(|(_, asker)| asker.load)?;
+                if f64::from(quietest.load) > greatest_load {
+                    return None;
+                }
+                quietest.deputy = Some(*host);
+                (*host, ASKERS_PER_DEPUTY)
+            }
+        };
+        self.vacancies = Some((deputy, vacancies - 1));
+        Some(deputy)
+    }
 }
 
 #[derive(Default)]
@@ -34,6 +60,7 @@ pub struct Deputies {
     period_start: Time,
     /// As a busy home.
     hot: Map<PageId, HotPage>,
+    hot_askers: usize,
     /// As an asker: whom to ask in place of the home.
     assigned: Map<PageId, Incarnation>,
 }
@@ -59,22 +86,16 @@ impl Deputies {
 
     /// Whom this asker should ask next time, if not this home.
     pub fn choose(&mut self, page: PageId, asker: Incarnation, askers_load: u32) -> Option<Incarnation> {
-        if !self.is_busy() || (self.hot.len() >= MAX_PAGES && !self.hot.contains_key(&page)) {
+        if !self.is_busy() || self.hot_askers >= MAX_ASKERS {
             return None;
         }
         let hot = self.hot.entry(page).or_default();
-        hot.turns = hot.turns.saturating_add(u32::from(hot.last_asker.replace(asker) != Some(asker)));
-        if hot.turns < HOT_TURNS || hot.deputy == Some(asker) {
-            return None;
-        }
-        if hot.deputy.is_some() && hot.sent_to_deputy < ASKERS_PER_DEPUTY {
-            hot.sent_to_deputy += 1;
-            return hot.deputy;
-        }
-        if f64::from(askers_load) <= self.others_load {
-            (hot.deputy, hot.sent_to_deputy) = (Some(asker), 0);
-        }
-        None
+        let known = hot.askers.get(&asker).map(|asker| asker.deputy);
+        self.hot_askers += usize::from(known.is_none());
+        let is_hot = hot.askers.len() >= HOT_ASKERS;
+        let deputy = known.flatten().or_else(|| is_hot.then(|| hot.next_deputy(self.others_load))?);
+        hot.askers.insert(asker, Asker { load: askers_load, deputy });
+        deputy.filter(|deputy| *deputy != asker)
     }
 
     pub fn assign(&mut self, page: PageId, deputy: Incarnation) {

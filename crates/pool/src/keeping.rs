@@ -122,10 +122,9 @@ impl Pool {
         self.send(host, Message::Pass { blocks });
     }
 
-    /// Takes no more than fits, or full hosts would pass blocks round for ever.
+    /// What doesn't fit is passed on in turn. That ends, since the answer tells the giver that there is no room.
     pub(crate) fn handle_pass(&mut self, from: Incarnation, blocks: &[Block]) {
-        let room = self.store.room_blocks().min(MAX_BLOCKS);
-        blocks.iter().take(room).for_each(|block| self.keep_block(block, Change::Inherit));
+        blocks.iter().take(MAX_BLOCKS).for_each(|block| self.keep_block(block, Change::Inherit));
         self.send(from, Message::Updated { duplicates: Vec::new(), room: self.room() });
     }
 

@@ -25,7 +25,7 @@ pub struct Peers {
     pub homes: Placement,
     /// For how many ticks each probe has gone unanswered.
     probes: BTreeMap<Incarnation, u32>,
-    /// New members. A ping makes the link now, or the first reads of a storm would wait for every handshake at once.
+    /// New members. Telling them of this host's room also makes the links, which a storm's first reads would wait for.
     to_greet: Vec<Incarnation>,
 }
 
@@ -114,7 +114,7 @@ impl Pool {
         for _ in 0..GREETINGS_PER_TICK.min(self.peers.to_greet.len()) {
             let drawn = self.random.below(self.peers.to_greet.len() as u64) as usize;
             let peer = self.peers.to_greet.swap_remove(drawn);
-            self.send(peer, Message::Ping);
+            self.send(peer, Message::Update { changes: Vec::new(), room: self.room() });
         }
         self.peers.probes.values_mut().for_each(|ticks| *ticks += 1);
         let probes = self.peers.probes.clone();

@@ -2,15 +2,17 @@
 
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
-use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange, Image};
+use blockpool_block::{BlockAddr, BlockRange, Image};
 
-/// The most that is fetched ahead of one reader, in blocks and as a part of the memory.
+/// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
 const MAX_LEAD_BLOCKS: usize = 1024;
-const LEAD_SHARE: usize = 64;
+const LEAD_SHARE: usize = 4;
 /// Reads in flight together may arrive out of order by this much.
 const STREAM_GAP_BLOCKS: u64 = PAGE_BLOCKS as u64;
 /// Shorter runs are left to the home's read-ahead within the page.
 const LEAST_STREAM_BLOCKS: u64 = 3 * PAGE_BLOCKS as u64;
+/// A guest that streams a file reads ahead itself, and so in large requests.
+const LEAST_STREAM_READ_BLOCKS: u64 = 8;
 const MAX_READERS: usize = 1024;
 
 /// One reader of one image.
@@ -47,11 +49,11 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.capacity_bytes() / BLOCK_BYTES / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
+        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
         let reader = self.readers.entry((image.id, reader)).or_default();
         reader.extend_run(range);
         let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
-        if reader.run_blocks >= LEAST_STREAM_BLOCKS {
+        if reader.run_blocks >= LEAST_STREAM_BLOCKS && range.end - range.start >= LEAST_STREAM_READ_BLOCKS {
             // A stream's blocks are mostly cold, and others' misses would queue behind them.
             ranges.push(reader.stream((lead_blocks as f64 * self.ahead.slack()) as u64));
         }

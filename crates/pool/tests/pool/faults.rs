@@ -45,7 +45,7 @@ fn a_paused_holder_is_a_miss() {
 fn a_home_that_waits_for_a_slow_array_is_waited_for() {
     let mut cluster = Cluster::new(4, 4096);
     cluster.bed.array.latency = 3 * SECOND / 2;
-    (0..4).for_each(|host| cluster.start_read(host, &image(0), 0..1024));
+    (0..4).for_each(|host| cluster.start_read(host, &small_image(), 0..1024));
     (0..4).for_each(|_| drop(cluster.next_found()));
     assert_eq!(cluster.bed.array.blocks_read, 1024);
 }

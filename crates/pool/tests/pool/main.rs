@@ -3,6 +3,7 @@
 mod faults;
 mod memory;
 mod sharing;
+mod speed;
 
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, STORED_BLOCK_BYTES};
 use blockpool_pool::Stats;
@@ -40,6 +41,11 @@ fn image(id: u64) -> Image {
     Image { id: ImageId(id), volume: id.to_string().into(), size_bytes: 1 << 36 }
 }
 
+/// For counting array reads: a stream is read on past its end, but not past the image's.
+fn small_image() -> Image {
+    Image { size_bytes: 1024 * BLOCK_BYTES as u64, ..image(0) }
+}
+
 struct Cluster {
     bed: Testbed,
     reads: u64,
@@ -52,7 +58,9 @@ impl Cluster {
 
     fn with(hosts: usize, memory_blocks: usize, sharing: bool) -> Cluster {
         let content = Box::new(|volume: &str, addr| content(volume.parse().unwrap(), addr));
-        Cluster { bed: Testbed::new(hosts, memory_blocks * STORED_BLOCK_BYTES, sharing, content), reads: 0 }
+        let mut bed = Testbed::new(hosts, memory_blocks * STORED_BLOCK_BYTES, sharing, content);
+        bed.run_for(2 * SECOND);
+        Cluster { bed, reads: 0 }
     }
 
     /// Each host has one desktop. Reads are tagged from 1 on.

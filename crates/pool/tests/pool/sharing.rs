@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn hosts_that_read_at_once_share_one_array_read() {
     let mut cluster = Cluster::new(8, 4096);
-    (0..8).for_each(|host| cluster.start_read(host, &image(0), 0..1024));
+    (0..8).for_each(|host| cluster.start_read(host, &small_image(), 0..1024));
     for _ in 0..8 {
         assert_eq!(cluster.next_found().1, (0..1024).map(|addr| content(0, addr)).collect::<Vec<_>>());
     }
@@ -16,7 +16,8 @@ fn hosts_that_read_at_once_share_one_array_read() {
 fn without_sharing_each_host_reads_for_itself_once() {
     let mut cluster = Cluster::with(3, 4096, false);
     for host in [0, 1, 2, 0, 1, 2] {
-        cluster.read(host, 0, 0..1024);
+        cluster.start_read(host, &small_image(), 0..1024);
+        assert_eq!(cluster.next_found().1, (0..1024).map(|addr| content(0, addr)).collect::<Vec<_>>());
     }
     assert_eq!(cluster.bed.array.blocks_read, 3 * 1024);
     assert!(cluster.bed.hosts.iter().all(|host| host.messages_sent == 0));

@@ -1,0 +1,89 @@
+//! Read-ahead, prefetch and deputies, judged by counts and virtual time.
+
+use super::*;
+use blockpool_block::Random;
+
+impl Cluster {
+    /// One desktop reads 16 KiB at each address, and thinks in between. Returns how many reads had to wait.
+    fn boot(&mut self, host: usize, reader: u64, addresses: &[BlockAddr]) -> usize {
+        let mut waits = 0;
+        for &addr in addresses {
+            self.bed.call(host, |pool, now| pool.read_image(now, 0, reader, &image(0), addr..addr + 4));
+            waits += usize::from(self.bed.found.is_empty());
+            assert_eq!(self.next_found().1, (addr..addr + 4).map(|addr| content(0, addr)).collect::<Vec<_>>());
+            self.bed.run_for(Duration::from_micros(200));
+        }
+        waits
+    }
+}
+
+fn scattered(blocks: u64, count: usize) -> Vec<BlockAddr> {
+    let mut random = Random::new(1);
+    (0..count).map(|_| random.below(blocks / 4) * 4).collect()
+}
+
+#[test]
+fn a_desktop_that_follows_the_boot_order_hardly_waits_although_its_host_holds_little_of_it() {
+    let (mut cluster, order) = (Cluster::new(11, 8192), scattered(1 << 16, 3000));
+    assert!(cluster.boot(0, 1, &order) > 2000);
+    // A tenth of the reads repeat an earlier one, which the order does not foresee.
+    assert!(cluster.boot(0, 2, &order) < 300);
+    assert!(cluster.bed.hosts[0].pool.stats().local_copy_bytes < 2000 * 4 * BLOCK_BYTES as u64);
+}
+
+#[test]
+fn a_desktop_that_does_not_follow_it_causes_little_prefetching() {
+    let (mut cluster, order) = (Cluster::new(11, 8192), scattered(1 << 16, 3000));
+    cluster.boot(0, 1, &order);
+    let mut random = Random::new(2);
+    let shuffled: Vec<_> = (0..1000).map(|_| order[random.below(3000) as usize]).collect();
+    let before = cluster.bed.blocks_sent;
+    let waits = cluster.boot(0, 2, &shuffled) as u64;
+    assert!(cluster.bed.blocks_sent - before < waits * 4 * 5 / 4);
+}
+
+#[test]
+fn random_reads_soon_stop_read_ahead() {
+    let mut cluster = Cluster::new(2, 8192);
+    cluster.boot(0, 1, &scattered(1 << 22, 4000));
+    assert!(cluster.bed.array.ops < 4000 * 2);
+}
+
+#[test]
+fn a_stream_does_not_wait_for_each_page() {
+    let mut cluster = Cluster::new(4, 1 << 16);
+    let began = cluster.bed.now;
+    cluster.read(0, 0, 0..128 * 100);
+    assert!(cluster.bed.now.since(began) < cluster.bed.array.latency * 30);
+}
+
+#[test]
+fn read_ahead_shrinks_while_the_array_has_a_queue() {
+    let ops = |op_time| {
+        let mut cluster = Cluster::new(2, 1 << 16);
+        cluster.bed.array.op_time = op_time;
+        // Three windows of each page, sixteen pages at a time.
+        for first in (0..512).step_by(16) {
+            for offset in [0, 16, 32] {
+                (first..first + 16)
+                    .for_each(|page| cluster.start_read(0, &image(0), page * 1024 + offset..page * 1024 + offset + 4));
+                (0..16).for_each(|_| drop(cluster.next_found()));
+            }
+        }
+        cluster.bed.array.ops
+    };
+    assert!(ops(Duration::from_millis(1)) < 512 * 5);
+    assert!(ops(Duration::ZERO) > 512 * 7);
+}
+
+#[test]
+fn no_host_serves_twice_the_mean_when_all_read_the_same_blocks() {
+    let mut cluster = Cluster::new(120, 4096);
+    for addr in 0..3000 {
+        (0..120).for_each(|host| cluster.start_read(host, &image(0), addr..addr + 1));
+        let expected = [content(0, addr)];
+        (0..120).for_each(|_| assert_eq!(cluster.next_found().1, expected));
+    }
+    let busiest = cluster.bed.hosts.iter().map(|host| host.pool.stats().requests_served).max().unwrap();
+    assert!(busiest * 120 < 2 * cluster.sum(|stats| stats.requests_served));
+}
