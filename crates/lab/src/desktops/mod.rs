@@ -19,4 +19,4 @@ pub use ledger::Ledger;
 pub use load::{FREE_BYTES, FREE_START, Load};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
-pub use script::Kind;
+pub use script::{Kind, Playhead, Script, Step};

@@ -1,0 +1,231 @@
+//! A boot storm on the real pool in virtual time, with no daemon, log or destage: the quick way to try a read policy.
+//!
+//! `cargo run --release -p blockpool-lab --example pool_model -- --help`
+
+use blockpool_block::{BLOCK_BYTES, Block, Image, ImageId, Map, Random, Time};
+use blockpool_lab::content::{self, IMAGE_BYTES, IMAGES, Pattern};
+use blockpool_lab::desktops::trace::Trace;
+use blockpool_lab::desktops::{Kind, Playhead, Script, Step};
+use blockpool_pool::Stats;
+use blockpool_pool::testbed::Testbed;
+use clap::Parser;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// What a request costs apart from the pool.
+const READ_TIME: Duration = Duration::from_micros(40);
+const WRITE_TIME: Duration = Duration::from_micros(150);
+const MAX_IN_FLIGHT: usize = 16;
+
+/// The defaults are `storm-small`.
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value = "windows")]
+    trace: Trace,
+    #[arg(long, default_value_t = 16)]
+    sample: u32,
+    #[arg(long, default_value_t = 16)]
+    hosts: usize,
+    /// Of each host, after what its log takes.
+    #[arg(long, default_value_t = 400)]
+    memory_mib: usize,
+    #[arg(long, default_value_t = 533)]
+    desktops: usize,
+    #[arg(long, default_value_t = 2667)]
+    array_iops: u32,
+    #[arg(long, default_value_t = 56.0)]
+    spread_seconds: f64,
+    /// Stop at this second, and count only the desktops that are ready. The slowest are among the first.
+    #[arg(long, default_value_t = 86400)]
+    until: u64,
+    /// All desktops read the same 3,000 blocks, one by one, in place of the trace.
+    #[arg(long)]
+    hot_blocks: bool,
+    #[arg(long)]
+    per_host: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+struct Desktop {
+    host: usize,
+    image: content::Image,
+    playhead: Playhead,
+    in_flight: usize,
+    waiting_since: Duration,
+    wait: Duration,
+    wakes_at: Option<Duration>,
+}
+
+enum Event {
+    Wake(usize),
+    Finish(usize, Step),
+}
+
+struct Storm {
+    bed: Testbed,
+    desktops: Vec<Desktop>,
+    events: BTreeMap<(Duration, u64), Event>,
+    reads: Map<u64, (usize, Step)>,
+    last_id: u64,
+    waits: Vec<Duration>,
+}
+
+/// Only the pattern, so that making a block costs no more than hashing it.
+fn block(pattern: Pattern) -> Block {
+    let mut bytes = [1; BLOCK_BYTES];
+    bytes[..8].copy_from_slice(&pattern.0.to_le_bytes());
+    Block::new(&bytes)
+}
+
+impl Storm {
+    fn new(options: &Options) -> Storm {
+        let seed = options.seed;
+        let content =
+            move |volume: &str, addr| Some(block(content::Image::new(seed, volume.parse().ok()?).pattern(addr)));
+        let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
+        bed.array.op_time = Duration::from_secs(1) / options.array_iops;
+        let (events, reads) = Default::default();
+        let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };
+        let script = Rc::new(if options.hot_blocks {
+            Script::default().then(4, (0..3000).map(|n| Step::new(Kind::Read, n * BLOCK_BYTES as u64, 4096)))
+        } else {
+            Script::replay(&options.trace.sample(options.sample))
+        });
+        let mut random = Random::new(seed);
+        for number in 0..options.desktops {
+            let power_on = Duration::from_secs_f64(options.spread_seconds * number as f64 / options.desktops as f64);
+            storm.desktops.push(Desktop {
+                host: random.below(options.hosts as u64) as usize,
+                image: content::Image::new(seed, if options.hot_blocks { 0 } else { popular_image(&mut random) }),
+                playhead: Playhead::start(script.clone(), power_on),
+                in_flight: 0,
+                waiting_since: power_on,
+                wait: Duration::ZERO,
+                wakes_at: None,
+            });
+            storm.schedule(power_on, Event::Wake(number));
+        }
+        storm
+    }
+
+    fn now(&self) -> Duration {
+        self.bed.now.since(Time::default())
+    }
+
+    fn schedule(&mut self, at: Duration, event: Event) {
+        self.last_id += 1;
+        self.events.insert((at, self.last_id), event);
+    }
+
+    fn run(&mut self, until: Duration) {
+        while self.waits.len() < self.desktops.len() && self.now() < until {
+            let next = self.events.first_key_value().map_or(until, |(key, _)| key.0);
+            if !self.bed.step(Time::default() + next) {
+                match self.events.pop_first() {
+                    Some((_, Event::Wake(number))) => self.issue(number),
+                    Some((_, Event::Finish(number, step))) => self.finish(number, step),
+                    None => {}
+                }
+            }
+            while let Some((tag, blocks)) = self.bed.found.pop_front() {
+                let (number, step) = self.reads.remove(&tag).expect("one answer for each read");
+                let image = self.desktops[number].image;
+                for (block, addr) in blocks.iter().zip(image.place(step.offset) / BLOCK_BYTES as u64..) {
+                    assert!(block.as_ref().is_some_and(|block| block[..8] == image.pattern(addr).0.to_le_bytes()));
+                }
+                self.schedule(self.now() + READ_TIME, Event::Finish(number, step));
+            }
+        }
+    }
+
+    fn finish(&mut self, number: usize, step: Step) {
+        let now = self.now();
+        let desktop = &mut self.desktops[number];
+        desktop.playhead.finish(&step, now);
+        desktop.in_flight -= 1;
+        if desktop.in_flight == 0 {
+            desktop.wait += now - desktop.waiting_since;
+            self.waits.extend(desktop.playhead.peek(now).is_none().then_some(desktop.wait));
+        }
+        self.issue(number);
+    }
+
+    fn issue(&mut self, number: usize) {
+        let now = self.now();
+        while self.desktops[number].in_flight < MAX_IN_FLIGHT {
+            let desktop = &mut self.desktops[number];
+            let Some((due, step)) = desktop.playhead.peek(now) else { return };
+            if due > now {
+                if desktop.wakes_at.replace(due) != Some(due) {
+                    self.schedule(due, Event::Wake(number));
+                }
+                return;
+            }
+            desktop.playhead.advance();
+            if desktop.in_flight == 0 {
+                desktop.waiting_since = now;
+            }
+            desktop.in_flight += 1;
+            self.send(number, step);
+        }
+    }
+
+    fn send(&mut self, number: usize, step: Step) {
+        let Desktop { host, image, .. } = self.desktops[number];
+        let offset = image.place(step.offset);
+        let range = offset / BLOCK_BYTES as u64..(offset + u64::from(step.length)).div_ceil(BLOCK_BYTES as u64);
+        if step.kind != Kind::Read {
+            let written = range.filter(|_| step.kind == Kind::Write);
+            let blocks = written.map(|addr| block(Pattern::of(&[number as u64, addr]))).collect();
+            self.bed.call(host, |pool, now| pool.keep(now, blocks));
+            return self.schedule(self.now() + WRITE_TIME, Event::Finish(number, step));
+        }
+        self.last_id += 1;
+        self.reads.insert(self.last_id, (number, step));
+        let (id, volume) = (ImageId(image.index.into()), image.index.to_string().into());
+        let image = Image { id, volume, size_bytes: IMAGE_BYTES };
+        self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, number as u64, &image, range));
+    }
+
+    fn report(&mut self) {
+        self.waits.sort_by(|a, b| b.cmp(a));
+        let slowest = |rank: usize| self.waits[rank].as_secs_f64();
+        let stats: Vec<Stats> = self.bed.hosts.iter().map(|host| host.pool.stats()).collect();
+        let sum = |figure: fn(&Stats) -> u64| stats.iter().map(figure).sum::<u64>() as f64;
+        let blocks = sum(|s| s.blocks_from_local + s.blocks_from_remote + s.blocks_from_array);
+        let busiest = stats.iter().map(|s| s.requests_served).max().unwrap_or(0) as f64;
+        println!(
+            "wait p99 {:.2} s, worst {:.2}, median {:.3}; array ops {}; local {:.1}%; requests {}, busiest {:.2}x; \
+             messages {}; MiB sent {}",
+            slowest(self.desktops.len() / 100),
+            slowest(0),
+            slowest(self.waits.len() / 2),
+            self.bed.array.ops,
+            100.0 * sum(|s| s.blocks_from_local) / blocks,
+            sum(|s| s.requests_served),
+            busiest * stats.len() as f64 / sum(|s| s.requests_served),
+            self.bed.hosts.iter().map(|host| host.messages_sent).sum::<u64>(),
+            self.bed.blocks_sent / 256,
+        );
+    }
+}
+
+/// The n-th most popular image is drawn with a weight of 1/n.
+fn popular_image(random: &mut Random) -> u32 {
+    let weight = |index: u32| 1.0 / f64::from(index + 1);
+    let mut rest = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
+    let drawn = (0..IMAGES).find(|index| {
+        rest -= weight(*index);
+        rest < 0.0
+    });
+    drawn.unwrap_or(0)
+}
+
+fn main() {
+    let options = Options::parse();
+    let mut storm = Storm::new(&options);
+    storm.run(Duration::from_secs(options.until));
+    storm.report();
+}
