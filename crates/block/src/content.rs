@@ -1,6 +1,8 @@
 //! Blocks and their fingerprints.
 
+use crate::hashing::{LANES, hash_blocks};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::cell::{OnceCell, RefCell};
 use std::fmt;
 use std::ops::{Deref, Range};
 use std::rc::Rc;
@@ -31,14 +33,39 @@ impl fmt::Debug for Fingerprint {
     }
 }
 
-/// 4 KiB of content, cheap to clone. The only way to make one, also from the wire, is to hash its bytes, so its
-/// fingerprint is always true.
+/// 4 KiB of content, cheap to clone. Its fingerprint only ever comes from hashing its bytes, also if they came from
+/// the wire, so it is always true.
 #[derive(Clone)]
 pub struct Block(Option<Rc<Content>>);
 
+/// In this order, the fingerprint usually shares a cache line with the reference count.
+#[repr(C)]
 struct Content {
-    fingerprint: Fingerprint,
+    fingerprint: OnceCell<Fingerprint>,
     bytes: [u8; BLOCK_BYTES],
+}
+
+thread_local! {
+    /// New blocks wait here until there are enough to fill the processor's lanes, or one's fingerprint is wanted. So
+    /// those that arrive together are hashed together, whichever requests or messages they came in.
+    static UNHASHED: RefCell<Vec<Rc<Content>>> = const { RefCell::new(Vec::new()) };
+}
+
+fn hash_waiting(waiting: &mut Vec<Rc<Content>>) {
+    let mut blocks = [&ZEROS; LANES];
+    blocks.iter_mut().zip(waiting.iter()).for_each(|(bytes, content)| *bytes = &content.bytes);
+    let hashes = hash_blocks(&blocks[..waiting.len()]);
+    for (content, hash) in waiting.drain(..).zip(hashes) {
+        content.fingerprint.get_or_init(|| Fingerprint(hash));
+    }
+}
+
+impl Content {
+    #[cold]
+    fn hash_now(&self) -> Fingerprint {
+        UNHASHED.with_borrow_mut(hash_waiting);
+        *self.fingerprint.get().expect("a block without a fingerprint was waiting for one")
+    }
 }
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -50,7 +77,14 @@ impl Block {
         if *bytes == ZEROS {
             return Block::ZERO;
         }
-        Block(Some(Rc::new(Content { fingerprint: Fingerprint(blake3::hash(bytes).into()), bytes: *bytes })))
+        let content = Rc::new(Content { fingerprint: OnceCell::new(), bytes: *bytes });
+        UNHASHED.with_borrow_mut(|waiting| {
+            waiting.push(content.clone());
+            if waiting.len() == LANES {
+                hash_waiting(waiting);
+            }
+        });
+        Block(Some(content))
     }
 
     /// Cuts bytes into blocks, filling the last with zeros.
@@ -65,8 +99,10 @@ impl Block {
         blocks
     }
 
+    #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
-        self.0.as_ref().map_or(Fingerprint::ZERO, |content| content.fingerprint)
+        let Some(content) = &self.0 else { return Fingerprint::ZERO };
+        content.fingerprint.get().copied().unwrap_or_else(|| content.hash_now())
     }
 
     pub fn is_zero(&self) -> bool {

@@ -3,6 +3,7 @@
 mod array;
 mod content;
 mod eviction;
+mod hashing;
 mod ids;
 #[cfg(debug_assertions)]
 pub mod planted;

@@ -17,7 +17,7 @@ pub(crate) struct Part {
 }
 
 pub(crate) enum Data {
-    Whole(Bytes),
+    Whole(std::vec::IntoIter<Block>),
     Zeros {
         blocks: u64,
     },
@@ -95,7 +95,7 @@ impl Writes {
             let is_whole = at.is_multiple_of(BLOCK) && end - at >= BLOCK;
             let length = if is_whole { (end - at) / BLOCK * BLOCK } else { (end - at).min(BLOCK - at % BLOCK) };
             let data = match (is_whole, bytes.as_mut().map(|bytes| bytes.split_to(length as usize))) {
-                (true, Some(bytes)) => Data::Whole(bytes),
+                (true, Some(bytes)) => Data::Whole(Block::split(&bytes).into_iter()),
                 (true, None) => Data::Zeros { blocks: length / BLOCK },
                 (false, bytes) => Data::Partial {
                     offset: (at % BLOCK) as usize,

@@ -9,7 +9,7 @@ use crate::entries::{ENTRY_BYTES, Entry, FULL_ENTRY_BYTES};
 use crate::tally::Size;
 use crate::throttle::{Load, Throttle};
 use crate::{Record, Throttled};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Time};
+use blockpool_block::{Block, BlockAddr, Time};
 use std::time::Duration;
 
 /// A disk that was slowed this recently still counts among the heavy writers.
@@ -158,9 +158,9 @@ impl Owner {
         let Part { write, start, data } = part;
         let (blocks, rest) = match data {
             Data::Again(blocks) => (blocks, None),
-            Data::Whole(mut bytes) => {
-                let piece = bytes.split_to(bytes.len().min(cx.limits.piece_bytes / FULL_ENTRY_BYTES * BLOCK_BYTES));
-                (Block::split(&piece), (!bytes.is_empty()).then_some(Data::Whole(bytes)))
+            Data::Whole(mut blocks) => {
+                let piece = blocks.by_ref().take(cx.limits.piece_bytes / FULL_ENTRY_BYTES).collect();
+                (piece, (blocks.len() > 0).then_some(Data::Whole(blocks)))
             }
             Data::Zeros { blocks } => {
                 let piece = blocks.min((cx.limits.piece_bytes / ENTRY_BYTES) as u64);
