@@ -10,6 +10,7 @@ mod clients;
 mod clock;
 mod driver;
 mod errands;
+mod heap;
 mod lifecycle;
 mod listeners;
 mod mailbox;
@@ -23,11 +24,16 @@ use std::io::IsTerminal;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+/// An array of files takes a thread for each request in flight.
+const FILE_THREADS: usize = 128;
+
 /// Runs until the host has left the cluster.
 pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
     start_logging()?;
+    heap::prepare(usize::try_from(host.memory)?);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("background").enable_all().build()?;
+        runtime.worker_threads(1).max_blocking_threads(FILE_THREADS).thread_name("background").enable_all().build()?;
     let mut driver = runtime.block_on(lifecycle::start(config, host))?;
     let outcome = driver.run().context("the event loop failed");
     // An array that hangs must not keep the process alive.
