@@ -58,6 +58,9 @@ pub struct HostConfig {
     /// Off, this host's read cache is its own.
     #[serde(default = "yes")]
     pub sharing: bool,
+    /// Off, the daemon sleeps even between requests that follow each other closely.
+    #[serde(default = "yes")]
+    pub polling: bool,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -6,6 +6,7 @@ use super::clock::{self, Alarm};
 use super::errands::Errands;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
+use super::polling::Polling;
 use super::process;
 use blockpool_block::{ArrayResult, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Links};
@@ -83,12 +84,15 @@ impl Driver {
     }
 
     /// Until [`Event::Exit`].
-    pub fn run(&mut self) -> io::Result<()> {
+    pub fn run(&mut self, mut polling: Polling) -> io::Result<()> {
         let mut found = Readiness::default();
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
-            let may_sleep = self.keep_time()?;
-            self.poller.wait(&mut found, may_sleep)?;
+            if self.keep_time()? {
+                polling.wait(&self.poller, &mut found)?;
+            } else {
+                self.poller.wait(&mut found, false)?;
+            }
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();

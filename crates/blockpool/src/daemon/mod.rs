@@ -15,6 +15,7 @@ mod lifecycle;
 mod listeners;
 mod mailbox;
 mod metrics;
+mod polling;
 mod process;
 mod reception;
 
@@ -35,7 +36,7 @@ pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
     let runtime =
         runtime.worker_threads(1).max_blocking_threads(FILE_THREADS).thread_name("background").enable_all().build()?;
     let mut driver = runtime.block_on(lifecycle::start(config, host))?;
-    let outcome = driver.run().context("the event loop failed");
+    let outcome = driver.run(polling::Polling::new(host.polling)).context("the event loop failed");
     // An array that hangs must not keep the process alive.
     runtime.shutdown_background();
     outcome
