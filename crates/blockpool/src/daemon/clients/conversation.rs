@@ -2,14 +2,14 @@
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
-use super::budget::{Budget, Share, cost, first_piece};
+use super::budget::{Budget, PIECE_BYTES, Share, cost, first_piece};
 use super::outbox::Outbox;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Block, Time};
 use blockpool_host::Input;
 use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use slab::Slab;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,6 +22,19 @@ pub struct Shared {
     pub writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
+    pub staging: BytesMut,
+}
+
+impl Shared {
+    /// The host makes blocks of a payload at once, so this buffer is used again and again, and stays in the CPU's
+    /// cache. Only for whole blocks: the host holds on to a partial one, and with it the whole buffer.
+    fn stage(&mut self, payload: &[u8]) -> Bytes {
+        if !self.staging.try_reclaim(payload.len()) {
+            self.staging = BytesMut::with_capacity(PIECE_BYTES as usize);
+        }
+        self.staging.extend_from_slice(payload);
+        self.staging.split().freeze()
+    }
 }
 
 /// Why no more bytes were taken.
@@ -235,7 +248,7 @@ impl Conversation {
         if !shared.writes.try_take(&mut self.writes, piece.cost()) {
             return Err((Step::Write(rest), Pause::NeedsRoom));
         }
-        Ok(Step::Payload { piece, rest: later, data: Vec::with_capacity(piece.length as usize) })
+        Ok(Step::Payload { piece, rest: later, data: Vec::new() })
     }
 
     fn gather(
@@ -246,11 +259,19 @@ impl Conversation {
         bytes: &mut &[u8],
         shared: &mut Shared,
     ) -> Progress {
-        data.extend_from_slice(cut(bytes, piece.length as usize - data.len()));
-        if data.len() < piece.length as usize {
-            return Err((Step::Payload { piece, rest, data }, Pause::NeedsBytes));
-        }
-        self.submit(piece, log::Request::Write { offset: piece.offset, data: Bytes::from(data) }, shared);
+        let missing = piece.length as usize - data.len();
+        let arrived = cut(bytes, missing);
+        let data = if arrived.len() == piece.cost() {
+            shared.stage(arrived)
+        } else {
+            data.reserve_exact(missing);
+            data.extend_from_slice(arrived);
+            if arrived.len() < missing {
+                return Err((Step::Payload { piece, rest, data }, Pause::NeedsBytes));
+            }
+            Bytes::from(data)
+        };
+        self.submit(piece, log::Request::Write { offset: piece.offset, data }, shared);
         Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
     }
 

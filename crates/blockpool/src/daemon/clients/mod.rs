@@ -44,7 +44,13 @@ impl Clients {
             connections: Map::default(),
             to_attend: VecDeque::new(),
             held_back: Vec::new(),
-            shared: Shared { reads, writes, stats: Default::default(), inputs: VecDeque::new() },
+            shared: Shared {
+                reads,
+                writes,
+                stats: Default::default(),
+                inputs: VecDeque::new(),
+                staging: Default::default(),
+            },
         }
     }
 
