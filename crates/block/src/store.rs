@@ -48,12 +48,24 @@ impl Store {
     /// Like `peek`, and counts as a use. Uses in a row by one `user` count once: a guest that reads a block in two
     /// halves has not made it popular.
     pub fn get(&self, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
+        self.use_block(fingerprint, user, true)
+    }
+
+    /// Like `get`, for a user that is one search or request and no disk, and so says nothing of how widely the block is shared.
+    pub fn get_for_search(&self, fingerprint: &Fingerprint, search: u64) -> Option<Block> {
+        self.use_block(fingerprint, search, false)
+    }
+
+    fn use_block(&self, fingerprint: &Fingerprint, user: u64, is_reader: bool) -> Option<Block> {
         if *fingerprint == Fingerprint::ZERO {
             return Some(Block::ZERO);
         }
         let mut table = self.0.borrow_mut();
         let slot = table.find(fingerprint)?;
         table.count_use(slot, user);
+        if is_reader {
+            table.count_reader(slot, user);
+        }
         Some(table.block(slot).clone())
     }
 
@@ -100,6 +112,12 @@ impl Store {
     /// The content held in this role, and not pinned.
     pub fn clean_bytes(&self, role: Role) -> usize {
         self.0.borrow().clean(role) * BLOCK_BYTES
+    }
+
+    /// How many disks, on average, have read or hold each block that is here. It errs low, and beyond 31 readers of
+    /// one block sees no more.
+    pub fn dedup_ratio(&self) -> f64 {
+        self.0.borrow().dedup_ratio()
     }
 
     /// All that counts against the capacity.

@@ -18,8 +18,17 @@ struct Entry {
     key: u64,
     pins: u32,
     last_user: u16,
+    /// A bit for each disk that has read it, chosen so that disks which were created in a row get different ones.
+    readers: u32,
     /// `None` if the block is here only because it is pinned.
     role: Option<Role>,
+}
+
+impl Entry {
+    /// The copies that there would be besides this one, if no disks shared it.
+    fn spared_copies(&self) -> usize {
+        self.pins.max(self.readers.count_ones()).saturating_sub(1) as usize
+    }
 }
 
 pub(crate) struct Table {
@@ -28,6 +37,7 @@ pub(crate) struct Table {
     pub pool_overhead_bytes: usize,
     pub pinned: usize,
     pub evicted: Vec<Block>,
+    spared_copies: usize,
     index: HashTable<Slot>,
     entries: Vec<Entry>,
     standings: Vec<Standing>,
@@ -45,6 +55,7 @@ impl Table {
             pool_overhead_bytes: 0,
             pinned: 0,
             evicted: Vec::new(),
+            spared_copies: 0,
             index: HashTable::with_capacity(slots),
             entries: Vec::with_capacity(slots),
             standings: Vec::with_capacity(slots),
@@ -71,7 +82,7 @@ impl Table {
             return slot;
         }
         let key = block.fingerprint().key();
-        let entry = Entry { block: block.clone(), key, pins: 0, last_user: 0, role: None };
+        let entry = Entry { block: block.clone(), key, pins: 0, last_user: 0, readers: 0, role: None };
         let slot = if let Some(slot) = self.free.pop() {
             self.entries[slot as usize] = entry;
             slot
@@ -104,6 +115,21 @@ impl Table {
         role == Role::Kept
     }
 
+    pub fn count_reader(&mut self, slot: Slot, reader: u64) {
+        self.change_sharing(slot, |entry| entry.readers |= 1 << (reader as u32 % 31));
+    }
+
+    pub fn dedup_ratio(&self) -> f64 {
+        1.0 + self.spared_copies as f64 / self.index.len().max(1) as f64
+    }
+
+    fn change_sharing(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
+        let entry = &mut self.entries[slot as usize];
+        self.spared_copies -= entry.spared_copies();
+        change(entry);
+        self.spared_copies += entry.spared_copies();
+    }
+
     pub fn demote(&mut self, key: u64) {
         if let Some(slot) = self.find_key(key).filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
             self.set_role(slot, Role::Copy);
@@ -116,7 +142,7 @@ impl Table {
 
     pub fn pin(&mut self, slot: Slot) {
         self.dequeue(slot);
-        self.entries[slot as usize].pins += 1;
+        self.change_sharing(slot, |entry| entry.pins += 1);
         if self.entries[slot as usize].pins == 1 {
             self.pinned += 1;
             self.make_way();
@@ -124,8 +150,8 @@ impl Table {
     }
 
     pub fn unpin(&mut self, slot: Slot) {
-        let entry = &mut self.entries[slot as usize];
-        entry.pins -= 1;
+        self.change_sharing(slot, |entry| entry.pins -= 1);
+        let entry = &self.entries[slot as usize];
         if entry.pins > 0 {
             return;
         }
@@ -201,6 +227,7 @@ impl Table {
         let entry = &mut self.entries[slot as usize];
         self.index.find_entry(entry.key, |other| *other == slot).expect("a used slot is indexed").remove();
         self.free.push(slot);
+        self.spared_copies -= entry.spared_copies();
         entry.role = None;
         std::mem::replace(&mut entry.block, Block::ZERO)
     }

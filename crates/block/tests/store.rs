@@ -67,3 +67,18 @@ fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
         assert!(pins.iter().all(|pin| store.peek(&pin.fingerprint()).is_some()));
     }
 }
+
+#[test]
+fn the_dedup_ratio_counts_disks_and_not_their_reads() {
+    let store = Store::new(100 * STORED_BLOCK_BYTES);
+    assert!((0..2).all(|number| store.insert(&block(number), Role::Kept)));
+    for reader in [1, 2, 3, 1, 2, 3] {
+        store.get(&block(0).fingerprint(), reader);
+        store.get_for_search(&block(1).fingerprint(), reader);
+    }
+    assert_eq!(store.dedup_ratio(), 2.0);
+    let pins = vec![store.pin(block(2)); 5];
+    assert_eq!(store.dedup_ratio(), 3.0);
+    drop(pins);
+    assert_eq!(store.dedup_ratio(), 2.0);
+}

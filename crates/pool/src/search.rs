@@ -53,7 +53,8 @@ impl Pool {
         self.now = now;
         // A disk's own blocks have one reader, so each fetch must count as a new user.
         let user = self.next_id();
-        let blocks: Vec<_> = fingerprints.iter().map(|fingerprint| self.store.get(fingerprint, user)).collect();
+        let blocks: Vec<_> =
+            fingerprints.iter().map(|fingerprint| self.store.get_for_search(fingerprint, user)).collect();
         blocks.iter().flatten().for_each(|block| self.stats.count_local(block));
         self.search(Purpose::Fetch { tag }, fingerprints, blocks);
     }
@@ -126,7 +127,7 @@ impl Pool {
         let user = self.next_id();
         let mut blocks = Vec::new();
         for fingerprint in fingerprints.iter().take(MAX_BLOCKS) {
-            match self.store.get(fingerprint, user) {
+            match self.store.get_for_search(fingerprint, user) {
                 Some(block) => blocks.push(block),
                 // A withdrawal was lost, and the entry would stop any other host from keeping the block.
                 None if listed => self.tell_directory(fingerprint.key(), Change::Withdraw),
@@ -147,7 +148,7 @@ impl Pool {
             };
             self.store.insert(&block, Role::Copy);
             if let Purpose::Fetch { .. } = search.purpose {
-                self.store.get(&block.fingerprint(), request.search);
+                self.store.get_for_search(&block.fingerprint(), request.search);
                 self.stats.blocks_from_remote += 1;
             }
             search.blocks[place] = Some(block);

@@ -30,6 +30,8 @@ pub struct Stats {
     pub local_copy_bytes: u64,
     pub map_bytes: u64,
     pub directory_bytes: u64,
+    /// See [`Store::dedup_ratio`](blockpool_block::Store::dedup_ratio).
+    pub dedup_ratio: f64,
 }
 
 impl Stats {
@@ -53,6 +55,7 @@ impl Pool {
             local_copy_bytes: self.store.clean_bytes(Role::Copy) as u64,
             map_bytes: (self.maps.bytes() + self.orders.bytes()) as u64,
             directory_bytes: self.directory.bytes() as u64,
+            dedup_ratio: self.store.dedup_ratio(),
             ..self.stats.clone()
         }
     }

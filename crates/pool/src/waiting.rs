@@ -4,7 +4,7 @@ use crate::asking::OpenAsk;
 use crate::message::Answer;
 use crate::page::{Mask, PageId, bit, indices, rank};
 use crate::{Message, Pool};
-use blockpool_block::{Block, Image, Incarnation};
+use blockpool_block::{Block, Fingerprint, Image, Incarnation, Store};
 
 /// A page that has anything going on.
 pub struct OpenPage {
@@ -20,6 +20,15 @@ pub struct OpenPage {
 pub enum Client {
     Read(u64),
     Host(Incarnation),
+}
+
+impl Client {
+    fn take(self, store: &Store, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
+        match self {
+            Client::Read(_) => store.get(fingerprint, user),
+            Client::Host(_) => store.get_for_search(fingerprint, user),
+        }
+    }
 }
 
 pub struct Waiter {
@@ -42,7 +51,7 @@ impl Pool {
         let map = self.maps.get(page, if let Client::Host(host) = client { !u64::from(host.host.0) } else { user });
         let mut missing = 0;
         let find = |index| {
-            let block = map.as_ref().and_then(|map| self.store.get(map.fingerprint(index)?, user));
+            let block = map.as_ref().and_then(|map| client.take(&self.store, map.fingerprint(index)?, user));
             missing |= if block.is_none() { bit(index) } else { 0 };
             block
         };
@@ -62,7 +71,7 @@ impl Pool {
         for waiter in &mut open.waiters {
             for index in indices(waiter.missing & mask) {
                 let block = &blocks[rank(mask, index)];
-                self.store.get(&block.fingerprint(), waiter.user);
+                waiter.client.take(&self.store, &block.fingerprint(), waiter.user);
                 waiter.blocks[rank(waiter.mask, index)] = Some(block.clone());
                 if let Client::Read(_) = waiter.client {
                     self.stats.count_awaited(block, from_array & bit(index) != 0);

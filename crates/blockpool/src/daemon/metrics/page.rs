@@ -55,9 +55,11 @@ impl Snapshot {
         page.gauge("local_copy_bytes", "Disposable copies of blocks kept elsewhere", pool.local_copy_bytes as f64)?;
         page.gauge("map_bytes", "Images' maps", pool.map_bytes as f64)?;
         page.gauge("directory_bytes", "This host's part of the directory", pool.directory_bytes as f64)?;
-        let read_blocks = pool.blocks_from_local + pool.blocks_from_remote + sources[2].1;
-        let help = "Blocks that clients read from the pool or the array, for each of them that the array had to serve";
-        page.gauge("dedup_ratio", help, read_blocks.max(1) as f64 / sources[2].1.max(1) as f64)
+        page.gauge(
+            "dedup_ratio",
+            "How many disks share each block in this host's memory; it errs low",
+            pool.dedup_ratio,
+        )
     }
 
     fn log(&self, page: &mut Page) -> Result {
