@@ -98,6 +98,7 @@ impl<'a> Episode<'a> {
             Fault::CutFromArray => self.cut(&victims, &[Node::Array])?,
             Fault::CutLink => return self.cut_link(host),
             Fault::Partition => return self.partition(),
+            Fault::GhostWrite | Fault::StaleOwner | Fault::LateArrayWrite => unreachable!("ambushes are not dealt"),
         }
         if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate, Node::Host(index)) = (fault, host) {
             // A signal takes a moment to stop every thread.

@@ -25,6 +25,8 @@ pub enum Fault {
     RestartEtcd,
     /// Loses what was not flushed.
     RestartArray,
+    /// This and the last two have a script, in `ambush`.
+    GhostWrite,
     /// From every other process.
     Isolate,
     /// Leaves the host with too few peers.
@@ -35,6 +37,8 @@ pub enum Fault {
     CutLink,
     /// The hosts fall into two groups.
     Partition,
+    StaleOwner,
+    LateArrayWrite,
 }
 
 const WEIGHTS: [(Fault, u64); 17] = [
@@ -62,8 +66,11 @@ impl Fault {
         matches!(self, Fault::Kill | Fault::KillAndRestart | Fault::KillCopies)
     }
 
-    fn is_possible(self, spec: &LabSpec) -> bool {
-        let needs_stand_in = matches!(self, Fault::PauseArray | Fault::RestartArray | Fault::CutFromArray);
+    pub fn is_possible(self, spec: &LabSpec) -> bool {
+        let needs_stand_in =
+            matches!(self, Fault::PauseArray | Fault::RestartArray | Fault::CutFromArray | Fault::LateArrayWrite);
+        // With files and no fence agent, nobody takes a disk from a paused host.
+        let needs_stand_in = needs_stand_in || self == Fault::GhostWrite;
         (spec.namespaces || self < Fault::Isolate) && (spec.backend == Backend::StandIn || !needs_stand_in)
     }
 }

@@ -4,6 +4,7 @@
 //! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
 
+mod ambush;
 mod backlog;
 pub mod check;
 mod chores;

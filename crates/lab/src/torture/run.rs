@@ -6,7 +6,7 @@ use super::guest::{Guest, Habits};
 use super::report::Report;
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
-use super::{Draw, chores, finale, watcher};
+use super::{Draw, ambush, chores, finale, watcher};
 use crate::cluster::{ArraySpec, Backend, LabSpec, Node, check_namespaces};
 use anyhow::Result;
 use blockpool_block::Random;
@@ -117,6 +117,8 @@ fn play_episodes(
 ) -> Result<()> {
     rig.await_guests(guests, 1, Guest::working_since)?;
     chores::check_domains(rig)?;
+    let bait = rig.clone_disk("bait", images[0])?;
+    let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec()));
     while began.elapsed() < plan.duration || report.faults < plan.faults {
         let is_flood = random.one_in(4);
@@ -127,6 +129,10 @@ fn play_episodes(
         std::thread::sleep(random.millis(0, 700));
         let faults = Episode::play(rig, guests, &mut deck, random)?;
         faults.into_iter().for_each(|fault| report.count_fault(fault));
+        if let Some(fault) = (report.faults < 10 || random.one_in(3)).then(|| ambushes.next()).flatten() {
+            ambush::play(rig, fault, bait, random)?;
+            report.count_fault(fault);
+        }
         if random.one_in(5) {
             // The first disk is the one whose write-through is switched.
             chores::renew(rig, &mut guests[1 + random.index(DISKS - 1)], images, random)?;

@@ -1,0 +1,123 @@
+//! Faults with a script, for the races that chance seldom brings about: a host is robbed of a disk while it can't
+//! know, and is then given every opportunity to act as its owner. The guests work on meanwhile.
+
+use super::Draw;
+use super::fault::Fault;
+use super::history::{Action, Via};
+use super::line::Line;
+use super::rig::Rig;
+use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
+use super::workload::{Order, SPOT_SECTORS};
+use crate::cluster::Node;
+use anyhow::Result;
+use blockpool_block::Random;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+pub const AMBUSHES: [Fault; 3] = [Fault::StaleOwner, Fault::GhostWrite, Fault::LateArrayWrite];
+
+struct Ambush<'a> {
+    rig: &'a Rig<'a>,
+    random: &'a mut Random,
+    disk: usize,
+    sector: u32,
+    victim: usize,
+    /// To the victim, which owns the disk.
+    old: Line,
+}
+
+/// `disk` has no guest.
+pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Random) -> Result<()> {
+    let victim = random.index(rig.lab.spec().hosts);
+    rig.recorder.note(format!("{fault:?} {}", Node::Host(victim)));
+    let (sector, old) = (random.below(64) as u32 * SPOT_SECTORS, rig.connect(disk, Via::Host(victim))?);
+    let mut ambush = Ambush { rig, random, disk, sector, victim, old };
+    rig.perform(&ambush.old.clone(), [ambush.write()])?;
+    match fault {
+        Fault::StaleOwner => ambush.stale_owner()?,
+        Fault::GhostWrite => ambush.ghost_write()?,
+        _ => ambush.late_array_write()?,
+    }
+    ambush.old.hang_up();
+    let reader = rig.connect(disk, Via::Host(ambush.other_host()))?;
+    rig.perform(&reader, [ambush.read()])?;
+    rig.drain(&[disk])?;
+    rig.perform(&rig.connect(disk, Via::DrainedArray)?, [ambush.read()])?;
+    rig.await_copies(&[])
+}
+
+impl Ambush<'_> {
+    /// The old owner is asked for a block the moment that the new one has acknowledged a write to it.
+    fn stale_owner(&mut self) -> Result<()> {
+        self.isolate()?;
+        self.write_elsewhere()?;
+        let (action, sector, sectors) = self.read();
+        self.old.send(action, sector, sectors);
+        sleep(Duration::from_millis(300));
+        self.rig.lab.heal()?;
+        self.rig.perform(&self.old, [self.read()])
+    }
+
+    /// A write lies in a paused host while its guest, restarted elsewhere, writes to the same place.
+    fn ghost_write(&mut self) -> Result<()> {
+        if self.random.one_in(2) {
+            // Then it is a connection's first write.
+            self.old = self.rig.connect(self.disk, Via::Host(self.victim))?;
+        }
+        self.rig.lab.pause(Node::Host(self.victim));
+        sleep(Duration::from_millis(20));
+        let (action, sector, sectors) = self.write();
+        let ghost = self.old.send(action, sector, sectors);
+        self.write_elsewhere()?;
+        self.rig.lab.resume(Node::Host(self.victim));
+        let _ = self.rig.runtime.block_on(tokio::time::timeout(Duration::from_secs(5), ghost));
+        Ok(())
+    }
+
+    /// The old owner's write to the array is held up in the network until the new owner's has been flushed.
+    fn late_array_write(&mut self) -> Result<()> {
+        let (rig, victim) = (self.rig, [Node::Host(self.victim)]);
+        // Leaves the victim with an open session, and nothing to write before the block itself.
+        rig.drain(&[self.disk])?;
+        let write = self.write();
+        rig.lab.cut_one_way(&victim, &[Node::Array])?;
+        let cut = Instant::now();
+        self.old.send(write.0, write.1, write.2);
+        let _ = rig.operate_within(Duration::from_millis(400), &["drain", &rig.name(self.disk)]);
+        if self.random.one_in(2) {
+            self.isolate()?;
+        }
+        self.write_elsewhere()?;
+        rig.drain(&[self.disk])?;
+        rig.lab.heal()?;
+        // TCP doubles its wait each time, so it sends again within as long as the cut has lasted.
+        sleep(cut.elapsed().min(Duration::from_secs(6)) + Duration::from_millis(300));
+        Ok(())
+    }
+
+    fn isolate(&self) -> Result<()> {
+        let victim = Node::Host(self.victim);
+        let others: Vec<Node> = self.rig.lab.nodes().into_iter().filter(|node| *node != victim).collect();
+        self.rig.lab.cut(&[victim], &others)
+    }
+
+    fn write_elsewhere(&mut self) -> Result<()> {
+        self.old.abandon();
+        let line = self.rig.connect(self.disk, Via::Host(self.other_host()))?;
+        self.rig.perform(&line, [self.write()])
+    }
+
+    fn other_host(&mut self) -> usize {
+        let hosts = self.rig.lab.spec().hosts;
+        (self.victim + 1 + self.random.index(hosts - 1)) % hosts
+    }
+
+    fn read(&self) -> Order {
+        (Action::Read, self.sector, BLOCK)
+    }
+
+    fn write(&mut self) -> Order {
+        let content = Stamp::series(u32::MAX / 8).after(self.random.below(1 << 28) as u32 * BLOCK);
+        (Action::Write(content), self.sector, BLOCK)
+    }
+}
