@@ -149,6 +149,10 @@ impl<'a> Disk<'a> {
                 register.count(verdict);
                 for breach in register.check() {
                     verdict.breach(breach.promise, || self.explain(sector, &breach));
+                    // A write that is missing from the array has left an older version there.
+                    if breach.promise == Promise::WritesSurvive {
+                        verdict.breach(Promise::ArrayNeverGoesBack, || self.explain(sector, &breach));
+                    }
                 }
             }
         }

@@ -138,8 +138,8 @@ fn an_abandoned_write_may_not_land_after_the_guest_has_written_elsewhere() {
 fn a_drain_covers_what_was_acknowledged_before_it_began() {
     let drained = story().write(FIRST, A, 10, 20).write(FIRST, B, 31, 32).event(What::Drain { export: 0 }, 30, 40);
     assert_eq!(drained.clone().read(ARRAY, INITIAL, 39, 45).read(ARRAY, A, 50, 60).broken(), []);
-    assert_eq!(drained.clone().read(RESTARTED_ARRAY, INITIAL, 50, 60).broken(), [WritesSurvive]);
-    assert_eq!(drained.read(DRAINED, A, 50, 60).broken(), [WritesSurvive]);
+    assert_eq!(drained.clone().read(RESTARTED_ARRAY, INITIAL, 50, 60).broken(), [WritesSurvive, ArrayNeverGoesBack]);
+    assert_eq!(drained.read(DRAINED, A, 50, 60).broken(), [WritesSurvive, ArrayNeverGoesBack]);
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn a_write_through_disk_is_current_on_the_array() {
     let through =
         story().event(What::WriteThrough { export: 0 }, 5, 30).write(FIRST, A, 10, 20).write(FIRST, B, 31, 32);
     assert_eq!(through.clone().read(ARRAY, INITIAL, 19, 25).read(ARRAY, A, 40, 50).broken(), []);
-    assert_eq!(through.read(ARRAY, INITIAL, 21, 25).broken(), [WritesSurvive]);
+    assert_eq!(through.read(ARRAY, INITIAL, 21, 25).broken(), [WritesSurvive, ArrayNeverGoesBack]);
 }
 
 #[test]
