@@ -149,7 +149,9 @@ impl Log {
 
     /// Like `touch`, for a disk that may be new to this host.
     fn open(&mut self, known: &Revised) -> (&mut Disk, &mut Context) {
-        self.disks.entry(known.record.id).or_insert_with(|| Disk::new(known.clone()));
+        // `known` may be old. A view that went back in time would take this host's earlier swaps for new ones.
+        let newest = self.holder.newest_record(known.record.id).unwrap_or(known);
+        self.disks.entry(known.record.id).or_insert_with(|| Disk::new(newest.clone()));
         self.observe(known);
         self.touch(known.record.id).expect("just inserted")
     }

@@ -12,6 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A host that is recovering is left alone for one to two of these, doubled at each pre-emption in a row.
 const PREEMPTION_WAIT: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 4;
+const WAITING_READ: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Claim {
@@ -19,6 +20,7 @@ pub(super) struct Claim {
     pub invited: Option<Epoch>,
     preempt: Option<(Epoch, Time)>,
     preemptions: u32,
+    read_at: Time,
 }
 
 impl Disk {
@@ -37,7 +39,14 @@ impl Disk {
             || self.claim.invited == Some(record.epoch)
             || live_owner.is_none() && (read_wait.is_some() || self.drains_need_an_owner())
             || read_wait.is_some_and(|wait| wait >= if is_down { DOWN_PATIENCE } else { PATIENCE });
-        if !wanted || record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record.epoch) {
+        if !wanted {
+            return;
+        } else if record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record.epoch) {
+            // Nobody tells us when that takeover ends, and it may have ended long ago.
+            if cx.now >= self.claim.read_at {
+                self.claim.read_at = cx.now + WAITING_READ;
+                self.view.read_again();
+            }
             return;
         }
         self.view.propose(|record| {

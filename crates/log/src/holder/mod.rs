@@ -24,17 +24,11 @@ const QUIET_POLL: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(crate) struct Holder {
-    /// Kept for the whole incarnation, since a seal outlives the log that it sealed.
-    seen: Map<DiskId, Seen>,
+    /// The newest record that has passed through this host. Kept for the whole incarnation, since a seal outlives
+    /// the log that it sealed.
+    seen: Map<DiskId, Revised>,
     held: BTreeMap<DiskId, Held>,
     accounts: Accounts,
-}
-
-/// The newest record that has passed through this host.
-struct Seen {
-    revision: Revision,
-    epoch: Epoch,
-    segments: Vec<SegmentId>,
 }
 
 #[derive(Default)]
@@ -61,10 +55,12 @@ pub(crate) struct Stopped {
     pub maps: Maps,
 }
 
-impl Seen {
-    fn has_dropped(&self, segment: SegmentId, stamp: Revision) -> bool {
-        self.revision > stamp && !self.segments.contains(&segment)
-    }
+fn names(seen: &Revised, segment: SegmentId) -> bool {
+    seen.record.segments.iter().any(|named| named.id == segment)
+}
+
+fn has_dropped(seen: &Revised, segment: SegmentId, stamp: Revision) -> bool {
+    seen.revision > stamp && !names(seen, segment)
 }
 
 impl Held {
@@ -87,11 +83,10 @@ impl Holder {
         } else if self.seen.get(&record.id).is_some_and(|seen| seen.revision >= *revision) {
             return;
         }
-        let segments = record.segments.iter().map(|segment| segment.id).collect();
-        let seen = Seen { revision: *revision, epoch: record.epoch, segments };
+        let seen = Revised { revision: *revision, record: record.clone() };
         if let Some(held) = self.held.get_mut(&record.id) {
             let stamp = |mirror: &Mirror| if planted!(PeerTrustsAnyRecord) { Revision(0) } else { mirror.stamp };
-            held.mirrors.retain(|segment, mirror| !seen.has_dropped(*segment, stamp(mirror)));
+            held.mirrors.retain(|segment, mirror| !has_dropped(&seen, *segment, stamp(mirror)));
             held.stopped.take_if(|log| record.deleted || record.writer.is_none_or(|writer| writer.epoch != log.epoch));
             if held.mirrors.is_empty() && held.stopped.is_none() {
                 self.held.remove(&record.id);
@@ -101,11 +96,17 @@ impl Holder {
         self.seen.insert(record.id, seen);
     }
 
+    pub fn newest_record(&self, disk: DiskId) -> Option<&Revised> {
+        self.seen.get(&disk)
+    }
+
     /// The segment's log, begun if need be and trimmed to the watermark. None if it takes nothing more.
     fn mirror(&mut self, now: Time, owner: Incarnation, head: SegmentHead) -> Option<&mut Mirror> {
         let seen =
             self.seen.get(&head.disk).filter(|_| !planted!(SealDiesWithLog) || self.held.contains_key(&head.disk));
-        if seen.is_some_and(|seen| seen.epoch > head.segment.epoch || seen.has_dropped(head.segment, head.stamp)) {
+        if seen
+            .is_some_and(|seen| seen.record.epoch > head.segment.epoch || has_dropped(seen, head.segment, head.stamp))
+        {
             return None;
         }
         let mirror = self.held.entry(head.disk).or_default().mirrors.entry(head.segment).or_insert_with(|| {
@@ -160,11 +161,13 @@ impl Holder {
 
     /// Step 2 of a takeover. The seal's record has been observed, so the log can no longer change.
     pub fn seal(&self, cx: &Context, disk: DiskId, epoch: Epoch, source: Source, cursor: Cursor) -> SealReply {
-        let Some(seen) = self.seen.get(&disk).filter(|seen| seen.epoch == epoch) else { return SealReply::Refused };
+        let Some(seen) = self.seen.get(&disk).filter(|seen| seen.record.epoch == epoch) else {
+            return SealReply::Refused;
+        };
         let held = self.held.get(&disk);
         let quiet = cx.session.is_quiet(disk);
         let mut page = match source {
-            Source::Segment(segment) if !seen.segments.contains(&segment) => return SealReply::Refused,
+            Source::Segment(segment) if !names(seen, segment) => return SealReply::Refused,
             Source::Segment(segment) => match held.and_then(|held| held.mirrors.get(&segment)) {
                 Some(mirror) if cx.now < mirror.lease_until && !planted!(SealSkipsLease) => {
                     return SealReply::AskAgainIn(mirror.lease_until.since(cx.now));
@@ -209,7 +212,7 @@ impl Holder {
 
     /// Whether any disk may depend on this host. The writer of a clean record holds only maps.
     pub fn is_needed(&self) -> bool {
-        self.held.iter().any(|(disk, held)| !held.mirrors.is_empty() || !self.seen[disk].segments.is_empty())
+        self.held.iter().any(|(disk, held)| !held.mirrors.is_empty() || !self.seen[disk].record.segments.is_empty())
     }
 }
 

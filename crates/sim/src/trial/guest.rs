@@ -195,7 +195,9 @@ impl Trial {
         let record = self.cluster.etcd.get(self.disks[disk].id);
         let export = match self.disks[disk].image.clone() {
             Some(image) if wants_image => Export::Image(image),
-            _ if self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(5) => {
+            _ if self.cluster.now < self.plan.faults_end
+                && self.cluster.dice.percent(self.plan.old_handshake_percent) =>
+            {
                 Export::Disk(self.disks[disk].earlier_record.clone())
             }
             _ => Export::Disk(record),

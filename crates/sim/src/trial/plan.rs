@@ -19,6 +19,8 @@ pub struct Plan {
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
     pub drain_percent: u64,
+    /// How often a handshake has only an old reading of the record.
+    pub old_handshake_percent: u64,
     pub disks: usize,
     pub extent_blocks: u64,
     pub longest_request_blocks: u64,
@@ -49,6 +51,7 @@ impl Plan {
             loses_too_many: dice.percent(8),
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
+            old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
             longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
