@@ -25,7 +25,7 @@ first of:
 
 The mount is the right channel because a host that can't see the request is also the one whose writes may be stuck.
 
-**What it costs.** A dead host's disks wait the grace (3 s by default) and then the agent, so the 5 s takeover of the
+**What it costs.** A dead host's disks wait the grace (15 s by default; real-use.md says why it is no longer 3) and then the agent, so the 5 s takeover of the
 stand-in array is not promised here. On NFS, a daemon that crashed with dirty disks leaves a session that only a
 power-off, a reboot or the operator's word can end. Session folders are never removed: a few hundred bytes each.
 

@@ -34,6 +34,7 @@ pub struct FenceConfig {
     pub hosts: BTreeMap<String, BTreeMap<String, String>>,
 }
 
+/// Powering off a host that was only slow takes all its VMs down, which is far worse than a dead host's disks waiting.
 fn default_grace_seconds() -> u64 {
-    3
+    15
 }

@@ -60,6 +60,7 @@ fn a_hung_owner_is_powered_off_by_the_fence_command_before_its_disk_is_served() 
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Files;
         spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', {:?}]", agent.path()));
+        spec.settings.push("array.fence.grace_seconds = 3".to_owned());
         spec.settings.push("array.fence.hosts.host-0.ip = 'bmc-0'".to_owned());
     });
     let content = dirty_disk(&cluster);
