@@ -19,6 +19,10 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    pub fn is_popular(&self) -> bool {
+        self.uses >= if self.in_main { 1 } else { USES_TO_STAY }
+    }
+
     pub fn count_use(&mut self) {
         self.uses = (self.uses + 1).min(MAX_USES);
     }

@@ -1,7 +1,7 @@
 //! The content store: one copy of each block, whether dirty, mirrored or clean.
 
 use crate::table::Table;
-use crate::{BLOCK_BYTES, Block, Fingerprint};
+use crate::{BLOCK_BYTES, Block, Fingerprint, Random};
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -118,6 +118,11 @@ impl Store {
     /// one block sees no more.
     pub fn dedup_ratio(&self) -> f64 {
         self.0.borrow().dedup_ratio()
+    }
+
+    /// The memory of kept blocks that have been used more than once, from this many slots drawn at random.
+    pub fn estimate_popular_bytes(&self, samples: usize, random: &mut Random) -> usize {
+        self.0.borrow().estimate_popular(samples, random) * STORED_BLOCK_BYTES
     }
 
     /// All that counts against the capacity.

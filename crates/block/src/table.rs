@@ -1,7 +1,7 @@
 //! Inside the content store: its slots, their index, and the division of memory.
 
 use crate::eviction::{Eviction, Slot, Standing};
-use crate::{Block, Fingerprint, Role, STORED_BLOCK_BYTES, mix};
+use crate::{Block, Fingerprint, Random, Role, STORED_BLOCK_BYTES, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
@@ -171,6 +171,12 @@ impl Table {
 
     pub fn clean(&self, role: Role) -> usize {
         self.queues[role as usize].len()
+    }
+
+    pub fn estimate_popular(&self, samples: usize, random: &mut Random) -> usize {
+        let slots = self.entries.len();
+        let is_popular = |slot: usize| self.entries[slot].role == Some(Role::Kept) && self.standings[slot].is_popular();
+        (0..samples).filter(|_| slots > 0 && is_popular(random.below(slots as u64) as usize)).count() * slots / samples
     }
 
     pub fn used_bytes(&self) -> usize {

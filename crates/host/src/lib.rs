@@ -7,7 +7,7 @@ mod message;
 pub use event::{Export, Input, Output};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION};
 
-use blockpool_block::{Block, BlockAddr, Image, ImageId, Incarnation, Map, Store, Time, mix};
+use blockpool_block::{ArrayOp, Block, BlockAddr, Image, ImageId, Incarnation, Map, Store, Time, mix};
 use blockpool_log::{ConnectionId, DiskStatus, ImageCache, Log, Reply, Request, RequestId, blocks_of};
 use blockpool_pool::Pool;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub struct Config {
     /// Off, each host's read cache is its own.
     pub sharing: bool,
     pub seed: u64,
+    /// Since 1970, at the start. Only speed depends on hosts agreeing on it.
+    pub time_of_day: std::time::Duration,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,11 +58,11 @@ impl ImageCache for PoolCache<'_> {
 }
 
 impl Host {
-    pub fn new(Config { me, replicas, memory_bytes, sharing, seed }: Config, now: Time) -> Host {
+    pub fn new(Config { me, replicas, memory_bytes, sharing, seed, time_of_day }: Config, now: Time) -> Host {
         let store = Store::new(memory_bytes);
         Host {
             pool: Pool::new(blockpool_pool::Config { me, sharing, seed }, store.clone()),
-            log: Log::new(blockpool_log::Config { me, replicas, seed: mix(seed) }, store, now),
+            log: Log::new(blockpool_log::Config { me, replicas, seed: mix(seed), time_of_day }, store, now),
             now,
             log_is_behind: true,
             images: Map::default(),
@@ -129,6 +131,9 @@ impl Host {
             } else {
                 return None;
             };
+            if let Some(Output::Array { op: ArrayOp::Read { .. }, .. }) = output {
+                self.log.note_miss();
+            }
             if output.is_some() {
                 return output;
             }

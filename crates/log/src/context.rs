@@ -2,14 +2,17 @@
 
 use crate::Stats;
 use crate::calls::Calls;
+use crate::idle_latency::IdleLatency;
 use crate::limits::Limits;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
 use crate::session::Session;
+use crate::split::Split;
 use crate::tally::{Size, Tally};
 use crate::throttle::Throttle;
 use blockpool_block::{DiskId, Incarnation, Random, Store, Time};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -17,11 +20,14 @@ pub struct Config {
     /// N.
     pub replicas: usize,
     pub seed: u64,
+    /// Since 1970, at the start. It only times the lulls in destage.
+    pub time_of_day: Duration,
 }
 
 pub(crate) struct Context {
     pub me: Incarnation,
     pub limits: Limits,
+    pub split: Split,
     pub now: Time,
     pub leaving: bool,
     pub random: Random,
@@ -39,14 +45,18 @@ pub(crate) struct Context {
     pub alarms: BTreeSet<(Time, DiskId)>,
     /// Something happened that may let more be destaged.
     pub destage_wanted: bool,
+    /// How often this host has lately read the array.
+    pub misses_per_second: f64,
     pub stats: Stats,
 }
 
 impl Context {
     pub fn new(config: Config, store: Store, now: Time) -> Context {
+        let limits = Limits::new(store.capacity_bytes(), config.replicas);
         Context {
             me: config.me,
-            limits: Limits::new(store.capacity_bytes(), config.replicas),
+            limits,
+            split: Split::new(&limits),
             now,
             leaving: false,
             random: Random::new(config.seed),
@@ -54,12 +64,13 @@ impl Context {
             calls: Calls::new(config.me),
             peers: Peers::new(config.me, config.replicas),
             session: Session::new(config.me),
-            pacer: Pacer::default(),
+            pacer: Pacer::new(IdleLatency::new(now, config.time_of_day)),
             throttle: Throttle::default(),
             own: Tally::default(),
             mirrored: Size::default(),
             alarms: BTreeSet::new(),
             destage_wanted: false,
+            misses_per_second: 0.0,
             stats: Stats::default(),
         }
     }
@@ -84,6 +95,6 @@ impl Context {
 
     /// How full the buffers for this host's own writes are, from 0 to about 1.
     pub fn pressure(&self) -> f64 {
-        self.memory_of(self.own.size()) as f64 / self.limits.dirty_bytes as f64
+        self.memory_of(self.own.size()) as f64 / self.split.dirty_bytes as f64
     }
 }

@@ -23,7 +23,10 @@ pub(crate) const MESSAGE_ENTRIES: usize = 4096;
 /// Shares of a host's memory. They are ceilings: whatever the log doesn't use is the read cache's.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
-    /// For the logs of the disks that this host owns.
+    pub memory_bytes: usize,
+    /// Of each dirty block: N + 1.
+    pub copies: usize,
+    /// For the logs of the disks that this host owns. `Split` allows less while the cache needs the room.
     pub dirty_bytes: usize,
     /// For what other owners send on credit. Above N times `dirty_bytes`, so that credit binds only when the load
     /// on peers is uneven.
@@ -42,6 +45,8 @@ impl Limits {
     pub fn new(memory_bytes: usize, replicas: usize) -> Limits {
         let dirty_bytes = memory_bytes * 6 / 10 / (1 + replicas);
         Limits {
+            memory_bytes,
+            copies: 1 + replicas,
             dirty_bytes,
             mirrored_bytes: dirty_bytes * replicas * 3 / 2,
             recovery_bytes: memory_bytes * 88 / 100,

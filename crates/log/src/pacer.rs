@@ -1,51 +1,85 @@
 //! Paces this host's destage by the array's latency, with no coordinator.
 //!
 //! The rate is a window divided by the latest latency, so it falls the moment the array's queue grows. The window is
-//! fractional, because the array is full with fewer requests in flight than there are hosts, and follows PARDA's
-//! rule: it shrinks in proportion while latency is above a target, and gains a small constant that evens out hosts.
+//! fractional, because the array is full with fewer requests in flight than there are hosts.
+//!
+//! The queue is a price that all hosts see alike. Each steers its window to where the queue equals what it is willing
+//! to bear, and is willing to bear more the fewer ops it gets per writer. So all end up with the same rate per writer,
+//! and the queue is short unless many are waiting.
 
+use crate::idle_latency::IdleLatency;
 use blockpool_block::Time;
 use std::time::Duration;
 
 const LEAST_WINDOW: f64 = 0.02;
 const GREATEST_WINDOW: f64 = 128.0;
-/// How far the window moves towards its goal in one round trip.
-const GAIN: f64 = 0.3;
+
+/// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
+const QUEUE_SECONDS: f64 = 0.009;
+/// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
+const GREATEST_ERROR: f64 = 0.25;
+/// How much of the error is made good in one answer, and at most in one round trip.
+const GAIN: (f64, f64) = (0.04, 0.3);
+/// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
+const CLUSTER_WINDOW: f64 = 8.0;
+/// Somebody who waits for a drain counts for this many writers.
+const DRAIN_WRITERS: usize = 16;
+
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
 /// One very slow answer must not stop sending for long after the array is back.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// The least latency is that of the last two such periods, so that a slower array is in time accepted as such.
-const BASE_PERIOD: Duration = Duration::from_secs(300);
+
+/// What hangs on this host's destage just now.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Need {
+    pub heavy_writers: usize,
+    /// A drain, a write-through disk, or data that can't be mirrored.
+    pub is_awaited: bool,
+    pub pressure: f64,
+    pub hosts: usize,
+}
 
 pub(crate) struct Pacer {
+    pub need: Need,
+    pub idle: IdleLatency,
     window: f64,
     in_flight: usize,
     next_send: Time,
-    latency_seconds: f64,
-    least_seconds: [f64; 2],
-    period_start: Time,
+    latest_seconds: f64,
+    mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
     limited: bool,
-}
-
-impl Default for Pacer {
-    fn default() -> Pacer {
-        Pacer {
-            window: 0.5,
-            in_flight: 0,
-            next_send: Time::default(),
-            latency_seconds: 0.005,
-            least_seconds: [f64::INFINITY; 2],
-            period_start: Time::default(),
-            limited: false,
-        }
-    }
+    least_seconds: f64,
 }
 
 impl Pacer {
+    pub fn new(idle: IdleLatency) -> Pacer {
+        Pacer {
+            need: Need::default(),
+            idle,
+            window: LEAST_WINDOW,
+            in_flight: 0,
+            next_send: Time::default(),
+            latest_seconds: 0.005,
+            mean_seconds: 0.005,
+            limited: false,
+            least_seconds: f64::INFINITY,
+        }
+    }
+
     pub fn ops_per_second(&self) -> f64 {
-        self.window / self.latency_seconds
+        self.window() / self.mean_seconds
+    }
+
+    /// The floor also holds until the idle latency is known, and is low enough for all hosts to learn it at once.
+    fn window(&self) -> f64 {
+        let Need { heavy_writers, is_awaited, hosts, .. } = self.need;
+        let is_needed = heavy_writers > 0 || is_awaited || self.idle.seconds().is_none();
+        if crate::trial::is("parda") || crate::trial::is("fixed") {
+            return if self.least_seconds.is_finite() { self.window } else { 0.5 };
+        }
+        if is_needed { self.window.max(CLUSTER_WINDOW / hosts.max(2) as f64) } else { self.window }
     }
 
     /// Whether one more write may go now, which is then counted.
@@ -54,7 +88,8 @@ impl Pacer {
             self.limited = true;
             return false;
         }
-        let gap = Duration::from_secs_f64(1.0 / self.ops_per_second()).min(LONGEST_GAP);
+        let window = self.window() * self.idle.share_of_pace(now);
+        let gap = Duration::from_secs_f64(self.latest_seconds / window).min(LONGEST_GAP);
         let earliest = Time { nanos: now.nanos.saturating_sub(SLACK.as_nanos() as u64) };
         self.next_send = self.next_send.max(earliest) + gap;
         self.in_flight += 1;
@@ -62,7 +97,7 @@ impl Pacer {
     }
 
     fn has_room(&self) -> bool {
-        (self.in_flight as f64) < self.window + 1.0
+        (self.in_flight as f64) < self.window() + 1.0
     }
 
     /// When `try_send` will agree, unless it waits for an answer.
@@ -70,22 +105,44 @@ impl Pacer {
         self.has_room().then_some(self.next_send)
     }
 
-    /// `latency` is None if the write failed. The fuller the buffers, the more delay destage may cause to reads.
-    pub fn answered(&mut self, now: Time, latency: Option<Duration>, pressure: f64) {
+    /// `latency` is None if the write failed.
+    pub fn answered(&mut self, now: Time, latency: Option<Duration>) {
         self.in_flight -= 1;
         let Some(latency) = latency else { return };
         let seconds = latency.as_secs_f64().max(1e-5);
-        if now.since(self.period_start) > BASE_PERIOD {
-            (self.period_start, self.least_seconds) = (now, [f64::INFINITY, self.least_seconds[0]]);
+        if crate::trial::is("parda") || crate::trial::is("fixed") {
+            return self.rival(seconds);
         }
-        self.least_seconds[0] = self.least_seconds[0].min(seconds);
-        self.latency_seconds = (self.latency_seconds + seconds) / 2.0;
+        self.window = self.window();
+        self.latest_seconds = seconds;
+        self.mean_seconds += (seconds - self.mean_seconds) / 8.0;
+        self.idle.add(now, seconds);
+        let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) else { return };
 
-        let pressure = pressure.min(1.0);
-        let target = self.least_seconds[0].min(self.least_seconds[1]) * (1.1 + 0.6 * pressure) + 0.0005;
+        let writers = self.need.heavy_writers.max(if self.need.is_awaited { DRAIN_WRITERS } else { 1 });
+        let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
+        let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        if std::mem::take(&mut self.limited) || error < 0.0 {
+            // A low gain keeps shares steady, but a drain should not wait for it while the array is empty.
+            let is_wasted = self.need.is_awaited && seconds < 1.05 * idle_seconds;
+            let gain = (if is_wasted { 4.0 * GAIN.0 } else { GAIN.0 }).min(GAIN.1 / self.window);
+            self.window = (self.window * (gain * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+        }
+    }
+
+    /// A fixed window of four, or PARDA's rule with a target that grows as buffers fill.
+    fn rival(&mut self, seconds: f64) {
+        self.window = self.window();
+        self.least_seconds = self.least_seconds.min(seconds);
+        self.latest_seconds = (self.latest_seconds + seconds) / 2.0;
+        self.mean_seconds = self.latest_seconds;
+        let pressure = self.need.pressure.min(1.0);
+        let target = self.least_seconds * (1.1 + 0.6 * pressure) + 0.0005;
         let goal = self.window * (target / seconds).min(2.0) + 0.04 * (1.0 + 2.0 * pressure);
-        if std::mem::take(&mut self.limited) || goal < self.window {
-            self.window += (goal - self.window) * GAIN / self.window.max(1.0);
+        if crate::trial::is("fixed") {
+            self.window = 4.0;
+        } else if std::mem::take(&mut self.limited) || goal < self.window {
+            self.window += (goal - self.window) * 0.3 / self.window.max(1.0);
             self.window = self.window.clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }
     }

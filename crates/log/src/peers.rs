@@ -68,6 +68,10 @@ impl Peers {
         domain(a) == domain(b)
     }
 
+    pub fn members(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn is_member(&self, host: Incarnation) -> bool {
         self.members.contains_key(&host)
     }

@@ -6,9 +6,11 @@ use blockpool_block::Time;
 use std::time::Duration;
 
 /// Heavy writers run free below this share of the buffers, and halfway to `STOP` they match the array.
-const START: f64 = 0.6;
+pub(crate) const START: f64 = 0.6;
 /// The rest is kept for light writers.
-const STOP: f64 = 0.95;
+pub(crate) const STOP: f64 = 0.95;
+/// The pace of destage is averaged over at most this long, so that writers don't feel its every change.
+const MEMORY_TICKS: u64 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LEAST_BYTES_PER_SECOND: f64 = 64.0 * 1024.0;
 
@@ -17,6 +19,8 @@ pub(crate) struct Throttle {
     /// What destage has lately achieved while it had work.
     bytes_per_second: f64,
     bytes_this_tick: usize,
+    /// The average is short at first, and grows longer while writers are being slowed.
+    busy_ticks: u64,
     /// Disks with dirty data, and those that were slowed lately, as of the last tick.
     writers: usize,
     heavy_writers: usize,
@@ -49,7 +53,12 @@ impl Throttle {
     pub fn tick(&mut self, destaging: bool, host_bytes: usize, writers: usize, heavy_writers: usize) {
         let rate = std::mem::take(&mut self.bytes_this_tick) as f64 / TICK.as_secs_f64();
         if destaging {
-            self.bytes_per_second += (rate - self.bytes_per_second) / 16.0;
+            self.busy_ticks += 1;
+            let ticks = (self.busy_ticks / 4).clamp(1, MEMORY_TICKS);
+            self.bytes_per_second += (rate - self.bytes_per_second) / ticks as f64;
+        }
+        if heavy_writers == 0 {
+            self.busy_ticks = self.busy_ticks.min(MEMORY_TICKS);
         }
         self.inherited_bytes = self.inherited_bytes.min(host_bytes);
         (self.writers, self.heavy_writers) = (writers, heavy_writers);

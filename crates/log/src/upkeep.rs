@@ -4,6 +4,7 @@ use crate::disk::Disk;
 use crate::limits::TICK;
 use crate::message::SegmentHead;
 use crate::owner::Owner;
+use crate::pacer::Need;
 use crate::{DiskStatus, Log, Message, Output, Stats};
 use blockpool_block::Incarnation;
 use std::collections::BTreeMap;
@@ -35,11 +36,7 @@ impl Log {
         self.cx.session.tick();
         self.holder.read_silent_records(&mut self.cx, false);
 
-        let owners = || self.disks.values().filter_map(Disk::owner);
-        let writers = owners().filter(|owner| owner.dirty_bytes() > 0).count();
-        let heavy_writers = owners().filter(|owner| owner.is_heavy_writer(self.cx.now)).count();
-        let host_bytes = self.cx.memory_of(self.cx.own.size());
-        self.cx.throttle.tick(self.schedule.is_busy(), host_bytes, writers, heavy_writers);
+        self.weigh_load();
 
         let is_in_use = self.disks.values().any(|disk| !disk.is_dispensable() || disk.writes.clients() > 0);
         if is_in_use || self.ticks.is_multiple_of(IDLE_TICKS) {
@@ -47,6 +44,30 @@ impl Log {
             self.cx.peers.tick(self.cx.now, &beaten);
         }
         self.trim_maps();
+    }
+
+    /// Brings the throttle, the pacer and the split of memory up to date.
+    fn weigh_load(&mut self) {
+        let cx = &mut self.cx;
+        let owners = || self.disks.values().filter_map(Disk::owner);
+        let writers = owners().filter(|owner| owner.dirty_bytes() > 0).count();
+        let heavy_writers = owners().filter(|owner| owner.is_heavy_writer(cx.now)).count();
+        let host_bytes = cx.memory_of(cx.own.size());
+        // A lull is too short for writers to need to feel it.
+        let is_at_full_pace = self.schedule.is_busy() && !cx.pacer.idle.is_lull(cx.now);
+        cx.throttle.tick(is_at_full_pace, host_bytes, writers, heavy_writers);
+
+        let is_awaited = |disk: &Disk| disk.owner().is_some_and(|owner| owner.is_awaited(cx, disk.demand()));
+        let is_awaited = self.disks.values().any(is_awaited);
+        cx.pacer.need = Need { heavy_writers, is_awaited, pressure: cx.pressure(), hosts: cx.peers.members() };
+        cx.misses_per_second *= 1.0 - TICK.as_secs_f64();
+        cx.split.sample(&cx.store, &mut cx.random);
+        cx.split.adjust(&cx.limits, host_bytes, cx.throttle.bytes_per_second() * TICK.as_secs_f64());
+    }
+
+    /// The host has sent the array a read, for the log or for the pool.
+    pub fn note_miss(&mut self) {
+        self.cx.misses_per_second += 1.0;
     }
 
     pub(crate) fn send_heartbeats(&mut self) -> Vec<Incarnation> {
@@ -100,7 +121,7 @@ impl Log {
             dirty_bytes,
             mirrored_bytes: (cx.mirrored.entries * blockpool_block::BLOCK_BYTES) as u64,
             pinned_bytes: cx.store.pinned_bytes() as u64,
-            dirty_limit_bytes: cx.limits.dirty_bytes as u64,
+            dirty_limit_bytes: cx.split.dirty_bytes as u64,
             oldest_dirty: disks.iter().map(|disk| disk.oldest_dirty).max().unwrap_or_default(),
             drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / cx.throttle.bytes_per_second()),
             destage_ops_per_second: cx.pacer.ops_per_second(),

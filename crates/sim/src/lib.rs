@@ -1,8 +1,10 @@
 //! A seeded simulator that drives the daemon's own state machines.
 //!
 //! `cluster` stands in for all that surrounds a host: clocks, the network, etcd and the array. A `trial` runs guests
-//! and faults on a small one and checks the promises. `scale` counts what hosts do in a large one.
+//! and faults on a small one and checks the promises. `scale` counts what hosts do in a large one, and
+//! `burst` measures pacing.
 
+pub mod burst;
 mod cluster;
 mod content;
 mod dice;

@@ -37,6 +37,8 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         enough: usize,
     },
+    /// Shows how destage is paced when writes outrun the array.
+    Burst(blockpool_sim::burst::Burst),
     /// Shows how each host's costs grow with the size of the cluster.
     Scale {
         #[arg(default_values_t = [16, 120, 1000])]
@@ -52,6 +54,9 @@ fn main() -> ExitCode {
         Command::Replay { seed } => replay(seed),
         #[cfg(debug_assertions)]
         Command::Planted { bugs, seeds, threads, enough } => planted(&bugs, seeds, threads, enough),
+        Command::Burst(burst) => {
+            burst.measure().map(|figures| println!("{figures:.3?}")).inspect_err(|why| eprintln!("{why}")).is_ok()
+        }
         Command::Scale { hosts, seed } => scale(&hosts, seed).inspect_err(|why| eprintln!("{why}")).is_ok(),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -66,7 +66,8 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
         stats: ErrandStats::default(),
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
-    let settings = blockpool_host::Config { me, replicas, memory_bytes, sharing, seed: rand::random() };
+    let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let settings = blockpool_host::Config { me, replicas, memory_bytes, sharing, seed: rand::random(), time_of_day };
     let driver = Driver::new(&host.name, settings, mailbox, errands)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     tell_systemd(NotifyState::Ready);

@@ -102,7 +102,7 @@ impl Owner {
             return Err(Throttled::NoPeers);
         }
         let load = Load {
-            limit_bytes: cx.limits.dirty_bytes,
+            limit_bytes: cx.split.dirty_bytes,
             host_bytes: cx.memory_of(cx.own.size()),
             disk_bytes: self.log.size().plus(self.uncommitted_charge.size()).bytes(),
         };

@@ -9,15 +9,19 @@ use crate::context::Context;
 use crate::disk::view::View;
 use crate::limits::TICK;
 use crate::{Record, Version};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, SessionId, Set, Time, VolumeName};
+use blockpool_block::{
+    ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, Role, SessionId, Set, Time, VolumeName,
+};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Dirty data waits for overwrites and neighbours, but no longer than this,
 const GREATEST_AGE: Duration = Duration::from_secs(30);
 /// or than this after the end of a burst of at least this many blocks,
-const LULL: Duration = Duration::from_secs(1);
+const QUIET: Duration = Duration::from_secs(1);
 const BURST_BLOCKS: usize = 64;
+/// unless the host reads the array this often, as when its cache is cold, and the reads come first;
+const COLD_MISSES_PER_SECOND: f64 = 8.0;
 /// or than until this share of the buffers is full.
 const PRESSURE: f64 = 0.3;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
@@ -78,20 +82,31 @@ impl Owner {
     pub fn urgency(&self, cx: &Context, record: &Record, demand: Demand) -> Option<Urgency> {
         let oldest =
             self.dirty.oldest_time().filter(|_| self.destage.pass.is_none() && cx.now >= self.destage.retry_at)?;
-        let lull = cx.now.since(self.dirty.newest_time()?);
+        let quiet = cx.now.since(self.dirty.newest_time()?);
         if record.is_recovering() && !self.lacks_peers {
             None
         } else if !self.unflushed.is_empty() {
             Some(Urgency::WriteThrough)
-        } else if demand.draining || self.lacks_peers || cx.leaving {
+        } else if self.is_awaited(cx, demand) {
             Some(Urgency::Awaited(oldest))
         } else {
+            let has_settled = quiet >= QUIET && (self.dirty.blocks() >= BURST_BLOCKS || demand.clients == 0);
+            // The pacer should learn the array's latency before there is a queue.
+            let is_convenient = has_settled || cx.pacer.idle.seconds().is_none() && self.dirty.blocks() >= BURST_BLOCKS;
             let is_due = cx.now.since(oldest) >= GREATEST_AGE
-                || lull >= LULL && (self.dirty.blocks() >= BURST_BLOCKS || demand.clients == 0)
+                || is_convenient && (cx.misses_per_second < COLD_MISSES_PER_SECOND || crate::trial::is("heedless"))
                 || cx.pressure() >= PRESSURE
-                || self.throttled.is_some();
+                || self.throttled.is_some()
+                || crate::trial::is("eager");
+            if crate::trial::is("largest") {
+                return is_due.then_some(Urgency::Due(Time { nanos: u64::MAX - self.dirty.blocks() as u64 }));
+            }
             is_due.then_some(Urgency::Due(oldest))
         }
+    }
+
+    pub fn is_awaited(&self, cx: &Context, demand: Demand) -> bool {
+        self.dirty.blocks() > 0 && (!self.unflushed.is_empty() || demand.draining || self.lacks_peers || cx.leaving)
     }
 
     /// False if the disk can't be written through this session yet (R12).
@@ -198,7 +213,12 @@ impl Owner {
                 clean.extend((!block.is_zero()).then(|| block.clone()));
             });
         }
-        cx.calls.output(Output::Keep(clean));
+        if self.is_heavy_writer(cx.now) && !crate::trial::is("keep") {
+            // A flood of writes must not wash out what desktops read.
+            clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Copy));
+        } else {
+            cx.calls.output(Output::Keep(clean));
+        }
         // The peers' memory, and so our credit, waits for the watermark.
         cx.peers.beat_wanted = true;
     }

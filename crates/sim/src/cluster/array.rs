@@ -46,6 +46,8 @@ impl Volume {
 pub struct Array {
     pub volumes: Map<VolumeName, Volume>,
     pub read_errors: u64,
+    /// Every op takes exactly the latency, apart from queueing.
+    pub is_steady: bool,
     /// Writes that may still land.
     pub writes_on_their_way: u64,
     /// Writes that nobody waits for, held back to land when they do most harm: after a later write is flushed.
@@ -209,6 +211,9 @@ impl Cluster {
 
     /// Each way.
     fn array_delay(&mut self) -> Nanos {
+        if self.array.is_steady {
+            return self.setup.array_latency / 2;
+        }
         let is_late = self.dice.percent(self.weather.late_array_ops);
         if is_late { self.dice.span(5 * MILLISECOND, 8 * SECOND) } else { self.about(self.setup.array_latency / 3) }
     }

@@ -105,7 +105,8 @@ impl Cluster {
         machine.runs += 1;
         let me = Incarnation { host: HostId(index as u32), run: machine.runs };
         let (replicas, memory_bytes, sharing) = (setup.replicas, setup.memory_bytes, setup.sharing);
-        let config = Config { me, replicas, memory_bytes, sharing, seed: self.dice.any() };
+        let time_of_day = std::time::Duration::from_nanos(self.now + 100 * SECOND);
+        let config = Config { me, replicas, memory_bytes, sharing, seed: self.dice.any(), time_of_day };
         machine.process = Some(Process {
             id: me,
             host: Host::new(config, machine.clock.read(self.now)),

@@ -1,0 +1,194 @@
+//! Writers that offer ten times what the array can take, beside readers that miss the cache: shows in virtual time
+//! whether pacing converges, fills the array, shares it equally and leaves room for reads.
+
+use crate::cluster::{Cluster, Notice, Setup};
+use crate::dice::Dice;
+use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
+use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation};
+use blockpool_host::{Export, Input};
+use blockpool_log::{ConnectionId, Record, Reply, Request, RequestId};
+
+const DISK_BYTES: u64 = 40 << 30;
+/// As under QEMU.
+const WRITES_IN_FLIGHT: u64 = 16;
+const OVERLOAD: u64 = 10;
+/// Uncached reads take this part of the array.
+const READ_SHARE: u64 = 30;
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Burst {
+    #[arg(long, default_value_t = 16)]
+    pub hosts: usize,
+    #[arg(long, default_value_t = 128)]
+    pub memory_mib: usize,
+    /// Spread unevenly: some hosts have three times as many as others.
+    #[arg(long, default_value_t = 266)]
+    pub writers: usize,
+    #[arg(long, default_value_t = 2667)]
+    pub array_iops: u64,
+    #[arg(long, default_value_t = 5)]
+    pub array_latency_ms: u64,
+    /// The array's latency varies by up to a third either way.
+    #[arg(long)]
+    pub jitter: bool,
+    /// Only the last half is measured.
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+#[derive(Debug)]
+pub struct Figures {
+    pub array_busy: f64,
+    /// Jain's index of the writers' shares: 1 if all are equal.
+    pub fairness: f64,
+    pub mean_write_seconds: f64,
+    pub longest_write_seconds: f64,
+    pub read_p99_ms: f64,
+}
+
+enum Step {
+    Write { disk: usize },
+    Read,
+    Halfway,
+    End,
+}
+
+struct Disk {
+    host: Incarnation,
+    connection: ConnectionId,
+    requests: u64,
+    writes_measured: u64,
+}
+
+struct Run<'a> {
+    burst: &'a Burst,
+    cluster: Cluster,
+    steps: Queue<Step>,
+    /// The writers' disks, then one reader's for each host.
+    disks: Vec<Disk>,
+    write_times: Vec<Nanos>,
+    read_times: Vec<Nanos>,
+    /// Set from halfway on.
+    ops_before: Option<u64>,
+}
+
+impl Burst {
+    pub fn measure(&self) -> Result<Figures, String> {
+        let mut run = Run::new(self);
+        loop {
+            match run.cluster.run_until(run.steps.next_time()) {
+                Some(Notice::Reply { id, reply }) => run.handle_reply(id, &reply)?,
+                Some(Notice::Misuse(what)) => return Err(what),
+                Some(_) => {}
+                None => match run.steps.pop().expect("the end is still to come") {
+                    Step::Write { disk } => run.write(disk),
+                    Step::Read => run.read(),
+                    Step::Halfway => run.ops_before = Some(run.array_ops()),
+                    Step::End => return Ok(run.figures()),
+                },
+            }
+        }
+    }
+
+    fn setup(&self) -> Setup {
+        Setup {
+            hosts: self.hosts,
+            replicas: 1,
+            memory_bytes: self.memory_mib << 20,
+            sharing: true,
+            domains: self.hosts,
+            drift_ppm: 100,
+            network_latency: 50 * MICROSECOND,
+            etcd_latency: 400 * MICROSECOND,
+            array_latency: self.array_latency_ms * MILLISECOND,
+            array_op_time: SECOND / self.array_iops,
+            hint_percent: 100,
+            through_wire: false,
+        }
+    }
+}
+
+impl Run<'_> {
+    fn new(burst: &Burst) -> Run<'_> {
+        let mut cluster = Cluster::new(burst.setup(), Dice::new(burst.seed), None);
+        cluster.array.is_steady = !burst.jitter;
+        while cluster.run_until(SECOND).is_some() {}
+        let (disks, write_times, read_times) = Default::default();
+        let mut run = Run { burst, cluster, steps: Queue::new(), disks, write_times, read_times, ops_before: None };
+        let places = (0..3).flat_map(|round| (0..burst.hosts).filter(move |machine| machine % 3 >= round));
+        places.cycle().take(burst.writers).chain(0..burst.hosts).for_each(|machine| run.add_disk(machine));
+        for disk in (0..burst.writers).flat_map(|disk| (0..WRITES_IN_FLIGHT).map(move |_| disk)) {
+            run.steps.push(SECOND + run.cluster.dice.below(SECOND), Step::Write { disk });
+        }
+        run.steps.push(SECOND, Step::Read);
+        run.steps.push(SECOND + burst.seconds * SECOND / 2, Step::Halfway);
+        run.steps.push(SECOND + burst.seconds * SECOND, Step::End);
+        run
+    }
+
+    fn add_disk(&mut self, machine: usize) {
+        let (id, volume) = (DiskId(self.disks.len() as u64), format!("desktop-{}", self.disks.len()));
+        self.cluster.array.create(volume.as_str().into(), DISK_BYTES, Default::default());
+        self.cluster.etcd.put(Record::new(id, volume.into(), DISK_BYTES, None));
+        let host = self.cluster.machines[machine].incarnation().expect("no host fails");
+        let connection = self.cluster.connect(host, Export::Disk(self.cluster.etcd.get(id)));
+        self.disks.push(Disk { host, connection, requests: 0, writes_measured: 0 });
+    }
+
+    fn write(&mut self, disk: usize) {
+        let data = self.cluster.dice.any().to_le_bytes().repeat(BLOCK_BYTES / 8).into();
+        self.send(disk, |offset| Request::Write { offset, data });
+    }
+
+    fn read(&mut self) {
+        let disk = self.burst.writers + self.cluster.dice.index(self.burst.hosts);
+        self.send(disk, |offset| Request::Read { offset, length: BLOCK_BYTES as u32 });
+        let gap = self.cluster.dice.below(2 * READ_SHARE * SECOND / self.burst.array_iops);
+        self.steps.push(self.cluster.now + gap, Step::Read);
+    }
+
+    /// Each request is for a new block, too far from the others to share an op. Its cookie is the time.
+    fn send(&mut self, disk: usize, request: impl FnOnce(u64) -> Request) {
+        let Disk { host, connection, requests, .. } = &mut self.disks[disk];
+        *requests += 1;
+        let id = RequestId { connection: *connection, cookie: self.cluster.now };
+        self.cluster.tell(*host, Input::Request { id, request: request(*requests * 32 * BLOCK_BYTES as u64) });
+    }
+
+    fn handle_reply(&mut self, id: RequestId, reply: &Reply) -> Result<(), String> {
+        let (now, is_measured) = (self.cluster.now, self.ops_before.is_some());
+        match reply {
+            Reply::Failed => return Err("a request failed".into()),
+            Reply::Blocks(_) => self.read_times.extend(is_measured.then_some(now - id.cookie)),
+            Reply::Written => {
+                let disk = self.disks.partition_point(|disk| disk.connection < id.connection);
+                self.write_times.extend(is_measured.then_some(now - id.cookie));
+                self.disks[disk].writes_measured += u64::from(is_measured);
+                let period = WRITES_IN_FLIGHT * self.burst.writers as u64 * SECOND / (OVERLOAD * self.burst.array_iops);
+                self.steps.push(now.max(id.cookie + period), Step::Write { disk });
+            }
+        }
+        Ok(())
+    }
+
+    fn array_ops(&self) -> u64 {
+        self.cluster.machines.iter().map(|machine| machine.traffic.array_ops).sum()
+    }
+
+    fn figures(mut self) -> Figures {
+        let ops = self.array_ops() - self.ops_before.unwrap_or(0);
+        let shares = || self.disks[..self.burst.writers].iter().map(|disk| disk.writes_measured as f64);
+        let squares: f64 = shares().map(|share| share * share).sum();
+        let seconds = |nanos: Nanos| nanos as f64 / SECOND as f64;
+        self.read_times.sort();
+        Figures {
+            array_busy: 2.0 * ops as f64 / (self.burst.seconds * self.burst.array_iops) as f64,
+            fairness: shares().sum::<f64>().powi(2) / (self.burst.writers as f64 * squares),
+            mean_write_seconds: seconds(self.write_times.iter().sum()) / self.write_times.len() as f64,
+            longest_write_seconds: self.write_times.iter().max().map_or(f64::NAN, |time| seconds(*time)),
+            read_p99_ms: self.read_times.get(self.read_times.len() * 99 / 100).map_or(f64::NAN, |t| 1e3 * seconds(*t)),
+        }
+    }
+}

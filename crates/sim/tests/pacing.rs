@@ -1,0 +1,28 @@
+//! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
+
+use blockpool_sim::burst::{Burst, Figures};
+use clap::Parser;
+
+fn burst(options: &str) -> Figures {
+    Burst::parse_from(format!("burst {options}").split(' ')).measure().unwrap()
+}
+
+#[test]
+fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_reads() {
+    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+        let figures = burst(options);
+        assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
+    }
+}
+
+#[test]
+fn pacing_converges_with_more_hosts_than_the_array_has_room_for_requests() {
+    let figures = burst("--hosts 120 --memory-mib 16 --writers 1000 --array-iops 5000 --seconds 30");
+    assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 25.0, "{figures:?}");
+}
+
+#[test]
+fn an_arrays_own_jitter_is_not_taken_for_a_queue() {
+    let figures = burst("--hosts 3 --writers 1 --jitter --array-latency-ms 15 --seconds 20");
+    assert!(figures.array_busy > 0.7, "{figures:?}");
+}
