@@ -50,6 +50,9 @@ impl<'a> Episode<'a> {
             let names: Vec<String> = victims.iter().map(Node::to_string).collect();
             rig.recorder.note(format!("{fault:?} {}", names.join(" ")));
             faults.push(fault);
+            if fault == Fault::TerminateAll {
+                break;
+            }
         }
         sleep(episode.hold());
         episode.undo()?;
@@ -78,6 +81,7 @@ impl<'a> Episode<'a> {
                 hosts.retain(|other| *other != host);
                 [host].into_iter().chain(hosts).take(self.crashes_left).collect()
             }
+            Fault::TerminateAll => self.rig.hosts().into_iter().filter(|host| self.is_up(*host)).collect(),
             Fault::PauseOthers | Fault::CutFromPeers => self.all_but_too_few(host),
             Fault::PauseEtcd | Fault::RestartEtcd => self.some_of_etcd(),
             Fault::PauseArray | Fault::RestartArray => vec![Node::Array],
@@ -88,7 +92,7 @@ impl<'a> Episode<'a> {
             Fault::KillAndRestart => self.kill(&victims).and_then(|()| self.start(host))?,
             Fault::RestartArray if self.random.one_in(2) => self.kill(&victims)?,
             Fault::RestartArray => self.kill(&victims).and_then(|()| self.start(Node::Array))?,
-            Fault::Terminate => self.terminate(host)?,
+            Fault::Terminate | Fault::TerminateAll => victims.iter().try_for_each(|host| self.terminate(*host))?,
             Fault::Evacuate => self.evacuate(host)?,
             Fault::Pause | Fault::PauseEtcd | Fault::PauseArray => victims.iter().for_each(|node| lab.pause(*node)),
             Fault::PauseOthers => victims.iter().for_each(|node| lab.pause(*node)),
@@ -196,7 +200,7 @@ impl<'a> Episode<'a> {
         self.cut(&side, &rest).map(|()| side)
     }
 
-    /// Undoes everything but the absence of hosts, which the cluster must get over by itself.
+    /// Undoes everything but the absence of some hosts, which the cluster must get over by itself.
     fn undo(&mut self) -> Result<()> {
         let lab = self.rig.lab;
         for (host, since) in self.starved.drain(..) {
@@ -216,6 +220,9 @@ impl<'a> Episode<'a> {
             ensure!(is_clean, "{host} did not leave cleanly");
             self.starting.retain(|other| *other != host);
             self.down.push(host);
+        }
+        if self.down.len() == lab.spec().hosts {
+            self.down.clone().into_iter().try_for_each(|host| self.start(host))?;
         }
         self.starting.drain(..).try_for_each(|node| lab.wait_until_serving(node))
     }

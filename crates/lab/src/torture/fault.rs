@@ -15,6 +15,8 @@ pub enum Fault {
     /// A disk's owner and its peers, as many as N allows, at the same moment.
     KillCopies,
     Terminate,
+    /// Every host at once, with no drain before.
+    TerminateAll,
     /// `blockpool evacuate`, and a kill the moment that it returns.
     Evacuate,
     Pause,
@@ -41,11 +43,12 @@ pub enum Fault {
     LateArrayWrite,
 }
 
-const WEIGHTS: [(Fault, u64); 17] = [
+const WEIGHTS: [(Fault, u64); 18] = [
     (Fault::Kill, 4),
     (Fault::KillAndRestart, 4),
     (Fault::KillCopies, 2),
     (Fault::Terminate, 3),
+    (Fault::TerminateAll, 1),
     (Fault::Evacuate, 1),
     (Fault::Pause, 5),
     (Fault::PauseOthers, 1),

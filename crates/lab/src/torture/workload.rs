@@ -2,8 +2,9 @@
 
 use super::Draw;
 use super::history::{Action, Export};
-use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
+use super::stamp::{SECTOR_BYTES, SECTORS_PER_BLOCK as BLOCK, Stamp};
 use blockpool_block::Random;
+use blockpool_nbd::MAX_PAYLOAD_BYTES;
 
 /// A few places of this many sectors take most requests, so that versions of a block follow each other closely.
 pub const SPOT_SECTORS: u32 = 128;
@@ -121,6 +122,7 @@ impl Workload {
 
     fn length(&mut self) -> u32 {
         match self.random.below(2000) {
+            0 if self.random.one_in(10) => 1 + self.below(MAX_PAYLOAD_BYTES / SECTOR_BYTES as u32),
             0 => 1 + self.below(8192),
             1..10 => 1 + self.below(1024),
             10..200 => BLOCK * (2 + self.below(15)),
