@@ -212,6 +212,7 @@ impl<'a> Episode<'a> {
         }
         lab.nodes().into_iter().for_each(|node| lab.resume(node));
         others(self.down.clone(), &self.rig.hosts()).into_iter().try_for_each(|service| self.start(service))?;
+        self.fence_the_dead()?;
         for host in std::mem::take(&mut self.leaving) {
             let status = lab.wait_for_exit(host)?;
             // One that was still starting held nothing, and may not have been listening for the signal yet.
@@ -227,21 +228,32 @@ impl<'a> Episode<'a> {
         self.starting.drain(..).try_for_each(|node| lab.wait_until_serving(node))
     }
 
+    /// With files and no fence agent it takes the operator's word, which is refused while the host still seems to run.
+    fn fence_the_dead(&self) -> Result<()> {
+        let rig = self.rig;
+        let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
+        if rig.lab.spec().backend == Backend::Files { self.down.iter().try_for_each(fence) } else { Ok(()) }
+    }
+
+    /// The data must be made safe without the hosts that are down. Writes need them only if fewer than N + 1 are left.
     fn await_recovery(&mut self, guests: &[Guest]) -> Result<()> {
         let (rig, undone) = (self.rig, self.rig.recorder.now());
-        if rig.lab.spec().backend == Backend::Files {
-            // With no fence agent, it takes the operator's word, which is refused while the host still seems to run.
-            let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
-            self.down.iter().try_for_each(fence)?;
-        }
-        let recovery =
-            rig.await_copies(&self.down).and_then(|()| rig.await_guests(guests, undone, Guest::working_since));
+        let recovery = rig.await_copies(&self.down).and_then(|()| {
+            if rig.lab.spec().hosts - self.down.len() <= rig.lab.spec().replicas {
+                self.bring_back()?;
+            }
+            rig.await_guests(guests, undone, Guest::working_since)
+        });
         others(rig.hosts(), &self.down).into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
         recovery?;
         rig.expect(Promise::Recovers, true, String::new);
         rig.recorder.note("recovered");
-        self.down.iter().try_for_each(|host| rig.lab.start(*host))?;
-        self.down.iter().try_for_each(|host| rig.lab.wait_until_serving(*host))
+        self.bring_back()
+    }
+
+    fn bring_back(&mut self) -> Result<()> {
+        self.down.iter().try_for_each(|host| self.rig.lab.start(*host))?;
+        self.down.drain(..).try_for_each(|host| self.rig.lab.wait_until_serving(host))
     }
 }
 

@@ -52,7 +52,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         ..ArraySpec::default()
     };
     let spec = LabSpec {
-        // An episode may take three hosts away, and writes need N + 1.
+        // Three hosts may go, and leave the N + 1 that writes need.
         hosts: plan.replicas + 4,
         memory_bytes: MEMORY_BYTES,
         replicas: plan.replicas,
