@@ -52,7 +52,7 @@ pub(crate) struct Read {
     pub range: BlockRange,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reader {
     Client(RequestId),
     Host {
@@ -165,8 +165,13 @@ impl Disk {
             return Some(Forwarded::NotOwner);
         } else if self.writes.clients() == 0 && !record.is_recovering() {
             return Some(Forwarded::NoClient);
-        } else if self.reads.len() < MOST_WAITING_READS {
-            self.reads.push_back((Read { reader: Reader::Host { host, tag }, range }, None));
+        }
+        // A read is sent again whenever it is slow, and doing it again would make a slow array slower still.
+        let reader = Reader::Host { host, tag };
+        let is_repeat = self.reads.iter().any(|(read, _)| read.reader == reader)
+            || self.owner().is_some_and(|owner| owner.is_reading_for(reader));
+        if !is_repeat && self.reads.len() < MOST_WAITING_READS {
+            self.reads.push_back((Read { reader, range }, None));
         }
         None
     }

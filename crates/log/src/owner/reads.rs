@@ -74,6 +74,10 @@ impl Owner {
         in_image && !self.maps.diverged.contains(addr)
     }
 
+    pub fn is_reading_for(&self, reader: Reader) -> bool {
+        self.reads.open.values().any(|open| open.read.reader == reader)
+    }
+
     /// Returns a number for the read.
     pub fn read(&mut self, cx: &mut Context, record: &Record, read: Read) -> u64 {
         let (id, disk, range) = (cx.calls.serial(), self.disk, read.range.clone());
