@@ -2,6 +2,7 @@
 
 use crate::Stats;
 use crate::calls::Calls;
+use crate::entries::FULL_ENTRY_BYTES;
 use crate::idle_latency::IdleLatency;
 use crate::limits::Limits;
 use crate::pacer::Pacer;
@@ -10,7 +11,7 @@ use crate::session::Session;
 use crate::split::Split;
 use crate::tally::{Size, Tally};
 use crate::throttle::Throttle;
-use blockpool_block::{DiskId, Incarnation, Random, Store, Time};
+use blockpool_block::{Block, DiskId, Incarnation, Random, Store, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -87,6 +88,13 @@ impl Context {
     /// What all logs take.
     pub fn log_bytes(&self) -> usize {
         self.store.pinned_bytes() + self.overhead_bytes()
+    }
+
+    /// Whether the logs can take these blocks too. Those that are pinned already cost next to nothing.
+    pub fn fits<'a>(&self, blocks: impl Iterator<Item = &'a Block> + Clone) -> bool {
+        let room = self.limits.ceiling_bytes.saturating_sub(self.log_bytes()) / FULL_ENTRY_BYTES;
+        let is_new = |block: &&Block| !block.is_zero() && !self.store.is_pinned(&block.fingerprint());
+        blocks.clone().count() <= room || blocks.filter(is_new).count() <= room
     }
 
     pub fn has_reserve(&self) -> bool {

@@ -2,7 +2,6 @@
 
 use crate::calls::{Caller, DestageOp};
 use crate::disk::{Disk, Role};
-use crate::entries::FULL_ENTRY_BYTES;
 use crate::message::{Forwarded, Outcome, Page, SealReply};
 use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
 use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, SessionId};
@@ -85,7 +84,7 @@ impl Log {
                 let reply = self.holder.seal(&self.cx, disk, epoch, source, cursor);
                 self.cx.calls.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
             }
-            Message::Sealed { reply: SealReply::Page(page), .. } if self.must_wait_for_room(&page) => {}
+            Message::Sealed { disk, reply: SealReply::Page(ref page), .. } if !self.has_room_for(disk, page) => {}
             Message::Sealed { disk, epoch, source, cursor, reply } => {
                 if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
                     && takeover.epoch == epoch
@@ -110,13 +109,17 @@ impl Log {
         }
     }
 
-    /// A page that doesn't fit is asked for again, for as long as destage can make room. With nothing to destage it is
-    /// taken anyway, or hosts that hold each other's logs could wait for ever.
-    fn must_wait_for_room(&self, page: &Page) -> bool {
+    /// A page that doesn't fit is asked for again, for as long as destage can make room. With nothing to destage, one
+    /// log at a time may go over the limit, or hosts that hold each other's logs could wait for ever.
+    fn has_room_for(&mut self, disk: DiskId, page: &Page) -> bool {
+        let Some(Disk { role: Role::Recovering(takeover), .. }) = self.disks.get(&disk) else { return true };
+        if self.cx.fits(page.entries.iter().map(|(.., block)| block)) {
+            return true;
+        }
         let can_destage = self.disks.values().filter_map(Disk::owner).any(|owner| owner.dirty_bytes() > 0);
-        let is_new = |block: &Block| !block.is_zero() && !self.cx.store.is_pinned(&block.fingerprint());
-        let new_bytes = page.entries.iter().filter(|(.., block)| is_new(block)).count() * FULL_ENTRY_BYTES;
-        can_destage && new_bytes > 0 && self.cx.log_bytes() + new_bytes > self.cx.limits.takeover_bytes
+        let others_fit = self.cx.log_bytes() <= self.cx.store.capacity_bytes() + takeover.gathered_bytes();
+        self.cx.stats.overdrafts += u64::from(!can_destage && others_fit);
+        !can_destage && others_fit
     }
 
     fn credit_granted(&mut self, peer: Incarnation, credit: u64) {

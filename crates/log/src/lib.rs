@@ -140,12 +140,8 @@ impl Log {
         }
     }
 
-    /// Every record passes through here, wherever it came from. An old one must not bring back an old ownership to a
-    /// disk that was forgotten and opened again.
+    /// Every record passes through here, wherever it came from.
     fn observe(&mut self, known: &Revised) {
-        if self.holder.has_seen_later(known) {
-            return;
-        }
         let stopped = self.touch(known.record.id).and_then(|(disk, cx)| disk.observe(cx, known));
         self.holder.observe(&mut self.cx, known, stopped);
     }

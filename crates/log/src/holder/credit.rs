@@ -33,7 +33,8 @@ impl Accounts {
     /// enough for the reserve to cover.
     pub fn credit(&mut self, cx: &Context, owner: Incarnation, spent: u64) -> u64 {
         let limit = cx.limits.mirrored_bytes;
-        let free = limit.saturating_sub(cx.memory_of(cx.mirrored));
+        let reserve = cx.limits.recovery_bytes.saturating_sub(cx.log_bytes());
+        let free = limit.saturating_sub(cx.memory_of(cx.mirrored)).min(reserve);
         let account = self.0.entry(owner).or_default();
         (account.spent, account.heard) = (account.spent.max(spent), cx.now);
         // Others' logs may be stuck here for long (R8), so an owner with nothing here can always send one piece.

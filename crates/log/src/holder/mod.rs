@@ -71,10 +71,6 @@ impl Held {
 }
 
 impl Holder {
-    pub fn has_seen_later(&self, known: &Revised) -> bool {
-        self.seen.get(&known.record.id).is_some_and(|seen| seen.revision > known.revision)
-    }
-
     /// Refuses older epochs from now on, and lets go of what the record no longer names. `stopped` is this host's own
     /// log, if this very record ended its ownership.
     pub fn observe(&mut self, cx: &mut Context, Revised { revision, record }: &Revised, stopped: Option<Stopped>) {
@@ -217,16 +213,18 @@ impl Holder {
 }
 
 fn append(cx: &Context, log: &mut Entries, entries: Vec<(BlockAddr, Version, Content)>) -> Outcome {
-    let mut outcome = Outcome::Held;
-    for (addr, version, content) in entries {
-        let block = match content {
-            Content::Whole(block) => Some(block),
-            Content::Known(fingerprint) => cx.store.peek(&fingerprint),
-        };
-        match block {
-            Some(block) => log.insert(Entry { addr, version, block: cx.store.pin(block) }),
-            None => outcome = Outcome::SendWhole,
-        }
+    let sent = entries.len();
+    let find = |(addr, version, content)| match content {
+        Content::Whole(block) => Some((addr, version, block)),
+        Content::Known(fingerprint) => Some((addr, version, cx.store.peek(&fingerprint)?)),
+    };
+    let found: Vec<_> = entries.into_iter().filter_map(find).collect();
+    if !cx.fits(found.iter().map(|(.., block)| block)) {
+        return Outcome::NoRoom;
     }
+    let outcome = if found.len() == sent { Outcome::Held } else { Outcome::SendWhole };
+    found
+        .into_iter()
+        .for_each(|(addr, version, block)| log.insert(Entry { addr, version, block: cx.store.pin(block) }));
     outcome
 }

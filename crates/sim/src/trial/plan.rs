@@ -42,7 +42,7 @@ impl Plan {
         let faults_end = dice.span(2 * SECOND, 40 * SECOND);
         // A few seeds have logs and reads too long for one message.
         let extent_blocks = if dice.percent(1) { 300 } else { dice.pick(&[1, 2, 4, 4, 12, 40]) };
-        Plan {
+        let plan = Plan {
             setup: choose_setup(dice),
             weather: choose_weather(dice),
             faults,
@@ -60,7 +60,15 @@ impl Plan {
             burst_gap: faults_end / dice.pick(&[6, 20, 40]),
             guest_patience: dice.pick(&[SECOND / 4, SECOND, 3 * SECOND, faults_end]),
             longest_fault: dice.pick(&[SECOND, 4 * SECOND, LONGEST_FAULT]),
-        }
+        };
+        if dice.percent(4) { plan.overloaded(dice) } else { plan }
+    }
+
+    /// Writers far outrun the array, so that even the reserves for recovery fill up.
+    fn overloaded(self, dice: &mut Dice) -> Plan {
+        let setup = Setup { memory_bytes: 256 << 10, array_op_time: dice.pick(&[5, 40]) * MILLISECOND, ..self.setup };
+        let (extent_blocks, longest_request_blocks) = (16, 16);
+        Plan { setup, disks: 6, extent_blocks, longest_request_blocks, write_percent: 85, queue_depth: 4, ..self }
     }
 }
 
