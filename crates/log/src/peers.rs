@@ -131,11 +131,28 @@ impl Peers {
         }
     }
 
+    fn usable(&self, now: Time) -> impl Iterator<Item = Incarnation> {
+        let has_room = move |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
+        self.ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room)
+    }
+
+    /// N of these hosts, if they would do as peers for a while, although they may not be in the fixed set.
+    pub fn choose_among(&self, now: Time, hosts: &[Incarnation]) -> Option<Vec<Incarnation>> {
+        let fits = |host: &Incarnation| hosts.contains(host) && !self.is_down(now, *host);
+        let chosen: Vec<_> = self.usable(now).filter(fits).take(self.replicas).collect();
+        (chosen.len() == self.replicas && !self.are_too_near(now, &chosen)).then_some(chosen)
+    }
+
+    /// Whether more of these share our failure domain than need to, as after a time when no other domain answered.
+    pub fn are_too_near(&self, now: Time, peers: &[Incarnation]) -> bool {
+        let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
+        let far = peers.iter().filter(|peer| is_far(peer)).count();
+        far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
+    }
+
     /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible.
     pub fn choose(&mut self, now: Time) -> Option<Vec<Incarnation>> {
-        let has_room = |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
-        let usable = self.ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room);
-        let mut set: Vec<Incarnation> = usable.take(self.replicas + SPARES).collect();
+        let mut set: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
         if set.len() < self.replicas {
             return None;
         }
@@ -195,5 +212,8 @@ mod tests {
         assert!((0..4).all(|_| peers.choose(Time::default()) == Some(vec![members[2].id])));
         (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
         assert_eq!(peers.choose(Time::default()), Some(vec![members[1].id]));
+        assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
+        peers.heartbeat_answered(members[2].id, Time::default());
+        assert!(peers.are_too_near(Time::default(), &[members[1].id]));
     }
 }

@@ -18,7 +18,7 @@ use crate::entries::Entries;
 use crate::holder::Stopped;
 use crate::map::{Maps, OwnMap};
 use crate::tally::Charge;
-use crate::{DiskStatus, Epoch, Record, Revision, Throttled, Version};
+use crate::{DiskStatus, Epoch, Record, Revision, SegmentId, Throttled, Version};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Map, Time};
 use commit::{Base, Numbered};
 use destage::Destage;
@@ -62,6 +62,8 @@ pub(crate) struct Owner {
     lacks_peers: bool,
     /// Hosts that held this log when we took it over, and so can be sent fingerprints instead of blocks.
     earlier_holders: Vec<Incarnation>,
+    /// A segment whose peers were chosen for being among those.
+    borrowed: Option<SegmentId>,
     used_at: Time,
     ask_adoption_at: Time,
 }
@@ -102,6 +104,7 @@ impl Owner {
             last_stamp: None,
             lacks_peers: false,
             earlier_holders: peers.chain(record.writer.map(|writer| writer.host)).collect(),
+            borrowed: None,
             used_at: cx.now,
             ask_adoption_at: cx.now,
         };

@@ -17,6 +17,8 @@ use std::time::Duration;
 const COPIES_IN_FLIGHT: usize = 8;
 /// Tools connect several times in a row, and each should not cost a new segment.
 const LINGER: Duration = Duration::from_millis(500);
+/// A longer log is first mirrored on hosts that hold it already, and copied to this host's own peers while it serves.
+const BORROW_PIECES: usize = 4;
 const ADOPTION_RETRY: Duration = Duration::from_millis(500);
 
 impl Owner {
@@ -83,10 +85,15 @@ impl Owner {
     }
 
     fn new_segment(&mut self, cx: &mut Context, view: &View) -> Option<Segment> {
-        let peers = cx.peers.choose(cx.now)?;
+        let may_borrow =
+            view.record().is_recovering() && self.log.size().bytes() > BORROW_PIECES * cx.limits.piece_bytes;
+        let borrowed = may_borrow.then(|| cx.peers.choose_among(cx.now, &self.earlier_holders)).flatten();
+        let is_borrowed = borrowed.is_some();
+        let peers = borrowed.or_else(|| cx.peers.choose(cx.now))?;
         self.segments_proposed += 1;
         self.last_stamp = Some(view.known().revision);
         let id = SegmentId { epoch: self.epoch, index: self.segments_proposed };
+        self.borrowed = is_borrowed.then_some(id).or(self.borrowed);
         Some(Segment { id, stamp: view.known().revision, peers })
     }
 
@@ -143,8 +150,8 @@ impl Owner {
     fn mend_segments(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
         let is_failing = self.stream_is_failing(cx);
         let is_unused = demand.clients == 0 && (cx.leaving || cx.now.since(self.used_at) >= LINGER);
-        let has_lapsed_peer = self.peers().iter().any(|peer| !cx.peers.is_member(*peer));
-        let wants_segment = if self.stream.is_some() { is_failing || has_lapsed_peer } else { demand.clients > 0 };
+        let wants_segment =
+            if self.stream.is_some() { is_failing || self.could_do_better(cx) } else { demand.clients > 0 };
         let wants_clean = self.stream.is_some() && is_unused && self.is_empty(cx);
         self.seek_candidate(cx, view, wants_segment && !wants_clean);
         self.lacks_peers = self.candidate.is_none() && (is_failing || self.stream.is_none());
@@ -174,6 +181,20 @@ impl Owner {
         } else if cx.leaving {
             self.ask_adoption(cx, view);
         }
+    }
+
+    /// Whether the peers work, but should be replaced if others can be had. Looked into once a tick.
+    fn could_do_better(&mut self, cx: &Context) -> bool {
+        let Some(stream) = &mut self.stream else { return false };
+        if cx.now >= stream.review_at {
+            let is_borrowed =
+                |peer| self.borrowed == Some(stream.segment.id) && !cx.peers.watched().any(|it| it == peer);
+            let peers = &stream.segment.peers;
+            stream.is_second_best = peers.iter().any(|peer| !cx.peers.is_member(*peer) || is_borrowed(*peer))
+                || cx.peers.are_too_near(cx.now, peers);
+            stream.review_at = cx.now + TICK;
+        }
+        stream.is_second_best
     }
 
     fn seek_candidate(&mut self, cx: &mut Context, view: &View, is_wanted: bool) {

@@ -17,6 +17,9 @@ pub(super) struct Stream {
     /// A peer had no room for the copy.
     pub is_full: bool,
     pub resend_at: Time,
+    /// Better peers may be had, as of the last review.
+    pub is_second_best: bool,
+    pub review_at: Time,
 }
 
 /// Entries that are sent, and acknowledged, together.
@@ -44,7 +47,16 @@ impl Stream {
         cx.peers.beat_wanted = true;
         let leases_until = vec![Time::default(); segment.peers.len()];
         let to_copy = Some((Version::default(), committed));
-        Stream { segment, leases_until, to_copy, copies: Vec::new(), is_full: false, resend_at: cx.now }
+        Stream {
+            segment,
+            leases_until,
+            to_copy,
+            copies: Vec::new(),
+            is_full: false,
+            resend_at: cx.now,
+            is_second_best: false,
+            review_at: cx.now,
+        }
     }
 
     pub fn has_lease(&self, now: Time) -> bool {
