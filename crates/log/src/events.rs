@@ -80,9 +80,7 @@ impl Log {
             }
             Message::Seal { record, source, cursor } => {
                 self.observe(&record);
-                let (disk, epoch) = (record.record.id, record.record.epoch);
-                let reply = self.holder.seal(&self.cx, disk, epoch, source, cursor);
-                self.cx.calls.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
+                self.holder.handle_seal(&mut self.cx, from, &record.record, source, cursor);
             }
             Message::Sealed { disk, reply: SealReply::Page(ref page), .. } if !self.has_room_for(disk, page) => {}
             Message::Sealed { disk, epoch, source, cursor, reply } => {

@@ -37,7 +37,7 @@ pub enum Message {
         refused: Vec<DiskId>,
     },
 
-    /// New owner to peer or writer: step 2 of a takeover, one page at a time. `record` is as step 1 left it.
+    /// New owner to peer or writer: step 2 of a takeover, a few pages at a time. `record` is as step 1 left it.
     Seal {
         record: Box<Revised>,
         source: Source,
@@ -127,6 +127,8 @@ pub struct Page {
     pub fingerprints: Vec<(BlockAddr, Fingerprint)>,
     /// None on the last page.
     pub next: Option<Cursor>,
+    /// That page is on its way without being asked for.
+    pub next_follows: bool,
     /// The sender has no array write to this disk in flight or of unknown outcome.
     pub quiet: bool,
 }

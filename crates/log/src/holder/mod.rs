@@ -9,7 +9,7 @@ use crate::entries::{Entries, Entry};
 use crate::limits::LEASE_GIVEN;
 use crate::map::Maps;
 use crate::message::{Content, Cursor, Outcome, SealReply, SegmentHead, Source};
-use crate::{Epoch, EtcdOp, Message, Revised, Revision, SegmentId, Version};
+use crate::{Epoch, EtcdOp, Message, Record, Revised, Revision, SegmentId, Version};
 use blockpool_block::{BlockAddr, DiskId, Incarnation, Map, Time};
 use credit::Accounts;
 use std::collections::BTreeMap;
@@ -21,6 +21,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// all its other disks.
 const QUIET_WAIT: Duration = Duration::from_millis(500);
 const QUIET_POLL: Duration = Duration::from_millis(3);
+/// Several, so that this host encrypts one while the other hashes the one before.
+const PAGES_PER_SEAL: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Holder {
@@ -156,7 +158,28 @@ impl Holder {
     }
 
     /// Step 2 of a takeover. The seal's record has been observed, so the log can no longer change.
-    pub fn seal(&self, cx: &Context, disk: DiskId, epoch: Epoch, source: Source, cursor: Cursor) -> SealReply {
+    pub fn handle_seal(
+        &self,
+        cx: &mut Context,
+        from: Incarnation,
+        record: &Record,
+        source: Source,
+        mut cursor: Cursor,
+    ) {
+        let (disk, epoch) = (record.id, record.epoch);
+        for pages_left in (0..PAGES_PER_SEAL).rev() {
+            let (mut reply, mut next) = (self.seal(cx, disk, epoch, source, cursor), None);
+            if let SealReply::Page(page) = &mut reply {
+                next = page.next.filter(|_| pages_left > 0);
+                page.next_follows = next.is_some();
+            }
+            cx.calls.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
+            let Some(next) = next else { return };
+            cursor = next;
+        }
+    }
+
+    fn seal(&self, cx: &Context, disk: DiskId, epoch: Epoch, source: Source, cursor: Cursor) -> SealReply {
         let Some(seen) = self.seen.get(&disk).filter(|seen| seen.record.epoch == epoch) else {
             return SealReply::Refused;
         };

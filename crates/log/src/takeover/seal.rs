@@ -116,7 +116,7 @@ impl Sealing {
             // No earlier owner can have such a watermark, and it would hide our own writes.
             SealReply::Page(page) if page.watermark.epoch >= self.record.record.epoch => {}
             SealReply::Page(page) => {
-                (asked.cursor, asked.ask_at) = (page.next, cx.now);
+                (asked.cursor, asked.ask_at) = (page.next, if page.next_follows { cx.now + RESEND } else { cx.now });
                 if source == Source::Writer && page.next.is_none() && page.quiet {
                     self.quiet_writer = Some(host);
                 }
