@@ -150,8 +150,8 @@ impl Log {
                 }
             }
             Caller::Read(disk) => {
-                if let Some((Disk { role: Role::Owner(owner), .. }, cx)) = self.touch(disk) {
-                    owner.handle_array_read(cx, tag, result);
+                if let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk) {
+                    owner.handle_array_read(cx, view.record(), tag, result);
                 }
             }
             Caller::Destage { disk, session, kind } => self.handle_destaged(disk, session, kind, tag, result),

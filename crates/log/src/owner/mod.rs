@@ -7,6 +7,7 @@ mod extents;
 mod reads;
 mod segments;
 mod stream;
+mod windows;
 
 pub(crate) use destage::Urgency;
 pub use extents::ImageCache;

@@ -1,6 +1,7 @@
 //! Gathers a read's blocks: from the log, else by the disk's own map, else by its image's, else from the array.
 
 use super::Owner;
+use super::windows::{Span, Windows};
 use crate::calls::{Caller, Output};
 use crate::context::Context;
 use crate::disk::{Read, Reader};
@@ -13,6 +14,7 @@ pub(super) struct Reads {
     /// By tag.
     in_pool: Map<u64, PoolPart>,
     in_array: Vec<ArrayPart>,
+    windows: Windows,
 }
 
 struct Open {
@@ -35,15 +37,15 @@ enum Wanted {
 struct ArrayPart {
     tag: u64,
     read: u64,
-    range: BlockRange,
+    span: Span,
     /// Dirty at some time since the read began, so what it returns must not enter the map (R11).
     spoiled: Vec<bool>,
 }
 
 impl Reads {
     pub fn spoil(&mut self, addr: BlockAddr) {
-        for part in self.in_array.iter_mut().filter(|part| part.range.contains(&addr)) {
-            part.spoiled[(addr - part.range.start) as usize] = true;
+        for part in self.in_array.iter_mut().filter(|part| part.span.range.contains(&addr)) {
+            part.spoiled[(addr - part.span.range.start) as usize] = true;
         }
     }
 
@@ -96,7 +98,8 @@ impl Owner {
                 extend_runs(&mut array_runs, addr);
             }
         }
-        open.parts = usize::from(!own.is_empty()) + image_runs.len() + array_runs.len();
+        let spans = self.reads.windows.cover(array_runs, record.blocks());
+        open.parts = usize::from(!own.is_empty()) + image_runs.len() + spans.len();
         if !own.is_empty() {
             let tag = cx.calls.call(Caller::Read(disk), |tag| Output::Fetch { tag, fingerprints });
             self.reads.in_pool.insert(tag, PoolPart { read: id, wanted: Wanted::Own(own) });
@@ -106,15 +109,15 @@ impl Owner {
             let tag = cx.calls.call(Caller::Read(disk), |tag| Output::ReadImage { tag, disk, image, range });
             self.reads.in_pool.insert(tag, PoolPart { read: id, wanted });
         }
-        array_runs.into_iter().for_each(|range| self.read_array(cx, record, id, range));
+        spans.into_iter().for_each(|span| self.read_array(cx, record, id, span));
         self.answer_if_whole(cx, id, open);
         id
     }
 
-    fn read_array(&mut self, cx: &mut Context, record: &Record, read: u64, range: BlockRange) {
-        let op = ArrayOp::Read { volume: record.volume.clone(), range: range.clone() };
-        let spoiled = range.clone().map(|addr| self.log.get(addr).is_some()).collect();
-        self.reads.in_array.push(ArrayPart { tag: cx.calls.array(Caller::Read(self.disk), op), read, range, spoiled });
+    fn read_array(&mut self, cx: &mut Context, record: &Record, read: u64, span: Span) {
+        let op = ArrayOp::Read { volume: record.volume.clone(), range: span.range.clone() };
+        let spoiled = span.range.clone().map(|addr| self.log.get(addr).is_some()).collect();
+        self.reads.in_array.push(ArrayPart { tag: cx.calls.array(Caller::Read(self.disk), op), read, span, spoiled });
     }
 
     /// What the pool doesn't have is read from the disk's volume, which was up to date when the read began.
@@ -126,29 +129,43 @@ impl Owner {
             Some(block) => open.set(addr, block),
             None => extend_runs(&mut missed, addr),
         };
+        let is_own = matches!(wanted, Wanted::Own(_));
         match wanted {
             Wanted::Image(range) => range.for_each(take),
             Wanted::Own(addrs) => addrs.into_iter().for_each(take),
         }
-        open.parts = open.parts + missed.len() - 1;
-        missed.into_iter().for_each(|range| self.read_array(cx, record, read, range));
+        if is_own && missed.is_empty() {
+            self.reads.windows.hit();
+        }
+        let spans = self.reads.windows.cover(missed, record.blocks());
+        open.parts = open.parts + spans.len() - 1;
+        spans.into_iter().for_each(|span| self.read_array(cx, record, read, span));
         self.answer_if_whole(cx, read, open);
     }
 
-    pub fn handle_array_read(&mut self, cx: &mut Context, tag: u64, result: ArrayResult) {
+    pub fn handle_array_read(&mut self, cx: &mut Context, record: &Record, tag: u64, result: ArrayResult) {
         let Some(index) = self.reads.in_array.iter().position(|part| part.tag == tag) else { return };
-        let ArrayPart { read, range, spoiled, .. } = self.reads.in_array.swap_remove(index);
+        let ArrayPart { read, span, spoiled, .. } = self.reads.in_array.swap_remove(index);
         let Some(mut open) = self.reads.open.remove(&read) else { return };
         match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == spoiled.len() => {
-                cx.stats.blocks_from_array += blocks.len() as u64;
-                for ((addr, block), spoiled) in range.zip(&blocks).zip(spoiled) {
-                    if !spoiled || planted!(StaleReadEntersMap) {
-                        self.maps.own.insert(addr, block.fingerprint());
-                    }
-                    open.set(addr, block.clone());
+                for addr in span.wanted.into_iter().flatten() {
+                    cx.stats.blocks_from_array += 1;
+                    open.set(addr, blocks[(addr - span.range.start) as usize].clone());
                 }
-                cx.calls.output(Output::Keep(blocks));
+                let mut learned = Vec::new();
+                for ((addr, block), spoiled) in span.range.zip(blocks).zip(spoiled) {
+                    if (!spoiled || planted!(StaleReadEntersMap)) && !self.is_inherited(record, addr) {
+                        self.maps.own.insert(addr, block.fingerprint());
+                        learned.push(block);
+                    }
+                }
+                cx.calls.output(Output::Keep(learned));
+            }
+            // The bad block may be one that nobody asked for.
+            _ if span.wanted.first() != Some(&span.range) => {
+                open.parts += span.wanted.len();
+                span.wanted.into_iter().for_each(|range| self.read_array(cx, record, read, Span::exact(range)));
             }
             _ => open.failed = true,
         }
