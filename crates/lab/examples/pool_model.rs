@@ -42,6 +42,8 @@ struct Options {
     /// All desktops read the same 3,000 blocks, one by one, in place of the trace.
     #[arg(long)]
     hot_blocks: bool,
+    #[arg(long, default_value_t = 120)]
+    round_trip_us: u64,
     #[arg(long)]
     per_host: bool,
     #[arg(long, default_value_t = 1)]
@@ -86,6 +88,7 @@ impl Storm {
             move |volume: &str, addr| Some(block(content::Image::new(seed, volume.parse().ok()?).pattern(addr)));
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
         bed.array.op_time = Duration::from_secs(1) / options.array_iops;
+        bed.round_trip = Duration::from_micros(options.round_trip_us);
         let (events, reads) = Default::default();
         let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };
         let script = Rc::new(if options.hot_blocks {

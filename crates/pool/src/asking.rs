@@ -31,19 +31,29 @@ impl Pool {
     /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
     pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         self.now = now;
+        let parts = page::split(image.id, range.clone()).map(|(page, mask)| (page, mask & page.extent(image)));
+        let is_new = |(page, mask): &(PageId, Mask)| mask & !self.maps.peek(*page).map_or(0, |map| map.used) != 0;
+        let new: Vec<_> = parts.filter(is_new).collect();
+        let homes: Vec<_> = new.iter().map(|(page, _)| self.peers.homes.owner(page.key())).collect();
+        let me = self.config.me;
+        let guesses: Vec<_> = new
+            .iter()
+            .zip(&homes)
+            .map(|((page, mask), home)| if *home == me { self.guess(image, *page, *mask, 0) } else { 0 })
+            .collect();
         self.start_read(tag, reader, image, range.clone());
+        for (((page, mask), home), guess) in new.into_iter().zip(homes).zip(guesses) {
+            if home == me { self.read_ahead(image, page, guess) } else { self.ask_extras(image, page, mask, home) }
+        }
         self.prefetch_after(reader, image, &range);
     }
 
     fn start_read(&mut self, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         let id = self.next_id();
         let mut read = Read { tag, start: range.start, blocks: Vec::new(), open_parts: 0 };
-        let (mut lacking, mut guesses) = (Vec::new(), Vec::new());
+        let mut lacking = Vec::new();
         for (page, mask) in page::split(image.id, range) {
-            if self.peers.homes.owner(page.key()) == self.config.me {
-                guesses.extend(Some((page, self.guess(image, page, mask))).filter(|(_, guess)| *guess != 0));
-            }
-            let mut waiter = self.gather(page, mask, Client::Read(id), reader);
+            let mut waiter = self.gather(page, mask, Client::Read(id), Some(reader));
             waiter.blocks.iter().flatten().for_each(|block| self.stats.count_local(block));
             // What lies past the image's end is an error, and nothing to wait for.
             waiter.missing &= page.extent(image);
@@ -63,7 +73,6 @@ impl Pool {
             self.reads.insert(id, Read { open_parts: lacking.len(), ..read });
             lacking.into_iter().for_each(|(page, mask)| self.obtain(page, mask));
         }
-        guesses.into_iter().for_each(|(page, guess)| self.read_ahead(image, page, guess));
     }
 
     /// An image's block, if both its fingerprint and its content are on this host.
@@ -112,7 +121,8 @@ impl Pool {
     }
 
     fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, .. }: OpenAsk) {
-        self.send(to, Message::Ask(Ask { image, page: page.number, mask, route, load: self.deputies.load }));
+        let used = self.maps.peek(page).map_or(0, |map| map.used);
+        self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load: self.deputies.load }));
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
@@ -121,20 +131,27 @@ impl Pool {
         if !open.asks.iter().any(|ask| ask.to == from && ask.mask & mask != 0) {
             return;
         }
-        let is_whole = blocks.len() == mask.count_ones() as usize && mask & !page.extent(&open.image) == 0;
-        if !is_whole || !self.maps.agrees(page, mask, &blocks) {
-            self.stats.answers_rejected += 1;
-            return self.handle_refuse(from, page, mask);
-        }
-        if let Some(deputy) = instead {
+        if !self.accept(page, mask, &blocks, from_array) {
+            self.handle_refuse(from, page, mask);
+        } else if let Some(deputy) = instead {
             self.deputies.assign(page, deputy);
         }
-        self.maps.learn(page, mask, &blocks);
+    }
+
+    /// Takes in blocks of an open page from a host that was asked for them, unless they can't be right.
+    pub(crate) fn accept(&mut self, page: PageId, mask: Mask, blocks: &[Block], from_array: Mask) -> bool {
+        let extent = page.extent(&self.open_pages[&page].image);
+        if blocks.len() != mask.count_ones() as usize || mask & !extent != 0 || !self.maps.agrees(page, mask, blocks) {
+            self.stats.answers_rejected += 1;
+            return false;
+        }
+        self.maps.learn(page, mask, blocks);
         self.charge_overhead();
-        for block in &blocks {
+        for block in blocks {
             self.store.insert(block, Role::Copy);
         }
-        self.deliver(page, mask, &blocks, from_array);
+        self.deliver(page, mask, blocks, from_array);
+        true
     }
 
     pub(crate) fn handle_refuse(&mut self, from: Incarnation, page: PageId, mask: Mask) {

@@ -20,27 +20,26 @@ impl Pool {
         if open.is_some_and(|open| open.waiters.iter().any(|it| it.client == client && mask & !it.mask == 0)) {
             return;
         }
-        let is_valid = mask != 0 && mask & !page.extent(image) == 0 && open.is_none_or(|open| open.image == *image);
-        if !is_valid || self.waiting_hosts >= MAX_WAITING_HOSTS {
+        if !self.can_serve(image, page, mask) {
             return self.send(from, Message::Refuse { page, mask });
         }
-        let user = self.next_id();
+        let user = Some(self.next_id());
         let waiter = Waiter { instead: self.shed_load(from, page, ask), ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
-        if missing == 0 {
-            self.answer(from, page, waiter);
-        } else {
-            self.waiting_hosts += 1;
-            self.open_page(image, page).waiters.push(waiter);
-        }
+        self.serve(image, page, waiter);
         if ask.route == Route::ToDeputy {
             // By whole windows, or deputies alone would keep the home busy.
             self.relay(page, self.lacking(page, windows(missing) & page.extent(image)) | missing);
         } else {
-            let guess = self.guess(image, page, mask);
+            let guess = self.guess(image, page, mask, ask.used);
             self.load(page, missing);
             self.read_ahead(image, page, guess);
         }
+    }
+
+    pub(crate) fn can_serve(&self, image: &Image, page: PageId, mask: Mask) -> bool {
+        let is_same_image = self.open_pages.get(&page).is_none_or(|open| open.image == *image);
+        is_same_image && mask != 0 && mask & !page.extent(image) == 0 && self.waiting_hosts < MAX_WAITING_HOSTS
     }
 
     /// Whom the asker should ask next time, if this host is too busy.
@@ -58,8 +57,9 @@ impl Pool {
     }
 
     /// Notes that blocks are wanted, and returns those that will be next.
-    pub(crate) fn guess(&mut self, image: &Image, page: PageId, asked: Mask) -> Mask {
+    pub(crate) fn guess(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) -> Mask {
         let map = self.maps.open(page);
+        map.used |= used & !asked;
         if asked & !map.used == 0 {
             return 0;
         }

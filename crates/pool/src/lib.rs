@@ -4,12 +4,13 @@
 //! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
 //! blocks come in by `keeping`, and are found again by `search`.
 //!
-//! The rest is only for speed: read-`ahead` at the home, `prefetch` along a boot `order`, and `deputies` for hot pages.
+//! The rest is only for speed: read-`ahead` at the home, `extras` from it, `prefetch` along a boot `order`, and `deputies` for hot pages.
 
 mod ahead;
 mod asking;
 mod deputies;
 mod directory;
+mod extras;
 mod home;
 mod keeping;
 mod maps;
@@ -24,6 +25,7 @@ mod stats;
 pub mod testbed;
 mod waiting;
 
+pub use extras::AskExtras;
 pub use message::{Answer, Ask, Change, Message, Route};
 pub use page::PageId;
 pub use stats::Stats;
@@ -121,12 +123,15 @@ impl Pool {
 
     pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
         self.now = now;
-        let is_request = matches!(message, Message::Ask(_) | Message::Locate { .. } | Message::Fetch { .. });
+        let is_request =
+            matches!(message, Message::Ask(_) | Message::AskExtras(_) | Message::Locate { .. } | Message::Fetch { .. });
         self.stats.requests_served += u64::from(is_request && from != self.config.me);
         match message {
             Message::Ask(ask) => self.handle_ask(from, &ask),
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
+            Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
+            Message::Extras { page, mask, blocks } => self.handle_extras(from, page, mask, &blocks),
             Message::Locate { request, keys } => self.handle_locate(from, request, &keys),
             Message::Located { request, holders } => self.handle_located(from, request, &holders),
             Message::Fetch { request, fingerprints, listed } => self.handle_fetch(from, request, &fingerprints, listed),
@@ -145,6 +150,7 @@ impl Pool {
             self.tick_probes();
             self.tick_searches();
             self.tick_asks();
+            self.tick_extras();
             self.tick_keeping();
         }
     }

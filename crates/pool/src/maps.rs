@@ -15,7 +15,7 @@ const PROBATION_SHARE: usize = 10;
 #[derive(Default)]
 pub struct MapPage {
     pub known: Mask,
-    /// The blocks that this host, as the home, has been asked for.
+    /// The blocks that have been read on this host, and if it is the home, on any.
     pub used: Mask,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,

@@ -1,5 +1,6 @@
 //! What pools say to each other. Any of it may be lost, repeated or reordered.
 
+use crate::extras::AskExtras;
 use crate::page::{Mask, PageId};
 use blockpool_block::{Block, Fingerprint, Image, Incarnation};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,12 @@ pub enum Message {
     Refuse {
         page: PageId,
         mask: Mask,
+    },
+    AskExtras(AskExtras),
+    Extras {
+        page: PageId,
+        mask: Mask,
+        blocks: Vec<Block>,
     },
 
     /// To the directory: who keeps these?
@@ -63,6 +70,8 @@ pub struct Ask {
     pub image: Image,
     pub page: u64,
     pub mask: Mask,
+    /// What the sender's own readers have read of the page.
+    pub used: Mask,
     pub route: Route,
     /// How many asks the sender has itself served lately.
     pub load: u32,

@@ -7,8 +7,7 @@ use blockpool_block::{
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// One way, and for each block carried: about what TLS and hashing cost over loopback.
-const LINK_DELAY: Duration = Duration::from_micros(60);
+/// For each block carried: about what TLS and hashing cost.
 const BLOCK_DELAY: Duration = Duration::from_micros(5);
 const OP_BLOCKS: u64 = 16;
 
@@ -47,6 +46,7 @@ pub struct Testbed {
     pub now: Time,
     pub hosts: Vec<Host>,
     pub array: Array,
+    pub round_trip: Duration,
     pub tamper: Tamper,
     /// With it, each message is sent twice, and each copy delayed at random by up to this.
     pub disorder: Option<Duration>,
@@ -70,6 +70,7 @@ impl Testbed {
             now: Time::default(),
             hosts: (0..hosts).map(host).collect(),
             array: Array { content, latency, op_time, ops: 0, blocks_read: 0, free_at: Time::default() },
+            round_trip: Duration::from_micros(120),
             tamper: Box::new(|_, _, _| true),
             disorder: None,
             found: VecDeque::new(),
@@ -146,11 +147,11 @@ impl Testbed {
         }
         let blocks = match &message {
             Message::Answer(answer) => answer.blocks.len(),
-            Message::Fetched { blocks, .. } | Message::Pass { blocks } => blocks.len(),
+            Message::Fetched { blocks, .. } | Message::Extras { blocks, .. } | Message::Pass { blocks } => blocks.len(),
             _ => 0,
         };
         self.blocks_sent += blocks as u64;
-        let (from, arrival) = (self.hosts[host].id, self.now + LINK_DELAY + BLOCK_DELAY * blocks as u32);
+        let (from, arrival) = (self.hosts[host].id, self.now + self.round_trip / 2 + BLOCK_DELAY * blocks as u32);
         let Some(disorder) = self.disorder else { return self.schedule(arrival, Event::Message { from, to, message }) };
         for message in [message.clone(), message] {
             let delay = disorder.mul_f64(self.random.fraction());

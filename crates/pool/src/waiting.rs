@@ -12,6 +12,8 @@ pub struct OpenPage {
     pub waiters: Vec<Waiter>,
     /// Sent to the page's home, or its deputy.
     pub asks: Vec<OpenAsk>,
+    /// The home that was asked for extras, and how many ticks ago.
+    pub extras: Option<(Incarnation, u32)>,
     /// Being searched for, or read from the array, by this host.
     pub loading: Mask,
 }
@@ -20,6 +22,8 @@ pub struct OpenPage {
 pub enum Client {
     Read(u64),
     Host(Incarnation),
+    /// A host that takes whichever of the blocks can be had.
+    Extras(Incarnation),
 }
 
 impl Client {
@@ -33,8 +37,8 @@ impl Client {
 
 pub struct Waiter {
     pub client: Client,
-    /// Whose use of the blocks this is, for eviction.
-    pub user: u64,
+    /// Whose use of the blocks this is, for eviction. Extras are nobody's.
+    pub user: Option<u64>,
     pub mask: Mask,
     pub missing: Mask,
     pub from_array: Mask,
@@ -46,12 +50,18 @@ pub struct Waiter {
 
 impl Pool {
     /// A waiter with all that this host has.
-    pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
+    pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: Option<u64>) -> Waiter {
         // A host comes back for each part of a page, but for each block only if it has had to let it go.
-        let map = self.maps.get(page, if let Client::Host(host) = client { !u64::from(host.host.0) } else { user });
+        let map = match client {
+            Client::Read(_) => self.maps.get(page, user.unwrap_or_default()),
+            Client::Host(host) | Client::Extras(host) => self.maps.get(page, !u64::from(host.host.0)),
+        };
         let mut missing = 0;
         let find = |index| {
-            let block = map.as_ref().and_then(|map| client.take(&self.store, map.fingerprint(index)?, user));
+            let block = map.as_ref().and_then(|map| map.fingerprint(index)).and_then(|fingerprint| match user {
+                Some(user) => self.store.get(fingerprint, user),
+                None => self.store.peek(fingerprint),
+            });
             missing |= if block.is_none() { bit(index) } else { 0 };
             block
         };
@@ -61,7 +71,7 @@ impl Pool {
     }
 
     pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
-        let new = || OpenPage { image: image.clone(), waiters: Vec::new(), asks: Vec::new(), loading: 0 };
+        let new = || OpenPage { image: image.clone(), waiters: Vec::new(), asks: Vec::new(), extras: None, loading: 0 };
         self.open_pages.entry(page).or_insert_with(new)
     }
 
@@ -71,7 +81,9 @@ impl Pool {
         for waiter in &mut open.waiters {
             for index in indices(waiter.missing & mask) {
                 let block = &blocks[rank(mask, index)];
-                waiter.client.take(&self.store, &block.fingerprint(), waiter.user);
+                if let Some(user) = waiter.user {
+                    self.store.get(&block.fingerprint(), user);
+                }
                 waiter.blocks[rank(waiter.mask, index)] = Some(block.clone());
                 if let Client::Read(_) = waiter.client {
                     self.stats.count_awaited(block, from_array & bit(index) != 0);
@@ -102,21 +114,33 @@ impl Pool {
     pub(crate) fn settle(&mut self, page: PageId) {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let done: Vec<Waiter> = open.waiters.extract_if(.., |waiter| waiter.missing == 0).collect();
-        if open.waiters.is_empty() && open.asks.is_empty() && open.loading == 0 {
+        if open.waiters.is_empty() && open.asks.is_empty() && open.extras.is_none() && open.loading == 0 {
             self.open_pages.remove(&page);
         }
         for waiter in done {
-            match waiter.client {
-                Client::Read(id) => self.finish_part(id, page, waiter),
-                Client::Host(host) => {
-                    self.waiting_hosts -= 1;
-                    self.answer(host, page, waiter);
-                }
-            }
+            self.waiting_hosts -= usize::from(!matches!(waiter.client, Client::Read(_)));
+            self.release(page, waiter);
         }
     }
 
-    pub(crate) fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
+    /// Answers another host now, or once the missing blocks have come.
+    pub(crate) fn serve(&mut self, image: &Image, page: PageId, waiter: Waiter) {
+        if waiter.missing == 0 {
+            return self.release(page, waiter);
+        }
+        self.waiting_hosts += 1;
+        self.open_page(image, page).waiters.push(waiter);
+    }
+
+    fn release(&mut self, page: PageId, waiter: Waiter) {
+        match waiter.client {
+            Client::Read(id) => self.finish_part(id, page, waiter),
+            Client::Host(host) => self.answer(host, page, waiter),
+            Client::Extras(host) => self.send_extras(host, page, waiter),
+        }
+    }
+
+    fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
         let Waiter { mask, from_array, instead, blocks, .. } = waiter;
         match blocks.into_iter().collect() {
             Some(blocks) => self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, instead })),

@@ -1,0 +1,94 @@
+//! Extras: blocks that a home sends before they are asked for. They spare a host that has no boot order yet a round
+//! trip for each read.
+//!
+//! No read ever relies on them, so they are asked for once and may be left out.
+
+use crate::page::{Mask, PageId, bit, indices, windows};
+use crate::waiting::{Client, Waiter};
+use crate::{Message, Pool};
+use blockpool_block::{Block, Image, Incarnation};
+use serde::{Deserialize, Serialize};
+
+pub const EXTRAS_TICKS: u32 = 3;
+
+/// Tells a home how far a host has come in a page, and asks for whatever it is likely to need next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskExtras {
+    pub image: Image,
+    pub page: u64,
+    /// The read that has just been made, and those before it.
+    pub read: Mask,
+    pub used: Mask,
+    /// The blocks that the host has never had.
+    pub unseen: Mask,
+}
+
+impl Pool {
+    /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
+    pub(crate) fn ask_extras(&mut self, image: &Image, page: PageId, read: Mask, home: Incarnation) {
+        let map = self.maps.open(page);
+        let (used, unseen) = (map.used, page.extent(image) & !map.known & !read);
+        map.used |= read;
+        // A single block says little about its neighbours.
+        if windows(read) & !windows(used) == 0 || unseen == 0 || read.count_ones() < trial("MINB", 2) {
+            return;
+        }
+        let open = self.open_page(image, page);
+        if open.extras.is_none() || trial("AGAIN", 0) == 1 {
+            open.extras = Some((home, 0));
+            let unseen = open.asks.iter().fold(unseen, |unseen, ask| unseen & !ask.mask);
+            self.send(
+                home,
+                Message::AskExtras(AskExtras { image: image.clone(), page: page.number, read, used, unseen }),
+            );
+        }
+    }
+
+    pub(crate) fn handle_ask_extras(&mut self, from: Incarnation, ask: &AskExtras) {
+        let (image, page) = (&ask.image, PageId { image: ask.image.id, number: ask.page });
+        if !self.can_serve(image, page, ask.read) {
+            return;
+        }
+        let guess = self.guess(image, page, ask.read, ask.used);
+        self.read_ahead(image, page, guess);
+        let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
+        let used =
+            self.maps.peek(page).map_or(0, |map| if trial("ALL", 0) == 1 { map.known } else { windows(map.used) });
+        let client = Client::Extras(from);
+        let sent = self
+            .open_pages
+            .get(&page)
+            .map_or(0, |open| open.waiters.iter().filter(|it| it.client == client).fold(0, |all, it| all | it.mask));
+        let mut waiter = self.gather(page, ask.unseen & (used | loading) & !sent, client, None);
+        waiter.missing &= loading;
+        self.serve(image, page, waiter);
+    }
+
+    pub(crate) fn send_extras(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
+        let present = indices(waiter.mask).zip(&waiter.blocks).filter(|(_, block)| block.is_some());
+        let mask = present.fold(0, |all, (index, _)| all | bit(index));
+        self.send(to, Message::Extras { page, mask, blocks: waiter.blocks.into_iter().flatten().collect() });
+    }
+
+    pub(crate) fn handle_extras(&mut self, from: Incarnation, page: PageId, mask: Mask, blocks: &[Block]) {
+        let open = self.open_pages.get_mut(&page);
+        if open.and_then(|open| open.extras.take_if(|(home, _)| *home == from)).is_some() {
+            self.accept(page, mask, blocks, 0);
+            self.settle(page);
+        }
+    }
+
+    pub(crate) fn tick_extras(&mut self) {
+        let mut expired = Vec::new();
+        for (page, open) in &mut self.open_pages {
+            open.extras.iter_mut().for_each(|(_, ticks)| *ticks += 1);
+            expired.extend(open.extras.take_if(|(_, ticks)| *ticks >= EXTRAS_TICKS).map(|_| *page));
+        }
+        expired.into_iter().for_each(|page| self.settle(page));
+    }
+}
+
+pub fn trial(name: &str, default: u32) -> u32 {
+    thread_local!(static V: Vec<(String, String)> = std::env::vars().filter(|it| it.0.starts_with("TRIAL_")).collect());
+    V.with(|all| all.iter().find(|it| &it.0[6..] == name).map_or(default, |it| it.1.parse().unwrap()))
+}
