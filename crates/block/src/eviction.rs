@@ -1,6 +1,8 @@
 //! Chooses which clean block goes next: S3-FIFO, over the store's slot numbers.
 //!
 //! A new block is on probation. Only one that is used again joins the main queue, so a scan evicts nothing but itself.
+//! One queue is added to S3-FIFO's two: blocks that end their probation unproven while there is room stay on as guests.
+//! A guest makes way for a proven block at once, but for another unproven one only when it has had its time.
 
 pub(crate) type Slot = u32;
 
@@ -8,6 +10,15 @@ const NONE: Slot = Slot::MAX;
 const MAX_USES: u8 = 4;
 /// A block's first use is the read that it came for, and says nothing about the future.
 const USES_TO_STAY: u8 = 2;
+const GUEST_MINUTES: u16 = 60;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Rank {
+    #[default]
+    Probation,
+    Guest,
+    Main,
+}
 
 /// What eviction knows of one slot.
 #[derive(Clone, Copy, Default)]
@@ -15,12 +26,14 @@ pub(crate) struct Standing {
     older: Slot,
     newer: Slot,
     uses: u8,
-    in_main: bool,
+    rank: Rank,
+    /// The minute at which it got its rank.
+    since: u16,
 }
 
 impl Standing {
     pub fn is_popular(&self) -> bool {
-        self.uses >= if self.in_main { 1 } else { USES_TO_STAY }
+        self.uses >= if self.rank == Rank::Main { 1 } else { USES_TO_STAY }
     }
 
     pub fn count_use(&mut self) {
@@ -62,8 +75,8 @@ impl Queue {
 }
 
 pub(crate) struct Eviction {
-    probation: Queue,
-    main: Queue,
+    /// By rank.
+    queues: [Queue; 3],
     /// Probation has one in this many of the blocks.
     probation_share: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
@@ -72,57 +85,70 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(capacity_blocks: usize, probation_share: usize) -> Eviction {
-        Eviction {
-            probation: Queue::EMPTY,
-            main: Queue::EMPTY,
-            probation_share,
-            ghosts: vec![0; capacity_blocks.max(1)],
-        }
+        Eviction { queues: [Queue::EMPTY; 3], probation_share, ghosts: vec![0; capacity_blocks.max(1)] }
     }
 
     pub fn len(&self) -> usize {
-        self.probation.len + self.main.len
+        self.queues.iter().map(|queue| queue.len).sum()
     }
 
     /// The standing of a block that has just come into the store.
     pub fn welcome(&mut self, key: u64) -> Standing {
         let (ghost, tag) = self.ghost(key);
-        Standing { in_main: *ghost == tag, ..Standing::default() }
+        Standing { rank: if *ghost == tag { Rank::Main } else { Rank::Probation }, ..Standing::default() }
     }
 
     pub fn push(&mut self, slots: &mut [Standing], slot: Slot) {
-        self.queue(slots[slot as usize].in_main).push(slots, slot);
+        self.queues[slots[slot as usize].rank as usize].push(slots, slot);
     }
 
     pub fn remove(&mut self, slots: &mut [Standing], slot: Slot) {
-        self.queue(slots[slot as usize].in_main).remove(slots, slot);
+        self.queues[slots[slot as usize].rank as usize].remove(slots, slot);
+    }
+
+    /// Ends probations without evicting, while fewer than `limit` blocks are queued. Two a call keep up with inserts.
+    pub fn use_room(&mut self, slots: &mut [Standing], minute: u16, limit: usize) {
+        for _ in 0..2 {
+            let Queue { oldest, len, .. } = self.queues[Rank::Probation as usize];
+            if len * self.probation_share > limit && self.len() < limit {
+                self.move_to(slots, oldest, Rank::Guest, minute);
+            }
+        }
     }
 
     /// The slot to evict, which is still queued. There must be one.
-    pub fn choose(&mut self, slots: &mut [Standing], key_of: impl Fn(Slot) -> u64) -> Slot {
+    pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
-            let from_main = self.probation.len * self.probation_share < self.len();
-            let slot = self.queue(from_main).oldest;
+            let [probation, guests, main] = &self.queues;
+            let is_due = probation.len * self.probation_share >= self.len();
+            let slot = if is_due {
+                probation.oldest
+            } else if guests.len > 0 {
+                guests.oldest
+            } else {
+                main.oldest
+            };
             let uses = slots[slot as usize].uses;
-            if from_main && uses == 0 {
-                return slot;
-            }
-            if !from_main && uses < USES_TO_STAY {
+            let has_had_its_time = |guest: &Standing| minute.wrapping_sub(guest.since) > GUEST_MINUTES;
+            if slots[slot as usize].is_popular() {
+                slots[slot as usize].uses -= 1;
+                self.move_to(slots, slot, Rank::Main, minute);
+            } else if is_due && slots.get(guests.oldest as usize).is_some_and(has_had_its_time) {
+                self.move_to(slots, slot, Rank::Guest, minute);
+            } else {
                 if uses > 0 {
                     let (ghost, tag) = self.ghost(key_of(slot));
                     *ghost = tag;
                 }
                 return slot;
             }
-            self.remove(slots, slot);
-            slots[slot as usize].uses -= 1;
-            slots[slot as usize].in_main = true;
-            self.push(slots, slot);
         }
     }
 
-    fn queue(&mut self, main: bool) -> &mut Queue {
-        if main { &mut self.main } else { &mut self.probation }
+    fn move_to(&mut self, slots: &mut [Standing], slot: Slot, rank: Rank, minute: u16) {
+        self.remove(slots, slot);
+        (slots[slot as usize].rank, slots[slot as usize].since) = (rank, minute);
+        self.push(slots, slot);
     }
 
     fn ghost(&mut self, key: u64) -> (&mut u32, u32) {

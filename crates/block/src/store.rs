@@ -1,7 +1,7 @@
 //! The content store: one copy of each block, whether dirty, mirrored or clean.
 
 use crate::table::Table;
-use crate::{BLOCK_BYTES, Block, Fingerprint, Random};
+use crate::{BLOCK_BYTES, Block, Fingerprint, Random, Time};
 use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -138,6 +138,11 @@ impl Store {
     /// How many new copies can come in before one that has not been used is evicted.
     pub fn copy_probation_blocks(&self) -> usize {
         self.0.borrow().copy_probation_blocks()
+    }
+
+    /// Eviction goes by the minute.
+    pub fn set_time(&self, now: Time) {
+        self.0.borrow_mut().minute = (now.since(Time::default()).as_secs() / 60) as u16;
     }
 
     /// Says how much the log's own tables take now, so that clean blocks make way for them too.

@@ -36,6 +36,7 @@ pub(crate) struct Table {
     pub log_overhead_bytes: usize,
     pub pool_overhead_bytes: usize,
     pub pinned: usize,
+    pub minute: u16,
     pub evicted: Vec<Block>,
     spared_copies: usize,
     index: HashTable<Slot>,
@@ -54,6 +55,7 @@ impl Table {
             log_overhead_bytes: 0,
             pool_overhead_bytes: 0,
             pinned: 0,
+            minute: 0,
             evicted: Vec::new(),
             spared_copies: 0,
             index: HashTable::with_capacity(slots),
@@ -189,7 +191,7 @@ impl Table {
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
-        (self.clean_limit() / COPY_SHARE + self.room_blocks()) / COPY_PROBATION_SHARE
+        self.copy_limit() / COPY_PROBATION_SHARE
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.
@@ -197,13 +199,21 @@ impl Table {
         let limit = self.clean_limit();
         while self.clean(Role::Kept) + self.clean(Role::Copy) > limit {
             let role = if self.clean(Role::Copy) > limit / COPY_SHARE { Role::Copy } else { Role::Kept };
-            let slot = self.queues[role as usize].choose(&mut self.standings, |slot| self.entries[slot as usize].key);
+            let slot = self.queues[role as usize]
+                .choose(&mut self.standings, self.minute, |slot| self.entries[slot as usize].key);
             self.dequeue(slot);
             let block = self.release(slot);
             if role == Role::Kept {
                 self.evicted.push(block);
             }
         }
+        for (role, limit) in [(Role::Kept, limit - limit / COPY_SHARE), (Role::Copy, self.copy_limit())] {
+            self.queues[role as usize].use_room(&mut self.standings, self.minute, limit);
+        }
+    }
+
+    fn copy_limit(&self) -> usize {
+        self.clean_limit() / COPY_SHARE + self.room_blocks()
     }
 
     fn clean_limit(&self) -> usize {

@@ -3,6 +3,7 @@
 //! The more of a page has been used, the likelier the blocks around are to be. A wrong guess costs an op, which
 //! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
+use crate::maps::MapPage;
 use crate::page::{Mask, PAGE_BLOCKS, span, windows};
 use std::time::Duration;
 
@@ -52,19 +53,25 @@ impl Ahead {
         (self.boldness / AT_EASE).min(1.0)
     }
 
-    /// What to read now that `asked` has been asked for: forwards from there, and half as far backwards. `used` was
-    /// asked for before, and `have` has been read or is being read, other than for this ask.
-    pub fn guess(&mut self, asked: Mask, used: Mask, have: Mask) -> Mask {
-        let entered = windows(asked) & !windows(used);
-        let earned = (entered & have).count_ones() * REWARD + (entered & !have).count_ones() / MISS_REWARD_SHARE;
-        self.credit = (self.credit + earned).min(MAX_CREDIT);
+    /// Notes that a host which has read `used` now reads `asked`. Returns which of the candidates to read ahead:
+    /// forwards from there, and half as far backwards.
+    pub fn guess(&mut self, map: &mut MapPage, asked: Mask, used: Mask, candidates: Mask) -> Mask {
+        let is_news = asked & !map.used != 0;
+        let entered = windows(asked | used) & !windows(map.used);
+        map.used |= asked | used;
+        let (right, missed) = ((entered & map.guessed).count_ones(), (entered & !map.guessed).count_ones());
+        self.credit = (self.credit + right * REWARD + missed / MISS_REWARD_SHARE).min(MAX_CREDIT);
+        if !is_news {
+            return 0;
+        }
 
-        let reach = (self.boldness * f64::from((used | asked).count_ones())) as u32;
+        let reach = (self.boldness * f64::from(map.used.count_ones())) as u32;
         let around =
             span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach);
-        let guess = windows(around) & !windows(asked) & !have;
+        let guess = windows(around) & !windows(asked) & candidates & !map.known;
         let Some(credit) = self.credit.checked_sub(guess.count_ones()) else { return 0 };
         self.credit = credit;
+        map.guessed |= guess;
         guess
     }
 }

@@ -30,20 +30,17 @@ pub struct Read {
 impl Pool {
     /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
     pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
-        self.now = now;
-        let parts = page::split(image.id, range.clone()).map(|(page, mask)| (page, mask & page.extent(image)));
-        let is_new = |(page, mask): &(PageId, Mask)| mask & !self.maps.peek(*page).map_or(0, |map| map.used) != 0;
-        let new: Vec<_> = parts.filter(is_new).collect();
-        let homes: Vec<_> = new.iter().map(|(page, _)| self.peers.homes.owner(page.key())).collect();
-        let me = self.config.me;
-        let guesses: Vec<_> = new
-            .iter()
-            .zip(&homes)
-            .map(|((page, mask), home)| if *home == me { self.guess(image, *page, *mask, 0) } else { 0 })
-            .collect();
+        self.set_time(now);
         self.start_read(tag, reader, image, range.clone());
-        for (((page, mask), home), guess) in new.into_iter().zip(homes).zip(guesses) {
-            if home == me { self.read_ahead(image, page, guess) } else { self.ask_extras(image, page, mask, home) }
+        for (page, mask) in page::split(image.id, range.clone()) {
+            let mask = mask & page.extent(image);
+            if mask & !self.maps.peek(page).map_or(0, |map| map.used) == 0 {
+                continue;
+            }
+            match self.peers.homes.owner(page.key()) {
+                home if home == self.config.me => self.read_ahead(image, page, mask, 0),
+                home => self.ask_extras(image, page, mask, home),
+            }
         }
         self.prefetch_after(reader, image, &range);
     }
@@ -53,7 +50,7 @@ impl Pool {
         let mut read = Read { tag, start: range.start, blocks: Vec::new(), open_parts: 0 };
         let mut lacking = Vec::new();
         for (page, mask) in page::split(image.id, range) {
-            let mut waiter = self.gather(page, mask, Client::Read(id), Some(reader));
+            let mut waiter = self.gather(page, mask, Client::Read(id), reader);
             waiter.blocks.iter().flatten().for_each(|block| self.stats.count_local(block));
             // What lies past the image's end is an error, and nothing to wait for.
             waiter.missing &= page.extent(image);

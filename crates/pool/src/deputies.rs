@@ -81,8 +81,7 @@ impl Deputies {
     }
 
     fn is_busy(&self) -> bool {
-        self.load >= crate::extras::trial("LEASTBUSY", LEAST_BUSY_LOAD)
-            && f64::from(self.load) > self.others_load * BUSY
+        self.load >= LEAST_BUSY_LOAD && f64::from(self.load) > self.others_load * BUSY
     }
 
     /// Whom this asker should ask next time, if not this home.

@@ -61,7 +61,8 @@ impl Pool {
             let has_rival = holder.is_some_and(|holder| holder != from && !self.peers.is_absent(holder));
             match change {
                 Change::Claim if has_rival => duplicates.push(key),
-                Change::Claim | Change::Inherit => self.directory.insert(key, from),
+                Change::Inherit { giver } if has_rival && holder != Some(giver) => duplicates.push(key),
+                Change::Claim | Change::Inherit { .. } => self.directory.insert(key, from),
                 Change::Withdraw if holder == Some(from) => self.directory.remove(key),
                 Change::Withdraw => {}
             }

@@ -9,7 +9,8 @@ use crate::{Message, Pool};
 use blockpool_block::{Block, Image, Incarnation};
 use serde::{Deserialize, Serialize};
 
-pub const EXTRAS_TICKS: u32 = 3;
+/// After this long they are no longer expected.
+const EXTRAS_TICKS: u32 = 3;
 
 /// Tells a home how far a host has come in a page, and asks for whatever it is likely to need next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,24 +24,32 @@ pub struct AskExtras {
     pub unseen: Mask,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extras {
+    pub page: PageId,
+    pub mask: Mask,
+    pub blocks: Vec<Block>,
+    /// Those that no host has read yet. The home wants to hear when one does.
+    pub guessed: Mask,
+}
+
 impl Pool {
     /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
     pub(crate) fn ask_extras(&mut self, image: &Image, page: PageId, read: Mask, home: Incarnation) {
         let map = self.maps.open(page);
         let (used, unseen) = (map.used, page.extent(image) & !map.known & !read);
         map.used |= read;
+        let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if windows(read) & !windows(used) == 0 || unseen == 0 || read.count_ones() < trial("MINB", 2) {
+        if !is_news || read.count_ones() == 1 {
             return;
         }
         let open = self.open_page(image, page);
-        if open.extras.is_none() || trial("AGAIN", 0) == 1 {
+        if open.extras.is_none() {
             open.extras = Some((home, 0));
             let unseen = open.asks.iter().fold(unseen, |unseen, ask| unseen & !ask.mask);
-            self.send(
-                home,
-                Message::AskExtras(AskExtras { image: image.clone(), page: page.number, read, used, unseen }),
-            );
+            let ask = AskExtras { image: image.clone(), page: page.number, read, used, unseen };
+            self.send(home, Message::AskExtras(ask));
         }
     }
 
@@ -49,17 +58,11 @@ impl Pool {
         if !self.can_serve(image, page, ask.read) {
             return;
         }
-        let guess = self.guess(image, page, ask.read, ask.used);
-        self.read_ahead(image, page, guess);
+        self.read_ahead(image, page, ask.read, ask.used);
+        // Read-ahead that has lain unused since an earlier desktop came by was a wrong guess.
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
-        let used =
-            self.maps.peek(page).map_or(0, |map| if trial("ALL", 0) == 1 { map.known } else { windows(map.used) });
-        let client = Client::Extras(from);
-        let sent = self
-            .open_pages
-            .get(&page)
-            .map_or(0, |open| open.waiters.iter().filter(|it| it.client == client).fold(0, |all, it| all | it.mask));
-        let mut waiter = self.gather(page, ask.unseen & (used | loading) & !sent, client, None);
+        let used = self.maps.peek(page).map_or(0, |map| windows(map.used));
+        let mut waiter = self.gather(page, ask.unseen & (used | loading), Client::Extras(from), self.user_of(from));
         waiter.missing &= loading;
         self.serve(image, page, waiter);
     }
@@ -67,13 +70,17 @@ impl Pool {
     pub(crate) fn send_extras(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
         let present = indices(waiter.mask).zip(&waiter.blocks).filter(|(_, block)| block.is_some());
         let mask = present.fold(0, |all, (index, _)| all | bit(index));
-        self.send(to, Message::Extras { page, mask, blocks: waiter.blocks.into_iter().flatten().collect() });
+        let guessed = mask & !self.maps.peek(page).map_or(0, |map| windows(map.used));
+        let blocks = waiter.blocks.into_iter().flatten().collect();
+        self.send(to, Message::Extras(Extras { page, mask, blocks, guessed }));
     }
 
-    pub(crate) fn handle_extras(&mut self, from: Incarnation, page: PageId, mask: Mask, blocks: &[Block]) {
+    pub(crate) fn handle_extras(&mut self, from: Incarnation, extras: &Extras) {
+        let page = extras.page;
         let open = self.open_pages.get_mut(&page);
         if open.and_then(|open| open.extras.take_if(|(home, _)| *home == from)).is_some() {
-            self.accept(page, mask, blocks, 0);
+            self.maps.open(page).guessed |= extras.guessed;
+            self.accept(page, extras.mask, &extras.blocks, 0);
             self.settle(page);
         }
     }
@@ -86,9 +93,4 @@ impl Pool {
         }
         expired.into_iter().for_each(|page| self.settle(page));
     }
-}
-
-pub fn trial(name: &str, default: u32) -> u32 {
-    thread_local!(static V: Vec<(String, String)> = std::env::vars().filter(|it| it.0.starts_with("TRIAL_")).collect());
-    V.with(|all| all.iter().find(|it| &it.0[6..] == name).map_or(default, |it| it.1.parse().unwrap()))
 }

@@ -23,7 +23,7 @@ impl Pool {
         if !self.can_serve(image, page, mask) {
             return self.send(from, Message::Refuse { page, mask });
         }
-        let user = Some(self.next_id());
+        let user = self.user_of(from);
         let waiter = Waiter { instead: self.shed_load(from, page, ask), ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
         self.serve(image, page, waiter);
@@ -31,9 +31,8 @@ impl Pool {
             // By whole windows, or deputies alone would keep the home busy.
             self.relay(page, self.lacking(page, windows(missing) & page.extent(image)) | missing);
         } else {
-            let guess = self.guess(image, page, mask, ask.used);
             self.load(page, missing);
-            self.read_ahead(image, page, guess);
+            self.read_ahead(image, page, mask, ask.used);
         }
     }
 
@@ -56,21 +55,11 @@ impl Pool {
         }
     }
 
-    /// Notes that blocks are wanted, and returns those that will be next.
-    pub(crate) fn guess(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) -> Mask {
-        let map = self.maps.open(page);
-        map.used |= used & !asked;
-        if asked & !map.used == 0 {
-            return 0;
-        }
-        let have = map.known | self.open_pages.get(&page).map_or(0, |open| open.loading) | !page.extent(image);
-        let guess = self.ahead.guess(asked, map.used, have);
-        map.used |= asked;
-        guess
-    }
-
-    /// Comes after the blocks that were asked for, so that they don't queue behind it.
-    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, guess: Mask) {
+    /// Notes what a host reads now and has read before, and reads what will be wanted next. This comes after the
+    /// blocks that were asked for, so that they don't queue behind it.
+    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) {
+        let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
+        let guess = self.ahead.guess(self.maps.open(page), asked, used, page.extent(image) & !loading);
         if guess != 0 {
             self.open_page(image, page);
             self.read_array(page, guess);
@@ -127,7 +116,7 @@ impl Pool {
     }
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
-        self.now = now;
+        self.set_time(now);
         let Some((page, mask, began)) = self.array_reads.remove(&tag) else { return };
         self.ahead.note_latency(now.since(began));
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;

@@ -49,14 +49,14 @@ impl Rebuild {
 impl Pool {
     /// Offers a disk's own blocks, just destaged or read from the array, as clean cache.
     pub fn keep(&mut self, now: Time, blocks: Vec<Block>) {
-        self.now = now;
+        self.set_time(now);
         blocks.iter().for_each(|block| self.keep_block(block, Change::Claim));
     }
 
     pub(crate) fn keep_block(&mut self, block: &Block, change: Change) {
         // An earlier eviction of this very block must be withdrawn before it is claimed again.
         self.collect_evicted();
-        if self.store.insert(block, Role::Kept) {
+        if self.store.insert(block, Role::Kept) || change != Change::Claim {
             self.tell_directory(block.fingerprint().key(), change);
         }
     }
@@ -124,7 +124,7 @@ impl Pool {
 
     /// What doesn't fit is passed on in turn. That ends, since the answer tells the giver that there is no room.
     pub(crate) fn handle_pass(&mut self, from: Incarnation, blocks: &[Block]) {
-        blocks.iter().take(MAX_BLOCKS).for_each(|block| self.keep_block(block, Change::Inherit));
+        blocks.iter().take(MAX_BLOCKS).for_each(|block| self.keep_block(block, Change::Inherit { giver: from }));
         self.send(from, Message::Updated { duplicates: Vec::new(), room: self.room() });
     }
 

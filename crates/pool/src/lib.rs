@@ -25,7 +25,7 @@ mod stats;
 pub mod testbed;
 mod waiting;
 
-pub use extras::AskExtras;
+pub use extras::{AskExtras, Extras};
 pub use message::{Answer, Ask, Change, Message, Route};
 pub use page::PageId;
 pub use stats::Stats;
@@ -122,7 +122,7 @@ impl Pool {
     }
 
     pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
-        self.now = now;
+        self.set_time(now);
         let is_request =
             matches!(message, Message::Ask(_) | Message::AskExtras(_) | Message::Locate { .. } | Message::Fetch { .. });
         self.stats.requests_served += u64::from(is_request && from != self.config.me);
@@ -131,7 +131,7 @@ impl Pool {
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
             Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
-            Message::Extras { page, mask, blocks } => self.handle_extras(from, page, mask, &blocks),
+            Message::Extras(extras) => self.handle_extras(from, &extras),
             Message::Locate { request, keys } => self.handle_locate(from, request, &keys),
             Message::Located { request, holders } => self.handle_located(from, request, &holders),
             Message::Fetch { request, fingerprints, listed } => self.handle_fetch(from, request, &fingerprints, listed),
@@ -145,7 +145,7 @@ impl Pool {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        self.now = now;
+        self.set_time(now);
         if self.next_tick.take_if(|tick| *tick <= now).is_some() {
             self.tick_probes();
             self.tick_searches();
@@ -188,6 +188,11 @@ impl Pool {
     fn next_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.now = now;
+        self.store.set_time(now);
     }
 
     fn charge_overhead(&self) {

@@ -8,7 +8,7 @@ use blockpool_block::{Block, Fingerprint, Map};
 use std::collections::VecDeque;
 
 /// A page's place in the table and the queues, at their emptiest.
-const PAGE_OVERHEAD_BYTES: usize = 320;
+const PAGE_OVERHEAD_BYTES: usize = 384;
 const MAX_USES: u8 = 4;
 const PROBATION_SHARE: usize = 10;
 
@@ -17,6 +17,8 @@ pub struct MapPage {
     pub known: Mask,
     /// The blocks that have been read on this host, and if it is the home, on any.
     pub used: Mask,
+    /// The blocks that came here by read-ahead.
+    pub guessed: Mask,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
     uses: u8,

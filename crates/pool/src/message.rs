@@ -1,6 +1,6 @@
 //! What pools say to each other. Any of it may be lost, repeated or reordered.
 
-use crate::extras::AskExtras;
+use crate::extras::{AskExtras, Extras};
 use crate::page::{Mask, PageId};
 use blockpool_block::{Block, Fingerprint, Image, Incarnation};
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,7 @@ pub enum Message {
         mask: Mask,
     },
     AskExtras(AskExtras),
-    Extras {
-        page: PageId,
-        mask: Mask,
-        blocks: Vec<Block>,
-    },
+    Extras(Extras),
 
     /// To the directory: who keeps these?
     Locate {
@@ -103,6 +99,8 @@ pub enum Change {
     /// The sender keeps this block, unless another host does.
     Claim,
     /// The block was passed to the sender, whose claim may overtake the giver's withdrawal.
-    Inherit,
+    Inherit {
+        giver: Incarnation,
+    },
     Withdraw,
 }

@@ -67,7 +67,7 @@ impl Peers {
 
 impl Pool {
     pub fn handle_members(&mut self, now: Time, members: &[Member]) {
-        self.now = now;
+        self.set_time(now);
         if !self.config.sharing {
             return;
         }
@@ -87,7 +87,7 @@ impl Pool {
     }
 
     pub fn handle_link_down(&mut self, now: Time, peer: Incarnation) {
-        self.now = now;
+        self.set_time(now);
         if peer != self.config.me && !self.peers.is_absent(peer) {
             self.peers.probes.insert(peer, ABSENT_TICKS);
             // The link may be back at once, and until then this host's pages are read from the array again.

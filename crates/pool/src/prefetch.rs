@@ -49,8 +49,7 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE)
-            .min(crate::extras::trial("LEAD", MAX_LEAD_BLOCKS as u32) as usize);
+        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
         let reader = self.readers.entry((image.id, reader)).or_default();
         reader.extend_run(range);
         let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);

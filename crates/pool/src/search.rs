@@ -50,7 +50,7 @@ impl Searches {
 impl Pool {
     /// Looks for blocks in this host's and other hosts' memory, and answers in bounded time.
     pub fn fetch(&mut self, now: Time, tag: u64, fingerprints: Vec<Fingerprint>) {
-        self.now = now;
+        self.set_time(now);
         // A disk's own blocks have one reader, so each fetch must count as a new user.
         let user = self.next_id();
         let blocks: Vec<_> =

@@ -4,7 +4,9 @@ use crate::asking::OpenAsk;
 use crate::message::Answer;
 use crate::page::{Mask, PageId, bit, indices, rank};
 use crate::{Message, Pool};
-use blockpool_block::{Block, Fingerprint, Image, Incarnation, Store};
+use blockpool_block::{Block, Fingerprint, Image, Incarnation, Store, Time, mix};
+
+const SAME_USE_SECONDS: u64 = 8;
 
 /// A page that has anything going on.
 pub struct OpenPage {
@@ -30,15 +32,15 @@ impl Client {
     fn take(self, store: &Store, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
         match self {
             Client::Read(_) => store.get(fingerprint, user),
-            Client::Host(_) => store.get_for_search(fingerprint, user),
+            Client::Host(_) | Client::Extras(_) => store.get_for_search(fingerprint, user),
         }
     }
 }
 
 pub struct Waiter {
     pub client: Client,
-    /// Whose use of the blocks this is, for eviction. Extras are nobody's.
-    pub user: Option<u64>,
+    /// Whose use of the blocks this is, for eviction.
+    pub user: u64,
     pub mask: Mask,
     pub missing: Mask,
     pub from_array: Mask,
@@ -50,24 +52,22 @@ pub struct Waiter {
 
 impl Pool {
     /// A waiter with all that this host has.
-    pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: Option<u64>) -> Waiter {
-        // A host comes back for each part of a page, but for each block only if it has had to let it go.
-        let map = match client {
-            Client::Read(_) => self.maps.get(page, user.unwrap_or_default()),
-            Client::Host(host) | Client::Extras(host) => self.maps.get(page, !u64::from(host.host.0)),
-        };
+    pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
+        let map = self.maps.get(page, user);
         let mut missing = 0;
         let find = |index| {
-            let block = map.as_ref().and_then(|map| map.fingerprint(index)).and_then(|fingerprint| match user {
-                Some(user) => self.store.get(fingerprint, user),
-                None => self.store.peek(fingerprint),
-            });
+            let block = map.as_ref().and_then(|map| client.take(&self.store, map.fingerprint(index)?, user));
             missing |= if block.is_none() { bit(index) } else { 0 };
             block
         };
         let mut blocks = Vec::with_capacity(mask.count_ones() as usize);
         blocks.extend(indices(mask).map(find));
         Waiter { client, user, mask, missing, from_array: 0, instead: None, blocks }
+    }
+
+    /// A host that comes back for a block within moments is still making the same use of it.
+    pub(crate) fn user_of(&self, host: Incarnation) -> u64 {
+        mix(host.host.0.into()) ^ (self.now.since(Time::default()).as_secs() / SAME_USE_SECONDS)
     }
 
     pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
@@ -81,9 +81,7 @@ impl Pool {
         for waiter in &mut open.waiters {
             for index in indices(waiter.missing & mask) {
                 let block = &blocks[rank(mask, index)];
-                if let Some(user) = waiter.user {
-                    self.store.get(&block.fingerprint(), user);
-                }
+                waiter.client.take(&self.store, &block.fingerprint(), waiter.user);
                 waiter.blocks[rank(waiter.mask, index)] = Some(block.clone());
                 if let Client::Read(_) = waiter.client {
                     self.stats.count_awaited(block, from_array & bit(index) != 0);

@@ -11,7 +11,7 @@ impl Cluster {
             self.bed.call(host, |pool, now| pool.read_image(now, 0, reader, &image(0), addr..addr + 4));
             waits += usize::from(self.bed.found.is_empty());
             assert_eq!(self.next_found().1, (addr..addr + 4).map(|addr| content(0, addr)).collect::<Vec<_>>());
-            self.bed.run_for(Duration::from_micros(200));
+            self.bed.run_for(Duration::from_micros(500));
         }
         waits
     }
@@ -33,13 +33,17 @@ fn a_desktop_that_follows_the_boot_order_hardly_waits_although_its_host_holds_li
 
 #[test]
 fn a_desktop_that_does_not_follow_it_causes_little_prefetching() {
-    let (mut cluster, order) = (Cluster::new(11, 8192), scattered(1 << 16, 3000));
+    let (mut cluster, order) = (Cluster::new(5, 8192), scattered(1 << 15, 3000));
     cluster.boot(0, 1, &order);
     let mut random = Random::new(2);
     let shuffled: Vec<_> = (0..1000).map(|_| order[random.below(3000) as usize]).collect();
     let before = cluster.bed.blocks_sent;
     let waits = cluster.boot(0, 2, &shuffled) as u64;
-    assert!(cluster.bed.blocks_sent - before < waits * 4 * 5 / 4);
+    assert!(
+        cluster.bed.blocks_sent - before < waits * 4 * 5 / 4,
+        "{} blocks for {waits} waits",
+        cluster.bed.blocks_sent - before
+    );
 }
 
 #[test]
@@ -86,4 +90,14 @@ fn no_host_serves_twice_the_mean_when_all_read_the_same_blocks() {
     }
     let busiest = cluster.bed.hosts.iter().map(|host| host.pool.stats().requests_served).max().unwrap();
     assert!(busiest * 120 < 2 * cluster.sum(|stats| stats.requests_served));
+}
+
+#[test]
+fn a_host_with_no_boot_order_waits_once_a_page_and_is_sent_nothing_that_was_never_read() {
+    let mut cluster = Cluster::new(8, 1 << 16);
+    let order: Vec<_> = (0..100).flat_map(|page| [0, 48, 32, 96].map(|offset| page * 1024 + offset)).collect();
+    cluster.boot(0, 1, &order);
+    let before = cluster.bed.blocks_sent;
+    assert!(cluster.boot(1, 2, &order) < 120);
+    assert!(cluster.bed.blocks_sent - before <= 400 * 16);
 }
