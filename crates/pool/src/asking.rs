@@ -93,15 +93,23 @@ impl Pool {
     pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
         self.deputies.keep_time(self.now);
         let home = self.peers.homes.owner(page.key());
-        let is_fit = |deputy: &Incarnation| ![home, self.config.me].contains(deputy) && self.peers.answers(*deputy);
+        let is_fit =
+            |deputy: &Incarnation| *deputy != home && (*deputy == self.config.me || self.peers.answers(*deputy));
         match self.deputies.assigned(page).filter(is_fit) {
+            Some(deputy) if deputy == self.config.me => self.obtain_as_deputy(page, mask),
             Some(deputy) => self.ask(page, mask, deputy, Route::ToDeputy),
             None => self.ask(page, mask, home, Route::ToHome),
         }
     }
 
-    /// The same as a deputy. It never waits for another deputy, which might be waiting for it.
-    pub(crate) fn relay(&mut self, page: PageId, mask: Mask) {
+    /// By whole windows, or deputies alone would keep the home busy.
+    pub(crate) fn obtain_as_deputy(&mut self, page: PageId, mask: Mask) {
+        let Some(open) = self.open_pages.get(&page) else { return };
+        self.relay(page, self.lacking(page, page::windows(mask) & page.extent(&open.image)) | mask);
+    }
+
+    /// Asks the home, and never waits for a deputy, which might be waiting for this host.
+    fn relay(&mut self, page: PageId, mask: Mask) {
         self.ask(page, mask, self.peers.homes.owner(page.key()), Route::Relayed);
     }
 

@@ -10,7 +10,7 @@ const PERIOD: Duration = Duration::from_secs(15);
 const MAX_PAGES: usize = 4096;
 /// A home is busy at this many times its askers' load.
 const BUSY: f64 = 1.2;
-const ASKERS_PER_DEPUTY: u32 = 16;
+const ASKERS_PER_DEPUTY: u32 = 8;
 /// Over all hot pages.
 const MAX_ASKERS: usize = 1 << 14;
 /// Below this load, differences between hosts are chance.
@@ -18,35 +18,24 @@ const LEAST_BUSY_LOAD: u32 = 32;
 /// A page that few hosts ask for is not worth another copy.
 const HOT_ASKERS: usize = 4;
 
-struct Asker {
-    load: u32,
-    /// Itself, if it is a deputy.
-    deputy: Option<Incarnation>,
-}
-
 #[derive(Default)]
 struct HotPage {
-    askers: Map<Incarnation, Asker>,
+    /// Each asker's deputy. That of a deputy is itself.
+    askers: Map<Incarnation, Option<Incarnation>>,
     /// The latest deputy, and how many more it can take.
     vacancies: Option<(Incarnation, u32)>,
 }
 
 impl HotPage {
-    /// Appoints the quietest asker when the latest deputy has enough to do.
-    fn next_deputy(&mut self, greatest_load: f64) -> Option<Incarnation> {
+    /// When the latest deputy has enough to do, the next quiet asker is appointed. Not the quietest so far: that is
+    /// whoever came first, for every page alike, and its load has changed since.
+    fn next_deputy(&mut self, asker: Incarnation, is_quiet: bool) -> Option<Incarnation> {
         let (deputy, vacancies) = match self.vacancies {
-            Some((deputy, vacancies @ 1..)) => (deputy, vacancies),
-            _ => {
-                let others = self.askers.iter_mut().filter(|(host, asker)| asker.deputy != Some(**host));
-                let (host, quietest) = others.min_by_key(|(_, asker)| asker.load)?;
-                if f64::from(quietest.load) > greatest_load {
-                    return None;
-                }
-                quietest.deputy = Some(*host);
-                (*host, ASKERS_PER_DEPUTY)
-            }
+            Some((deputy, vacancies @ 1..)) => (deputy, vacancies - 1),
+            _ if is_quiet => (asker, ASKERS_PER_DEPUTY),
+            _ => return None,
         };
-        self.vacancies = Some((deputy, vacancies - 1));
+        self.vacancies = Some((deputy, vacancies));
         Some(deputy)
     }
 }
@@ -61,7 +50,7 @@ pub struct Deputies {
     /// As a busy home.
     hot: Map<PageId, HotPage>,
     hot_askers: usize,
-    /// As an asker: whom to ask in place of the home.
+    /// As an asker: whom to ask in place of the home, or this host if it is a deputy.
     assigned: Map<PageId, Incarnation>,
 }
 
@@ -84,18 +73,19 @@ impl Deputies {
         self.load >= LEAST_BUSY_LOAD && f64::from(self.load) > self.others_load * BUSY
     }
 
-    /// Whom this asker should ask next time, if not this home.
+    /// Whom this asker should ask next time, if not this home. If that is the asker itself, it is a deputy.
     pub fn choose(&mut self, page: PageId, asker: Incarnation, askers_load: u32) -> Option<Incarnation> {
         if !self.is_busy() || self.hot_askers >= MAX_ASKERS {
             return None;
         }
         let hot = self.hot.entry(page).or_default();
-        let known = hot.askers.get(&asker).map(|asker| asker.deputy);
+        let known = hot.askers.get(&asker).copied();
         self.hot_askers += usize::from(known.is_none());
         let is_hot = hot.askers.len() >= HOT_ASKERS;
-        let deputy = known.flatten().or_else(|| is_hot.then(|| hot.next_deputy(self.others_load))?);
-        hot.askers.insert(asker, Asker { load: askers_load, deputy });
-        deputy.filter(|deputy| *deputy != asker)
+        let is_quiet = f64::from(askers_load) <= self.others_load;
+        let deputy = known.flatten().or_else(|| is_hot.then(|| hot.next_deputy(asker, is_quiet))?);
+        hot.askers.insert(asker, deputy);
+        deputy
     }
 
     pub fn assign(&mut self, page: PageId, deputy: Incarnation) {
@@ -107,10 +97,5 @@ impl Deputies {
 
     pub fn assigned(&self, page: PageId) -> Option<Incarnation> {
         self.assigned.get(&page).copied()
-    }
-
-    /// A host that is a page's deputy asks the home itself.
-    pub fn unassign(&mut self, page: PageId) {
-        self.assigned.remove(&page);
     }
 }

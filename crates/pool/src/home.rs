@@ -28,8 +28,7 @@ impl Pool {
         let missing = waiter.missing;
         self.serve(image, page, waiter);
         if ask.route == Route::ToDeputy {
-            // By whole windows, or deputies alone would keep the home busy.
-            self.relay(page, self.lacking(page, windows(missing) & page.extent(image)) | missing);
+            self.obtain_as_deputy(page, missing);
         } else {
             self.load(page, missing);
             self.read_ahead(image, page, mask, ask.used);
@@ -48,7 +47,7 @@ impl Pool {
         match ask.route {
             Route::ToHome => self.deputies.choose(page, from, ask.load),
             Route::ToDeputy => {
-                self.deputies.unassign(page);
+                self.deputies.assign(page, self.config.me);
                 None
             }
             Route::Relayed => None,

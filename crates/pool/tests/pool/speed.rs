@@ -2,6 +2,7 @@
 
 use super::*;
 use blockpool_block::Random;
+use std::collections::{BTreeSet, HashMap};
 
 impl Cluster {
     /// One desktop reads 16 KiB at each address, and thinks in between. Returns how many reads had to wait.
@@ -100,4 +101,34 @@ fn a_host_with_no_boot_order_waits_once_a_page_and_is_sent_nothing_that_was_neve
     let before = cluster.bed.blocks_sent;
     assert!(cluster.boot(1, 2, &order) < 120);
     assert!(cluster.bed.blocks_sent - before <= 400 * 16);
+}
+
+/// Unlike in lockstep, a few hosts are the first to ask for every page, and they were idle when they asked.
+#[test]
+fn no_host_serves_twice_the_mean_when_each_reads_the_same_blocks_at_its_own_pace() {
+    const HOSTS: usize = 120;
+    const DEPTH: u64 = 4;
+    for (seed, stagger) in (0..).zip([1, 100, 3000].map(Duration::from_millis)) {
+        let (mut cluster, mut random) = (Cluster::new(HOSTS, 32768), Random::new(seed));
+        let first = random.below(1 << 16) * 128;
+        let think: Vec<Duration> = (0..HOSTS).map(|_| Duration::from_micros(2000 + random.below(6000))).collect();
+        let starts = (0..HOSTS).map(|host| (cluster.bed.now + stagger.mul_f64(random.fraction()), host));
+        let mut due: BTreeSet<_> = starts.flat_map(|(at, host)| (0..DEPTH).map(move |n| (at, host, n))).collect();
+        let mut open = HashMap::new();
+        while !(due.is_empty() && open.is_empty()) {
+            if !cluster.bed.step(due.first().map_or(cluster.bed.now + SECOND, |(at, ..)| *at)) {
+                let (_, host, n) = due.pop_first().expect("no answer");
+                cluster.start_read(host, &image(0), first + n..first + n + 1);
+                open.insert(cluster.reads, (host, n));
+            }
+            while let Some((tag, found)) = cluster.bed.found.pop_front() {
+                let (host, n) = open.remove(&tag).unwrap();
+                assert_eq!(found, [content(0, first + n)]);
+                due.extend((n + DEPTH < 3000).then_some((cluster.bed.now + think[host], host, n + DEPTH)));
+            }
+        }
+        let busiest = cluster.bed.hosts.iter().map(|host| host.pool.stats().requests_served).max().unwrap();
+        let mean = cluster.sum(|stats| stats.requests_served) / HOSTS as u64;
+        assert!(busiest < 2 * mean, "{busiest} against a mean of {mean}");
+    }
 }
