@@ -129,3 +129,27 @@ async fn a_host_never_powers_itself_off_or_vouches_for_another_machine() {
     assert!(host(&folder, "a", agent(&folder, 0, 0)).fence(session).await.is_err());
     assert_eq!(agent_input(&folder), "");
 }
+
+#[tokio::test]
+async fn time_in_which_the_array_hangs_is_not_held_against_a_host() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let file = |name: &str| folder.path().join(format!(".sessions/{:016x}/{name}", session.0));
+    let b = host(&folder, "b", agent(&folder, 0, 2));
+    let hang = async {
+        while std::fs::read(file("revoked")).unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // Reading a pipe hangs for as long as somebody could write to it.
+        rustix::fs::mkfifoat(rustix::fs::CWD, file("pipe"), 0o600.into()).unwrap();
+        let pipe = std::fs::File::options().read(true).write(true).open(file("pipe")).unwrap();
+        std::fs::rename(file("pipe"), file("fenced")).unwrap();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        std::fs::write(file("empty"), "").unwrap();
+        std::fs::rename(file("empty"), file("fenced")).unwrap();
+        drop(pipe);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        std::fs::write(file("fenced"), "yes").unwrap();
+    };
+    assert_eq!((tokio::join!(b.fence(session), hang).0, agent_input(&folder)), (Ok(()), String::new()));
+}

@@ -124,8 +124,9 @@ impl Sessions {
         }
         self.set(session, "revoked")?;
         let grace = self.agent.as_ref().map_or(GRACE_WITHOUT_AGENT, |agent| Duration::from_secs(agent.grace_seconds));
-        let asked = Instant::now();
-        while asked.elapsed() < grace {
+        // Counted in looks, not by the clock: while the array hangs the holder can't answer, and hosts that powered
+        // each other off for that would lose what they hold.
+        for _ in 0..grace.as_millis() / POLL_EVERY.as_millis() {
             std::thread::sleep(POLL_EVERY);
             if self.is_set(session, "fenced")? {
                 return Ok(());
