@@ -15,6 +15,15 @@ pub(crate) const LEASE_GIVEN: Duration = Duration::from_millis(1000);
 /// How long its holder relies on it. The difference covers clocks whose rates differ by a tenth.
 pub(crate) const LEASE_HELD: Duration = Duration::from_millis(900);
 
+/// The wait after one more failure of the array in a row.
+pub(crate) fn backoff(last: Duration) -> Duration {
+    (last * 2).clamp(TICK / 2, Duration::from_secs(5))
+}
+
+/// The most entries in one disk's log: 2 GiB. A takeover indexes them all at once, and trims take so little memory
+/// that they could otherwise stall the new owner for seconds.
+pub(crate) const LOG_ENTRIES: usize = 1 << 19;
+
 /// The most blocks in one message.
 pub(crate) const MESSAGE_BLOCKS: usize = 256;
 /// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.

@@ -124,7 +124,12 @@ impl Peers {
     /// Counts a heartbeat to each of these as unanswered, and forgets hosts that are gone.
     pub fn tick(&mut self, now: Time, beaten: &[Incarnation]) {
         self.down_at.retain(|_, at| now.since(*at) < GRUDGE);
-        self.links.retain(|host, _| beaten.contains(host) || self.members.contains_key(host));
+        // One that has only dropped out of the membership may be back, and would remember what we have spent.
+        let has_restarted = |host: &Incarnation| {
+            let runs = *host..=Incarnation { run: u32::MAX, ..*host };
+            self.members.range(runs).any(|(member, _)| member != host)
+        };
+        self.links.retain(|host, _| beaten.contains(host) || !has_restarted(host));
         for host in beaten {
             let link = self.link(*host);
             link.unanswered = link.unanswered.saturating_add(1);
@@ -202,6 +207,20 @@ mod tests {
             assert_eq!(peers.watched().count(), 4);
         }
         assert!(load.len() == 120 && load.values().all(|segments| *segments == 64));
+    }
+
+    #[test]
+    fn spent_credit_outlasts_a_lapse_of_membership_but_not_a_restart() {
+        let mut members = racks(2, 1);
+        let (mut peers, peer) = (Peers::new(members[0].id, 1), members[1].id);
+        peers.link(peer).spent = 7;
+        peers.set_members(&members[..1]);
+        peers.tick(Time::default(), &[]);
+        assert_eq!(peers.link(peer).spent, 7);
+        members[1].id.run += 1;
+        peers.set_members(&members);
+        peers.tick(Time::default(), &[]);
+        assert!(peers.links.is_empty());
     }
 
     #[test]

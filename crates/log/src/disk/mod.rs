@@ -223,6 +223,7 @@ impl Disk {
     /// R9: by a lease that holds now, or by a read of the record that began after the request came.
     fn admit_reads(&mut self, cx: &mut Context) {
         let Role::Owner(owner) = &mut self.role else { return };
+        owner.confirm_reads(cx, &mut self.view);
         let has_lease = owner.has_lease(cx.now) || planted!(NoLease);
         for _ in 0..self.reads.len() {
             let Some((read, ticket)) = self.reads.pop_front() else { break };

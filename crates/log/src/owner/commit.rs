@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::disk::writes::{Data, Part, WriteId, Writes};
 use crate::disk::{Read, Reader};
 use crate::entries::{ENTRY_BYTES, Entry, FULL_ENTRY_BYTES};
+use crate::limits::LOG_ENTRIES;
 use crate::tally::Size;
 use crate::throttle::{Load, Throttle};
 use crate::{Record, Throttled};
@@ -101,13 +102,14 @@ impl Owner {
         if self.stream.is_none() || self.lacks_peers {
             return Err(Throttled::NoPeers);
         }
+        let size = self.log.size().plus(self.uncommitted_charge.size());
         let load = Load {
             limit_bytes: cx.split.dirty_bytes,
             host_bytes: cx.memory_of(cx.own.size()),
-            disk_bytes: self.log.size().plus(self.uncommitted_charge.size()).bytes(),
+            disk_bytes: size.bytes(),
         };
         // The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
-        if load.disk_bytes >= load.limit_bytes {
+        if load.disk_bytes >= load.limit_bytes || size.entries >= LOG_ENTRIES {
             return Err(Throttled::BuffersFull);
         }
         let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);

@@ -7,7 +7,7 @@ use crate::bitmap::{self, Diverged, SLOT_BLOCKS};
 use crate::calls::{Caller, DestageOp, Output};
 use crate::context::Context;
 use crate::disk::view::View;
-use crate::limits::TICK;
+use crate::limits::backoff;
 use crate::{Record, Version};
 use blockpool_block::{
     ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, Role, SessionId, Set, Time, VolumeName,
@@ -24,7 +24,6 @@ const BURST_BLOCKS: usize = 64;
 const COLD_MISSES_PER_SECOND: f64 = 8.0;
 /// or than until this share of the buffers is full.
 const PRESSURE: f64 = 0.3;
-const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Destage {
@@ -168,7 +167,7 @@ impl Owner {
     pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, succeeded: bool) {
         let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
         if !succeeded && !planted!(FailedWriteCounts) {
-            self.destage.backoff = (self.destage.backoff * 2).clamp(TICK / 2, LONGEST_BACKOFF);
+            self.destage.backoff = backoff(self.destage.backoff);
             self.destage.retry_at = cx.now + self.destage.backoff;
             return;
         }

@@ -66,6 +66,7 @@ pub(crate) struct Owner {
     /// A segment whose peers were chosen for being among those.
     borrowed: Option<SegmentId>,
     used_at: Time,
+    record_read_at: Time,
     ask_adoption_at: Time,
 }
 
@@ -107,6 +108,7 @@ impl Owner {
             earlier_holders: peers.chain(record.writer.map(|writer| writer.host)).collect(),
             borrowed: None,
             used_at: cx.now,
+            record_read_at: cx.now,
             ask_adoption_at: cx.now,
         };
         let recovered: Vec<_> = owner.log.after(Version::default()).map(|(addr, version, _)| (addr, version)).collect();

@@ -4,9 +4,10 @@ use super::Owner;
 use super::windows::{Span, Windows};
 use crate::calls::{Caller, Output};
 use crate::context::Context;
+use crate::disk::view::{Ticket, View};
 use crate::disk::{Read, Reader};
 use crate::{Record, Reply};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Map};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Map, Time};
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -15,6 +16,8 @@ pub(super) struct Reads {
     in_pool: Map<u64, PoolPart>,
     in_array: Vec<ArrayPart>,
     windows: Windows,
+    /// Whole, and waiting for the record to confirm this owner once more.
+    unconfirmed: Vec<(Open, Option<Ticket>)>,
 }
 
 struct Open {
@@ -22,6 +25,7 @@ struct Open {
     blocks: Vec<Block>,
     parts: usize,
     failed: bool,
+    began: Time,
 }
 
 struct PoolPart {
@@ -50,11 +54,16 @@ impl Reads {
     }
 
     pub fn into_unanswered(self) -> Vec<Read> {
-        self.open.into_values().map(|open| open.read).filter(|read| !matches!(read.reader, Reader::Merge)).collect()
+        let all = self.open.into_values().chain(self.unconfirmed.into_iter().map(|(open, _)| open));
+        all.map(|open| open.read).filter(|read| !matches!(read.reader, Reader::Merge)).collect()
     }
 }
 
 impl Open {
+    fn answer(self, cx: &mut Context, disk: DiskId) {
+        self.read.answer(cx, disk, if self.failed { Reply::Failed } else { Reply::Blocks(self.blocks) });
+    }
+
     fn set(&mut self, addr: BlockAddr, block: Block) {
         self.blocks[(addr - self.read.range.start) as usize] = block;
     }
@@ -77,13 +86,15 @@ impl Owner {
     }
 
     pub fn is_reading_for(&self, reader: Reader) -> bool {
-        self.reads.open.values().any(|open| open.read.reader == reader)
+        let unconfirmed = self.reads.unconfirmed.iter().map(|(open, _)| open);
+        self.reads.open.values().chain(unconfirmed).any(|open| open.read.reader == reader)
     }
 
     /// Returns a number for the read.
     pub fn read(&mut self, cx: &mut Context, record: &Record, read: Read) -> u64 {
         let (id, disk, range) = (cx.calls.serial(), self.disk, read.range.clone());
-        let mut open = Open { blocks: vec![Block::ZERO; range.clone().count()], read, parts: 0, failed: false };
+        let mut open =
+            Open { blocks: vec![Block::ZERO; range.clone().count()], read, parts: 0, failed: false, began: cx.now };
         let (mut own, mut fingerprints, mut image_runs, mut array_runs) = (vec![], vec![], vec![], vec![]);
         for addr in range {
             if self.is_inherited(record, addr) {
@@ -178,8 +189,22 @@ impl Owner {
             self.reads.open.insert(id, open);
         } else if matches!(open.read.reader, Reader::Merge) {
             self.base_was_read(id, open.read.range.start, open.blocks.pop().filter(|_| !open.failed));
+        } else if cx.now == open.began || self.has_lease(cx.now) {
+            open.answer(cx, self.disk);
         } else {
-            open.read.answer(cx, self.disk, if open.failed { Reply::Failed } else { Reply::Blocks(open.blocks) });
+            self.reads.unconfirmed.push((open, None));
+        }
+    }
+
+    /// The array knows volumes by name. While a read waited, the disk may have been deleted and its name given to
+    /// another. So ownership is checked again at the end, as at the beginning (R9).
+    pub fn confirm_reads(&mut self, cx: &mut Context, view: &mut View) {
+        for (open, ticket) in std::mem::take(&mut self.reads.unconfirmed) {
+            if self.has_lease(cx.now) || ticket.is_some_and(|ticket| view.has_read(ticket)) {
+                open.answer(cx, self.disk);
+            } else {
+                self.reads.unconfirmed.push((open, ticket.or_else(|| Some(view.read_again()))));
+            }
         }
     }
 }

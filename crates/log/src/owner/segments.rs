@@ -19,6 +19,8 @@ const COPIES_IN_FLIGHT: usize = 8;
 const LINGER: Duration = Duration::from_millis(500);
 /// A longer log is first mirrored on hosts that hold it already, and copied to this host's own peers while it serves.
 const BORROW_PIECES: usize = 4;
+/// Nobody tells an owner that a clean disk was deleted, and its maps would take room from those in use for ever.
+const UNUSED_READ: Duration = Duration::from_secs(600);
 const ADOPTION_RETRY: Duration = Duration::from_millis(500);
 
 impl Owner {
@@ -71,6 +73,9 @@ impl Owner {
     pub fn step_segments(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
         if demand.clients > 0 {
             self.used_at = cx.now;
+        } else if cx.now.since(self.used_at.max(self.record_read_at)) >= UNUSED_READ {
+            self.record_read_at = cx.now;
+            view.read_again();
         }
         if view.is_settled() {
             if view.record().is_recovering() {

@@ -6,12 +6,12 @@ use crate::bitmap::{self, SLOT_BLOCKS};
 use crate::calls::Caller;
 use crate::context::Context;
 use crate::disk::view::View;
-use crate::limits::TICK;
+use crate::limits::{TICK, backoff};
 use crate::map::Maps;
 use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Incarnation, METADATA_VOLUME, SessionId, Time};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, Incarnation, METADATA_VOLUME, SessionId, Time};
 use seal::Sealing;
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ pub(crate) struct Takeover {
     /// The stage's call, and when to make it again after a failure.
     call: Option<u64>,
     retry_at: Time,
+    flush_backoff: Duration,
     bitmap_call: Option<u64>,
     read_record_at: Time,
     /// Who could not be fenced at the last try.
@@ -54,6 +55,7 @@ impl Takeover {
             maps: None,
             call: None,
             retry_at: cx.now,
+            flush_backoff: Duration::ZERO,
             bitmap_call: None,
             read_record_at: cx.now + STUCK,
             unfenced: Vec::new(),
@@ -172,9 +174,14 @@ impl Takeover {
                 (self.stage, self.retry_at) = (Stage::ListSessions, cx.now + FENCE_RETRY);
             }
             (Stage::Flush(_), Ok(_)) => self.stage = Stage::Flushed,
-            (Stage::Flush(Some(session)), Err(_)) => {
-                cx.session.give_up(*session);
-                self.retry_at = cx.now + TICK / 2;
+            // A new session restarts every pass of this host, so a volume that is missing or broken must not cost one
+            // at each try. Nothing has been written to it yet.
+            (Stage::Flush(Some(session)), Err(error)) => {
+                if error == ArrayError::Fenced {
+                    cx.session.give_up(*session);
+                }
+                self.flush_backoff = backoff(self.flush_backoff);
+                self.retry_at = cx.now + self.flush_backoff;
             }
             _ => {}
         }

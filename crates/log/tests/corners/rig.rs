@@ -1,0 +1,156 @@
+//! A few logs on a perfect network, with an etcd and an array that do as a test says.
+
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, DiskId, HostId, ImageId, Incarnation, Map, Member, SessionId,
+    Store, Time,
+};
+use blockpool_log::{
+    Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
+    Revision,
+};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(10);
+
+struct NoImages;
+
+impl ImageCache for NoImages {
+    fn peek(&self, _: ImageId, _: BlockAddr) -> Option<Block> {
+        None
+    }
+}
+
+#[derive(Default)]
+pub struct Rig {
+    pub logs: Vec<Log>,
+    pub records: Map<DiskId, Revised>,
+    pub replies: Vec<Reply>,
+    /// Every request for this volume fails.
+    pub missing_volume: Option<&'static str>,
+    /// Reads and writes wait for it. Sessions and flushes don't.
+    pub array_is_stopped: bool,
+    pub array_queue: Vec<(usize, u64, ArrayOp)>,
+    pub now: Time,
+    pub last_number: u64,
+}
+
+fn incarnation(host: usize) -> Incarnation {
+    Incarnation { host: HostId(host as u32), run: 1 }
+}
+
+impl Rig {
+    pub fn new(hosts: usize, memory_bytes: usize) -> Rig {
+        let mut rig = Rig::default();
+        let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
+        let members: Vec<Member> = (0..hosts).map(member).collect();
+        for member in &members {
+            let config = Config { me: member.id, replicas: 1, seed: 1, time_of_day: Duration::ZERO };
+            let mut log = Log::new(config, Store::new(memory_bytes), rig.now);
+            log.handle_members(&members);
+            rig.logs.push(log);
+        }
+        rig
+    }
+
+    fn number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn store(&mut self, record: Record) {
+        let revision = Revision(self.number());
+        self.records.insert(record.id, Revised { revision, record });
+    }
+
+    pub fn create(&mut self, volume: &str) -> DiskId {
+        let disk = DiskId(self.number());
+        self.store(Record::new(disk, volume.into(), 1 << 44, None));
+        disk
+    }
+
+    /// As the operator does, who tells no host.
+    pub fn delete(&mut self, disk: DiskId) {
+        assert!(self.records[&disk].record.is_clean());
+        self.store(Record { deleted: true, ..self.records[&disk].record.clone() });
+    }
+
+    pub fn connect(&mut self, host: usize, disk: DiskId) -> ConnectionId {
+        let connection = ConnectionId(self.number());
+        self.logs[host].handle_connect(connection, &self.records[&disk]);
+        connection
+    }
+
+    pub fn request(&mut self, host: usize, connection: ConnectionId, request: Request) {
+        self.logs[host].handle_request(RequestId { connection, cookie: 0 }, request);
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now = self.now + STEP;
+            self.logs.iter_mut().for_each(|log| log.set_time(self.now));
+            self.logs.iter_mut().for_each(Log::handle_timeout);
+            let is_held = |op: &ArrayOp| {
+                self.array_is_stopped
+                    && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
+            };
+            for (host, tag, op) in self.array_queue.extract_if(.., |(.., op)| !is_held(op)).collect::<Vec<_>>() {
+                self.answer_array(host, tag, op);
+            }
+            while (0..self.logs.len()).filter(|host| self.carry_out(*host)).count() > 0 {}
+        }
+    }
+
+    /// Whether the host had anything to say.
+    fn carry_out(&mut self, host: usize) -> bool {
+        self.logs[host].advance(&NoImages);
+        let outputs: Vec<Output> = std::iter::from_fn(|| self.logs[host].poll_output()).collect();
+        let has_spoken = !outputs.is_empty();
+        for output in outputs {
+            match output {
+                Output::Reply { reply, .. } => self.replies.push(reply),
+                Output::Send { to, message } => {
+                    self.logs[to.host.0 as usize].handle_message(incarnation(host), message)
+                }
+                Output::Array { tag, op } => self.array_queue.push((host, tag, op)),
+                Output::Etcd { tag, op } => {
+                    let reply = self.answer_etcd(op);
+                    self.logs[host].handle_etcd(tag, reply);
+                }
+                Output::Fetch { tag, .. } => self.logs[host].handle_found(tag, Vec::new()),
+                _ => {}
+            }
+        }
+        has_spoken
+    }
+
+    fn answer_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
+        let result = match op {
+            ArrayOp::Read { volume, .. } | ArrayOp::Write { volume, .. } | ArrayOp::Flush { volume, .. }
+                if self.missing_volume == Some(&volume) =>
+            {
+                Err(ArrayError::Failed("no such volume".into()))
+            }
+            ArrayOp::Read { range, .. } => Ok(ArrayReply::Blocks(range.map(|_| Block::ZERO).collect())),
+            ArrayOp::OpenSession => Ok(ArrayReply::Session(SessionId(self.number()))),
+            _ => Ok(ArrayReply::Done),
+        };
+        self.logs[host].handle_array(tag, result);
+    }
+
+    fn answer_etcd(&mut self, op: EtcdOp) -> EtcdReply {
+        let disk = match op {
+            EtcdOp::Read { disk } => disk,
+            EtcdOp::Swap { expected, record } => {
+                let disk = record.id;
+                if self.records[&disk].revision == expected {
+                    self.store(*record);
+                }
+                disk
+            }
+            EtcdOp::ListSessions { .. } => return EtcdReply::Sessions(Vec::new()),
+            EtcdOp::RecordSession { .. } | EtcdOp::ForgetSession { .. } => return EtcdReply::Done,
+        };
+        EtcdReply::Record(Box::new(self.records[&disk].clone()))
+    }
+}
