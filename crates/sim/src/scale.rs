@@ -6,7 +6,7 @@ use crate::cluster::{Blocks, Cluster, Notice, Setup};
 use crate::content;
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, mix};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Origin, Record, Reply, Request, RequestId, bitmap};
 use std::rc::Rc;
@@ -178,7 +178,9 @@ impl Fleet {
         } else if state.answered % WRITE_EVERY == 0 {
             Request::Write { offset: own_offset(state.answered), data: own_block(state.answered).to_vec().into() }
         } else {
-            let (image, first) = (&self.images[(number % IMAGES) as usize], self.cluster.dice.below(RUNS));
+            // Each desktop replays a stretch of its image's boot, in order.
+            let (image, first) =
+                (&self.images[(number % IMAGES) as usize], (mix(number) % RUNS + state.answered) % RUNS);
             state.expected = run_of(first).map(|addr| image[&addr].clone()).collect();
             let length = (RUN_BLOCKS * BLOCK_BYTES as u64) as u32;
             Request::Read { offset: run_of(first).start * BLOCK_BYTES as u64, length }
