@@ -212,7 +212,9 @@ impl Holder {
     pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
         self.held.retain(|_, held| !(planted!(PeerLetsGo) && held.is_silent(cx.now)));
         for (&disk, held) in &mut self.held {
-            if !held.reading && held.is_silent(cx.now) && (members_changed || cx.now >= held.read_at) {
+            // Other changes of membership are as many as the cluster is large, and must not each cost a read.
+            let has_lost_owner = members_changed && held.mirrors.values().any(|it| !cx.peers.is_member(it.owner));
+            if !held.reading && held.is_silent(cx.now) && (has_lost_owner || cx.now >= held.read_at) {
                 cx.calls.etcd(Caller::Holder(disk), EtcdOp::Read { disk });
                 (held.reading, held.read_at) = (true, cx.now + SILENCE);
             }
