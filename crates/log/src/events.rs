@@ -62,7 +62,8 @@ impl Log {
                     owner.handle_appended(cx, from, segment, batch, outcome);
                 }
             }
-            Message::Heartbeat { asked_at, spent, segments } => {
+            Message::Heartbeat { asked_at, spent, segments, idle } => {
+                self.cx.pacer.idle.hear(self.cx.now, idle);
                 self.holder.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
             }
             Message::HeartbeatReply { asked_at, credit, leased, refused } => {

@@ -3,8 +3,12 @@
 //! It is a mean and not the least ever seen: an array's latency varies by itself, and a pacer that takes that for a
 //! queue starves. And under a steady overload there is always a queue, so all hosts make a short lull together, by the
 //! time of day. Clocks that disagree cost fairness, and nothing else.
+//!
+//! A host that thinks it higher than the others do takes more than its share, so hosts pass the lowest finding on
+//! with their heartbeats.
 
 use blockpool_block::Time;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const ROUND_ANSWERS: f64 = 16.0;
@@ -13,6 +17,49 @@ const LULL: Duration = Duration::from_millis(1500);
 /// Of the window. The rate falls by less, since latency does too.
 const LULL_SHARE: f64 = 0.33;
 
+const PERIODS: usize = 4;
+
+/// The lowest of something in each of the last periods between lulls. Older ones are forgotten, so that an array
+/// that has become slower is in time accepted as such.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lowest {
+    period: u64,
+    /// The newest first.
+    micros: [Option<u32>; PERIODS],
+}
+
+impl Lowest {
+    fn seconds(&self) -> Option<f64> {
+        self.micros.into_iter().flatten().min().map(|micros| f64::from(micros) / 1e6)
+    }
+
+    fn add(&mut self, period: u64, seconds: f64) {
+        self.advance(period);
+        self.lower(0, (seconds * 1e6) as u32);
+    }
+
+    fn advance(&mut self, period: u64) {
+        let passed = period.abs_diff(std::mem::replace(&mut self.period, period)).min(PERIODS as u64) as usize;
+        self.micros.rotate_right(passed);
+        self.micros[..passed].fill(None);
+    }
+
+    /// A finding keeps its age, or it would be passed around for ever.
+    fn merge(&mut self, period: u64, other: Lowest) {
+        self.advance(period);
+        for (age, micros) in (0..).zip(other.micros) {
+            let age = other.period.checked_sub(age).and_then(|its_period| self.period.checked_sub(its_period));
+            if let (Some(age), Some(micros)) = (age.filter(|age| *age < PERIODS as u64), micros) {
+                self.lower(age as usize, micros);
+            }
+        }
+    }
+
+    fn lower(&mut self, age: usize, micros: u32) {
+        self.micros[age] = Some(self.micros[age].map_or(micros, |lowest| lowest.min(micros)));
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct IdleLatency {
     /// Added to a reading of this host's clock, it gives the time of day.
@@ -20,9 +67,10 @@ pub(crate) struct IdleLatency {
     answers: f64,
     sum: f64,
     sum_of_squares: f64,
-    /// The lowest round since each of the last lulls, the newest first, so that a slower array is in time accepted.
-    lowest: [Option<f64>; 4],
-    period: u64,
+    /// Of any host.
+    pub rounds: Lowest,
+    /// Of this host, which may be farther from the array than the others.
+    single_answers: Lowest,
 }
 
 impl IdleLatency {
@@ -31,12 +79,14 @@ impl IdleLatency {
         IdleLatency { clock_offset_nanos, ..IdleLatency::default() }
     }
 
-    /// None until the first round of answers is in.
+    /// None until this host has had an answer, and some host a whole round of them.
     pub fn seconds(&self) -> Option<f64> {
-        self.lowest.into_iter().flatten().reduce(f64::min)
+        Some(self.rounds.seconds()?.max(self.single_answers.seconds()?))
     }
 
     pub fn add(&mut self, now: Time, seconds: f64) {
+        let period = self.period(now);
+        self.single_answers.add(period, seconds);
         self.answers += 1.0;
         self.sum += seconds;
         self.sum_of_squares += seconds * seconds;
@@ -46,14 +96,16 @@ impl IdleLatency {
         let mean = self.sum / self.answers;
         let standard_error = ((self.sum_of_squares / self.answers - mean * mean).max(0.0) / self.answers).sqrt();
         (self.answers, self.sum, self.sum_of_squares) = (0.0, 0.0, 0.0);
-        let period = self.time_of_day_nanos(now) / LULL_EVERY.as_nanos() as u64;
-        if std::mem::replace(&mut self.period, period) != period {
-            self.lowest.rotate_right(1);
-            self.lowest[0] = None;
-        }
         // The luckiest of many rounds lies about three standard errors below the true mean.
-        let estimate = mean + 3.0 * standard_error;
-        self.lowest[0] = Some(self.lowest[0].map_or(estimate, |lowest| lowest.min(estimate)));
+        self.rounds.add(period, mean + 3.0 * standard_error);
+    }
+
+    pub fn hear(&mut self, now: Time, rounds: Lowest) {
+        self.rounds.merge(self.period(now), rounds);
+    }
+
+    fn period(&self, now: Time) -> u64 {
+        self.time_of_day_nanos(now) / LULL_EVERY.as_nanos() as u64
     }
 
     pub fn is_lull(&self, now: Time) -> bool {

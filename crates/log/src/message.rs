@@ -1,5 +1,6 @@
 //! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
 
+use crate::idle_latency::Lowest;
 use crate::{Epoch, Revised, Revision, SegmentId, Version};
 use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, Time};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub enum Message {
         asked_at: Time,
         spent: u64,
         segments: Vec<SegmentHead>,
+        /// The array's, for the pacer.
+        idle: Lowest,
     },
     HeartbeatReply {
         asked_at: Time,

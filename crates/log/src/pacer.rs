@@ -72,14 +72,17 @@ impl Pacer {
         self.window() / self.mean_seconds
     }
 
-    /// The floor also holds until the idle latency is known, and is low enough for all hosts to learn it at once.
+    /// Until the idle latency is known it is the floor, which is low enough for all hosts to learn that at once.
     fn window(&self) -> f64 {
-        let Need { heavy_writers, is_awaited, hosts, .. } = self.need;
-        let is_needed = heavy_writers > 0 || is_awaited || self.idle.seconds().is_none();
         if crate::trial::is("parda") || crate::trial::is("fixed") {
             return if self.least_seconds.is_finite() { self.window } else { 0.5 };
         }
-        if is_needed { self.window.max(CLUSTER_WINDOW / hosts.max(2) as f64) } else { self.window }
+        let floor = CLUSTER_WINDOW / self.need.hosts.max(2) as f64;
+        match self.idle.seconds() {
+            None => floor,
+            Some(_) if self.need.heavy_writers > 0 || self.need.is_awaited => self.window.max(floor),
+            Some(_) => self.window,
+        }
     }
 
     /// Whether one more write may go now, which is then counted.
@@ -123,8 +126,8 @@ impl Pacer {
         let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
         let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.limited) || error < 0.0 {
-            // A low gain keeps shares steady, but a drain should not wait for it while the array is empty.
-            let is_wasted = self.need.is_awaited && seconds < 1.05 * idle_seconds;
+            // A low gain keeps shares steady, but nobody should wait for it while the array is empty.
+            let is_wasted = writers > 1 && seconds < 1.05 * idle_seconds;
             let gain = (if is_wasted { 4.0 * GAIN.0 } else { GAIN.0 }).min(GAIN.1 / self.window);
             self.window = (self.window * (gain * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }

@@ -81,7 +81,7 @@ impl Log {
         let beaten = heads.keys().copied().collect();
         for (peer, segments) in heads {
             let spent = cx.peers.link(peer).spent;
-            cx.calls.send(peer, Message::Heartbeat { asked_at: cx.now, spent, segments });
+            cx.calls.send(peer, Message::Heartbeat { asked_at: cx.now, spent, segments, idle: cx.pacer.idle.rounds });
         }
         beaten
     }
