@@ -16,7 +16,8 @@ use blockpool_block::{BLOCK_BYTES, METADATA_VOLUME, SessionId};
 use bytes::Bytes;
 use files::Files;
 use stand_in::StandIn;
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.
@@ -31,7 +32,13 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// Reads, writes and sessions wait for an array that is away; managing volumes fails at once. A range may reach into
 /// the rest of a volume's last block, which reads as zeros and is not written.
 #[derive(Clone)]
-pub struct Array(Backend);
+pub struct Array {
+    backend: Backend,
+    fences: Arc<Mutex<HashMap<SessionId, Arc<Fence>>>>,
+}
+
+/// One that is under way. All of a dead host's disks ask for it at once, and each would hold a thread for as long.
+type Fence = tokio::sync::OnceCell<Result<(), Error>>;
 
 #[derive(Clone)]
 enum Backend {
@@ -50,7 +57,7 @@ enum Change {
 /// Calls the method of that name on whichever back end is in use. The files' methods block.
 macro_rules! backend {
     ($array:expr, $method:ident($($name:ident),* $(; $($value:expr),*)?)) => {
-        match &$array.0 {
+        match &$array.backend {
             Backend::StandIn(stand_in) => stand_in.$method($($name,)* $($($value),*)?).await,
             Backend::Files(files) => {
                 let files = files.clone();
@@ -74,10 +81,11 @@ impl Array {
     }
 
     fn with(config: &ArrayConfig, host: Option<&str>) -> Array {
-        Array(match config {
+        let backend = match config {
             ArrayConfig::StandIn { address } => Backend::StandIn(Arc::new(StandIn::new(address))),
             ArrayConfig::Files { directory, fence } => Backend::Files(Arc::new(Files::new(directory, fence, host))),
-        })
+        };
+        Array { backend, fences: Arc::default() }
     }
 
     pub async fn read(&self, volume: &str, offset: u64, length: usize) -> Result<Bytes, Error> {
@@ -115,7 +123,14 @@ impl Array {
 
     /// Succeeds once none of the session's writes can land any more.
     pub async fn fence(&self, session: SessionId) -> Result<(), Error> {
-        until_reachable(|| async { backend!(self, fence(; session)) }).await
+        let fences = || self.fences.lock().expect("not poisoned");
+        let shared = fences().entry(session).or_default().clone();
+        let fence = async || {
+            let result = until_reachable(|| async { backend!(self, fence(; session)) }).await;
+            fences().remove(&session);
+            result
+        };
+        shared.get_or_init(fence).await.clone()
     }
 
     /// The new volume reads as zeros.

@@ -153,3 +153,28 @@ async fn time_in_which_the_array_hangs_is_not_held_against_a_host() {
     };
     assert_eq!((tokio::join!(b.fence(session), hang).0, agent_input(&folder)), (Ok(()), String::new()));
 }
+
+#[tokio::test]
+async fn all_of_a_dead_hosts_disks_share_one_try_at_its_fence() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let b = host(&folder, "b", agent(&folder, 1, 1));
+    let (first, second, third) = tokio::join!(b.fence(session), b.fence(session), b.fence(session));
+    assert!(first.is_err() && second.is_err() && third.is_err());
+    assert_eq!(agent_input(&folder).matches("action=off").count(), 1);
+    assert!(b.fence(session).await.is_err());
+    assert_eq!(agent_input(&folder).matches("action=off").count(), 2);
+}
+
+#[tokio::test]
+async fn a_session_opened_before_the_mount_is_given_up() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let hidden = a.open_session().await.unwrap();
+    std::fs::remove_dir_all(folder.path().join(".sessions")).unwrap();
+    a.create("disk", 4096).await.unwrap();
+    let until_refused = async { while a.flush(hidden, "disk").await != Err(Error::Fenced) {} };
+    tokio::time::timeout(Duration::from_secs(30), until_refused).await.unwrap();
+    a.fence(hidden).await.unwrap();
+    a.flush(a.open_session().await.unwrap(), "disk").await.unwrap();
+}

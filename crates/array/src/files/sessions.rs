@@ -14,7 +14,7 @@ use blockpool_block::SessionId;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
@@ -36,7 +36,7 @@ pub(super) struct Sessions {
     me: Option<Holder>,
     own: Mutex<HashMap<SessionId, Own>>,
     write_ended: Condvar,
-    /// All of a dead host's disks ask for its fence at once.
+    /// One at a time, since power switches often allow only one login.
     running_agent: Mutex<()>,
 }
 
@@ -113,9 +113,11 @@ impl Sessions {
         self.close(session);
         let writing = |own: &mut HashMap<SessionId, Own>| own.get(&session).is_some_and(|own| own.writes > 0);
         drop(self.write_ended.wait_while(self.own(), writing));
-        self.set(session, "fenced")?;
-        self.own().remove(&session);
-        Ok(())
+        match self.set(session, "fenced") {
+            // It stays among our own, which alone can still say that it is over.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            marked => marked.map(|()| drop(self.own().remove(&session))),
+        }
     }
 
     fn fence_other(&self, session: SessionId) -> io::Result<()> {
@@ -178,6 +180,11 @@ impl Sessions {
             .collect()
     }
 
+    /// A session whose folder is gone, as when the array was mounted over it, could be fenced by nobody else.
+    fn must_give_up(&self, session: SessionId) -> bool {
+        self.is_set(session, "revoked").unwrap_or_else(|error| error.kind() == ErrorKind::NotFound)
+    }
+
     fn is_set(&self, session: SessionId, flag: &str) -> io::Result<bool> {
         Ok(!fs::read(self.folder(session).join(flag))?.is_empty())
     }
@@ -208,7 +215,7 @@ fn watch(sessions: &Weak<Sessions>) {
     while let Some(sessions) = sessions.upgrade() {
         earlier.retain(|session| !sessions.settle_earlier(*session).unwrap_or(false));
         let own: Vec<SessionId> = sessions.own().keys().copied().collect();
-        for session in own.into_iter().filter(|session| sessions.is_set(*session, "revoked").unwrap_or(false)) {
+        for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
             _ = sessions.fence_own(session);
         }
         drop(sessions);
