@@ -1,0 +1,44 @@
+# A review of the risky code
+
+By someone who wrote none of it: the log, the host, the pool's maps, the content store, the daemon's clients and links, and
+the array's back ends, read against R1 to R12 and the five promises. The aim was what the simulator and torture can't see:
+real sizes, long lives, and faults that last. `crates/log/tests/corners` has a small rig for such cases.
+
+No way was found to lose an acknowledged write within N crashes, and no panic that a guest can reach. That is the result
+of reading, and no proof.
+
+## Fixed
+
+| What was wrong | How it showed | The fix |
+|---|---|---|
+| A read could return another disk's data. The array knows volumes by name, and a host that is cut off retries a read for as long as it takes. Desktop pools delete disks and reuse their names daily | A read was answered after its disk had been deleted | A read that had to wait needs a lease, or a read of the record, at its end too. With a lease that costs nothing (a563fd4) |
+| One disk with a missing volume stopped all destage on its host. Its takeover's flush failed, and gave the session up twenty times a second; each new session restarts every pass | Another disk's 200 blocks were all still dirty after 120 s | Only a fenced session is given up there, and the flush backs off (a563fd4) |
+| An array that hung for longer than the grace got a healthy host powered off, although it had had no chance to answer. All hosts feel such a hang at once, so this could pass N | The agent ran after a hang of 3 s, with a grace of 2 s | The grace is counted in looks at the array, not by the clock (2e046a0) |
+| Each of a dead host's disks ran its own fence, holding one of the 128 threads that all file I/O needs, and ran a failing agent once more | Three disks, three runs of the agent | They share one try |
+| A daemon that started before its array was mounted opened its session on the bare mount point. Nobody could fence it, not even the daemon, which then never destaged or ended | The session took writes with its folder gone | Such a session is given up |
+| An owner never learned that an idle disk was deleted. It stepped it every tick for ever, and its map kept an equal share of the room for maps | Still listed after an hour | An unused disk's record is read every 10 minutes (a563fd4) |
+| Trims cost so little memory that a log could reach 8 million entries on a host of 8 GiB | Taking over 31 GiB of trims stalled the new owner for 4.1 s, and 1.4 GiB of data for 0.36 s (one run, busy machine, test profile) | A disk's log stops at 2^19 entries (a563fd4) |
+| An owner forgot what it had spent when a peer's membership lapsed, and the peer didn't. Credit then no longer bound that pair | By reading | It is forgotten only when the peer has restarted (a563fd4) |
+
+## Judged harmless
+
+- **A stale invitation.** It names an epoch, so it ends with the next takeover by anyone. At worst a disk is taken from an
+  owner that has just got a client, whose next write takes it back.
+- **Tables that grow for the life of a process.** `Holder::seen` keeps one record for each disk that the host has met, and
+  R4 needs it. At a few hundred bytes each, a hundred new disks a day make some 10 to 20 MB a year, outside `--memory`.
+  Routes are dropped when idle, and addresses take one small entry for each restart in the cluster.
+- **Message sizes.** The largest, a writer's page with a full share of blocks, runs and fingerprints, comes to 1.8 MB of the 2 MiB.
+- **Addresses.** A disk's 16 TiB fit the bitmap's 32 bits exactly, and a test trims the last 4 GiB of one.
+
+## Known, and not fixed
+
+- **A takeover indexes its logs in one step.** By the figure above that is about 0.25 s for each GiB, and a dead host's disks
+  may all come in one turn. With hosts much larger than 8 GiB it can pass the 0.7 s after which others replace a peer. It
+  costs copies and time, never data.
+- **A trim is logged block by block,** 192 bytes for each 4 KiB on every copy, and the disk's later writes queue behind it.
+  Discarding a whole disk of terabytes, as `mkfs` does, is slow. Entries for ranges would end that.
+- **A volume that refuses writes** costs its host a session every 5 s (R6), and the host's passes begin again each time.
+  Several such disks on one host can keep long passes from ending.
+- **Reads of a client that has hung up** go on, outside the budget. Only something that reconnects in a loop while the array
+  is stopped could make much of that, and a guest can't.
+- **The folders of fenced sessions** are never removed.
