@@ -101,8 +101,6 @@ pub struct Stats {
     pub peers_replaced: u64,
     pub sessions_opened: u64,
     pub etcd_ops: u64,
-    /// Pages of a log that a takeover took although they didn't fit, because nothing could be destaged to make room.
-    pub overdrafts: u64,
     /// Not yet flushed on the array, before deduplication.
     pub dirty_bytes: u64,
     /// Held for other hosts, before deduplication.

@@ -2,7 +2,6 @@
 
 use crate::Stats;
 use crate::calls::Calls;
-use crate::entries::FULL_ENTRY_BYTES;
 use crate::idle_latency::IdleLatency;
 use crate::limits::Limits;
 use crate::pacer::Pacer;
@@ -46,6 +45,8 @@ pub(crate) struct Context {
     pub alarms: BTreeSet<(Time, DiskId)>,
     /// Something happened that may let more be destaged.
     pub destage_wanted: bool,
+    /// As of the last tick, destage could still free memory.
+    pub has_dirty_blocks: bool,
     /// How often this host has lately read the array.
     pub misses_per_second: f64,
     pub stats: Stats,
@@ -71,6 +72,7 @@ impl Context {
             mirrored: Size::default(),
             alarms: BTreeSet::new(),
             destage_wanted: false,
+            has_dirty_blocks: false,
             misses_per_second: 0.0,
             stats: Stats::default(),
         }
@@ -92,9 +94,9 @@ impl Context {
 
     /// Whether the logs can take these blocks too. Those that are pinned already cost next to nothing.
     pub fn fits<'a>(&self, blocks: impl Iterator<Item = &'a Block> + Clone) -> bool {
-        let room = self.limits.ceiling_bytes.saturating_sub(self.log_bytes()) / FULL_ENTRY_BYTES;
-        let is_new = |block: &&Block| !block.is_zero() && !self.store.is_pinned(&block.fingerprint());
-        blocks.clone().count() <= room || blocks.filter(is_new).count() <= room
+        let entries = blocks.clone().count();
+        let fits = |new: usize| self.log_bytes() + Size { entries, blocks: new }.bytes() <= self.limits.ceiling_bytes;
+        fits(entries) || fits(blocks.filter(|it| !it.is_zero() && !self.store.is_pinned(&it.fingerprint())).count())
     }
 
     pub fn has_reserve(&self) -> bool {

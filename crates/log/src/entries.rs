@@ -86,6 +86,14 @@ impl Entries {
         }
     }
 
+    /// Cuts a slice short. No log that anyone relies on may forget like this.
+    pub fn drop_last_block(&mut self) -> Option<BlockAddr> {
+        let (addr, (version, block)) = self.by_addr.pop_last()?;
+        self.by_version.remove(&version);
+        self.charge.remove(Size::of(&block));
+        Some(addr)
+    }
+
     /// In order of address.
     pub fn starting_at(&self, start: BlockAddr) -> impl Iterator<Item = (BlockAddr, Version, &Block)> {
         self.by_addr.range(start..).map(|(addr, (version, block))| (*addr, *version, &**block))

@@ -2,7 +2,7 @@
 
 use crate::calls::{Caller, DestageOp};
 use crate::disk::{Disk, Role};
-use crate::message::{Forwarded, Outcome, Page, SealReply};
+use crate::message::{Forwarded, Outcome};
 use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
 use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, SessionId};
 
@@ -83,7 +83,6 @@ impl Log {
                 self.observe(&record);
                 self.holder.handle_seal(&mut self.cx, from, &record.record, source, cursor);
             }
-            Message::Sealed { disk, reply: SealReply::Page(ref page), .. } if !self.has_room_for(disk, page) => {}
             Message::Sealed { disk, epoch, source, cursor, reply } => {
                 if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
                     && takeover.epoch == epoch
@@ -106,19 +105,6 @@ impl Log {
                 }
             }
         }
-    }
-
-    /// A page that doesn't fit is asked for again, for as long as destage can make room. With nothing to destage, one
-    /// log at a time may go over the limit, or hosts that hold each other's logs could wait for ever.
-    fn has_room_for(&mut self, disk: DiskId, page: &Page) -> bool {
-        let Some(Disk { role: Role::Recovering(takeover), .. }) = self.disks.get(&disk) else { return true };
-        if self.cx.fits(page.entries.iter().map(|(.., block)| block)) {
-            return true;
-        }
-        let can_destage = self.disks.values().filter_map(Disk::owner).any(|owner| owner.dirty_bytes() > 0);
-        let others_fit = self.cx.log_bytes() <= self.cx.store.capacity_bytes() + takeover.gathered_bytes();
-        self.cx.stats.overdrafts += u64::from(!can_destage && others_fit);
-        !can_destage && others_fit
     }
 
     fn credit_granted(&mut self, peer: Incarnation, credit: u64) {

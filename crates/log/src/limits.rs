@@ -42,8 +42,10 @@ pub(crate) struct Limits {
     pub mirrored_bytes: usize,
     /// For all logs. What the two above leave of it is the reserve for takeovers and for replacing peers.
     pub recovery_bytes: usize,
-    /// Takeovers that have begun, and credit that is out, may take the logs this far. The rest is for maps.
+    /// Takeovers that have begun, and credit that is out, may take the logs this far.
     pub ceiling_bytes: usize,
+    /// And slices this far, which are sure to be destaged and dropped. The rest is for maps.
+    pub slice_bytes: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
@@ -60,6 +62,7 @@ impl Limits {
             mirrored_bytes: dirty_bytes * replicas * 3 / 2,
             recovery_bytes: memory_bytes * 88 / 100,
             ceiling_bytes: memory_bytes * 92 / 100,
+            slice_bytes: memory_bytes * 95 / 100,
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }

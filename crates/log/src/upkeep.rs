@@ -51,6 +51,7 @@ impl Log {
         let cx = &mut self.cx;
         let owners = || self.disks.values().filter_map(Disk::owner);
         let writers = owners().filter(|owner| owner.dirty_bytes() > 0).count();
+        cx.has_dirty_blocks = writers > 0;
         let heavy_writers = owners().filter(|owner| owner.is_heavy_writer(cx.now)).count();
         let host_bytes = cx.memory_of(cx.own.size());
         // A lull is too short for writers to need to feel it.

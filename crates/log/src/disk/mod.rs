@@ -110,7 +110,7 @@ impl Disk {
             stopped = self.resign(cx);
         }
         if record.owner == Some(cx.me) && record.epoch > before.epoch && !record.deleted {
-            self.role = Role::Recovering(Box::new(Takeover::new(cx, later)));
+            self.role = Role::Recovering(Box::new(Takeover::new(cx, later, 0)));
             self.reads.extend(self.forwards.take_all().map(|read| (read, None)));
         } else if self.owner().is_some() {
             tell_those_dropped(cx, &before, later);
@@ -194,6 +194,9 @@ impl Disk {
     pub fn step(&mut self, cx: &mut Context) {
         let record = self.view.record();
         self.writes.close_ghosts(&mut cx.calls, cx.me, (!record.deleted).then_some(&record.first_writes));
+        if let Some(start) = self.owner().and_then(|owner| owner.next_slice(cx)) {
+            self.role = Role::Recovering(Box::new(Takeover::new(cx, self.view.known(), start)));
+        }
         if let Role::Recovering(takeover) = &mut self.role
             && takeover.step(cx, &mut self.view)
             && let Role::Recovering(takeover) = std::mem::replace(&mut self.role, Role::None)

@@ -32,6 +32,8 @@ pub(crate) struct Owner {
     disk: DiskId,
     pub epoch: Epoch,
     is_clone: bool,
+    /// The log is only a slice that ends here. It is destaged, and never served or copied.
+    slice_end: Option<BlockAddr>,
 
     /// The newest committed version of each block above the watermark.
     log: Entries,
@@ -78,7 +80,7 @@ pub(crate) struct Demand {
 }
 
 impl Owner {
-    pub fn new(cx: &mut Context, record: &Record, log: Entries, maps: Maps) -> Owner {
+    pub fn new(cx: &mut Context, record: &Record, log: Entries, maps: Maps, slice_end: Option<BlockAddr>) -> Owner {
         cx.throttle.inherited(log.size().bytes());
         let start = Version { epoch: record.epoch, sequence: 0 };
         let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
@@ -86,6 +88,7 @@ impl Owner {
             disk: record.id,
             epoch: record.epoch,
             is_clone: record.origin.is_some(),
+            slice_end,
             log,
             dirty: Dirty::default(),
             maps,

@@ -10,7 +10,7 @@ use crate::limits::{MESSAGE_ENTRIES, TICK};
 use crate::message::{Outcome, SegmentHead};
 use crate::tally::Size;
 use crate::{Message, Record, Segment, SegmentId, Writer};
-use blockpool_block::{Incarnation, Time};
+use blockpool_block::{BlockAddr, Incarnation, Time};
 use std::time::Duration;
 
 /// Few enough that the disks' own writes, on the same links, don't wait long behind a copy.
@@ -106,6 +106,11 @@ impl Owner {
         self.dirty.blocks() == 0 && self.uncommitted.is_empty() && cx.session.is_quiet(self.disk)
     }
 
+    /// Where the takeover goes on, if this is a slice and the array has all of it.
+    pub fn next_slice(&self, cx: &Context) -> Option<BlockAddr> {
+        self.slice_end.filter(|_| self.is_empty(cx))
+    }
+
     fn stream_is_failing(&self, cx: &Context) -> bool {
         self.stream.as_ref().is_some_and(|stream| stream.is_full && !stream.is_copied())
             || self.peers().iter().any(|peer| cx.peers.is_failing(*peer))
@@ -113,6 +118,10 @@ impl Owner {
 
     /// Step 5: copy to N peers, or else destage it all, and only then swap the record.
     fn finish_takeover(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
+        if self.slice_end.is_some() {
+            self.lacks_peers = true;
+            return;
+        }
         // At any later revision that doesn't name the segment, its peers may have let it go (R4).
         let is_stale = self.stream.as_ref().is_some_and(|stream| stream.segment.stamp != view.known().revision);
         let needs_segment = !cx.leaving && (demand.clients > 0 || !self.is_empty(cx));

@@ -11,7 +11,9 @@ use crate::map::Maps;
 use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
-use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, Incarnation, METADATA_VOLUME, SessionId, Time};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, METADATA_VOLUME, SessionId, Time,
+};
 use seal::Sealing;
 use std::time::Duration;
 
@@ -46,12 +48,13 @@ enum Stage {
 }
 
 impl Takeover {
-    pub fn new(cx: &Context, known: &Revised) -> Takeover {
+    /// `start` is 0, or the end of the slice that has just been destaged.
+    pub fn new(cx: &Context, known: &Revised, start: BlockAddr) -> Takeover {
         Takeover {
             epoch: known.record.epoch,
             stage: Stage::Seal,
             stage_began: cx.now,
-            sealing: Sealing::new(cx, known),
+            sealing: Sealing::new(cx, known, start),
             maps: None,
             call: None,
             retry_at: cx.now,
@@ -192,15 +195,17 @@ impl Takeover {
         let blocks = self.sealing.entries.size().entries;
         tracing::info!(disk = %record.volume, epoch = self.epoch.0, handover, blocks, "gathered the log");
         *if handover { &mut cx.stats.handovers } else { &mut cx.stats.takeovers } += 1;
-        Owner::new(cx, record, self.sealing.entries, self.maps.expect("`step` waits for the maps"))
-    }
-
-    pub fn gathered_bytes(&self) -> usize {
-        self.sealing.entries.size().bytes()
+        Owner::new(
+            cx,
+            record,
+            self.sealing.entries,
+            self.maps.expect("`step` waits for the maps"),
+            self.sealing.slice_end,
+        )
     }
 
     pub fn report(&self, cx: &Context, status: &mut DiskStatus) {
-        status.dirty_bytes = self.gathered_bytes() as u64;
+        status.dirty_bytes = self.sealing.entries.size().bytes() as u64;
         if cx.now.since(self.stage_began) >= STUCK {
             status.waits_to_fence = self.unfenced.clone();
             if matches!(self.stage, Stage::Seal) {

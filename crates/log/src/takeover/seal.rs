@@ -1,12 +1,16 @@
 //! Steps 2 and 4 of R7: seal the writer, or one peer of every segment, and merge their logs.
+//!
+//! A log that doesn't fit waits while destage can make room. Failing that it is recovered in slices: as many blocks
+//! as fit, by address, are gathered and destaged, and the takeover begins again from the next. Otherwise hosts whose
+//! memory is full of each other's logs would wait for ever.
 
 use crate::context::Context;
 use crate::disk::view::View;
-use crate::entries::{Entries, Entry};
+use crate::entries::{Entries, Entry, FULL_ENTRY_BYTES};
 use crate::map::Maps;
 use crate::message::{Cursor, Page, SealReply, Source};
 use crate::{Message, Record, Revised};
-use blockpool_block::{Incarnation, Time};
+use blockpool_block::{BlockAddr, Incarnation, Time};
 use std::time::Duration;
 
 /// A writer that answers brings the maps and needs no fence, so it gets a head start, renewed by each answer.
@@ -17,6 +21,10 @@ pub(super) struct Sealing {
     /// As step 1 left it.
     record: Revised,
     pub entries: Entries,
+    /// The blocks below this have been destaged by earlier slices.
+    start: BlockAddr,
+    /// If this is a slice, where it ends.
+    pub slice_end: Option<BlockAddr>,
     maps: Maps,
     asked: Vec<Asked>,
     head_start_until: Time,
@@ -33,17 +41,19 @@ struct Asked {
 }
 
 impl Sealing {
-    pub fn new(cx: &Context, known: &Revised) -> Sealing {
+    pub fn new(cx: &Context, known: &Revised, start: BlockAddr) -> Sealing {
         let record = &known.record;
         let writer = record.writer.map(|writer| (writer.host, Source::Writer));
         let peers = record
             .segments
             .iter()
             .flat_map(|segment| segment.peers.iter().map(|peer| (*peer, Source::Segment(segment.id))));
-        let ask = |(host, source)| Asked { host, source, cursor: Some(Cursor::Entries(0)), ask_at: cx.now };
+        let ask = |(host, source)| Asked { host, source, cursor: Some(Cursor::Entries(start)), ask_at: cx.now };
         Sealing {
             record: known.clone(),
             entries: Entries::new(&cx.own),
+            start,
+            slice_end: None,
             maps: Maps::default(),
             asked: writer.into_iter().chain(peers).map(ask).collect(),
             head_start_until: cx.now + HEAD_START,
@@ -80,7 +90,7 @@ impl Sealing {
         for index in 0..self.asked.len() {
             let Asked { host, source, cursor, ask_at } = self.asked[index];
             let is_due = cx.now >= ask_at && (source == Source::Writer || !has_head_start) && !self.has(source);
-            if let Some(cursor) = cursor.filter(|_| is_due && self.has_room(cx, host)) {
+            if let Some(cursor) = cursor.filter(|_| is_due && self.is_worth_asking(cx, host)) {
                 cx.calls.send(host, Message::Seal { record: Box::new(self.record.clone()), source, cursor });
                 self.asked[index].ask_at = cx.now + RESEND;
             }
@@ -88,10 +98,9 @@ impl Sealing {
         false
     }
 
-    /// A log that has begun to arrive is always finished, or several half-gathered ones could fill the memory for
-    /// good. So is one that this host holds already. And if nothing of our own can drain, waiting would gain nothing.
-    fn has_room(&self, cx: &Context, from: Incarnation) -> bool {
-        from == cx.me || self.entries.size().entries > 0 || cx.has_reserve() || cx.own.size().entries == 0
+    /// Spares the network pages that would only be dropped, and lets logs that have begun to arrive finish first.
+    fn is_worth_asking(&self, cx: &Context, from: Incarnation) -> bool {
+        from == cx.me || self.entries.size().entries > 0 || cx.has_reserve() || !cx.has_dirty_blocks
     }
 
     pub fn handle_sealed(
@@ -116,7 +125,17 @@ impl Sealing {
             // No earlier owner can have such a watermark, and it would hide our own writes.
             SealReply::Page(page) if page.watermark.epoch >= self.record.record.epoch => {}
             SealReply::Page(page) => {
-                (asked.cursor, asked.ask_at) = (page.next, if page.next_follows { cx.now + RESEND } else { cx.now });
+                if self.slice_end.is_none() && !cx.fits(page.entries.iter().map(|(.., block)| block)) {
+                    if cx.has_dirty_blocks || cx.log_bytes() + FULL_ENTRY_BYTES > cx.limits.slice_bytes {
+                        return;
+                    }
+                    tracing::warn!(disk = %self.record.record.volume, "no room for the log: destaging it in slices");
+                    self.slice_end = Some(self.record.record.blocks());
+                }
+                let is_wanted =
+                    |next: &Cursor| self.slice_end.is_none_or(|end| matches!(*next, Cursor::Entries(at) if at < end));
+                asked.cursor = page.next.filter(is_wanted);
+                asked.ask_at = if page.next_follows { cx.now + RESEND } else { cx.now };
                 if source == Source::Writer && page.next.is_none() && page.quiet {
                     self.quiet_writer = Some(host);
                 }
@@ -133,8 +152,12 @@ impl Sealing {
             self.entries.raise_watermark(page.watermark, |_, _| ());
         }
         for (addr, version, block) in page.entries {
-            if addr < blocks && version.epoch < record.epoch {
+            if (self.start..self.slice_end.unwrap_or(blocks)).contains(&addr) && version.epoch < record.epoch {
                 self.entries.insert(Entry { addr, version, block: cx.store.pin(block) });
+            }
+            while self.slice_end.is_some() && cx.log_bytes() > cx.limits.slice_bytes && self.entries.size().entries > 1
+            {
+                self.slice_end = self.entries.drop_last_block();
             }
         }
         if source == Source::Writer {
@@ -151,6 +174,7 @@ impl Sealing {
     pub fn take_maps(&mut self) -> Option<Maps> {
         let Record { epoch, writer, .. } = self.record.record;
         let is_unbroken = self.has(Source::Writer) && writer.is_some_and(|writer| writer.epoch.0 + 1 == epoch.0);
-        is_unbroken.then(|| std::mem::take(&mut self.maps))
+        let is_whole = self.start == 0 && self.slice_end.is_none();
+        (is_unbroken && is_whole).then(|| std::mem::take(&mut self.maps))
     }
 }

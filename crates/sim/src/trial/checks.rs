@@ -113,9 +113,7 @@ impl Trial {
             let pool = &status.pool;
             let blocks = status.log.pinned_bytes + pool.kept_bytes + pool.local_copy_bytes;
             let used = blocks + pool.map_bytes + pool.directory_bytes;
-            // Recovery must go on even with the reserve used up. It may then take one disk's log more.
-            let overdraft = if status.log.overdrafts > 0 { status.log.dirty_limit_bytes * 9 / 8 } else { 0 };
-            if used > self.plan.setup.memory_bytes as u64 + overdraft {
+            if used > self.plan.setup.memory_bytes as u64 {
                 return Err(format!("too much memory: machine {index} uses {used} bytes: {status:?}"));
             }
         }
