@@ -1,5 +1,6 @@
 //! Reading an image: what this host lacks, it asks each page's home for.
 
+use crate::maps::Origin;
 use crate::message::{Answer, Ask, Route};
 use crate::page::{self, Mask, PageId};
 use crate::peers::PROBE_AFTER_TICKS;
@@ -150,7 +151,7 @@ impl Pool {
             self.stats.answers_rejected += 1;
             return false;
         }
-        self.maps.learn(page, mask, blocks);
+        self.maps.learn(page, Origin::Borrowed, mask, blocks);
         self.charge_overhead();
         for block in blocks {
             self.store.insert(block, Role::Copy);

@@ -3,6 +3,7 @@
 //!
 //! No read ever relies on them, so they are asked for once and may be left out.
 
+use crate::maps::Origin;
 use crate::page::{Mask, PageId, bit, indices, windows};
 use crate::waiting::{Client, Waiter};
 use crate::{Message, Pool};
@@ -36,7 +37,7 @@ pub struct Extras {
 impl Pool {
     /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
     pub(crate) fn ask_extras(&mut self, image: &Image, page: PageId, read: Mask, home: Incarnation) {
-        let map = self.maps.open(page);
+        let map = self.maps.open(page, Origin::Borrowed);
         let (used, unseen) = (map.used, page.extent(image) & !map.known & !read);
         map.used |= read;
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
@@ -79,7 +80,7 @@ impl Pool {
         let page = extras.page;
         let open = self.open_pages.get_mut(&page);
         if open.and_then(|open| open.extras.take_if(|(home, _)| *home == from)).is_some() {
-            self.maps.open(page).guessed |= extras.guessed;
+            self.maps.open(page, Origin::Borrowed).guessed |= extras.guessed;
             self.accept(page, extras.mask, &extras.blocks, 0);
             self.settle(page);
         }

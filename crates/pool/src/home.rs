@@ -3,6 +3,7 @@
 //! A host serves whoever takes it for the home, and never passes such an ask on. So hosts that disagree about the
 //! membership read a block twice, but never wait for each other.
 
+use crate::maps::Origin;
 use crate::message::{Ask, Change, Route};
 use crate::page::{Mask, PageId, bit, indices, runs, span, windows};
 use crate::search::Purpose;
@@ -58,7 +59,7 @@ impl Pool {
     /// blocks that were asked for, so that they don't queue behind it.
     pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) {
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
-        let guess = self.ahead.guess(self.maps.open(page), asked, used, page.extent(image) & !loading);
+        let guess = self.ahead.guess(self.maps.open(page, Origin::Own), asked, used, page.extent(image) & !loading);
         if guess != 0 {
             self.open_page(image, page);
             self.read_array(page, guess);
@@ -124,7 +125,7 @@ impl Pool {
             _ => return self.handle_array_error(page, mask),
         };
         self.stats.blocks_loaded += blocks.len() as u64;
-        self.maps.learn(page, mask, &blocks);
+        self.maps.learn(page, Origin::Own, mask, &blocks);
         self.charge_overhead();
         blocks.iter().for_each(|block| self.keep_block(block, Change::Claim));
         self.deliver(page, mask, &blocks, mask);

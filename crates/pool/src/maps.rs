@@ -35,23 +35,38 @@ impl MapPage {
     }
 }
 
-pub struct Maps {
-    pages: Map<PageId, MapPage>,
+/// How a page's map first came to this host.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    /// From the array. If it is evicted, the array is read again, even though the pool has the blocks.
+    Own,
+    /// From the page's home, which can be asked again.
+    Borrowed,
+}
+
+#[derive(Default)]
+struct Queues {
     probation: VecDeque<PageId>,
     main: VecDeque<PageId>,
+}
+
+impl Queues {
+    fn len(&self) -> usize {
+        self.probation.len() + self.main.len()
+    }
+}
+
+pub struct Maps {
+    pages: Map<PageId, MapPage>,
+    /// By origin.
+    queues: [Queues; 2],
     fingerprint_bytes: usize,
     limit_bytes: usize,
 }
 
 impl Maps {
     pub fn new(limit_bytes: usize) -> Maps {
-        Maps {
-            pages: Map::default(),
-            probation: VecDeque::new(),
-            main: VecDeque::new(),
-            fingerprint_bytes: 0,
-            limit_bytes,
-        }
+        Maps { pages: Map::default(), queues: Default::default(), fingerprint_bytes: 0, limit_bytes }
     }
 
     pub fn bytes(&self) -> usize {
@@ -79,16 +94,16 @@ impl Maps {
             .all(|(index, block)| page.fingerprint(index).is_none_or(|f| *f == block.fingerprint()))
     }
 
-    pub fn open(&mut self, id: PageId) -> &mut MapPage {
+    pub fn open(&mut self, id: PageId, origin: Origin) -> &mut MapPage {
         self.make_way();
         self.pages.entry(id).or_insert_with(|| {
-            self.probation.push_back(id);
+            self.queues[origin as usize].probation.push_back(id);
             MapPage::default()
         })
     }
 
-    pub fn learn(&mut self, id: PageId, mask: Mask, blocks: &[Block]) {
-        let page = self.open(id);
+    pub fn learn(&mut self, id: PageId, origin: Origin, mask: Mask, blocks: &[Block]) {
+        let page = self.open(id, origin);
         let before = page.bytes();
         page.fingerprints.reserve_exact((mask & !page.known).count_ones() as usize);
         for (index, block) in indices(mask).zip(blocks) {
@@ -104,15 +119,17 @@ impl Maps {
     }
 
     /// As with blocks, a page that has had only one user goes first, so that a scan evicts only its own pages.
+    /// Each origin is sure of half of the pages.
     fn make_way(&mut self) {
         while self.bytes() > self.limit_bytes {
-            let on_probation = self.probation.len() * PROBATION_SHARE >= self.pages.len();
-            let queue = if on_probation { &mut self.probation } else { &mut self.main };
+            let queues = self.queues.iter_mut().max_by_key(|queues| queues.len()).expect("there are two");
+            let on_probation = queues.probation.len() * PROBATION_SHARE >= queues.len();
+            let queue = if on_probation { &mut queues.probation } else { &mut queues.main };
             let id = queue.pop_front().expect("every page is in a queue");
             let page = self.pages.get_mut(&id).expect("the queues hold only pages");
             if page.uses > u8::from(on_probation) {
                 page.uses -= 1;
-                self.main.push_back(id);
+                queues.main.push_back(id);
             } else {
                 self.fingerprint_bytes -= page.bytes();
                 self.pages.remove(&id);

@@ -45,3 +45,14 @@ fn reads_work_with_next_to_no_memory() {
         }
     }
 }
+
+/// Without them the blocks are still in the pool, but nobody knows their fingerprints.
+#[test]
+fn a_host_that_reads_much_keeps_the_maps_that_it_is_the_home_of() {
+    let mut cluster = Cluster::new(32, 2048);
+    let blocks = 32 * 2048 / 2;
+    cluster.read(0, 0, 0..blocks);
+    cluster.bed.run_for(SECOND);
+    let again = cluster.array_blocks(|cluster| cluster.read(1, 0, 0..blocks));
+    assert!(again < blocks / 200, "{again} of {blocks}");
+}
