@@ -113,7 +113,9 @@ impl Layout {
         command.args(["--logger=zap", "--log-level=warn", "--auto-compaction-retention=1h"]);
         command.arg(format!("--name={member}")).arg("--data-dir").arg(self.dir.join(format!("etcd/{member}")));
         command.arg(format!("--initial-cluster={}", members.join(",")));
-        command.arg(format!("--initial-cluster-token={}", self.name));
+        // Each machine of a fleet names the lab for itself, but all members need the same token.
+        let token = if self.spec.placement.is_some() { "blockpool-fleet" } else { &self.name };
+        command.arg(format!("--initial-cluster-token={token}"));
         command.args(["--listen-client-urls", "--advertise-client-urls"].map(|flag| {
             let endpoint = self.etcd_info(member).endpoint;
             format!("{flag}={endpoint}")
