@@ -26,8 +26,15 @@ pub struct Episode<'a> {
     /// Started, and perhaps not yet serving.
     starting: Vec<Node>,
     leaving: Vec<Node>,
-    /// Hosts with too few peers, and since when.
-    starved: Vec<(usize, Time)>,
+    /// Hosts with too few peers.
+    starved: Vec<Starved>,
+}
+
+struct Starved {
+    host: usize,
+    since: Time,
+    /// Restarting one of these gives it a peer. A cut outlasts a restart.
+    by_pausing: Vec<Node>,
 }
 
 impl<'a> Episode<'a> {
@@ -107,7 +114,8 @@ impl<'a> Episode<'a> {
         if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate, Node::Host(index)) = (fault, host) {
             // A signal takes a moment to stop every thread.
             sleep(Duration::from_millis(50));
-            self.starved.push((index, self.rig.recorder.now()));
+            let by_pausing = if fault == Fault::PauseOthers { victims.clone() } else { Vec::new() };
+            self.starved.push(Starved { host: index, since: self.rig.recorder.now(), by_pausing });
         }
         Ok(if fault == Fault::CutFromPeers { vec![host] } else { victims })
     }
@@ -160,6 +168,7 @@ impl<'a> Episode<'a> {
     }
 
     fn start(&mut self, node: Node) -> Result<()> {
+        self.end_starving(|starved| starved.by_pausing.contains(&node));
         self.down.retain(|other| *other != node);
         self.starting.push(node);
         self.rig.lab.start(node)
@@ -200,12 +209,16 @@ impl<'a> Episode<'a> {
         self.cut(&side, &rest).map(|()| side)
     }
 
+    fn end_starving(&mut self, ends: impl FnMut(&mut Starved) -> bool) {
+        for Starved { host, since, .. } in self.starved.extract_if(.., ends) {
+            self.rig.recorder.event(since, What::TooFewPeers { host });
+        }
+    }
+
     /// Undoes everything but the absence of some hosts, which the cluster must get over by itself.
     fn undo(&mut self) -> Result<()> {
         let lab = self.rig.lab;
-        for (host, since) in self.starved.drain(..) {
-            self.rig.recorder.event(since, What::TooFewPeers { host });
-        }
+        self.end_starving(|_| true);
         self.rig.recorder.note("undo");
         if lab.spec().namespaces {
             lab.heal()?;
