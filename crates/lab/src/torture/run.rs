@@ -15,10 +15,11 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-/// Together the disks are about twice the hosts' memory, so that blocks are evicted all the time.
+/// Together the disks are at least twice the hosts' memory, so that blocks are evicted all the time.
 const DISKS: usize = 10;
 const DISK_BYTES: u64 = 48 << 20;
-const MEMORY_BYTES: u64 = 48 << 20;
+/// With the least that a host accepts, a takeover often finds no room.
+const MEMORY_BYTES: [u64; 3] = [16 << 20, 48 << 20, 48 << 20];
 
 const AT_WORK: Habits = Habits {
     mix: Mix::Everything,
@@ -54,18 +55,18 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
     let spec = LabSpec {
         // Three hosts may go, and leave the N + 1 that writes need.
         hosts: plan.replicas + 4,
-        memory_bytes: MEMORY_BYTES,
         replicas: plan.replicas,
         array,
         backend: plan.backend,
         etcd_members: if random.one_in(2) { 3 } else { 1 },
         failure_domains: random.one_in(2).then_some(3),
+        memory_bytes: MEMORY_BYTES[random.index(MEMORY_BYTES.len())],
         namespaces,
         programs: plan.programs.clone(),
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
-        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "cuts": namespaces});
+        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
         torture(rig, plan, &mut random, report)
     })
 }
