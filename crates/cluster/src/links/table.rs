@@ -264,11 +264,12 @@ impl Route {
 impl Link {
     fn receive(&mut self, buffers: &mut Buffers, inputs: &mut VecDeque<Input>) -> io::Result<()> {
         let from = self.route.0;
-        self.splitter.feed(self.socket.receive(buffers, usize::MAX)?, MAX_MESSAGE_BYTES, |body| {
+        let mut decode = |body: &[u8]| {
             let message = Message::decode(body).map_err(io::Error::other)?;
             inputs.push_back(Input::Message { from, message });
             Ok(())
-        })
+        };
+        self.socket.receive(buffers, usize::MAX, |bytes| self.splitter.feed(bytes, MAX_MESSAGE_BYTES, &mut decode))
     }
 
     fn transmit(&mut self, route: &mut Route, batch: &mut Vec<u8>) -> io::Result<()> {

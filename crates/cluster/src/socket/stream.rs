@@ -2,21 +2,18 @@
 
 use super::{Interest, Poller};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsStream;
 
 const RECEIVE_BYTES: usize = 256 << 10;
 
 /// Room to receive into. All sockets share it, so an idle one holds no memory.
-pub struct Buffers {
-    wire: Box<[u8]>,
-    decrypted: Vec<u8>,
-}
+pub struct Buffers(Box<[u8]>);
 
 impl Default for Buffers {
     fn default() -> Buffers {
-        Buffers { wire: vec![0; RECEIVE_BYTES].into(), decrypted: Vec::new() }
+        Buffers(vec![0; RECEIVE_BYTES].into())
     }
 }
 
@@ -93,17 +90,22 @@ impl Socket {
         self.poller.change(&self.raw, self.token, interest)
     }
 
-    /// Reads once, at most `limit_bytes` from the wire, and may find nothing. The stream's end is an error.
-    pub fn receive<'a>(&mut self, buffers: &'a mut Buffers, limit_bytes: usize) -> io::Result<&'a [u8]> {
-        let Buffers { wire, decrypted } = buffers;
+    /// Reads once, at most `limit_bytes` from the wire, and gives `take` what came, in any number of runs. The
+    /// stream's end is an error.
+    pub fn receive(
+        &mut self,
+        Buffers(wire): &mut Buffers,
+        limit_bytes: usize,
+        mut take: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let received = match self.raw.read(&mut wire[..limit_bytes.min(RECEIVE_BYTES)]) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection")),
             outcome => &wire[..nothing_if_blocked(outcome)?],
         };
-        let Some(tls) = &mut self.tls else { return Ok(received) };
-        decrypted.clear();
-        decrypt(tls, received, decrypted)?;
-        Ok(decrypted)
+        match &mut self.tls {
+            Some(tls) => decrypt(tls, received, take),
+            None => take(received),
+        }
     }
 
     /// Says how many bytes it took. TLS takes all or, while it is holding earlier ones back, none.
@@ -137,16 +139,20 @@ impl Socket {
     }
 }
 
-fn decrypt(tls: &mut rustls::Connection, mut wire: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+fn decrypt(
+    tls: &mut rustls::Connection,
+    mut wire: &[u8],
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
     loop {
-        let state = tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = tls.reader();
-        let wanted = out.len() + state.plaintext_bytes_to_read();
-        while out.len() < wanted {
-            let chunk = io::BufRead::fill_buf(&mut reader)?;
-            out.extend_from_slice(chunk);
-            let taken = chunk.len();
-            io::BufRead::consume(&mut reader, taken);
+        let mut unread = tls.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
+        while unread > 0 {
+            let mut reader = tls.reader();
+            let record = reader.fill_buf()?;
+            take(record)?;
+            let taken = record.len();
+            reader.consume(taken);
+            unread -= taken;
         }
         if wire.is_empty() || tls.read_tls(&mut wire)? == 0 {
             return Ok(());

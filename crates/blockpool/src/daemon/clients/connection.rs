@@ -43,18 +43,16 @@ impl Connection {
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
-        let Some(socket) = &mut self.socket else { return Ok(()) };
-        let Ok(mut bytes) = socket.receive(buffers, RECEIVE_BYTES) else {
-            self.socket = None;
-            return Ok(());
-        };
-        if !self.unread.is_empty() {
-            self.unread.extend_from_slice(bytes);
-            return self.take_unread(shared);
-        }
-        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
-        self.unread = bytes.to_vec();
-        Ok(())
+        let Some(mut socket) = self.socket.take() else { return Ok(()) };
+        let mut understood = Ok(());
+        let received = socket.receive(buffers, RECEIVE_BYTES, |bytes| {
+            if understood.is_ok() {
+                understood = self.take(bytes, shared);
+            }
+            Ok(())
+        });
+        self.socket = received.is_ok().then_some(socket);
+        understood
     }
 
     /// Sends replies, and takes the requests that they made room for.
@@ -70,6 +68,16 @@ impl Connection {
         }
         let interest = Interest { read: self.pause == Pause::NeedsBytes, write: self.has_unsent_replies() };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
+    }
+
+    fn take(&mut self, mut bytes: &[u8], shared: &mut Shared) -> io::Result<()> {
+        if !self.unread.is_empty() {
+            self.unread.extend_from_slice(bytes);
+            return self.take_unread(shared);
+        }
+        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
+        self.unread = bytes.to_vec();
+        Ok(())
     }
 
     fn take_unread(&mut self, shared: &mut Shared) -> io::Result<()> {
