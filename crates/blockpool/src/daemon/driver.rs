@@ -4,6 +4,7 @@
 use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::errands::Errands;
+use super::heap::Heap;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::polling::Polling;
@@ -84,10 +85,11 @@ impl Driver {
     }
 
     /// Until [`Event::Exit`].
-    pub fn run(&mut self, mut polling: Polling) -> io::Result<()> {
+    pub fn run(&mut self, mut polling: Polling, mut heap: Heap) -> io::Result<()> {
         let mut found = Readiness::default();
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
+            heap.keep_ahead(clock::now());
             if self.keep_time()? {
                 polling.wait(&self.poller, &mut found)?;
             } else {

@@ -1,35 +1,81 @@
 //! glibc's heap, arranged for blocks.
 //!
-//! Blocks share it with the tables, and have no arena of their own, so that what one gives up the other can use.
+//! Blocks share it with the tables, and have no arena of their own, so that what one gives up the other can use. It
+//! has huge pages, because with small ones each new block is a page fault and most uses of one miss the TLB.
 
-/// Call on the main thread, before any other starts.
-#[cfg(target_env = "gnu")]
-pub fn prepare(memory_bytes: usize) {
-    // SAFETY: only sets a limit. Without it each thread that does file I/O keeps an arena of freed buffers.
-    unsafe { libc::mallopt(libc::M_ARENA_MAX, 2) };
-    use_huge_pages(memory_bytes);
+use blockpool_block::Time;
+use std::ops::Range;
+use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const AHEAD_BYTES: usize = 8 * HUGE_PAGE_BYTES;
+const CHECK_INTERVAL: Duration = Duration::from_millis(2);
+
+/// While the cache first fills, a thread takes the faults just ahead of the heap's use. The first touch of a huge page
+/// would stop every desktop's I/O, for milliseconds if this is itself a virtual machine.
+pub struct Heap {
+    untouched: Range<usize>,
+    toucher: Sender<usize>,
+    next_check: Time,
 }
 
-#[cfg(not(target_env = "gnu"))]
-pub fn prepare(_memory_bytes: usize) {}
+impl Heap {
+    /// Call on the main thread, before any other starts.
+    pub fn prepare(memory_bytes: usize) -> std::io::Result<Heap> {
+        let (toucher, pages) = channel();
+        let untouched = reserve(memory_bytes);
+        std::thread::Builder::new().name("heap".into()).spawn(move || pages.into_iter().for_each(touch))?;
+        Ok(Heap { untouched, toucher, next_check: Time::default() })
+    }
 
-/// With small pages each new block is a page fault, and most uses of one miss the TLB. Pages are still only taken as
-/// they are used.
+    pub fn keep_ahead(&mut self, now: Time) {
+        if self.untouched.is_empty() || now < self.next_check {
+            return;
+        }
+        self.next_check = now + CHECK_INTERVAL;
+        // So large an allocation comes from the end of what is in use.
+        let probe = std::hint::black_box(Vec::<u8>::with_capacity(HUGE_PAGE_BYTES));
+        let end_of_use = probe.as_ptr().addr();
+        self.untouched.start = self.untouched.start.max(end_of_use.next_multiple_of(HUGE_PAGE_BYTES));
+        while self.untouched.start < self.untouched.end.min(end_of_use + AHEAD_BYTES) {
+            let _ = self.toucher.send(self.untouched.start);
+            self.untouched.start += HUGE_PAGE_BYTES;
+        }
+    }
+}
+
+fn touch(page: usize) {
+    // SAFETY: this changes no content, and on a kernel that lacks it does nothing.
+    unsafe { libc::madvise(page as *mut libc::c_void, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+}
+
+/// Gives the addresses that the heap will grow through. They take no memory until they are touched.
 #[cfg(target_env = "gnu")]
-fn use_huge_pages(bytes: usize) {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
+fn reserve(bytes: usize) -> Range<usize> {
     const DEFAULT_MMAP_MAX: libc::c_int = 65_536;
     // SAFETY: the advice covers only memory that this function has allocated, and changes no content.
     unsafe {
+        // Without a limit each thread that does file I/O keeps an arena of freed buffers. With too low a limit the
+        // background thread's allocations land between the blocks, and leave gaps that no block fits.
+        libc::mallopt(libc::M_ARENA_MAX, 4);
         // One allocation grows the heap by the whole amount, and the heap then keeps it, with its advice.
         libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
         libc::mallopt(libc::M_MMAP_MAX, 0);
         let start = std::hint::black_box(libc::malloc(bytes + HUGE_PAGE_BYTES));
         libc::mallopt(libc::M_MMAP_MAX, DEFAULT_MMAP_MAX);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
         let aligned = start.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        if start.is_null() || libc::madvise(aligned, bytes - bytes % HUGE_PAGE_BYTES, libc::MADV_HUGEPAGE) != 0 {
+        let length = if start.is_null() { 0 } else { bytes - bytes % HUGE_PAGE_BYTES };
+        if libc::madvise(aligned, length, libc::MADV_HUGEPAGE) != 0 {
             tracing::info!(error = %std::io::Error::last_os_error(), "the heap can't have huge pages");
         }
         libc::free(start);
+        aligned.addr()..aligned.addr() + length
     }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn reserve(_bytes: usize) -> Range<usize> {
+    0..0
 }

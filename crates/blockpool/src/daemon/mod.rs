@@ -31,12 +31,12 @@ const FILE_THREADS: usize = 128;
 /// Runs until the host has left the cluster.
 pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
     start_logging()?;
-    heap::prepare(usize::try_from(host.memory)?);
+    let heap = heap::Heap::prepare(usize::try_from(host.memory)?)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime =
         runtime.worker_threads(1).max_blocking_threads(FILE_THREADS).thread_name("background").enable_all().build()?;
     let mut driver = runtime.block_on(lifecycle::start(config, host))?;
-    let outcome = driver.run(polling::Polling::new(host.polling)).context("the event loop failed");
+    let outcome = driver.run(polling::Polling::new(host.polling), heap).context("the event loop failed");
     // An array that hangs must not keep the process alive.
     runtime.shutdown_background();
     outcome
