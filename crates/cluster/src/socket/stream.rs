@@ -7,6 +7,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsStream;
 
 const RECEIVE_BYTES: usize = 256 << 10;
+const BURST_BYTES: usize = 48 << 10;
 
 /// Room to receive into. All sockets share it, so an idle one holds no memory.
 pub struct Buffers(Box<[u8]>);
@@ -115,6 +116,14 @@ impl Socket {
         };
         if tls.wants_write() {
             return Ok(0);
+        }
+        if let [whole] = slices {
+            // The other end decrypts one burst while this one encrypts the next.
+            for burst in whole.chunks(BURST_BYTES) {
+                self.tls.as_mut().expect("matched above").writer().write_all(burst)?;
+                self.flush()?;
+            }
+            return Ok(whole.len());
         }
         let taken = tls.writer().write_vectored(slices)?;
         self.flush().map(|()| taken)
