@@ -45,10 +45,16 @@ struct Content {
     bytes: [u8; BLOCK_BYTES],
 }
 
+const MAX_SPARE: usize = 1024;
+
 thread_local! {
     /// New blocks wait here until there are enough to fill the processor's lanes, or one's fingerprint is wanted. So
     /// those that arrive together are hashed together, whichever requests or messages they came in.
     static UNHASHED: RefCell<Vec<Rc<Content>>> = const { RefCell::new(Vec::new()) };
+
+    /// A full cache drops a block for each new one. Passed through the allocator, their places would be cut up for
+    /// smaller things, and the heap would outgrow what it holds.
+    static SPARE: RefCell<Vec<Rc<Content>>> = const { RefCell::new(Vec::new()) };
 }
 
 fn hash_waiting(waiting: &mut Vec<Rc<Content>>) {
@@ -61,6 +67,16 @@ fn hash_waiting(waiting: &mut Vec<Rc<Content>>) {
 }
 
 impl Content {
+    fn new(bytes: &[u8; BLOCK_BYTES]) -> Rc<Content> {
+        let Some(mut spare) = SPARE.with_borrow_mut(Vec::pop) else {
+            return Rc::new(Content { fingerprint: OnceCell::new(), bytes: *bytes });
+        };
+        let content = Rc::get_mut(&mut spare).expect("nothing else holds a spare");
+        content.fingerprint.take();
+        content.bytes.copy_from_slice(bytes);
+        spare
+    }
+
     #[cold]
     fn hash_now(&self) -> Fingerprint {
         UNHASHED.with_borrow_mut(hash_waiting);
@@ -77,7 +93,7 @@ impl Block {
         if *bytes == ZEROS {
             return Block::ZERO;
         }
-        let content = Rc::new(Content { fingerprint: OnceCell::new(), bytes: *bytes });
+        let content = Content::new(bytes);
         UNHASHED.with_borrow_mut(|waiting| {
             waiting.push(content.clone());
             if waiting.len() == LANES {
@@ -108,6 +124,25 @@ impl Block {
     pub fn is_zero(&self) -> bool {
         self.0.is_none()
     }
+}
+
+impl Drop for Block {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(content) = self.0.take().filter(|content| Rc::strong_count(content) == 1) {
+            keep_spare(content);
+        }
+    }
+}
+
+fn keep_spare(content: Rc<Content>) {
+    // The list is gone if the thread is ending.
+    let _ = SPARE.try_with(|spare| {
+        let mut spare = spare.borrow_mut();
+        if spare.len() < MAX_SPARE {
+            spare.push(content);
+        }
+    });
 }
 
 impl Deref for Block {

@@ -69,6 +69,7 @@ mod tests {
     #[test]
     fn any_number_of_blocks_get_the_librarys_hashes() {
         let mut random = Random::new(1);
+        // Each round reuses the last one's memory, so a fingerprint that was left behind would show too.
         for count in 0..=40 {
             let bytes: Vec<u8> = (0..count * BLOCK_BYTES / 8).flat_map(|_| random.next_u64().to_le_bytes()).collect();
             for (block, bytes) in Block::split(&bytes).iter().zip(bytes.chunks(BLOCK_BYTES)).rev() {
