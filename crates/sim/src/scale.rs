@@ -56,7 +56,8 @@ struct Desktop {
     socket: Option<(Incarnation, ConnectionId)>,
     answered: u64,
     expected: Vec<Block>,
-    is_waiting: bool,
+    waiting_since: Option<Nanos>,
+    waited: Nanos,
 }
 
 struct Fleet {
@@ -66,6 +67,7 @@ struct Fleet {
     by_connection: Map<ConnectionId, usize>,
     steps: Queue<Step>,
     peak_directory_bytes: Vec<u64>,
+    dirty_seconds: Vec<u64>,
 }
 
 /// Fails if a byte is wrong, or if the fleet has not booted and drained in the time given.
@@ -112,6 +114,7 @@ impl Fleet {
             by_connection: Map::default(),
             steps: Queue::new(),
             peak_directory_bytes: vec![0; hosts],
+            dirty_seconds: vec![0; hosts],
         };
         fleet.create_clones();
         fleet
@@ -158,8 +161,10 @@ impl Fleet {
             Step::Crash { machine } => self.steps.push(now + SECOND, Step::Crash { machine }),
             Step::Start { machine } => self.cluster.start(machine),
             Step::Sample => {
-                for (peak, machine) in self.peak_directory_bytes.iter_mut().zip(&self.cluster.machines) {
-                    *peak = machine.status().map_or(0, |status| status.pool.directory_bytes).max(*peak);
+                for (index, status) in self.cluster.machines.iter().map(|machine| machine.status()).enumerate() {
+                    let (status, peak) = (status.unwrap_or_default(), &mut self.peak_directory_bytes[index]);
+                    *peak = status.pool.directory_bytes.max(*peak);
+                    self.dirty_seconds[index] += u64::from(status.log.dirty_bytes > 0);
                 }
                 self.steps.push(now + SECOND, Step::Sample);
             }
@@ -185,7 +190,7 @@ impl Fleet {
             let length = (RUN_BLOCKS * BLOCK_BYTES as u64) as u32;
             Request::Read { offset: run_of(first).start * BLOCK_BYTES as u64, length }
         };
-        state.is_waiting = true;
+        state.waiting_since = Some(self.cluster.now);
         self.cluster.tell(host, Input::Request { id: RequestId { connection, cookie: state.answered }, request });
     }
 
@@ -211,7 +216,8 @@ impl Fleet {
             Reply::Blocks(blocks) if blocks == state.expected => {}
             reply => return Err(format!("desktop {desktop} got {reply:?} for {:?}", state.expected)),
         }
-        (state.answered, state.is_waiting) = (state.answered + 1, false);
+        state.answered += 1;
+        state.waited += state.waiting_since.take().map_or(0, |since| self.cluster.now - since);
         if state.answered < REQUESTS {
             self.steps.push(self.cluster.now + THINK_TIME, Step::Request { desktop });
         } else if let Some((host, connection)) = state.socket {
@@ -224,7 +230,7 @@ impl Fleet {
     fn handle_closed(&mut self, connection: ConnectionId) {
         let Some(desktop) = self.by_connection.remove(&connection) else { return };
         self.desktops[desktop].socket = None;
-        if std::mem::take(&mut self.desktops[desktop].is_waiting) {
+        if self.desktops[desktop].waiting_since.take().is_some() {
             self.steps.push(self.cluster.now + THINK_TIME, Step::Request { desktop });
         }
     }
@@ -236,6 +242,10 @@ impl Fleet {
             most: (0..hosts).map(figure).max().unwrap_or(0),
         };
         let traffic = |machine: usize| self.cluster.machines[machine].traffic;
+        let mean_wait = |machine: usize| {
+            let desktops = self.desktops[machine * DESKTOPS_PER_HOST..].iter().take(DESKTOPS_PER_HOST);
+            desktops.map(|desktop| desktop.waited).sum::<Nanos>() / DESKTOPS_PER_HOST as u64 / MILLISECOND
+        };
         vec![
             ("Pool messages sent", per_host(&|machine| traffic(machine).pool_messages)),
             ("Log messages sent", per_host(&|machine| traffic(machine).log_messages)),
@@ -244,6 +254,8 @@ impl Fleet {
             ("etcd operations", per_host(&|machine| traffic(machine).etcd_ops)),
             ("Changes of membership heard", per_host(&|machine| traffic(machine).member_changes)),
             ("Array ops", per_host(&|machine| traffic(machine).array_ops)),
+            ("Seconds with dirty data", per_host(&|machine| self.dirty_seconds[machine])),
+            ("Mean storage wait of its desktops, ms", per_host(&mean_wait)),
         ]
     }
 }
