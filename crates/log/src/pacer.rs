@@ -22,6 +22,8 @@ const GREATEST_ERROR: f64 = 0.25;
 const GAIN: (f64, f64) = (0.04, 0.3);
 /// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
 const CLUSTER_WINDOW: f64 = 8.0;
+/// More hosts than this have a larger array, and a floor that went on falling would make them slow to start.
+const FLOOR_HOSTS: usize = 128;
 /// Somebody who waits for a drain counts for this many writers.
 const DRAIN_WRITERS: usize = 16;
 
@@ -77,7 +79,7 @@ impl Pacer {
         if crate::trial::is("parda") || crate::trial::is("fixed") {
             return if self.least_seconds.is_finite() { self.window } else { 0.5 };
         }
-        let floor = CLUSTER_WINDOW / self.need.hosts.max(2) as f64;
+        let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
         match self.idle.seconds() {
             None => floor,
             Some(_) if self.need.heavy_writers > 0 || self.need.is_awaited => self.window.max(floor),
