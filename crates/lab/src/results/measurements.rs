@@ -1,5 +1,8 @@
 //! The runs behind `docs/results.md`.
 
+/// The measurement that is made with the programs of the tag `baseline`.
+pub const BASELINE: &str = "baseline";
+
 pub struct Measurement {
     pub name: &'static str,
     /// What follows `blockpool-lab run`.
@@ -12,6 +15,7 @@ const fn run(name: &'static str, arguments: &'static str) -> Measurement {
 
 pub const MEASUREMENTS: &[Measurement] = &[
     run("storm-small", "storm-small"),
+    run(BASELINE, "storm-small"),
     run("per-host", "storm-small --against per-host"),
     run("array", "storm-small --against array"),
     run("alone", "alone"),

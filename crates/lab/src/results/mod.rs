@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use measurements::MEASUREMENTS;
+use measurements::{BASELINE, MEASUREMENTS};
 use runs::Runs;
 
 #[derive(clap::Args)]
@@ -28,6 +28,9 @@ pub struct Results {
     /// The folder of results.md, and of results/ with the reports and charts
     #[arg(long, default_value = "docs")]
     docs: PathBuf,
+    /// A checkout of the tag `baseline`, after `make build` there. Without it, that measurement is left as it is
+    #[arg(long, value_name = "DIR")]
+    baseline: Option<PathBuf>,
     /// The commit that this program was built from [default: the one that is checked out]
     #[arg(long)]
     commit: Option<String>,
@@ -52,12 +55,17 @@ impl Results {
         }
         let is_chosen = |name: &str| self.only.is_empty() || self.only.iter().any(|chosen| chosen == name);
         let chosen: Vec<_> = MEASUREMENTS.iter().filter(|measurement| is_chosen(measurement.name)).collect();
-        let commit = self.commit.clone().map_or_else(runs::checked_out_commit, Ok)?;
+        let commit = self.commit.clone().map_or_else(|| runs::checked_out_commit(Path::new(".")), Ok)?;
         let mut failures = 0;
         for round in 0..self.rounds {
             for measurement in &chosen {
+                let (program, commit) = match (measurement.name, &self.baseline) {
+                    (BASELINE, None) => continue,
+                    (BASELINE, Some(dir)) => (dir.join("target/release/blockpool-lab"), runs::checked_out_commit(dir)?),
+                    _ => (std::env::current_exe()?, commit.clone()),
+                };
                 eprintln!("{}, round {} of {}", measurement.name, round + 1, self.rounds);
-                let run = runs::measure(measurement, &commit)?;
+                let run = runs::measure(measurement, &program, commit)?;
                 failures += usize::from(run.report.is_none());
                 runs::keep(folder, measurement.name, run, round > 0)?;
             }

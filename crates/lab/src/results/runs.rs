@@ -62,14 +62,14 @@ impl Spread {
     }
 }
 
-pub fn measure(measurement: &Measurement, commit: &str) -> Result<Run> {
+pub fn measure(measurement: &Measurement, program: &Path, commit: String) -> Result<Run> {
     let busy_cores = busy_cores();
     let out = tempfile::NamedTempFile::new()?;
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(program);
     command.arg("run").args(measurement.arguments.split(' ')).arg("--out").arg(out.path());
     let report = command.stdin(Stdio::null()).status()?.success().then(|| json_file::read(out.path())).transpose()?;
     let command = format!("blockpool-lab run {}", measurement.arguments);
-    Ok(Run { commit: commit.to_owned(), command, machine: machine(), busy_cores, report })
+    Ok(Run { commit, command, machine: machine(), busy_cores, report })
 }
 
 /// Keeps a run, `with_earlier` ones of its measurement or in their place. Only the first keeps its series.
@@ -83,9 +83,13 @@ pub fn keep(folder: &Path, name: &str, mut run: Run, with_earlier: bool) -> Resu
     json_file::write(&path, &runs)
 }
 
-pub fn checked_out_commit() -> Result<String> {
-    let git = Command::new("git").args(["rev-parse", "--short", "HEAD"]).output().context("can't run git")?;
-    ensure!(git.status.success(), "this is not a checkout; give --commit");
+pub fn checked_out_commit(dir: &Path) -> Result<String> {
+    let git = Command::new("git")
+        .current_dir(dir)
+        .args(["rev-parse", "--short", "HEAD"])
+        .output()
+        .context("can't run git")?;
+    ensure!(git.status.success(), "{} is not a checkout, so its commit is unknown", dir.display());
     Ok(String::from_utf8(git.stdout)?.trim().to_owned())
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::measurements::BASELINE;
 use super::runs::{Run, Runs, Spread};
 use super::targets::{self, Bound, Target};
 
@@ -85,7 +86,7 @@ fn verdict(bound: Bound, spread: Spread) -> &'static str {
 
 fn memory(runs: &Runs) -> String {
     let excess = |name: &String| Some((runs.spread(name, "hosts/rss_mib_over_memory")?.most, name.clone()));
-    let current = runs.0.keys().filter(|name| *name != "baseline");
+    let current = runs.0.keys().filter(|name| *name != BASELINE);
     let Some((most, name)) = current.filter_map(excess).max_by(|a, b| a.0.total_cmp(&b.0)) else {
         return String::new();
     };

@@ -110,6 +110,7 @@ pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
     });
     let mut findings = figures::common(seen, scale)
         .with("writer_write_us", figures::latency_us(&seen.outcome.latencies(Group::Heavy, Kind::Write)))
+        .with("longest_write_s", figures::longest_stall_s(writers()).into())
         .with("once_full", once_full);
     findings.series.insert("offered_write_ops".to_owned(), vec![offered_per_second(scale); full.end]);
     findings
