@@ -52,3 +52,14 @@ array's crate knows nothing of membership.
 
 Smaller things that tripped: Debian has no `/etc/etcd`, and libvirt 9.0 accepts `<reconnect>` on an NBD disk and silently
 drops it. The guide now says both.
+
+## A disk that was called clean, and wasn't
+
+The test that drains a disk, waits until it is `clean` and then kills every process passed at first, and later hung twice:
+the disk was `waiting`. `disk list` called a disk clean as soon as its owner had no dirty bytes, while the record kept its
+segment for another half second, or for as long as a client stayed. The test had passed only when the kills were slow enough.
+No data was lost, but an operator who had done everything right would have had to say `--accept-data-loss`.
+
+Now `clean` means that the record is, and a drain of a disk with no client returns only once that holds. The price is that an
+idle disk with a client is listed as `dirty` with 0 dirty bytes, and one more etcd swap in each such drain. The test no longer
+waits after the drain, so it is stricter than it was.

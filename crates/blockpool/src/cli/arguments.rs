@@ -63,7 +63,8 @@ pub enum ClusterCommand {
     Disk(DiskCommand),
     /// Flush on the array all that has been acknowledged so far
     ///
-    /// Clients go on working meanwhile. It fails if one of the disks is waiting, after draining the others.
+    /// Clients go on working meanwhile. A disk with no client is left clean, so that it outlives every host. It fails
+    /// if one of the disks is waiting, after draining the others.
     Drain {
         /// Which disks; all of them if none is named
         #[arg(value_name = "DISK")]

@@ -11,7 +11,9 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DiskState {
+    /// The volume is the disk, and the record says so. It outlives every host.
     Clean,
+    /// It has a log, as does every disk with a client. The log may be empty.
     Dirty,
     Recovering,
     Waiting,
@@ -182,8 +184,7 @@ fn state(record: &Record, live_owner: Option<Incarnation>, by_owner: Option<&Dis
         _ if record.is_clean() => DiskState::Clean,
         _ if live_owner.is_none() => DiskState::Recovering,
         Some(disk) if !disk.serving => DiskState::Recovering,
-        Some(disk) if disk.dirty_bytes == 0 => DiskState::Clean,
-        // An owner that doesn't answer may hold anything.
+        // Even with no dirty bytes: if the log's holders were lost, nobody could tell that it had been empty.
         _ => DiskState::Dirty,
     }
 }

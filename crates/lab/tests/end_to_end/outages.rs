@@ -78,11 +78,15 @@ fn a_clone_is_right_after_the_whole_site_is_drained_and_switched_off() {
     let image = random_bytes(1, 8 * MIB);
     cluster.import("golden", &image);
     cluster.ok("disk clone vm --from golden");
-    let workload = Workload::start(cluster.connect(0, "vm"), image, 2);
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &image[..4096]);
+    cluster.ok("drain");
+    assert_eq!(cluster.disk("vm")["state"], "dirty", "a disk in use depends on its log, even an empty one");
+    let workload = Workload::start(client, image, 2);
     workload.goes_on();
     let content = workload.stop();
     cluster.ok("drain");
-    cluster.wait_for_state("vm", "clean");
+    assert_eq!(cluster.disk("vm")["state"], "clean");
 
     let nodes = [Node::Etcd(0), Node::Array, Node::Host(0), Node::Host(1), Node::Host(2)];
     nodes.iter().rev().for_each(|node| cluster.kill(*node).unwrap());

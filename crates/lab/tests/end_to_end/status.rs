@@ -96,6 +96,8 @@ fn a_disk_that_lost_its_log_waits_says_for_whom_and_is_reopened_only_on_the_oper
     cluster.ok("disk reopen vm --accept-data-loss");
     assert_eq!(reader.reply().unwrap(), 0);
     assert_eq!(cluster.connect(3, "vm").read(0, 4096), [1; 4096]);
+    wait_for_status(&cluster, 0, "1 dirty");
+    drop(reader);
     wait_for_status(&cluster, 0, "1 clean");
 }
 

@@ -28,14 +28,16 @@ impl Disk {
     }
 
     pub(super) fn step_drains(&mut self, cx: &mut Context) {
-        let record = self.view.record();
+        let (record, clients) = (self.view.record(), self.writes.clients());
         self.drains.retain_mut(|drain| {
             let result = match (&self.role, record.owner) {
                 _ if record.deleted => Err(DrainError::Deleted),
                 _ if !self.view.has_read(drain.ticket) && !planted!(DrainWithoutRead) => return true,
                 _ if record.is_clean() => Ok(()),
                 (Role::Owner(owner), _) if !record.is_recovering() => {
-                    if !owner.has_flushed(*drain.through.get_or_insert(owner.committed())) {
+                    let has_flushed = owner.has_flushed(*drain.through.get_or_insert(owner.committed()));
+                    // An unused disk's record is made clean too, so that every host may be switched off afterwards.
+                    if !has_flushed || clients == 0 && !owner.has_uncommitted() {
                         return true;
                     }
                     Ok(())

@@ -163,6 +163,10 @@ impl Owner {
         self.dirty.oldest().is_none_or(|oldest| oldest > through)
     }
 
+    pub fn has_uncommitted(&self) -> bool {
+        !self.uncommitted.is_empty()
+    }
+
     pub fn own_map(&mut self) -> &mut OwnMap {
         &mut self.maps.own
     }

@@ -163,7 +163,7 @@ impl Owner {
 
     fn mend_segments(&mut self, cx: &mut Context, view: &mut View, demand: Demand) {
         let is_failing = self.stream_is_failing(cx);
-        let is_unused = demand.clients == 0 && (cx.leaving || cx.now.since(self.used_at) >= LINGER);
+        let is_unused = demand.clients == 0 && (cx.leaving || demand.draining || cx.now.since(self.used_at) >= LINGER);
         let wants_segment =
             if self.stream.is_some() { is_failing || self.could_do_better(cx) } else { demand.clients > 0 };
         let wants_clean = self.stream.is_some() && is_unused && self.is_empty(cx);
