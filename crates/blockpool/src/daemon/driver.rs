@@ -86,6 +86,8 @@ impl Driver {
 
     /// Until [`Event::Exit`].
     pub fn run(&mut self, mut polling: Polling, mut heap: Heap) -> io::Result<()> {
+        let count = std::env::var("BLOCKPOOL_COURIERS").map_or(0, |count| count.parse().unwrap_or(0));
+        *self.clients.couriers() = super::clients::Couriers::start(count, &self.mailbox);
         let mut found = Readiness::default();
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
@@ -95,6 +97,7 @@ impl Driver {
             } else {
                 self.poller.wait(&mut found, false)?;
             }
+            self.clients.couriers().is_busy = found.len() > 1;
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();
@@ -217,6 +220,7 @@ impl Driver {
                 self.tell_host(Input::Drain { tag: self.next_drain_tag, disk });
             }
             Event::Leave(waiter) => self.leave(waiter),
+            Event::Sent(id, sent) => self.clients.handle_sent(id, sent),
             Event::Exit => self.phase = Phase::Exiting,
         }
     }

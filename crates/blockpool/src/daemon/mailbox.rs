@@ -32,6 +32,7 @@ pub enum Event {
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
+    Sent(blockpool_log::ConnectionId, usize),
     Exit,
 }
 

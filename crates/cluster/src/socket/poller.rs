@@ -67,6 +67,10 @@ impl Default for Readiness {
 }
 
 impl Readiness {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -69,8 +69,17 @@ impl TryFrom<TlsStream<TcpStream>> for Established {
     }
 }
 
+/// Writes to a socket without TLS from another thread.
+pub struct Sender(std::sync::Arc<socket2::Socket>);
+
+impl Sender {
+    pub fn send(self, slices: &[IoSlice]) -> usize {
+        self.0.send_vectored(slices).unwrap_or(0)
+    }
+}
+
 pub struct Socket {
-    raw: socket2::Socket,
+    raw: std::sync::Arc<socket2::Socket>,
     tls: Option<Box<rustls::Connection>>,
     poller: Poller,
     token: u64,
@@ -81,7 +90,11 @@ impl Socket {
     /// It starts out watched for reading.
     pub fn new(Established { raw, tls }: Established, poller: &Poller, token: u64) -> io::Result<Socket> {
         poller.add(&raw, token)?;
-        Ok(Socket { raw, tls, poller: poller.clone(), token, interest: Interest::READ })
+        Ok(Socket { raw: raw.into(), tls, poller: poller.clone(), token, interest: Interest::READ })
+    }
+
+    pub fn sender(&self) -> Option<Sender> {
+        self.tls.is_none().then(|| Sender(self.raw.clone()))
     }
 
     pub fn watch(&mut self, interest: Interest) -> io::Result<()> {
@@ -99,7 +112,7 @@ impl Socket {
         limit_bytes: usize,
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let received = match self.raw.read(&mut wire[..limit_bytes.min(RECEIVE_BYTES)]) {
+        let received = match (&*self.raw).read(&mut wire[..limit_bytes.min(RECEIVE_BYTES)]) {
             Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection")),
             outcome => &wire[..nothing_if_blocked(outcome)?],
         };
@@ -136,7 +149,7 @@ impl Socket {
 
     pub fn flush(&mut self) -> io::Result<()> {
         let Some(tls) = &mut self.tls else { return Ok(()) };
-        while tls.wants_write() && nothing_if_blocked(tls.write_tls(&mut self.raw))? > 0 {}
+        while tls.wants_write() && nothing_if_blocked(tls.write_tls(&mut &*self.raw))? > 0 {}
         Ok(())
     }
 

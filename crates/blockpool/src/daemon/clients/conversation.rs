@@ -22,6 +22,7 @@ pub struct Shared {
     pub writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
+    pub couriers: super::Couriers,
     pub staging: BytesMut,
 }
 
@@ -82,7 +83,7 @@ enum Step {
 }
 
 pub struct Conversation {
-    id: ConnectionId,
+    pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
     step: Step,

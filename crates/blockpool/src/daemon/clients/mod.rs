@@ -3,6 +3,7 @@
 mod budget;
 mod connection;
 mod conversation;
+mod couriers;
 mod outbox;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use blockpool_nbd::Negotiated;
 use budget::Budget;
 use connection::Connection;
 use conversation::{Conversation, Pause, Shared};
+pub use couriers::Couriers;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeFrom;
@@ -49,6 +51,7 @@ impl Clients {
                 writes,
                 stats: Default::default(),
                 inputs: VecDeque::new(),
+                couriers: Couriers::default(),
                 staging: Default::default(),
             },
         }
@@ -82,6 +85,19 @@ impl Clients {
     pub fn handle_reply(&mut self, id: RequestId, reply: Reply) {
         self.update(id.connection, |connection, shared| {
             Ok(connection.conversation.answer(clock::now(), id.cookie, reply, shared)?)
+        });
+    }
+
+    pub fn couriers(&mut self) -> &mut Couriers {
+        &mut self.shared.couriers
+    }
+
+    pub fn handle_sent(&mut self, id: ConnectionId, sent: usize) {
+        let Some(parcel) = self.shared.couriers.take_back(id) else { return };
+        self.update(id, |connection, _| {
+            connection.send_here = sent == 0;
+            connection.conversation.outbox.take_back(parcel, sent);
+            Ok(())
         });
     }
 

@@ -20,8 +20,17 @@ struct Part {
     unsent: Range<usize>,
 }
 
+pub struct Parcel(Vec<Part>);
+
+impl Parcel {
+    pub fn bytes(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Part::bytes)
+    }
+}
+
 #[derive(Default)]
 pub struct Outbox {
+    pub is_lent: bool,
     parts: VecDeque<Part>,
     /// Sent or discarded since the last `take_freed_bytes`.
     freed_blocks: usize,
@@ -33,7 +42,18 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
+        self.parts.is_empty() && !self.is_lent
+    }
+
+    pub fn lend(&mut self) -> Parcel {
+        self.is_lent = true;
+        Parcel(self.parts.drain(..self.parts.len().min(SLICES_PER_WRITE)).collect())
+    }
+
+    pub fn take_back(&mut self, parcel: Parcel, sent: usize) {
+        self.is_lent = false;
+        parcel.0.into_iter().rev().for_each(|part| self.parts.push_front(part));
+        self.advance(sent);
     }
 
     pub fn push_header(&mut self, fill: impl FnOnce(&mut &mut [u8])) {
