@@ -69,7 +69,7 @@ impl Driver {
         let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: memory_bytes - buffer_bytes, ..config }, now),
-            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),
+            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             errands,
             mailbox,
@@ -86,8 +86,6 @@ impl Driver {
 
     /// Until [`Event::Exit`].
     pub fn run(&mut self, mut polling: Polling, mut heap: Heap) -> io::Result<()> {
-        let count = std::env::var("BLOCKPOOL_COURIERS").map_or(0, |count| count.parse().unwrap_or(0));
-        *self.clients.couriers() = super::clients::Couriers::start(count, &self.mailbox);
         let mut found = Readiness::default();
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
@@ -97,7 +95,7 @@ impl Driver {
             } else {
                 self.poller.wait(&mut found, false)?;
             }
-            self.clients.couriers().is_busy = found.len() > 1;
+            self.clients.set_busy(found.has_several());
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();
@@ -220,7 +218,7 @@ impl Driver {
                 self.tell_host(Input::Drain { tag: self.next_drain_tag, disk });
             }
             Event::Leave(waiter) => self.leave(waiter),
-            Event::Sent(id, sent) => self.clients.handle_sent(id, sent),
+            Event::Sent { connection, bytes } => self.clients.handle_sent(connection, bytes),
             Event::Exit => self.phase = Phase::Exiting,
         }
     }

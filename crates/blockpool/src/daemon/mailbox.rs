@@ -1,4 +1,4 @@
-//! How the background thread reaches the thread that owns the host.
+//! How other threads reach the one that owns the host.
 
 use super::catalog::Opened;
 use super::metrics::Snapshot;
@@ -6,7 +6,7 @@ use blockpool_array::Outcome;
 use blockpool_block::Member;
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
-use blockpool_log::{DrainError, EtcdReply, Revised};
+use blockpool_log::{ConnectionId, DrainError, EtcdReply, Revised};
 use blockpool_nbd::Negotiated;
 use rustix::event::{EventfdFlags, eventfd};
 use std::io;
@@ -32,7 +32,11 @@ pub enum Event {
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    Sent(blockpool_log::ConnectionId, usize),
+    /// From the courier.
+    Sent {
+        connection: ConnectionId,
+        bytes: usize,
+    },
     Exit,
 }
 

@@ -1,6 +1,6 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
-//! There are two threads. The [`driver`] owns the host and every established socket. The background thread runs what
+//! Two threads do nearly all the work. The [`driver`] owns the host and every established socket. The background thread runs what
 //! is slow or rare: handshakes ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. It
 //! reports through the [`mailbox`].
 

@@ -67,8 +67,8 @@ impl Default for Readiness {
 }
 
 impl Readiness {
-    pub fn len(&self) -> usize {
-        self.0.len()
+    pub fn has_several(&self) -> bool {
+        self.0.len() > 1
     }
 
     pub fn is_empty(&self) -> bool {

@@ -3,6 +3,7 @@
 use super::{Interest, Poller};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::sync::Arc;
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsStream;
 
@@ -70,16 +71,16 @@ impl TryFrom<TlsStream<TcpStream>> for Established {
 }
 
 /// Writes to a socket without TLS from another thread.
-pub struct Sender(std::sync::Arc<socket2::Socket>);
+pub struct Writer(Arc<socket2::Socket>);
 
-impl Sender {
-    pub fn send(self, slices: &[IoSlice]) -> usize {
-        self.0.send_vectored(slices).unwrap_or(0)
+impl Writer {
+    pub fn send(self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.0.send_vectored(slices)
     }
 }
 
 pub struct Socket {
-    raw: std::sync::Arc<socket2::Socket>,
+    raw: Arc<socket2::Socket>,
     tls: Option<Box<rustls::Connection>>,
     poller: Poller,
     token: u64,
@@ -93,8 +94,9 @@ impl Socket {
         Ok(Socket { raw: raw.into(), tls, poller: poller.clone(), token, interest: Interest::READ })
     }
 
-    pub fn sender(&self) -> Option<Sender> {
-        self.tls.is_none().then(|| Sender(self.raw.clone()))
+    /// TLS has none, because its state stays with the socket.
+    pub fn writer(&self) -> Option<Writer> {
+        self.tls.is_none().then(|| Writer(self.raw.clone()))
     }
 
     pub fn watch(&mut self, interest: Interest) -> io::Result<()> {

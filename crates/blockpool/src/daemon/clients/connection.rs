@@ -22,14 +22,12 @@ pub struct Connection {
     pub pause: Pause,
     /// It is on the list of connections to attend to.
     pub listed: bool,
-    /// A courier could send nothing.
-    pub send_here: bool,
 }
 
 impl Connection {
     pub fn new(export: VolumeName, disk: Option<DiskId>, conversation: Conversation, socket: Socket) -> Connection {
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
-        Connection { export, disk, conversation, socket, deaf: false, unread, pause, listed: false, send_here: false }
+        Connection { export, disk, conversation, socket, deaf: false, unread, pause, listed: false }
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -68,10 +66,8 @@ impl Connection {
             }
             self.send(shared);
         }
-        let interest = Interest {
-            read: self.pause == Pause::NeedsBytes,
-            write: self.has_unsent_replies() && !self.conversation.outbox.is_lent,
-        };
+        let write = self.has_unsent_replies() && !self.conversation.outbox.is_lent();
+        let interest = Interest { read: self.pause == Pause::NeedsBytes, write };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
     }
 
@@ -97,21 +93,16 @@ impl Connection {
 
     fn send(&mut self, shared: &mut Shared) {
         let outbox = &mut self.conversation.outbox;
-        if outbox.is_lent {
+        if outbox.is_lent() {
             return;
         }
-        if !std::mem::take(&mut self.send_here)
-            && !self.deaf
-            && shared.couriers.are_worth_it(outbox.len())
-            && let Some(sender) = self.socket.as_ref().and_then(Socket::sender)
-        {
-            let parcel = outbox.lend();
-            shared.couriers.lend(self.conversation.id, sender, parcel);
-            return self.conversation.free_sent_replies(shared);
-        }
         let socket = self.socket.as_mut().filter(|_| !self.deaf);
-        self.deaf = socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err());
-        if self.deaf {
+        if shared.courier.is_worth_it(outbox.lendable_replies())
+            && let Some(writer) = socket.as_deref().and_then(Socket::writer)
+        {
+            shared.courier.lend(self.conversation.id, writer, outbox.lend());
+        } else if socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err()) {
+            self.deaf = true;
             outbox.discard();
         }
         self.conversation.free_sent_replies(shared);

@@ -3,6 +3,7 @@
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
 use super::budget::{Budget, PIECE_BYTES, Share, cost, first_piece};
+use super::courier::Courier;
 use super::outbox::Outbox;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Block, Time};
@@ -22,7 +23,7 @@ pub struct Shared {
     pub writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
-    pub couriers: super::Couriers,
+    pub courier: Courier,
     pub staging: BytesMut,
 }
 

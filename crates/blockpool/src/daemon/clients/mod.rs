@@ -3,12 +3,13 @@
 mod budget;
 mod connection;
 mod conversation;
-mod couriers;
+mod courier;
 mod outbox;
 #[cfg(test)]
 mod tests;
 
 use super::clock;
+use super::mailbox::Mailbox;
 use super::metrics::ClientStats;
 use blockpool_block::{DiskId, Map};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
@@ -18,7 +19,7 @@ use blockpool_nbd::Negotiated;
 use budget::Budget;
 use connection::Connection;
 use conversation::{Conversation, Pause, Shared};
-pub use couriers::Couriers;
+use courier::Courier;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeFrom;
@@ -38,9 +39,10 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize) -> Clients {
+    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, mailbox: Mailbox) -> io::Result<Clients> {
+        let courier = Courier::start(mailbox)?;
         let (reads, writes) = (Budget::new(buffer_bytes / 2), Budget::new(buffer_bytes / 2));
-        Clients {
+        Ok(Clients {
             poller,
             tokens,
             connections: Map::default(),
@@ -51,10 +53,10 @@ impl Clients {
                 writes,
                 stats: Default::default(),
                 inputs: VecDeque::new(),
-                couriers: Couriers::default(),
+                courier,
                 staging: Default::default(),
             },
-        }
+        })
     }
 
     pub fn add(&mut self, stream: Established, client: Negotiated<Export>, buffers: &mut Buffers) -> io::Result<()> {
@@ -88,14 +90,14 @@ impl Clients {
         });
     }
 
-    pub fn couriers(&mut self) -> &mut Couriers {
-        &mut self.shared.couriers
+    /// Whether the driver has other sockets to attend to in this turn.
+    pub fn set_busy(&mut self, busy: bool) {
+        self.shared.courier.driver_is_busy = busy;
     }
 
     pub fn handle_sent(&mut self, id: ConnectionId, sent: usize) {
-        let Some(parcel) = self.shared.couriers.take_back(id) else { return };
+        let parcel = self.shared.courier.take_back(id);
         self.update(id, |connection, _| {
-            connection.send_here = sent == 0;
             connection.conversation.outbox.take_back(parcel, sent);
             Ok(())
         });

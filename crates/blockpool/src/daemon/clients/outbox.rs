@@ -20,6 +20,7 @@ struct Part {
     unsent: Range<usize>,
 }
 
+/// The first parts of an outbox, while the courier writes them.
 pub struct Parcel(Vec<Part>);
 
 impl Parcel {
@@ -30,7 +31,9 @@ impl Parcel {
 
 #[derive(Default)]
 pub struct Outbox {
-    pub is_lent: bool,
+    is_lent: bool,
+    /// The courier could write nothing, so the next try is the driver's.
+    came_back_whole: bool,
     parts: VecDeque<Part>,
     /// Sent or discarded since the last `take_freed_bytes`.
     freed_blocks: usize,
@@ -45,13 +48,24 @@ impl Outbox {
         self.parts.is_empty() && !self.is_lent
     }
 
+    pub fn is_lent(&self) -> bool {
+        self.is_lent
+    }
+
+    /// How many replies the next parcel would begin.
+    pub fn lendable_replies(&self) -> usize {
+        let parts = self.parts.iter().take(if self.came_back_whole { 0 } else { SLICES_PER_WRITE });
+        parts.filter(|part| !matches!(part.content, Content::Block(_))).count()
+    }
+
+    /// Nothing may be sent or discarded until the parcel is taken back.
     pub fn lend(&mut self) -> Parcel {
         self.is_lent = true;
         Parcel(self.parts.drain(..self.parts.len().min(SLICES_PER_WRITE)).collect())
     }
 
     pub fn take_back(&mut self, parcel: Parcel, sent: usize) {
-        self.is_lent = false;
+        (self.is_lent, self.came_back_whole) = (false, sent == 0);
         parcel.0.into_iter().rev().for_each(|part| self.parts.push_front(part));
         self.advance(sent);
     }
@@ -80,6 +94,7 @@ impl Outbox {
 
     /// Until it is empty or the socket is full.
     pub fn send(&mut self, socket: &mut Socket) -> io::Result<()> {
+        self.came_back_whole = false;
         while !self.parts.is_empty() {
             let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
             let mut offered = 0;

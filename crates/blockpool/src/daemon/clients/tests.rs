@@ -2,6 +2,7 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
+use crate::daemon::mailbox::Event;
 use blockpool_block::{BLOCK_BYTES, Block};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
@@ -14,13 +15,26 @@ const DISK_BYTES: u64 = 1 << 30;
 struct Bench {
     clients: Clients,
     poller: Poller,
+    mailbox: Mailbox,
     buffers: Buffers,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
-        Bench { clients: Clients::new(poller.clone(), 0.., BUFFER_BYTES), poller, buffers: Buffers::default() }
+        let mailbox = Mailbox::new().unwrap();
+        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, mailbox.clone()).unwrap();
+        Bench { clients, poller, mailbox, buffers: Buffers::default() }
+    }
+
+    /// Says how many parcels came back.
+    fn hear_from_courier(&mut self) -> usize {
+        let events = self.mailbox.take_all();
+        for event in &events {
+            let Event::Sent { connection, bytes } = *event else { panic!("not the courier's") };
+            self.clients.handle_sent(connection, bytes);
+        }
+        events.len()
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -165,4 +179,32 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
     assert!(bench.inputs().is_empty());
     bench.clients.handle_reply(open[0].0, Reply::Written);
     assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }, Input::Request { .. }]));
+}
+
+#[test]
+fn replies_stay_whole_when_the_courier_finds_the_socket_full() {
+    const READS: u64 = 200;
+    let mut bench = Bench::new();
+    let mut guest = bench.connect(1);
+    bench.clients.set_busy(true);
+    let mut requests = Vec::new();
+    (0..READS).for_each(|cookie| {
+        Request { cookie, ..Request::new(Command::Read, cookie * 7001, 9000) }.encode(&mut requests)
+    });
+    guest.write_all(&requests).unwrap();
+    let reader = std::thread::spawn(move || {
+        for _ in 0..READS {
+            let (mut header, mut data) = ([0; SimpleReply::BYTES], [0; 9000]);
+            guest.read_exact(&mut header).and_then(|()| guest.read_exact(&mut data)).unwrap();
+            assert!(data[..] == content(SimpleReply::decode(&header).unwrap().cookie * 7001, 9000));
+        }
+        guest
+    });
+    let mut parcels = 0;
+    while !reader.is_finished() {
+        bench.serve_reads();
+        parcels += bench.hear_from_courier();
+    }
+    reader.join().unwrap();
+    assert!(parcels > 0);
 }
