@@ -42,7 +42,7 @@ impl Pool {
         map.used |= read;
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if !is_news || read.count_ones() == 1 {
+        if !is_news || crate::prefetch::trial("EXTRAS", 1) == 0 || read.count_ones() == 1 {
             return;
         }
         let open = self.open_page(image, page);

@@ -3,6 +3,7 @@
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
 use blockpool_block::{BlockAddr, BlockRange, Image};
+use std::collections::VecDeque;
 
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
 const MAX_LEAD_BLOCKS: usize = 1024;
@@ -14,6 +15,15 @@ const LEAST_STREAM_BLOCKS: u64 = 3 * PAGE_BLOCKS as u64;
 /// A guest that streams a file reads ahead itself, and so in large requests.
 const LEAST_STREAM_READ_BLOCKS: u64 = 8;
 const MAX_READERS: usize = 1024;
+
+const MAX_BACKLOG_PAGES: usize = 8192;
+
+/// What is to be fetched. It goes a few pages at a time, or their arrival would hold up every read on the host.
+#[derive(Default)]
+pub struct Backlog {
+    pages: VecDeque<(Image, PageId, Mask)>,
+    pub open_pages: usize,
+}
 
 /// One reader of one image.
 #[derive(Default)]
@@ -49,7 +59,7 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
+        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(trial("LEAD", MAX_LEAD_BLOCKS));
         let reader = self.readers.entry((image.id, reader)).or_default();
         reader.extend_run(range);
         let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
@@ -63,16 +73,29 @@ impl Pool {
     fn prefetch(&mut self, image: &Image, ranges: Vec<BlockRange>) {
         let mut wanted: Vec<(PageId, Mask)> = Vec::new();
         for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
-            let mask = self.lacking(page, mask & page.extent(image));
+            let mask = mask & page.extent(image);
             match wanted.iter_mut().find(|(other, _)| *other == page) {
                 Some((_, all)) => *all |= mask,
                 None => wanted.extend((mask != 0).then_some((page, mask))),
             }
         }
-        for (page, mask) in wanted {
-            self.open_page(image, page);
+        let room = MAX_BACKLOG_PAGES.saturating_sub(self.backlog.pages.len());
+        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| (image.clone(), page, mask)));
+    }
+
+    /// Starts on the next page of the backlog, if it is time to.
+    pub(crate) fn continue_prefetch(&mut self) -> bool {
+        if self.backlog.open_pages >= trial("FLIGHT", 8) {
+            return false;
+        }
+        let Some((image, page, mask)) = self.backlog.pages.pop_front() else { return false };
+        let mask = self.lacking(page, mask);
+        if mask != 0 {
+            let was_prefetching = std::mem::replace(&mut self.open_page(&image, page).is_prefetching, true);
+            self.backlog.open_pages += usize::from(!was_prefetching);
             self.obtain(page, mask);
         }
+        true
     }
 
     /// Those of the blocks that this host doesn't have.
@@ -81,4 +104,9 @@ impl Pool {
         let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.contains(it));
         page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
     }
+}
+
+pub fn trial(name: &str, default: usize) -> usize {
+    thread_local!(static V: Vec<(String, String)> = std::env::vars().filter(|it| it.0.starts_with("TRIAL_")).collect());
+    V.with(|all| all.iter().find(|it| &it.0[6..] == name).map_or(default, |it| it.1.parse().unwrap()))
 }

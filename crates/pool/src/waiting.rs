@@ -18,6 +18,7 @@ pub struct OpenPage {
     pub extras: Option<(Incarnation, u32)>,
     /// Being searched for, or read from the array, by this host.
     pub loading: Mask,
+    pub is_prefetching: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +72,14 @@ impl Pool {
     }
 
     pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
-        let new = || OpenPage { image: image.clone(), waiters: Vec::new(), asks: Vec::new(), extras: None, loading: 0 };
+        let new = || OpenPage {
+            image: image.clone(),
+            waiters: Vec::new(),
+            asks: Vec::new(),
+            extras: None,
+            loading: 0,
+            is_prefetching: false,
+        };
         self.open_pages.entry(page).or_insert_with(new)
     }
 
@@ -113,6 +121,7 @@ impl Pool {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let done: Vec<Waiter> = open.waiters.extract_if(.., |waiter| waiter.missing == 0).collect();
         if open.waiters.is_empty() && open.asks.is_empty() && open.extras.is_none() && open.loading == 0 {
+            self.backlog.open_pages -= usize::from(open.is_prefetching);
             self.open_pages.remove(&page);
         }
         for waiter in done {
