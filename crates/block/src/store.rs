@@ -40,9 +40,11 @@ impl Store {
         table.find(fingerprint).map(|slot| table.block(slot).clone())
     }
 
-    /// Quicker than `peek`, since it goes by the key alone, and so only a hint.
-    pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
-        *fingerprint == Fingerprint::ZERO || self.0.borrow().find_key(fingerprint.key()).is_some()
+    /// Counts a use that is about to come. Whether the block is here goes by the key alone, and so is only a hint.
+    pub fn touch(&self, fingerprint: &Fingerprint, user: u64) -> bool {
+        let mut table = self.0.borrow_mut();
+        let slot = table.find_key(fingerprint.key());
+        slot.inspect(|slot| table.count_use(*slot, user)).is_some() || *fingerprint == Fingerprint::ZERO
     }
 
     /// Like `peek`, and counts as a use. Uses in a row by one `user` count once: a guest that reads a block in two

@@ -106,7 +106,8 @@ impl Pool {
     /// By whole windows, or deputies alone would keep the home busy.
     pub(crate) fn obtain_as_deputy(&mut self, page: PageId, mask: Mask) {
         let Some(open) = self.open_pages.get(&page) else { return };
-        self.relay(page, self.lacking(page, page::windows(mask) & page.extent(&open.image)) | mask);
+        let lacking = self.lacking(page, page::windows(mask) & page.extent(&open.image), self.user_of(self.config.me));
+        self.relay(page, lacking | mask);
     }
 
     /// Asks the home, and never waits for a deputy, which might be waiting for this host.

@@ -21,7 +21,9 @@ const MAX_BACKLOG_PAGES: usize = 8192;
 /// What is to be fetched. It goes a few pages at a time, or their arrival would hold up every read on the host.
 #[derive(Default)]
 pub struct Backlog {
-    pages: VecDeque<(Image, PageId, Mask)>,
+    /// With the reader that each is for.
+    pages: VecDeque<(u64, Image, PageId, Mask)>,
+
     pub open_pages: usize,
 }
 
@@ -55,22 +57,22 @@ impl Reader {
 
 impl Pool {
     /// Notes a read, and fetches what its reader will want next.
-    pub(crate) fn prefetch_after(&mut self, reader: u64, image: &Image, range: &BlockRange) {
+    pub(crate) fn prefetch_after(&mut self, user: u64, image: &Image, range: &BlockRange) {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
         let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(trial("LEAD", MAX_LEAD_BLOCKS));
-        let reader = self.readers.entry((image.id, reader)).or_default();
+        let reader = self.readers.entry((image.id, user)).or_default();
         reader.extend_run(range);
         let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
         if reader.run_blocks >= LEAST_STREAM_BLOCKS && range.end - range.start >= LEAST_STREAM_READ_BLOCKS {
             // A stream's blocks are mostly cold, and others' misses would queue behind them.
             ranges.push(reader.stream((lead_blocks as f64 * self.ahead.slack()) as u64));
         }
-        self.prefetch(image, ranges);
+        self.prefetch(user, image, ranges);
     }
 
-    fn prefetch(&mut self, image: &Image, ranges: Vec<BlockRange>) {
+    fn prefetch(&mut self, user: u64, image: &Image, ranges: Vec<BlockRange>) {
         let mut wanted: Vec<(PageId, Mask)> = Vec::new();
         for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
             let mask = mask & page.extent(image);
@@ -80,7 +82,7 @@ impl Pool {
             }
         }
         let room = MAX_BACKLOG_PAGES.saturating_sub(self.backlog.pages.len());
-        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| (image.clone(), page, mask)));
+        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| (user, image.clone(), page, mask)));
     }
 
     /// Starts on the next page of the backlog, if it is time to.
@@ -88,8 +90,8 @@ impl Pool {
         if self.backlog.open_pages >= trial("FLIGHT", 8) {
             return false;
         }
-        let Some((image, page, mask)) = self.backlog.pages.pop_front() else { return false };
-        let mask = self.lacking(page, mask);
+        let Some((user, image, page, mask)) = self.backlog.pages.pop_front() else { return false };
+        let mask = self.lacking(page, mask, user);
         if mask != 0 {
             let was_prefetching = std::mem::replace(&mut self.open_page(&image, page).is_prefetching, true);
             self.backlog.open_pages += usize::from(!was_prefetching);
@@ -98,10 +100,11 @@ impl Pool {
         true
     }
 
-    /// Those of the blocks that this host doesn't have.
-    pub(crate) fn lacking(&self, page: PageId, mask: Mask) -> Mask {
+    /// Those of the blocks that this host doesn't have. The others count as used now, or they might be evicted
+    /// to make way for the very blocks that are fetched to join them.
+    pub(crate) fn lacking(&self, page: PageId, mask: Mask, user: u64) -> Mask {
         let Some(map) = self.maps.peek(page) else { return mask };
-        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.contains(it));
+        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.touch(it, user));
         page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
     }
 }
