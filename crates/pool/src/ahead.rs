@@ -3,8 +3,10 @@
 //! The more of a page has been used, the likelier the blocks around are to be. A wrong guess costs an op, which
 //! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
+use crate::credit::Credit;
 use crate::maps::MapPage;
 use crate::page::{Mask, PAGE_BLOCKS, span, windows};
+use blockpool_block::Time;
 use std::time::Duration;
 
 /// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
@@ -17,33 +19,36 @@ const AT_EASE: f64 = 32.0;
 const QUEUED: f64 = 1.3;
 const SHRINK: f64 = 0.7;
 const GROW: f64 = 1.03;
-
-/// Credit is counted in blocks. A guess costs its size and a right one earns this many times that, so guessing all but
-/// stops under random reads, where fewer than a quarter are right.
-const REWARD: u32 = 4;
-/// A miss earns this part of its size, so that guessing can start again.
-const MISS_REWARD_SHARE: u32 = 4;
-const MAX_CREDIT: u32 = 64 * PAGE_BLOCKS;
+/// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.
+const PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Ahead {
     /// Blocks to read ahead for each block of the page that has been used.
     boldness: f64,
     /// The array's latency with no queue.
-    least_latency: Duration,
-    credit: u32,
+    least_latency: [Duration; 2],
+    period_start: Time,
+    credit: Credit,
 }
 
 impl Default for Ahead {
     fn default() -> Ahead {
-        Ahead { boldness: AT_EASE, least_latency: Duration::MAX, credit: MAX_CREDIT }
+        Ahead {
+            boldness: AT_EASE,
+            least_latency: [Duration::MAX; 2],
+            period_start: Time::default(),
+            credit: Credit::default(),
+        }
     }
 }
 
 impl Ahead {
-    pub fn note_latency(&mut self, latency: Duration) {
-        // It creeps up, so that one lucky read doesn't set it for ever.
-        self.least_latency = self.least_latency.saturating_add(self.least_latency / 1024).min(latency);
-        let is_queued = latency.as_secs_f64() > self.least_latency.as_secs_f64() * QUEUED;
+    pub fn note_latency(&mut self, now: Time, latency: Duration) {
+        if now.since(self.period_start) > PERIOD {
+            (self.period_start, self.least_latency) = (now, [Duration::MAX, self.least_latency[0]]);
+        }
+        self.least_latency[0] = self.least_latency[0].min(latency);
+        let is_queued = latency > self.least_latency[0].min(self.least_latency[1]).mul_f64(QUEUED);
         let factor = if is_queued { SHRINK } else { GROW };
         self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, GREATEST_BOLDNESS);
     }
@@ -59,8 +64,7 @@ impl Ahead {
         let is_news = asked & !map.used != 0;
         let entered = windows(asked | used) & !windows(map.used);
         map.used |= asked | used;
-        let (right, missed) = ((entered & map.guessed).count_ones(), (entered & !map.guessed).count_ones());
-        self.credit = (self.credit + right * REWARD + missed / MISS_REWARD_SHARE).min(MAX_CREDIT);
+        self.credit.earn(entered, map.guessed);
         if !is_news {
             return 0;
         }
@@ -69,8 +73,10 @@ impl Ahead {
         let around =
             span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach);
         let guess = windows(around) & !windows(asked) & candidates & !map.known;
-        let Some(credit) = self.credit.checked_sub(guess.count_ones()) else { return 0 };
-        self.credit = credit;
+        if !self.credit.covers(guess) {
+            return 0;
+        }
+        self.credit.spend(guess);
         map.guessed |= guess;
         guess
     }

@@ -38,17 +38,22 @@ impl Pool {
     /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
     pub(crate) fn ask_extras(&mut self, image: &Image, page: PageId, read: Mask, home: Incarnation) {
         let map = self.maps.open(page, Origin::Borrowed);
-        let (used, unseen) = (map.used, page.extent(image) & !map.known & !read);
+        let asked = self.open_pages.get(&page).map_or(0, |open| open.asks.iter().fold(0, |all, ask| all | ask.mask));
+        let (used, unseen) = (map.used, page.extent(image) & !map.known & !read & !asked);
         map.used |= read;
+        self.extras_credit.earn(read & !used, !asked);
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if !is_news || crate::prefetch::trial("EXTRAS", 1) == 0 || read.count_ones() == 1 {
+        if !is_news
+            || crate::prefetch::trial("EXTRAS", 1) == 0
+            || read.count_ones() == 1
+            || !self.extras_credit.covers(unseen)
+        {
             return;
         }
         let open = self.open_page(image, page);
         if open.extras.is_none() {
             open.extras = Some((home, 0));
-            let unseen = open.asks.iter().fold(unseen, |unseen, ask| unseen & !ask.mask);
             let ask = AskExtras { image: image.clone(), page: page.number, read, used, unseen };
             self.send(home, Message::AskExtras(ask));
         }
@@ -81,6 +86,7 @@ impl Pool {
         let open = self.open_pages.get_mut(&page);
         if open.and_then(|open| open.extras.take_if(|(home, _)| *home == from)).is_some() {
             self.maps.open(page, Origin::Borrowed).guessed |= extras.guessed;
+            self.extras_credit.spend(extras.mask);
             self.accept(page, extras.mask, &extras.blocks, 0);
             self.settle(page);
         }

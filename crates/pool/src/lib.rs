@@ -8,6 +8,7 @@
 
 mod ahead;
 mod asking;
+mod credit;
 mod deputies;
 mod directory;
 mod extras;
@@ -74,6 +75,7 @@ pub struct Pool {
     readers: Map<(ImageId, u64), prefetch::Reader>,
     backlog: prefetch::Backlog,
     ahead: ahead::Ahead,
+    extras_credit: credit::Credit,
     deputies: deputies::Deputies,
     directory: directory::Directory,
     peers: peers::Peers,
@@ -102,6 +104,7 @@ impl Pool {
             orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE),
             readers: Map::default(),
             backlog: prefetch::Backlog::default(),
+            extras_credit: credit::Credit::default(),
             ahead: ahead::Ahead::default(),
             deputies: deputies::Deputies::default(),
             peers: peers::Peers::new(config.me),

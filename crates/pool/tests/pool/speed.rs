@@ -132,3 +132,12 @@ fn no_host_serves_twice_the_mean_when_each_reads_the_same_blocks_at_its_own_pace
         assert!(busiest < 2 * mean, "{busiest} against a mean of {mean}");
     }
 }
+
+#[test]
+fn random_reads_of_a_warm_image_soon_stop_extras() {
+    let mut cluster = Cluster::new(64, 1 << 13);
+    cluster.read(0, 0, 0..1 << 17);
+    let before = cluster.bed.blocks_sent;
+    cluster.boot(1, 1, &scattered(1 << 17, 5000));
+    assert!(cluster.bed.blocks_sent - before < 5000 * 4 * 3);
+}
