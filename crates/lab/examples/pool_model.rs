@@ -44,6 +44,9 @@ struct Options {
     hot_blocks: bool,
     #[arg(long, default_value_t = 120)]
     round_trip_us: u64,
+    /// The mean of a random extra delay at the array.
+    #[arg(long, default_value_t = 0)]
+    jitter_us: u64,
     #[arg(long)]
     per_host: bool,
     #[arg(long, default_value_t = 1)]
@@ -89,6 +92,7 @@ impl Storm {
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
         bed.array.op_time = Duration::from_secs(1) / options.array_iops;
         bed.round_trip = Duration::from_micros(options.round_trip_us);
+        bed.array.jitter = Duration::from_micros(options.jitter_us);
         let (events, reads) = Default::default();
         let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };
         let script = Rc::new(if options.hot_blocks {

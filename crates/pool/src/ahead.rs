@@ -28,6 +28,8 @@ pub struct Ahead {
     /// The array's latency with no queue.
     least_latency: [Duration; 2],
     period_start: Time,
+    /// How many reads this round has had, and its least latency.
+    round: (usize, Duration),
     credit: Credit,
 }
 
@@ -37,7 +39,8 @@ impl Default for Ahead {
             boldness: AT_EASE,
             least_latency: [Duration::MAX; 2],
             period_start: Time::default(),
-            credit: Credit::default(),
+            credit: Credit::FULL,
+            round: (0, Duration::MAX),
         }
     }
 }
@@ -48,8 +51,20 @@ impl Ahead {
             (self.period_start, self.least_latency) = (now, [Duration::MAX, self.least_latency[0]]);
         }
         self.least_latency[0] = self.least_latency[0].min(latency);
-        let is_queued = latency > self.least_latency[0].min(self.least_latency[1]).mul_f64(QUEUED);
-        let factor = if is_queued { SHRINK } else { GROW };
+        self.round = (self.round.0 + 1, self.round.1.min(latency));
+        if self.round.0 < crate::prefetch::trial("ROUND", 8) {
+            return;
+        }
+        let (_, latency) = std::mem::replace(&mut self.round, (0, Duration::MAX));
+        let is_queued = latency
+            > self.least_latency[0]
+                .min(self.least_latency[1])
+                .mul_f64(crate::prefetch::trial("QUEUED", 130) as f64 / 100.0);
+        let factor = if is_queued {
+            crate::prefetch::trial("DOWN", 30) as f64 / 100.0
+        } else {
+            crate::prefetch::trial("UP", 115) as f64 / 100.0
+        };
         self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, GREATEST_BOLDNESS);
     }
 

@@ -40,7 +40,7 @@ impl Pool {
             }
             match self.peers.homes.owner(page.key()) {
                 home if home == self.config.me => self.read_ahead(image, page, mask, 0),
-                home => self.ask_extras(image, page, mask, home),
+                home => self.ask_extras(reader, image, page, mask, home),
             }
         }
         self.prefetch_after(reader, image, &range);

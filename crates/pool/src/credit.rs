@@ -12,16 +12,20 @@ const MOST_BLOCKS: u32 = 64 * PAGE_BLOCKS;
 pub struct Credit(u32);
 
 impl Default for Credit {
+    /// Enough to find out whether guessing pays.
     fn default() -> Credit {
-        Credit(MOST_BLOCKS)
+        Credit(4 * PAGE_BLOCKS)
     }
 }
 
 impl Credit {
+    pub const FULL: Credit = Credit(MOST_BLOCKS);
+
     /// Blocks have been read for the first time, some of them thanks to a guess.
     pub fn earn(&mut self, read: Mask, guessed: Mask) {
         let (right, missed) = ((read & guessed).count_ones(), (read & !guessed).count_ones());
-        self.0 = (self.0 + right * REWARD + missed / MISS_REWARD_SHARE).min(MOST_BLOCKS);
+        self.0 =
+            (self.0 + right * crate::prefetch::trial("REWARD", 4) as u32 + missed / MISS_REWARD_SHARE).min(MOST_BLOCKS);
     }
 
     pub fn covers(&self, guess: Mask) -> bool {

@@ -34,26 +34,30 @@ pub struct Extras {
     pub guessed: Mask,
 }
 
+pub struct AwaitedExtras {
+    home: Incarnation,
+    /// Who pays for them.
+    reader: u64,
+    ticks: u32,
+}
+
 impl Pool {
     /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
-    pub(crate) fn ask_extras(&mut self, image: &Image, page: PageId, read: Mask, home: Incarnation) {
+    pub(crate) fn ask_extras(&mut self, reader: u64, image: &Image, page: PageId, read: Mask, home: Incarnation) {
         let map = self.maps.open(page, Origin::Borrowed);
         let asked = self.open_pages.get(&page).map_or(0, |open| open.asks.iter().fold(0, |all, ask| all | ask.mask));
         let (used, unseen) = (map.used, page.extent(image) & !map.known & !read & !asked);
         map.used |= read;
-        self.extras_credit.earn(read & !used, !asked);
+        let credit = &mut self.readers.entry((image.id, reader)).or_default().extras_credit;
+        credit.earn(read & !used, !asked);
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if !is_news
-            || crate::prefetch::trial("EXTRAS", 1) == 0
-            || read.count_ones() == 1
-            || !self.extras_credit.covers(unseen)
-        {
+        if !is_news || crate::prefetch::trial("EXTRAS", 1) == 0 || read.count_ones() == 1 || !credit.covers(unseen) {
             return;
         }
         let open = self.open_page(image, page);
         if open.extras.is_none() {
-            open.extras = Some((home, 0));
+            open.extras = Some(AwaitedExtras { home, reader, ticks: 0 });
             let ask = AskExtras { image: image.clone(), page: page.number, read, used, unseen };
             self.send(home, Message::AskExtras(ask));
         }
@@ -84,9 +88,11 @@ impl Pool {
     pub(crate) fn handle_extras(&mut self, from: Incarnation, extras: &Extras) {
         let page = extras.page;
         let open = self.open_pages.get_mut(&page);
-        if open.and_then(|open| open.extras.take_if(|(home, _)| *home == from)).is_some() {
+        if let Some(awaited) = open.and_then(|open| open.extras.take_if(|awaited| awaited.home == from)) {
+            if let Some(reader) = self.readers.get_mut(&(page.image, awaited.reader)) {
+                reader.extras_credit.spend(extras.mask);
+            }
             self.maps.open(page, Origin::Borrowed).guessed |= extras.guessed;
-            self.extras_credit.spend(extras.mask);
             self.accept(page, extras.mask, &extras.blocks, 0);
             self.settle(page);
         }
@@ -95,8 +101,8 @@ impl Pool {
     pub(crate) fn tick_extras(&mut self) {
         let mut expired = Vec::new();
         for (page, open) in &mut self.open_pages {
-            open.extras.iter_mut().for_each(|(_, ticks)| *ticks += 1);
-            expired.extend(open.extras.take_if(|(_, ticks)| *ticks >= EXTRAS_TICKS).map(|_| *page));
+            open.extras.iter_mut().for_each(|awaited| awaited.ticks += 1);
+            expired.extend(open.extras.take_if(|awaited| awaited.ticks >= EXTRAS_TICKS).map(|_| *page));
         }
         expired.into_iter().for_each(|page| self.settle(page));
     }

@@ -31,6 +31,8 @@ pub struct Backlog {
 #[derive(Default)]
 pub struct Reader {
     cursor: crate::order::Cursor,
+    /// Its own, or a stream would earn extras for its neighbours' random reads.
+    pub extras_credit: crate::credit::Credit,
     /// Its latest run of reads in address order.
     run_end: BlockAddr,
     run_blocks: u64,

@@ -30,6 +30,8 @@ pub struct Host {
 pub struct Array {
     pub content: Content,
     pub latency: Duration,
+    /// The mean of a random extra delay, which holds up no other op.
+    pub jitter: Duration,
     pub op_time: Duration,
     pub ops: u64,
     pub blocks_read: u64,
@@ -69,7 +71,15 @@ impl Testbed {
         let mut testbed = Testbed {
             now: Time::default(),
             hosts: (0..hosts).map(host).collect(),
-            array: Array { content, latency, op_time, ops: 0, blocks_read: 0, free_at: Time::default() },
+            array: Array {
+                content,
+                latency,
+                jitter: Duration::ZERO,
+                op_time,
+                ops: 0,
+                blocks_read: 0,
+                free_at: Time::default(),
+            },
             round_trip: Duration::from_micros(120),
             tamper: Box::new(|_, _, _| true),
             disorder: None,
@@ -166,7 +176,8 @@ impl Testbed {
         array.ops += count.div_ceil(OP_BLOCKS);
         array.blocks_read += count;
         array.free_at = array.free_at.max(self.now) + array.op_time * count.div_ceil(OP_BLOCKS) as u32;
-        let done = array.free_at.max(self.now + array.latency);
+        let done =
+            array.free_at.max(self.now + array.latency) + array.jitter.mul_f64(-(1.0 - self.random.fraction()).ln());
         let blocks = range.map(|addr| (array.content)(&volume, addr)).collect::<Option<_>>();
         let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
         self.schedule(done, Event::Array { host, tag, result });

@@ -1,6 +1,7 @@
 //! Who waits for which blocks of a page, and how blocks reach them.
 
 use crate::asking::OpenAsk;
+use crate::extras::AwaitedExtras;
 use crate::message::Answer;
 use crate::page::{Mask, PageId, bit, indices, rank};
 use crate::{Message, Pool};
@@ -14,8 +15,7 @@ pub struct OpenPage {
     pub waiters: Vec<Waiter>,
     /// Sent to the page's home, or its deputy.
     pub asks: Vec<OpenAsk>,
-    /// The home that was asked for extras, and how many ticks ago.
-    pub extras: Option<(Incarnation, u32)>,
+    pub extras: Option<AwaitedExtras>,
     /// Being searched for, or read from the array, by this host.
     pub loading: Mask,
     pub is_prefetching: bool,
