@@ -11,6 +11,22 @@ const MAX_USES: u8 = 4;
 /// A block's first use is the read that it came for, and says nothing about the future.
 const USES_TO_STAY: u8 = 2;
 const GUEST_MINUTES: u16 = 60;
+const TURN_BLOCKS: usize = 64;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Policy {
+    /// Probation has one in this many of the blocks.
+    pub probation_share: usize,
+    /// One in this many of the blocks that come back after failing probation skips it.
+    readmit_share: usize,
+}
+
+impl Policy {
+    pub const KEPT: Policy = Policy { probation_share: 10, readmit_share: 1 };
+    /// A prefetched copy waits on probation for its first use. And the copies of every image come back at every boot:
+    /// readmitted slowly, those of the popular images prevail, where otherwise all would push each other out.
+    pub const COPIES: Policy = Policy { probation_share: 6, readmit_share: 4 };
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Rank {
@@ -77,15 +93,15 @@ impl Queue {
 pub(crate) struct Eviction {
     /// By rank.
     queues: [Queue; 3],
-    /// Probation has one in this many of the blocks.
-    probation_share: usize,
+    policy: Policy,
+    welcomed: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
     ghosts: Vec<u32>,
 }
 
 impl Eviction {
-    pub fn new(capacity_blocks: usize, probation_share: usize) -> Eviction {
-        Eviction { queues: [Queue::EMPTY; 3], probation_share, ghosts: vec![0; capacity_blocks.max(1)] }
+    pub fn new(capacity_blocks: usize, policy: Policy) -> Eviction {
+        Eviction { queues: [Queue::EMPTY; 3], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
     }
 
     pub fn len(&self) -> usize {
@@ -94,8 +110,11 @@ impl Eviction {
 
     /// The standing of a block that has just come into the store.
     pub fn welcome(&mut self, key: u64) -> Standing {
+        // In runs, so that blocks which come together stay together.
+        self.welcomed += 1;
+        let has_turn = (self.welcomed / TURN_BLOCKS).is_multiple_of(self.policy.readmit_share);
         let (ghost, tag) = self.ghost(key);
-        Standing { rank: if *ghost == tag { Rank::Main } else { Rank::Probation }, ..Standing::default() }
+        Standing { rank: if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation }, ..Standing::default() }
     }
 
     pub fn push(&mut self, slots: &mut [Standing], slot: Slot) {
@@ -110,7 +129,7 @@ impl Eviction {
     pub fn use_room(&mut self, slots: &mut [Standing], minute: u16, limit: usize) {
         for _ in 0..2 {
             let Queue { oldest, len, .. } = self.queues[Rank::Probation as usize];
-            if len * self.probation_share > limit && self.len() < limit {
+            if len * self.policy.probation_share > limit && self.len() < limit {
                 self.move_to(slots, oldest, Rank::Guest, minute);
             }
         }
@@ -120,7 +139,7 @@ impl Eviction {
     pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
             let [probation, guests, main] = &self.queues;
-            let is_due = probation.len * self.probation_share >= self.len();
+            let is_due = probation.len * self.policy.probation_share >= self.len();
             let slot = if is_due {
                 probation.oldest
             } else if guests.len > 0 {

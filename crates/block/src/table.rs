@@ -1,14 +1,11 @@
 //! Inside the content store: its slots, their index, and the division of memory.
 
-use crate::eviction::{Eviction, Slot, Standing};
+use crate::eviction::{Eviction, Policy, Slot, Standing};
 use crate::{Block, Fingerprint, Random, Role, STORED_BLOCK_BYTES, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
 const COPY_SHARE: usize = 8;
-const KEPT_PROBATION_SHARE: usize = 10;
-/// Larger, since a prefetched copy waits there for its first use.
-const COPY_PROBATION_SHARE: usize = 4;
 /// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
 const MAX_RESERVED_SLOTS: usize = 16 << 20;
 
@@ -62,7 +59,7 @@ impl Table {
             entries: Vec::with_capacity(slots),
             standings: Vec::with_capacity(slots),
             free: Vec::new(),
-            queues: [Eviction::new(slots, KEPT_PROBATION_SHARE), Eviction::new(slots, COPY_PROBATION_SHARE)],
+            queues: [Eviction::new(slots, Policy::KEPT), Eviction::new(slots, Policy::COPIES)],
         }
     }
 
@@ -191,7 +188,7 @@ impl Table {
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
-        self.copy_limit() / COPY_PROBATION_SHARE
+        self.copy_limit() / Policy::COPIES.probation_share
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.

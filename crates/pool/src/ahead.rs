@@ -15,10 +15,11 @@ const LEAST_BOLDNESS: f64 = 1.5;
 const GREATEST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
 /// Where boldness starts, and from where on the array counts as idle.
 const AT_EASE: f64 = 32.0;
-/// A read that takes this many times the least latency has queued.
+/// The array has a queue if every read of a round takes this many times the least latency. Jitter slows only some.
+const ROUND_READS: usize = 6;
 const QUEUED: f64 = 1.3;
-const SHRINK: f64 = 0.7;
-const GROW: f64 = 1.03;
+const SHRINK: f64 = 0.2;
+const GROW: f64 = 1.05;
 /// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.
 const PERIOD: Duration = Duration::from_secs(300);
 
@@ -52,19 +53,12 @@ impl Ahead {
         }
         self.least_latency[0] = self.least_latency[0].min(latency);
         self.round = (self.round.0 + 1, self.round.1.min(latency));
-        if self.round.0 < crate::prefetch::trial("ROUND", 8) {
+        if self.round.0 < ROUND_READS {
             return;
         }
         let (_, latency) = std::mem::replace(&mut self.round, (0, Duration::MAX));
-        let is_queued = latency
-            > self.least_latency[0]
-                .min(self.least_latency[1])
-                .mul_f64(crate::prefetch::trial("QUEUED", 130) as f64 / 100.0);
-        let factor = if is_queued {
-            crate::prefetch::trial("DOWN", 30) as f64 / 100.0
-        } else {
-            crate::prefetch::trial("UP", 115) as f64 / 100.0
-        };
+        let is_queued = latency > self.least_latency[0].min(self.least_latency[1]).mul_f64(QUEUED);
+        let factor = if is_queued { SHRINK } else { GROW };
         self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, GREATEST_BOLDNESS);
     }
 

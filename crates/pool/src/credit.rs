@@ -24,8 +24,7 @@ impl Credit {
     /// Blocks have been read for the first time, some of them thanks to a guess.
     pub fn earn(&mut self, read: Mask, guessed: Mask) {
         let (right, missed) = ((read & guessed).count_ones(), (read & !guessed).count_ones());
-        self.0 =
-            (self.0 + right * crate::prefetch::trial("REWARD", 4) as u32 + missed / MISS_REWARD_SHARE).min(MOST_BLOCKS);
+        self.0 = (self.0 + right * REWARD + missed / MISS_REWARD_SHARE).min(MOST_BLOCKS);
     }
 
     pub fn covers(&self, guess: Mask) -> bool {

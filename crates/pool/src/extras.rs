@@ -52,7 +52,7 @@ impl Pool {
         credit.earn(read & !used, !asked);
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if !is_news || crate::prefetch::trial("EXTRAS", 1) == 0 || read.count_ones() == 1 || !credit.covers(unseen) {
+        if !is_news || read.count_ones() == 1 || !credit.covers(unseen) {
             return;
         }
         let open = self.open_page(image, page);

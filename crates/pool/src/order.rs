@@ -114,7 +114,7 @@ impl Cursor {
     /// Fetches in stretches and not step by step, so that the steps of one page go in one message.
     fn next_stretch(&mut self, steps: &mut [Step], lead_blocks: usize) -> Vec<BlockRange> {
         self.fetched_to = self.fetched_to.max(self.place + 1);
-        if self.fetched_to - self.place > crate::prefetch::trial("REFILL", REFILL_STEPS) {
+        if self.fetched_to - self.place > REFILL_STEPS {
             return Vec::new();
         }
         // The order may have been shortened since the cursor last moved.

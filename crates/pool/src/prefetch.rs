@@ -16,6 +16,7 @@ const LEAST_STREAM_BLOCKS: u64 = 3 * PAGE_BLOCKS as u64;
 const LEAST_STREAM_READ_BLOCKS: u64 = 8;
 const MAX_READERS: usize = 1024;
 
+const MAX_OPEN_PAGES: usize = 8;
 const MAX_BACKLOG_PAGES: usize = 8192;
 
 /// What is to be fetched. It goes a few pages at a time, or their arrival would hold up every read on the host.
@@ -63,7 +64,7 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(trial("LEAD", MAX_LEAD_BLOCKS));
+        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
         let reader = self.readers.entry((image.id, user)).or_default();
         reader.extend_run(range);
         let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
@@ -89,7 +90,7 @@ impl Pool {
 
     /// Starts on the next page of the backlog, if it is time to.
     pub(crate) fn continue_prefetch(&mut self) -> bool {
-        if self.backlog.open_pages >= trial("FLIGHT", 8) {
+        if self.backlog.open_pages >= MAX_OPEN_PAGES {
             return false;
         }
         let Some((user, image, page, mask)) = self.backlog.pages.pop_front() else { return false };
@@ -109,9 +110,4 @@ impl Pool {
         let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.touch(it, user));
         page::indices(mask).filter(is_here).fold(mask, |rest, index| rest & !page::bit(index))
     }
-}
-
-pub fn trial(name: &str, default: usize) -> usize {
-    thread_local!(static V: Vec<(String, String)> = std::env::vars().filter(|it| it.0.starts_with("TRIAL_")).collect());
-    V.with(|all| all.iter().find(|it| &it.0[6..] == name).map_or(default, |it| it.1.parse().unwrap()))
 }

@@ -96,7 +96,8 @@ fn no_host_serves_twice_the_mean_when_all_read_the_same_blocks() {
 #[test]
 fn a_host_with_no_boot_order_waits_once_a_page_and_is_sent_nothing_that_was_never_read() {
     let mut cluster = Cluster::new(8, 1 << 16);
-    let order: Vec<_> = (0..100).flat_map(|page| [0, 48, 32, 96].map(|offset| page * 1024 + offset)).collect();
+    let order: Vec<_> =
+        (0..100).flat_map(|page| [0, 4, 48, 52, 32, 36, 96, 100].map(|offset| page * 1024 + offset)).collect();
     cluster.boot(0, 1, &order);
     let before = cluster.bed.blocks_sent;
     assert!(cluster.boot(1, 2, &order) < 120);
@@ -140,4 +141,13 @@ fn random_reads_of_a_warm_image_soon_stop_extras() {
     let before = cluster.bed.blocks_sent;
     cluster.boot(1, 1, &scattered(1 << 17, 5000));
     assert!(cluster.bed.blocks_sent - before < 5000 * 4 * 3);
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let mut cluster = Cluster::new(2, 1 << 17);
+    cluster.bed.array.jitter = Duration::from_millis(2);
+    let order: Vec<_> = (0..1000).flat_map(|page| [0, 48, 96].map(|offset| page * 1024 + offset)).collect();
+    cluster.boot(0, 1, &order);
+    assert!(cluster.bed.array.ops > 1000 * 6);
 }
