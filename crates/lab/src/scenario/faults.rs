@@ -107,7 +107,7 @@ pub(super) fn handover(rig: &Rig) -> Result<Findings> {
     const DIRTY_BYTES: usize = 64 << 20;
     let scale = rig.scale();
     // The array takes some of it before the move.
-    let writes = (DIRTY_BYTES / BLOCK_BYTES) as u32 + scale.array_iops as u32;
+    let writes = (DIRTY_BYTES / BLOCK_BYTES) as u32 + scale.array_iops as u32 / 4;
     let writer = |desktop: u32, hops: usize, writes| {
         let (host, load) = ((desktop as usize + hops) % scale.hosts, Load::Scatter { writes });
         vec![Assignment { desktop, image: 0, host, power_on: Duration::ZERO, load, group: Group::Ordinary }]
