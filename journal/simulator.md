@@ -12,7 +12,7 @@ cargo run -p blockpool-sim -- planted [BUG]            # how soon each planted b
 cargo run -p blockpool-sim -- scale 16 120 1000
 ```
 
-A seed picks 2 to 6 hosts, N, their memory (from 256 KiB), 1 to 6 disks, and a subset of the faults. Guests work for 2 to
+A seed picks 2 to 6 hosts (now and then 12), N, their memory (from 256 KiB), 1 to 6 disks, and a subset of the faults. Guests work for 2 to
 40 simulated seconds while faults strike. Then the faults end, and each step of healing must finish within about two minutes.
 
 ## Choices
@@ -58,13 +58,14 @@ array. Run alone, those failed one time in 19 (bugs 6 to 8).
 
 ## Bugs that it found
 
-A seed replays only on the commit where it failed, which is just before the fix.
+A seed replays only on the commit where it failed, which is just before the fix. Those marked come from a run in which
+every seed was overloaded.
 
 | | Bug | Seeds | Fix |
 |---|---|---|---|
 | 1 | A segment could name a peer that had not heard of it. If the owner then died, that peer didn't take over; if it was then stopped in good order, the disk waited for the operator after a single crash. Now a segment is proposed only once its peers have answered for it, which R3 didn't ask | 9042, 7248, 16490 | fbf5054 |
 | 2 | With one peer dead, the other leaving and no spare, uncommitted writes kept the leaver, and the leaver kept them from committing. Now the owner takes over from itself and destages them | 68818, 1355 | 09a366b |
-| 3 | The throttle excuses an inherited log, so a disk that kept moving grew its log at each move, beyond any host's memory | 51099, 27350 | 172de22 |
+| 3 | The throttle excuses an inherited log, so a disk that kept moving grew its log at each move, beyond any host's memory | 27350 | 172de22 |
 | 4 | **A ghost write was applied over a later one.** A handshake with an old reading of the record let a host's view go back. Its swap failed, but the record showed the same count of first writes from the same host, left by an earlier swap, so it took the connection for counted (R10). One seed in 120,000 | 161994 | 6a6f777 |
 | 5 | A host that had seen a disk being recovered waited one to two seconds before a write, without looking whether that had ended. Seen in the trace of bug 4 | 161994 | 6a6f777 |
 | 6 | Forwarded reads are sent again when slow, and each repeat read the array again, until the array did nothing else | 1852, 4941 (overloaded) | 232cca8 |

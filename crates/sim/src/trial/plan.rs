@@ -61,7 +61,17 @@ impl Plan {
             guest_patience: dice.pick(&[SECOND / 4, SECOND, 3 * SECOND, faults_end]),
             longest_fault: dice.pick(&[SECOND, 4 * SECOND, LONGEST_FAULT]),
         };
-        if dice.percent(4) { plan.overloaded(dice) } else { plan }
+        match dice.below(100) {
+            0..4 => plan.overloaded(dice),
+            4..6 => plan.crowded(),
+            _ => plan,
+        }
+    }
+
+    /// Many hosts and mostly reads, so that the pool has homes, deputies and holders to lose.
+    fn crowded(self) -> Plan {
+        let setup = Setup { hosts: 12, ..self.setup };
+        Plan { setup, disks: 4, extent_blocks: 140, longest_request_blocks: 32, write_percent: 5, ..self }
     }
 
     /// Writers far outrun the array, so that even the reserves for recovery fill up.
