@@ -16,10 +16,13 @@ const GREATEST_WINDOW: f64 = 128.0;
 
 /// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
 const QUEUE_SECONDS: f64 = 0.009;
+/// Of that, how much may stand in the way of even the quickest of the last few answers.
+const STANDING_SHARE: f64 = 0.35;
 /// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
-/// How much of the error is made good in one answer, and at most in one round trip.
-const GAIN: (f64, f64) = (0.04, 0.3);
+const GAIN_PER_ANSWER: f64 = 0.04;
+const GAIN_PER_SECOND: f64 = 3.0;
+const GAIN_PER_ROUND_TRIP: f64 = 0.3;
 /// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
 const CLUSTER_WINDOW: f64 = 8.0;
 /// More hosts than this have a larger array, and a floor that went on falling would make them slow to start.
@@ -49,6 +52,7 @@ pub(crate) struct Pacer {
     in_flight: usize,
     next_send: Time,
     latest_seconds: f64,
+    recent_seconds: [f64; 8],
     mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
     limited: bool,
@@ -64,6 +68,7 @@ impl Pacer {
             in_flight: 0,
             next_send: Time::default(),
             latest_seconds: 0.005,
+            recent_seconds: [0.005; 8],
             mean_seconds: 0.005,
             limited: false,
             least_seconds: f64::INFINITY,
@@ -120,19 +125,31 @@ impl Pacer {
         }
         self.window = self.window();
         self.latest_seconds = seconds;
+        self.recent_seconds.rotate_right(1);
+        self.recent_seconds[0] = seconds;
         self.mean_seconds += (seconds - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) else { return };
 
         let writers = self.need.heavy_writers.max(if self.need.is_awaited { DRAIN_WRITERS } else { 1 });
         let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
-        let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        // A host on a noisier path than the others would take its noise for a queue. But noise lets some answers
+        // through at full speed, and a standing queue doesn't.
+        let quickest = self.recent_seconds.into_iter().fold(f64::INFINITY, f64::min);
+        let by_standing = (1.03 * self.idle.quickest_seconds().unwrap_or(0.0) + STANDING_SHARE * bearable) / quickest;
+        let by_mean = (1.05 * idle_seconds + bearable) / seconds;
+        let error = by_mean.max(by_standing).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.limited) || error < 0.0 {
-            // A low gain keeps shares steady, but nobody should wait for it while the array is empty.
             let is_wasted = writers > 1 && seconds < 1.05 * idle_seconds;
-            let gain = (if is_wasted { 4.0 * GAIN.0 } else { GAIN.0 }).min(GAIN.1 / self.window);
-            self.window = (self.window * (gain * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+            self.window = (self.window * (self.gain(is_wasted) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }
+    }
+
+    /// How much of the error one answer makes good. A low gain keeps shares steady, but a host with few answers must
+    /// learn more from each, and nobody should wait while the array is empty.
+    fn gain(&self, is_wasted: bool) -> f64 {
+        let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
+        (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)
     }
 
     /// A fixed window of four, or PARDA's rule with a target that grows as buffers fill.

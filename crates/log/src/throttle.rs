@@ -75,7 +75,9 @@ impl Throttle {
         } else if now < paused_until {
             Err(Throttled::HeavyWriter)
         } else {
-            let rate = self.bytes_per_second() * (STOP - fullness) / (fullness - START);
+            let ratio = (STOP - fullness) / (fullness - START);
+            // Past halfway the curve is flatter, so that the buffers take up a dip in destage and the writers don't.
+            let rate = self.bytes_per_second() * ratio.max(ratio.cbrt());
             Ok(Some(self.heavy_writers.max(1) as f64 / rate))
         }
     }

@@ -31,6 +31,9 @@ pub struct Burst {
     /// The array's latency varies by up to a third either way.
     #[arg(long)]
     pub jitter: bool,
+    /// How much farther from the array some hosts are. Their paths add as much again in noise.
+    #[arg(long, default_value_t = 0)]
+    pub distance_ms: u64,
     /// Only the last half is measured.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
@@ -114,6 +117,7 @@ impl Run<'_> {
     fn new(burst: &Burst) -> Run<'_> {
         let mut cluster = Cluster::new(burst.setup(), Dice::new(burst.seed), None);
         cluster.array.is_steady = !burst.jitter;
+        cluster.array.distance = burst.distance_ms * MILLISECOND;
         while cluster.run_until(SECOND).is_some() {}
         let (disks, write_times, read_times) = Default::default();
         let mut run = Run { burst, cluster, steps: Queue::new(), disks, write_times, read_times, ops_before: None };

@@ -26,3 +26,9 @@ fn an_arrays_own_jitter_is_not_taken_for_a_queue() {
     let figures = burst("--hosts 3 --writers 1 --jitter --array-latency-ms 15 --seconds 20");
     assert!(figures.array_busy > 0.7, "{figures:?}");
 }
+
+#[test]
+fn hosts_on_long_and_noisy_paths_are_not_starved() {
+    let figures = burst("--hosts 60 --memory-mib 16 --writers 60 --array-iops 10000 --seconds 20 --distance-ms 2");
+    assert!(figures.array_busy > 0.9 && figures.longest_write_seconds < 1.2, "{figures:?}");
+}

@@ -48,6 +48,8 @@ pub struct Array {
     pub read_errors: u64,
     /// Every op takes exactly the latency, apart from queueing.
     pub is_steady: bool,
+    /// Hosts are up to this much farther from the array than the nearest, and the farther, the noisier their path.
+    pub distance: Nanos,
     /// Writes that may still land.
     pub writes_on_their_way: u64,
     /// Writes that nobody waits for, held back to land when they do most harm: after a later write is flushed.
@@ -119,6 +121,7 @@ impl Cluster {
         self.array.busy_until = self.array.busy_until.max(self.now) + ops * self.setup.array_op_time;
         let cut_until = self.machines[machine_of(from)].array_cut_until;
         let (mut at, mut reply_to) = (self.array.busy_until.max(cut_until) + self.array_delay(), Some((from, tag)));
+        at += self.path_delay(machine_of(from));
         let fails = if matches!(op, ArrayOp::Read { .. }) {
             self.dice.percent(self.weather.array_read_errors)
         } else {
@@ -210,6 +213,15 @@ impl Cluster {
     }
 
     /// Each way.
+    fn path_delay(&mut self, machine: usize) -> Nanos {
+        let distance = self.array.distance * (machine as u64 % 4) / 3;
+        if distance == 0 {
+            return 0;
+        }
+        let exponential = -(self.dice.between(1, 1000) as f64 / 1000.0).ln();
+        distance + (distance as f64 * exponential) as Nanos
+    }
+
     fn array_delay(&mut self) -> Nanos {
         if self.array.is_steady {
             return self.setup.array_latency / 2;
