@@ -16,8 +16,10 @@ const GREATEST_WINDOW: f64 = 128.0;
 
 /// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
 const QUEUE_SECONDS: f64 = 0.009;
-/// Of that, how much may stand in the way of even the quickest of the last few answers.
-const STANDING_SHARE: f64 = 0.35;
+/// With so few heavy writers that is little, and a host on a noisier path than the others would take its noise for it.
+const FEW_WRITERS: usize = 2;
+/// But noise lets some answers through at full speed. So it is enough if the quickest of the last few met this much.
+const STANDING_SHARE: f64 = 0.4;
 /// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
@@ -133,12 +135,13 @@ impl Pacer {
 
         let writers = self.need.heavy_writers.max(if self.need.is_awaited { DRAIN_WRITERS } else { 1 });
         let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
-        // A host on a noisier path than the others would take its noise for a queue. But noise lets some answers
-        // through at full speed, and a standing queue doesn't.
-        let quickest = self.recent_seconds.into_iter().fold(f64::INFINITY, f64::min);
-        let by_standing = (1.03 * self.idle.quickest_seconds().unwrap_or(0.0) + STANDING_SHARE * bearable) / quickest;
-        let by_mean = (1.05 * idle_seconds + bearable) / seconds;
-        let error = by_mean.max(by_standing).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        let mut room = (1.05 * idle_seconds + bearable) / seconds;
+        if self.need.heavy_writers <= FEW_WRITERS {
+            let quickest = self.recent_seconds.into_iter().fold(f64::INFINITY, f64::min);
+            room =
+                room.max((1.03 * self.idle.quickest_seconds().unwrap_or(0.0) + STANDING_SHARE * bearable) / quickest);
+        }
+        let error = room.ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.limited) || error < 0.0 {
             let is_wasted = writers > 1 && seconds < 1.05 * idle_seconds;
             self.window = (self.window * (self.gain(is_wasted) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
