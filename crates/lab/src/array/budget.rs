@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 const OP_BYTES: u32 = 64 << 10;
+/// At high rates alarms ring in batches, or waking for each would take most of a core.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(250);
 
 /// What a request asks of the array.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +74,9 @@ impl Budget {
         let (alarms, queue) = mpsc::channel::<(Instant, oneshot::Sender<()>)>();
         std::thread::spawn(move || {
             for (at, ring) in queue {
-                std::thread::sleep(at.saturating_duration_since(Instant::now()));
+                if let Some(wait) = at.checked_duration_since(Instant::now()) {
+                    std::thread::sleep(wait.max(SHORTEST_SLEEP));
+                }
                 _ = ring.send(());
             }
         });
