@@ -125,7 +125,9 @@ impl Sealing {
             // No earlier owner can have such a watermark, and it would hide our own writes.
             SealReply::Page(page) if page.watermark.epoch >= self.record.record.epoch => {}
             SealReply::Page(page) => {
-                if self.slice_end.is_none() && !cx.fits(page.entries.iter().map(|(.., block)| block)) {
+                // An empty log must not wait behind another disk's slice, which may be stuck on a fence.
+                let fits = page.entries.is_empty() || cx.fits(page.entries.iter().map(|(.., block)| block));
+                if self.slice_end.is_none() && !fits {
                     if cx.has_dirty_blocks || cx.log_bytes() + FULL_ENTRY_BYTES > cx.limits.slice_bytes {
                         return;
                     }
