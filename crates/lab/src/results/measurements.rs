@@ -34,8 +34,8 @@ pub const MEASUREMENTS: &[Measurement] = &[
     run("burst-wide", "burst-wide"),
     run("array-stopped", "burst-array-stopped"),
     run("one-kill", "storm-kill"),
-    run("kills", "storm-kill --faults 4"),
-    run("pauses", "storm-pause --faults 4"),
-    run("cuts", "storm-cut --faults 4"),
+    run("kills", "storm-kill --faults 5"),
+    run("pauses", "storm-pause --faults 5"),
+    run("cuts", "storm-cut --faults 5"),
     run("handover", "handover"),
 ];
