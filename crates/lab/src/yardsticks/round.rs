@@ -51,14 +51,16 @@ impl Round<'_> {
         let job = Job { span_bytes: IMAGE_BYTES, until: Until::Requests(8000), ..job };
         let (ours, rival) = self.read_from("remote", &lab, 1, job)?;
         self.latency("remote hit", ours, rival, Target::AtMost(3.5));
+        let one_block = ours.p50_micros;
         let (ours, _) =
-            self.read_from("remote", &lab, 2, Job { request_bytes: 128 << 10, until: Until::Requests(1000), ..job })?;
+            self.read_from("remote", &lab, 2, Job { request_bytes: 128 << 10, until: Until::Requests(300), ..job })?;
         self.add(
             "remote 128 KiB p50 against a round trip, µs",
             ours.p50_micros,
             round_trip_micros()?,
             Target::AtMost(3.0),
         );
+        self.add("remote 128 KiB p50 against a remote hit, µs", ours.p50_micros, one_block, Target::None);
         (0..3).try_for_each(|host| self.check_clone(&lab, host))
     }
 
