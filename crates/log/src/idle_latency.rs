@@ -113,8 +113,7 @@ impl IdleLatency {
     }
 
     pub fn is_lull(&self, now: Time) -> bool {
-        let is_rival = crate::trial::is("parda") || crate::trial::is("fixed");
-        !is_rival && self.time_of_day_nanos(now) % (LULL_EVERY.as_nanos() as u64) < LULL.as_nanos() as u64
+        self.time_of_day_nanos(now) % (LULL_EVERY.as_nanos() as u64) < LULL.as_nanos() as u64
     }
 
     pub fn share_of_pace(&self, now: Time) -> f64 {

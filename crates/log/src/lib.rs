@@ -31,7 +31,6 @@ mod split;
 mod takeover;
 mod tally;
 mod throttle;
-mod trial;
 mod upkeep;
 
 pub use calls::Output;

@@ -43,7 +43,6 @@ pub(crate) struct Need {
     pub heavy_writers: usize,
     /// A drain, a write-through disk, or data that can't be mirrored.
     pub is_awaited: bool,
-    pub pressure: f64,
     pub hosts: usize,
 }
 
@@ -53,12 +52,11 @@ pub(crate) struct Pacer {
     window: f64,
     in_flight: usize,
     next_send: Time,
-    latest_seconds: f64,
+    /// The latest first.
     recent_seconds: [f64; 8],
     mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
     limited: bool,
-    least_seconds: f64,
 }
 
 impl Pacer {
@@ -69,11 +67,9 @@ impl Pacer {
             window: LEAST_WINDOW,
             in_flight: 0,
             next_send: Time::default(),
-            latest_seconds: 0.005,
             recent_seconds: [0.005; 8],
             mean_seconds: 0.005,
             limited: false,
-            least_seconds: f64::INFINITY,
         }
     }
 
@@ -83,9 +79,6 @@ impl Pacer {
 
     /// Until the idle latency is known it is the floor, which is low enough for all hosts to learn that at once.
     fn window(&self) -> f64 {
-        if crate::trial::is("parda") || crate::trial::is("fixed") {
-            return if self.least_seconds.is_finite() { self.window } else { 0.5 };
-        }
         let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
         match self.idle.seconds() {
             None => floor,
@@ -101,7 +94,7 @@ impl Pacer {
             return false;
         }
         let window = self.window() * self.idle.share_of_pace(now);
-        let gap = Duration::from_secs_f64(self.latest_seconds / window).min(LONGEST_GAP);
+        let gap = Duration::from_secs_f64(self.recent_seconds[0] / window).min(LONGEST_GAP);
         let earliest = Time { nanos: now.nanos.saturating_sub(SLACK.as_nanos() as u64) };
         self.next_send = self.next_send.max(earliest) + gap;
         self.in_flight += 1;
@@ -122,17 +115,17 @@ impl Pacer {
         self.in_flight -= 1;
         let Some(latency) = latency else { return };
         let seconds = latency.as_secs_f64().max(1e-5);
-        if crate::trial::is("parda") || crate::trial::is("fixed") {
-            return self.rival(seconds);
-        }
         self.window = self.window();
-        self.latest_seconds = seconds;
         self.recent_seconds.rotate_right(1);
         self.recent_seconds[0] = seconds;
         self.mean_seconds += (seconds - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
-        let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) else { return };
+        if let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) {
+            self.steer(seconds, idle_seconds);
+        }
+    }
 
+    fn steer(&mut self, seconds: f64, idle_seconds: f64) {
         let writers = self.need.heavy_writers.max(if self.need.is_awaited { DRAIN_WRITERS } else { 1 });
         let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
         let mut room = (1.05 * idle_seconds + bearable) / seconds;
@@ -153,22 +146,5 @@ impl Pacer {
     fn gain(&self, is_wasted: bool) -> f64 {
         let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
         (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)
-    }
-
-    /// A fixed window of four, or PARDA's rule with a target that grows as buffers fill.
-    fn rival(&mut self, seconds: f64) {
-        self.window = self.window();
-        self.least_seconds = self.least_seconds.min(seconds);
-        self.latest_seconds = (self.latest_seconds + seconds) / 2.0;
-        self.mean_seconds = self.latest_seconds;
-        let pressure = self.need.pressure.min(1.0);
-        let target = self.least_seconds * (1.1 + 0.6 * pressure) + 0.0005;
-        let goal = self.window * (target / seconds).min(2.0) + 0.04 * (1.0 + 2.0 * pressure);
-        if crate::trial::is("fixed") {
-            self.window = 4.0;
-        } else if std::mem::take(&mut self.limited) || goal < self.window {
-            self.window += (goal - self.window) * 0.3 / self.window.max(1.0);
-            self.window = self.window.clamp(LEAST_WINDOW, GREATEST_WINDOW);
-        }
     }
 }

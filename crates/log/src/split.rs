@@ -39,7 +39,7 @@ impl Split {
         let wanted = (spare / limits.copies as f64 / throttle::STOP).clamp(LEAST_SHARE * ceiling, ceiling);
         let unfelt = own_bytes as f64 / throttle::START;
         let least = unfelt.min(self.dirty_bytes as f64 - YIELD_SHARE * drained_bytes);
-        self.dirty_bytes = if crate::trial::is("ceiling") { ceiling } else { wanted.max(least) } as usize;
+        self.dirty_bytes = wanted.max(least) as usize;
     }
 }
 

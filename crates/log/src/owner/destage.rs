@@ -93,13 +93,9 @@ impl Owner {
             // The pacer should learn the array's latency before there is a queue.
             let is_convenient = has_settled || cx.pacer.idle.seconds().is_none() && self.dirty.blocks() >= BURST_BLOCKS;
             let is_due = cx.now.since(oldest) >= GREATEST_AGE
-                || is_convenient && (cx.misses_per_second < COLD_MISSES_PER_SECOND || crate::trial::is("heedless"))
+                || is_convenient && cx.misses_per_second < COLD_MISSES_PER_SECOND
                 || cx.pressure() >= PRESSURE
-                || self.throttled.is_some()
-                || crate::trial::is("eager");
-            if crate::trial::is("largest") {
-                return is_due.then_some(Urgency::Due(Time { nanos: u64::MAX - self.dirty.blocks() as u64 }));
-            }
+                || self.throttled.is_some();
             is_due.then_some(Urgency::Due(oldest))
         }
     }
@@ -212,7 +208,7 @@ impl Owner {
                 clean.extend((!block.is_zero()).then(|| block.clone()));
             });
         }
-        if self.is_heavy_writer(cx.now) && !crate::trial::is("keep") {
+        if self.is_heavy_writer(cx.now) {
             // A flood of writes must not wash out what desktops read.
             clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Copy));
         } else {
