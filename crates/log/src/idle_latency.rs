@@ -84,10 +84,6 @@ impl IdleLatency {
         Some(self.rounds.seconds()?.max(self.single_answers.seconds()?))
     }
 
-    pub fn quickest_seconds(&self) -> Option<f64> {
-        self.single_answers.seconds()
-    }
-
     pub fn add(&mut self, now: Time, seconds: f64) {
         let period = self.period(now);
         self.single_answers.add(period, seconds);

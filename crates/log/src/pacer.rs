@@ -1,6 +1,6 @@
 //! Paces this host's destage by the array's latency, with no coordinator.
 //!
-//! The rate is a window divided by the latest latency, so it falls the moment the array's queue grows. The window is
+//! The rate is a window divided by the recent latency, so it falls as soon as the array's queue grows. The window is
 //! fractional, because the array is full with fewer requests in flight than there are hosts.
 //!
 //! The queue is a price that all hosts see alike. Each steers its window to where the queue equals what it is willing
@@ -16,21 +16,21 @@ const GREATEST_WINDOW: f64 = 128.0;
 
 /// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
 const QUEUE_SECONDS: f64 = 0.009;
-/// With so few heavy writers that is little, and a host on a noisier path than the others would take its noise for it.
-const FEW_WRITERS: usize = 2;
-/// But noise lets some answers through at full speed. So it is enough if the quickest of the last few met this much.
-const STANDING_SHARE: f64 = 0.4;
 /// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
-const GAIN_PER_SECOND: f64 = 3.0;
+const GAIN_PER_SECOND: f64 = 1.0;
 const GAIN_PER_ROUND_TRIP: f64 = 0.3;
 /// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
 const CLUSTER_WINDOW: f64 = 8.0;
 /// More hosts than this have a larger array, and a floor that went on falling would make them slow to start.
 const FLOOR_HOSTS: usize = 128;
 /// Somebody who waits for a drain counts for this many writers.
-const DRAIN_WRITERS: usize = 16;
+const DRAIN_WRITERS: f64 = 16.0;
+/// Where no writer is slowed, a backlog counts for one writer up to this age, for four at twice that, and so on. So a
+/// host catches up even if its path to the array is long or noisy, and it takes that for a queue.
+const PATIENCE: Duration = Duration::from_secs(20);
+const MOST_BACKLOG_WRITERS: f64 = 100.0;
 
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
@@ -43,7 +43,16 @@ pub(crate) struct Need {
     pub heavy_writers: usize,
     /// A drain, a write-through disk, or data that can't be mirrored.
     pub is_awaited: bool,
+    pub oldest_dirty: Duration,
     pub hosts: usize,
+}
+
+impl Need {
+    fn writers(&self) -> f64 {
+        let by_age = self.oldest_dirty.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
+        let writers = if self.heavy_writers > 0 { self.heavy_writers as f64 } else { by_age };
+        if self.is_awaited { writers.max(DRAIN_WRITERS) } else { writers }
+    }
 }
 
 pub(crate) struct Pacer {
@@ -52,8 +61,6 @@ pub(crate) struct Pacer {
     window: f64,
     in_flight: usize,
     next_send: Time,
-    /// The latest first.
-    recent_seconds: [f64; 8],
     mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
     limited: bool,
@@ -67,7 +74,6 @@ impl Pacer {
             window: LEAST_WINDOW,
             in_flight: 0,
             next_send: Time::default(),
-            recent_seconds: [0.005; 8],
             mean_seconds: 0.005,
             limited: false,
         }
@@ -82,7 +88,7 @@ impl Pacer {
         let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
         match self.idle.seconds() {
             None => floor,
-            Some(_) if self.need.heavy_writers > 0 || self.need.is_awaited => self.window.max(floor),
+            Some(_) if self.need.heavy_writers > 0 || self.need.writers() > 1.0 => self.window.max(floor),
             Some(_) => self.window,
         }
     }
@@ -94,7 +100,7 @@ impl Pacer {
             return false;
         }
         let window = self.window() * self.idle.share_of_pace(now);
-        let gap = Duration::from_secs_f64(self.recent_seconds[0] / window).min(LONGEST_GAP);
+        let gap = Duration::from_secs_f64(self.mean_seconds / window).min(LONGEST_GAP);
         let earliest = Time { nanos: now.nanos.saturating_sub(SLACK.as_nanos() as u64) };
         self.next_send = self.next_send.max(earliest) + gap;
         self.in_flight += 1;
@@ -116,8 +122,6 @@ impl Pacer {
         let Some(latency) = latency else { return };
         let seconds = latency.as_secs_f64().max(1e-5);
         self.window = self.window();
-        self.recent_seconds.rotate_right(1);
-        self.recent_seconds[0] = seconds;
         self.mean_seconds += (seconds - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         if let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) {
@@ -126,23 +130,16 @@ impl Pacer {
     }
 
     fn steer(&mut self, seconds: f64, idle_seconds: f64) {
-        let writers = self.need.heavy_writers.max(if self.need.is_awaited { DRAIN_WRITERS } else { 1 });
-        let bearable = QUEUE_SECONDS * (writers as f64 / self.ops_per_second()).sqrt();
-        let mut room = (1.05 * idle_seconds + bearable) / seconds;
-        if self.need.heavy_writers <= FEW_WRITERS {
-            let quickest = self.recent_seconds.into_iter().fold(f64::INFINITY, f64::min);
-            room =
-                room.max((1.03 * self.idle.quickest_seconds().unwrap_or(0.0) + STANDING_SHARE * bearable) / quickest);
-        }
-        let error = room.ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        let bearable = QUEUE_SECONDS * (self.need.writers() / self.ops_per_second()).sqrt();
+        let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.limited) || error < 0.0 {
-            let is_wasted = writers > 1 && seconds < 1.05 * idle_seconds;
+            let is_wasted = self.need.is_awaited && seconds < 1.05 * idle_seconds;
             self.window = (self.window * (self.gain(is_wasted) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }
     }
 
     /// How much of the error one answer makes good. A low gain keeps shares steady, but a host with few answers must
-    /// learn more from each, and nobody should wait while the array is empty.
+    /// learn more from each, and a drain should not wait while the array is empty.
     fn gain(&self, is_wasted: bool) -> f64 {
         let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
         (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)

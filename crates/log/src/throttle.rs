@@ -12,7 +12,7 @@ pub(crate) const STOP: f64 = 0.95;
 /// The pace of destage is averaged over at most this long, so that writers don't feel its every change.
 const MEMORY_TICKS: u64 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const LEAST_BYTES_PER_SECOND: f64 = 64.0 * 1024.0;
+const LEAST_BYTES_PER_SECOND: f64 = 16.0 * 1024.0;
 
 #[derive(Default)]
 pub(crate) struct Throttle {

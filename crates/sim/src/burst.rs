@@ -11,7 +11,6 @@ use blockpool_log::{ConnectionId, Record, Reply, Request, RequestId};
 const DISK_BYTES: u64 = 40 << 30;
 /// As under QEMU.
 const WRITES_IN_FLIGHT: u64 = 16;
-const OVERLOAD: u64 = 10;
 /// Uncached reads take this part of the array.
 const READ_SHARE: u64 = 30;
 
@@ -34,6 +33,9 @@ pub struct Burst {
     /// How much farther from the array some hosts are. Their paths add as much again in noise.
     #[arg(long, default_value_t = 0)]
     pub distance_ms: u64,
+    /// What the writers offer, of what the array can take.
+    #[arg(long, default_value_t = 1000)]
+    pub offered_percent: u64,
     /// Only the last half is measured.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
@@ -49,6 +51,8 @@ pub struct Figures {
     pub mean_write_seconds: f64,
     pub longest_write_seconds: f64,
     pub read_p99_ms: f64,
+    /// At the end, on any host.
+    pub oldest_dirty_seconds: f64,
 }
 
 enum Step {
@@ -93,6 +97,11 @@ impl Burst {
                 },
             }
         }
+    }
+
+    /// How often each of a writer's places in flight is used, if nothing slows it.
+    fn write_period(&self) -> Nanos {
+        WRITES_IN_FLIGHT * self.writers as u64 * SECOND / (self.offered_percent * self.array_iops / 100)
     }
 
     fn setup(&self) -> Setup {
@@ -170,7 +179,7 @@ impl Run<'_> {
                 let disk = self.disks.partition_point(|disk| disk.connection < id.connection);
                 self.write_times.extend(is_measured.then_some(now - id.cookie));
                 self.disks[disk].writes_measured += u64::from(is_measured);
-                let period = WRITES_IN_FLIGHT * self.burst.writers as u64 * SECOND / (OVERLOAD * self.burst.array_iops);
+                let period = self.burst.write_period();
                 self.steps.push(now.max(id.cookie + period), Step::Write { disk });
             }
         }
@@ -187,7 +196,9 @@ impl Run<'_> {
         let squares: f64 = shares().map(|share| share * share).sum();
         let seconds = |nanos: Nanos| nanos as f64 / SECOND as f64;
         self.read_times.sort();
+        let statuses = self.cluster.machines.iter().filter_map(|machine| machine.status());
         Figures {
+            oldest_dirty_seconds: statuses.map(|status| status.log.oldest_dirty.as_secs_f64()).fold(0.0, f64::max),
             array_busy: 2.0 * ops as f64 / (self.burst.seconds * self.burst.array_iops) as f64,
             fairness: shares().sum::<f64>().powi(2) / (self.burst.writers as f64 * squares),
             mean_write_seconds: seconds(self.write_times.iter().sum()) / self.write_times.len() as f64,

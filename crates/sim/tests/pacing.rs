@@ -28,7 +28,15 @@ fn an_arrays_own_jitter_is_not_taken_for_a_queue() {
 }
 
 #[test]
-fn hosts_on_long_and_noisy_paths_are_not_starved() {
-    let figures = burst("--hosts 60 --memory-mib 16 --writers 60 --array-iops 10000 --seconds 20 --distance-ms 2");
-    assert!(figures.array_busy > 0.9 && figures.longest_write_seconds < 1.2, "{figures:?}");
+fn hosts_on_long_and_noisy_paths_keep_up() {
+    let figures = burst(
+        "--hosts 8 --writers 15 --memory-mib 512 --array-iops 1200 --offered-percent 70 --distance-ms 2 --seconds 400",
+    );
+    assert!(figures.oldest_dirty_seconds < 60.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
+}
+
+#[test]
+fn hosts_that_each_get_few_ops_still_share_equally() {
+    let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
+    assert!(figures.array_busy > 0.9 && figures.fairness > 0.95, "{figures:?}");
 }

@@ -179,9 +179,13 @@ impl Owner {
         (self.dirty.blocks() * BLOCK_BYTES) as u64
     }
 
+    pub fn oldest_dirty(&self, now: Time) -> std::time::Duration {
+        now.since(self.dirty.oldest_time().unwrap_or(now))
+    }
+
     pub fn report(&self, cx: &Context, record: &Record, status: &mut DiskStatus) {
         status.dirty_bytes = self.dirty_bytes();
-        status.oldest_dirty = cx.now.since(self.dirty.oldest_time().unwrap_or(cx.now));
+        status.oldest_dirty = self.oldest_dirty(cx.now);
         status.throttled = self.throttled.or(self.is_heavy_writer(cx.now).then_some(Throttled::HeavyWriter));
         let has_failing_peer = self.peers().iter().any(|peer| cx.peers.is_failing(*peer));
         status.short_of_copies =
