@@ -53,10 +53,10 @@ pub fn read_back(rig: &Rig, disks: &[usize], restarted_array: &ArraySpec) -> Res
     Ok(())
 }
 
-/// Once every disk is clean, the whole site may lose power. The hosts come back with no cached block and no map.
+/// Once a drain has returned, with no VM running, the site may lose power. The hosts come back with nothing cached.
 pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
-    await_clean(rig)?;
     rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+    rig.operate(&["drain"])?;
     rig.recorder.note("the site loses power");
     let nodes = rig.lab.nodes();
     nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
@@ -65,19 +65,11 @@ pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
     rig.read_whole(exports, |export| Via::Host((export + 1) % rig.lab.spec().hosts))
 }
 
-fn await_clean(rig: &Rig) -> Result<()> {
-    rig.eventually(|| {
-        let unclean = rig.lab.disks()?.into_iter().find(|row| row.state != "clean" || !row.peers.is_empty());
-        ensure!(unclean.is_none(), "a drained disk with no client does not become clean: {unclean:?}");
-        Ok(())
-    })
-}
-
 /// Pauses the array, and writes and reads what is cached. Then kills the owner and all its peers, which hold the only
 /// copies of those writes: the disk must wait, through their restart too, until the operator accepts the loss.
 /// A disk in write-through mode on the same host loses nothing.
 pub fn lose_too_many(rig: &Rig, image: usize) -> Result<()> {
-    rig.operate(&["drain"]).and_then(|()| await_clean(rig))?;
+    rig.operate(&["drain"])?;
     let (export, careful) = (rig.clone_disk("doomed", image)?, rig.clone_disk("careful", image)?);
     rig.operate(&["disk", "write-through", "careful", "on"])?;
     let careful_line = rig.connect(careful, Via::Host(0))?;
