@@ -67,8 +67,8 @@ pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
 
 /// Pauses the array, and writes and reads what is cached. Then kills the owner and all its peers, which hold the only
 /// copies of those writes: the disk must wait, through their restart too, until the operator accepts the loss.
-/// A disk in write-through mode on the same host loses nothing.
-pub fn lose_too_many(rig: &Rig, image: usize) -> Result<()> {
+/// A disk in write-through mode on the same host loses nothing, and the `bystander` disk is served all along.
+pub fn lose_too_many(rig: &Rig, image: usize, bystander: usize) -> Result<()> {
     rig.operate(&["drain"])?;
     let (export, careful) = (rig.clone_disk("doomed", image)?, rig.clone_disk("careful", image)?);
     rig.operate(&["disk", "write-through", "careful", "on"])?;
@@ -95,7 +95,10 @@ pub fn lose_too_many(rig: &Rig, image: usize) -> Result<()> {
     rig.lab.restart(Node::Array)?;
 
     let survivor = (0..rig.lab.spec().hosts).find(|host| !holders.contains(&Node::Host(*host)));
-    expect_waiting(rig, export, survivor.context("no host is left")?)?;
+    let survivor = survivor.context("no host is left")?;
+    expect_waiting(rig, export, survivor)?;
+    let orders = each_block(|_| Action::Read).chain(each_block(|block| Action::Write(version(6, block))));
+    rig.perform(&rig.connect(bystander, Via::Host(survivor))?, orders)?;
     holders.iter().try_for_each(|host| rig.lab.restart(*host))?;
     expect_waiting(rig, export, 0)?;
     let is_refused = rig.operate(&["disk", "reopen", &name]).is_err();

@@ -105,7 +105,7 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     let fast_array = ArraySpec { iops: 1_000_000, ..rig.lab.spec().array.clone() };
     finale::read_back(rig, &disks, &fast_array)?;
     finale::lose_power(rig, &[&disks[..], &images].concat())?;
-    if has_stand_in { finale::lose_too_many(rig, images[0]) } else { Ok(()) }
+    if has_stand_in { finale::lose_too_many(rig, images[0], disks[1]) } else { Ok(()) }
 }
 
 fn play_episodes(
