@@ -54,3 +54,9 @@ fn an_owner_and_its_successor_die_with_full_buffers() {
         assert_checked(run, &["writes_survive", "reads_are_latest"]);
     }
 }
+
+#[test]
+fn the_promises_hold_on_files_with_the_operators_word_for_a_fence() {
+    let report = passes("torture --seconds 30 --faults 8 --seed 5 --backend files");
+    assert_checked(&report, &["writes_survive", "reads_are_latest", "clean_data_is_expendable"]);
+}
