@@ -69,20 +69,22 @@ fn metrics_say_where_reads_were_served_from() {
     let from = |source: &str| total("blockpool_read_bytes_total", &format!("source=\"{source}\""));
     let array_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"");
 
-    for (n, host) in [0, 1, 2, 1].into_iter().enumerate() {
+    for (n, host) in [0, 1, 2, 1, 1, 1, 1, 1].into_iter().enumerate() {
         cluster.ok(&format!("disk clone vm-{n} --from golden"));
         cluster.content(&cluster.uri(host, &format!("vm-{n}")));
     }
-    wait_until("all reads are counted", || total("blockpool_read_bytes_total", "") == 4.0 * SIZE);
-    assert!(from("array") > 0.0 && from("remote") > 0.0 && from("local") + from("remote") > 2.0 * SIZE);
-    assert!((SIZE..2.0 * SIZE).contains(&array_bytes()), "four clones read {} bytes of the array", array_bytes());
-    assert_eq!(total("blockpool_request_bytes_total", "op=\"read\""), 4.0 * SIZE);
+    wait_until("all reads are counted", || total("blockpool_read_bytes_total", "") == 8.0 * SIZE);
+    assert!(from("array") > 0.0 && from("remote") > 0.0 && from("local") + from("remote") > 6.0 * SIZE);
+    assert!((SIZE..2.0 * SIZE).contains(&array_bytes()), "eight clones read {} bytes of the array", array_bytes());
+    assert_eq!(total("blockpool_request_bytes_total", "op=\"read\""), 8.0 * SIZE);
     assert_eq!(
         total("blockpool_request_seconds_count", "op=\"read\""),
         total("blockpool_requests_total", "op=\"read\"")
     );
     assert!(total("blockpool_request_seconds_sum", "op=\"read\"") > 0.0);
-    assert!((0..3).any(|host| cluster.metrics(host).sum("blockpool_dedup_ratio") > 1.0));
+    // It errs low, as one pair of disks in 31 is taken for one disk. Host 1 has six, and host 2 has one.
+    let dedup_ratio = |host| cluster.metrics(host).sum("blockpool_dedup_ratio");
+    assert!((1.5..=6.0).contains(&dedup_ratio(1)) && dedup_ratio(2) == 1.0, "{:?}", [1, 2].map(dedup_ratio));
 }
 
 #[test]
