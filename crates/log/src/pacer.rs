@@ -34,7 +34,7 @@ const MOST_BACKLOG_WRITERS: f64 = 100.0;
 
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
-/// One very slow answer must not stop sending for long after the array is back.
+/// However slow the array has been, it is tried again this soon.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 
 /// What hangs on this host's destage just now.
@@ -122,7 +122,8 @@ impl Pacer {
         let Some(latency) = latency else { return };
         let seconds = latency.as_secs_f64().max(1e-5);
         self.window = self.window();
-        self.mean_seconds += (seconds - self.mean_seconds) / 8.0;
+        // An answer that sat out an outage would otherwise hold the pace down long after it.
+        self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         if let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_lull(now)) {
             self.steer(seconds, idle_seconds);
@@ -143,5 +144,26 @@ impl Pacer {
     fn gain(&self, is_wasted: bool) -> f64 {
         let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
         (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_returns_soon_after_an_outage() {
+        let mut pacer = Pacer::new(IdleLatency::new(Time::default(), Duration::from_secs(10)));
+        let mut now = Time::default();
+        let mut answer = |millis| {
+            assert!(pacer.try_send(now));
+            now = now + Duration::from_millis(millis);
+            pacer.answered(now, Some(Duration::from_millis(millis)));
+            now = now.max(pacer.next_send().unwrap());
+            pacer.ops_per_second()
+        };
+        let before = (0..50).map(|_| answer(5)).last().unwrap();
+        answer(60_000);
+        assert!((0..20).map(|_| answer(5)).last().unwrap() > 0.8 * before);
     }
 }
