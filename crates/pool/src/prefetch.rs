@@ -2,8 +2,9 @@
 
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
-use blockpool_block::{BlockAddr, BlockRange, Image};
+use blockpool_block::{BlockAddr, BlockRange, Image, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
 const MAX_LEAD_BLOCKS: usize = 1024;
@@ -18,12 +19,21 @@ const MAX_READERS: usize = 1024;
 
 const MAX_OPEN_PAGES: usize = 8;
 const MAX_BACKLOG_PAGES: usize = 8192;
+/// By now the reader has been and gone. Fetching what it has finished with would only make the backlog later still.
+const STALE: Duration = Duration::from_millis(100);
+
+struct Planned {
+    at: Time,
+    user: u64,
+    image: Image,
+    page: PageId,
+    mask: Mask,
+}
 
 /// What is to be fetched. It goes a few pages at a time, or their arrival would hold up every read on the host.
 #[derive(Default)]
 pub struct Backlog {
-    /// With the reader that each is for.
-    pages: VecDeque<(u64, Image, PageId, Mask)>,
+    pages: VecDeque<Planned>,
 
     pub open_pages: usize,
 }
@@ -85,7 +95,13 @@ impl Pool {
             }
         }
         let room = MAX_BACKLOG_PAGES.saturating_sub(self.backlog.pages.len());
-        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| (user, image.clone(), page, mask)));
+        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| Planned {
+            at: self.now,
+            user,
+            image: image.clone(),
+            page,
+            mask,
+        }));
     }
 
     /// Starts on the next page of the backlog, if it is time to.
@@ -93,8 +109,8 @@ impl Pool {
         if self.backlog.open_pages >= MAX_OPEN_PAGES {
             return false;
         }
-        let Some((user, image, page, mask)) = self.backlog.pages.pop_front() else { return false };
-        let mask = self.lacking(page, mask, user);
+        let Some(Planned { at, user, image, page, mask }) = self.backlog.pages.pop_front() else { return false };
+        let mask = if self.now.since(at) < STALE { self.lacking(page, mask, user) } else { 0 };
         if mask != 0 {
             let was_prefetching = std::mem::replace(&mut self.open_page(&image, page).is_prefetching, true);
             self.backlog.open_pages += usize::from(!was_prefetching);
