@@ -80,9 +80,10 @@ loosened the check to match, and the review of that change refused it. Reserving
 up to 30% of every host's memory, and wasn't built. Recovering in slices (2c552db) needs room for one block, and the
 check is strict again. About 5% of overloaded seeds reach it; 30,000 seeds with slicing forced at random also passed.
 
-**False alarms.** The checker was wrong three times. Twice it was about writes that were open when the operator accepted
+**False alarms.** The checker was wrong four times. Twice it was about writes that were open when the operator accepted
 a loss: made again, they may bring back the lost rest of their block, so such blocks now keep no order. And a peer may
-have a block from the array and never from the wire.
+have a block from the array and never from the wire. And a thousand inputs that had piled up during a pause were counted as a
+host spinning on its timer, before it had been given a single timeout (seed 2003037 at 2c84cd8).
 
 ## From 16 to 1,000 hosts
 

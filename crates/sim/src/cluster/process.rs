@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 const MILLION: u128 = 1_000_000;
 
-/// A host that asks this often in a row to be woken at once would spin on a real machine.
+/// A host that still wants to be woken at once after this many timeouts in a row would spin on a real machine.
 const MOST_SPINS: u32 = 1000;
 
 pub struct Machine {
@@ -206,6 +206,7 @@ impl Cluster {
         }
         let now = self.machines[machine_of(to)].clock.read(self.now);
         if let Some(process) = self.process(to) {
+            process.spins += u32::from(matches!(input, Input::Timeout));
             process.host.handle(now, input);
         }
     }
@@ -259,9 +260,9 @@ impl Cluster {
         let (now, clock) = (self.now, self.machines[machine_of(host)].clock);
         let Some(process) = self.process(host).filter(|process| process.paused_until <= now) else { return };
         let Some(due) = process.host.poll_timeout().map(|time| clock.when(time)) else { return };
-        process.spins = if due <= now { process.spins + 1 } else { 0 };
+        process.spins = if due <= now { process.spins } else { 0 };
         let at = due.max(now + MICROSECOND);
-        if process.spins == MOST_SPINS {
+        if process.spins >= MOST_SPINS {
             self.misuse(host, "spins on a timeout that is always due");
         } else if at < process.wake_at {
             process.wake_at = at;
