@@ -78,6 +78,8 @@ impl Trial {
         let record = self.cluster.etcd.get(self.disks[disk].id).record;
         let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
         let mut machines: Vec<usize> = peers.chain(record.owner).chain(record.owner).map(machine_of).collect();
+        // A message that was tampered with may have put any host in the record.
+        machines.retain(|machine| *machine < self.cluster.machines.len());
         machines.push(self.cluster.dice.index(self.cluster.machines.len()));
         self.cluster.dice.pick(&machines)
     }

@@ -1,0 +1,67 @@
+# Pacing destage
+
+## Problem
+
+The array is full with 13 requests in flight in `burst`, and there are 16 or 120 hosts. Each must find its own rate, so that
+the array is busy, equal writers get equal shares, and a read miss still finds a short queue.
+
+The first pacer (`570e639`) followed PARDA: shrink the window while latency is above 1.1 to 1.7 times the least ever seen, and
+add a constant. Two things showed that it wouldn't do. In a shortened `burst`, Jain's index was 0.49. And under `torture`, on
+a busy machine, destage fell to about 50 ops a second on an idle array of 4,000, because every delay was taken for a queue.
+
+## Three policies on real processes
+
+At `468ff9e`, where `BLOCKPOOL_WRITE_TRIAL` selects them: `burst --spread 60s --memory 256MiB`, three rounds on a machine
+with nothing else, the policies side by side with a cluster each. An uncached read takes 5.3 ms on the idle array.
+
+| | array busy, % | Jain's index | longest write, s | p99 uncached read, ms |
+|---|---|---|---|---|
+| Four writes in flight a host | 100, 100, 100 | 0.999, 0.999, 0.999 | 1.93, 1.94, 1.93 | 37.7, 31.3, 30.1 |
+| PARDA | 97.6, 98.2, 98.1 | 0.33, 0.28, 0.30 | 4.19, 3.96, 3.83 | 23.3, 16.6, 16.8 |
+| The queue as a price | 98.4, 96.8, 98.5 | 0.999, 0.999, 0.999 | 2.11, 2.04, 2.10 | 22.5, 15.7, 15.4 |
+
+The first round was disturbed for all three (the generator ran 2 ms late, against 0.5 to 1 ms in the others).
+
+A fixed window is simple and steady, and it would have been the choice if writes were all. But its queue grows with the
+number of hosts, and it shares by host and not by writer. In the simulator, with 120 hosts on 5,000 ops a second, reads
+waited 110 ms, and with hosts of unequal load the index was 0.83.
+
+PARDA's share is the constant divided by the *excess* of latency over the target. The excess is small, so a small error in
+one host's idea of the least latency is a large error in its share.
+
+**Chosen: the queue as a price.** A host bears a queue of 9 ms × √(its writers ÷ its ops a second), and steers its window to
+that. All see the same queue, so all get the same rate per writer. The queue is 0.8 ms in a storm and 3 ms in `burst`. The
+rivals were removed in `8f26f69`.
+
+## What went wrong on the way
+
+Most of this was found with `blockpool-sim burst`, which runs a burst in virtual time in a few seconds. Figures without a commit
+are of variants that were never committed.
+
+- **The least latency is the wrong zero.** With latency varying by a third either way, a lone writer got 4% of an idle array.
+  The zero is now the lowest *mean* of 16 answers, plus three standard errors: 86%.
+- **A mean is easily spoilt.** A host that began while others already filled the array learned their queue as its zero, and
+  took far more than its share: an index of 0.65 on real processes at `45acecf`, though the simulator had shown 0.99. Hosts now
+  pass the lowest finding on with their heartbeats (`468ff9e`): 0.999. So that a day of overload can't raise it step by step,
+  all slow down together for 1.5 s in every 150, by the time of day.
+- **A shared zero is wrong for a far host.** In the full storm on separate machines, hosts on long, noisy paths took their
+  noise for a queue: 315 s of backlog with the array 69% busy. First try: also accept the quickest of the last eight answers,
+  as CoDel does (`9fde8a9`, `33fdb0f`). But eight answers are most of a second for a slow host, and 120 such hosts oscillated.
+  Kept instead (`906ee79`): where no writer is slowed, a backlog counts for more writers the older it is. With hosts up to 2 ms
+  farther and 2 ms noisier, at 70% load, the oldest block after 400 s is 55 s old in the simulator, and 336 s without the rule.
+- **Dividing the window by the latest latency** seemed the quickest way to make room for reads, and was the better one with
+  17 writers a host. With 120 hosts of one to three writers, it gave indices of 0.55 to 0.94, whatever the gain. The mean of about
+  eight answers gives 0.998 (`906ee79`). Why is not proved; the guess is that hosts lock into step with the queue's swings.
+- **A high gain** made shares wander: from 0.06 an answer to 0.04, the longest write in the simulator fell from 1.97 to 1.84 s.
+
+## The longest write
+
+A writer with 16 requests in flight that gets 8.6 writes a second waits 1.85 s for each, by Little's law, so the limit of 2 s
+leaves 8% for every unevenness. The table shows it missed. Past halfway the throttle's curve is now flatter (`9fde8a9`), so that
+the buffers take up a dip in destage. [results.md](../docs/results.md#writes) has the outcome. Part of that gain is the
+buffers still filling slowly at the end of the 120 s; a longer burst, or a deeper queue in the guest, will wait longer.
+
+## Still wrong
+
+Among *throttled* writers, far and noisy hosts get less. With the paths above, the simulator's index is 0.82 with 17 writers a
+host, and 0.36 with one. Delay alone can't tell such a host's noise from a queue.
