@@ -1,0 +1,85 @@
+# The event loop, and the cost of one request
+
+A hit in memory is a few microseconds of work. Waking a sleeping thread took about 35 µs on the virtual machines that we
+measure on, and as much CPU. So the daemon is built to wake as few threads as it can: one thread owns the host and every
+established socket, reads each ready socket once a turn, and writes each socket once a turn. Handshakes, etcd and the
+array take milliseconds, and go to a tokio thread. I did not build the same daemon on tokio alone, so there is no figure
+for that.
+
+The instrument is `blockpool-lab yardsticks`. *Quiet* is 32 idle cores of an AMD EPYC (AVX2). *Busy* is 32 cores of a
+Xeon (AVX-512) at a load average of 30 to 80, where only runs in turn mean anything, and those not much.
+
+## Polling: kept (c2a52c6)
+
+The surprise of the first quiet run was a local hit 1.4 times slower than nbdkit, with less CPU. All of the time is the
+two wake-ups, and ours out of `epoll_wait` are slower than nbdkit's out of `recv`. I don't know why.
+
+| Quiet, 3 runs each | Local hit p50 / nbdkit's | Its CPU, µs | Remote hit p50, µs | Its CPU, µs |
+|---|---|---|---|---|
+| Always sleep | 1.41 to 1.42 | 39 to 43 | 157 to 181 | 102 to 113 |
+| Poll for 60 µs after every event (four lines behind a switch, not committed) | 0.53 to 0.77 | 44 to 61 | 173 to 185 | 218 to 239 |
+| **Poll for 100 µs, once a streak of short waits has earned it** (at 2c84cd8, measured later) | 0.51 to 0.75 | 43 (median) | 171 (median) | 113 (median) |
+
+A fixed poll doubles the CPU of whatever it just fails to catch, so a poll that finds nothing doubles the streak needed.
+
+**It does nothing for the storm.** One quiet `storm-small` each way at 2c84cd8 gave a median wait of 1.10 s with polling
+and 1.08 s without, a p99 of 10.5 and 9.8 s, and 123 and 112 µs of CPU a request. So it costs a tenth more CPU there, and
+pays only for one guest's chain of dependent reads. `host.polling = false` turns it off.
+
+## Hashing sixteen blocks at once: kept (b310c5c)
+
+BLAKE3 was the largest entry in a write's profile, at 9.3% (busy), because one block fills only four SIMD lanes. With a
+block to each lane it was 5.9%. Fingerprints are computed lazily so that blocks from different messages share a pass.
+The price is a pinned version of the library. Alone, the gain is within the noise of the yardsticks.
+
+## The heap: huge pages, faults taken ahead, and spare blocks
+
+| Quiet, 3 runs each | Remote 128 KiB p50, µs | CPU a write at 4 x 32, µs |
+|---|---|---|
+| Small pages | 510, 619, 643 | 20.8, 23.5, 25.7 |
+| Huge pages (013884f) | 404, 428, 444 | 17.6, 21.3, 23.4 |
+
+I had expected local hits to gain most. They did not gain at all: 226 to 299 thousand a second, against 285 to 316 with
+small pages. Blocks got no arena of their own, because it could not give memory back when the log's tables grow, and
+mimalloc and jemalloc round a block up by a quarter.
+
+Huge pages moved the cost of first touching memory into stalls of the whole loop: while a cache filled, clearing pages
+was 37% of the profile. A thread now touches them just ahead (ac643e6).
+
+That went wrong at first. `storm-small`'s RSS rose from 14 MiB over `--memory` to 49. Part of it was the new thread taking
+the second of two arenas, which put the background thread's allocations between the blocks; four arenas gave 33 MiB. The
+rest went when dropped blocks were reused directly and not through `malloc` (2993184): 21 MiB. I take that to be evicted
+blocks' places being cut up for the partial messages that cee066a made more frequent, but did not isolate it.
+
+## A courier for deep queues: kept, with one thread (b551418)
+
+With four clients at depth 32 the loop is the bottleneck, and the kernel's side of writing replies is about two fifths of
+it. c5d90f7 hands such writes to other threads.
+
+| Busy, thousands of local hits a second (nbdkit in turn) | | | | |
+|---|---|---|---|---|
+| No courier | 145 (189) | 123 (162) | 173 (198) | 167 (204) |
+| **One** | 203 (157) | 220 (195) | 224 (192) | 227 (192) |
+| Two | 181 (144) | 234 (164) | 245 (200) | 230 (194) |
+
+The quiet machine met the target without it (1.17 to 1.36 times nbdkit, and 1.29 to 1.53 later with it). It is used only
+for eight replies or more in a busy turn, since otherwise it adds a wake-up.
+
+## Smaller things
+
+- Sending a long message in 48 KiB bursts (218e2d4) lets the receiver decrypt while the sender encrypts. A remote 128 KiB
+  read took 354, 399 and 237 µs, against 404, 444 and 371 (busy). Kept, on weak evidence.
+- Thin LTO with one codegen unit showed nothing above the noise (busy), and lengthens the build. Not used.
+- io_uring was not built. It saves entries into the kernel, and the profiles show the kernel's time in copies, page
+  clearing and wake-ups, which it keeps.
+
+## The two misses
+
+**Writes at 4 x 32: 0.35 of nbdkit, for a target of 0.4.** The owner's thread is 98% busy and the peer's 50%. The profile
+(busy) is flat: receiving from the clients 23%, the log's three B-trees 14%, sending to the peer 11%, hashing 6%, copies
+5%, encryption 3%. nbdkit spreads the same load over seven cores. Next I would move the link's encryption and writes to
+another thread. The B-trees are slow here only because fio overwrites 128 MiB twice a second, which no desktop does.
+
+**A remote 128 KiB read: 4.7 round trips' time, for a target of 3.** It makes one round trip between hosts, and the client's
+own is a second. The rest is 128 KiB being encrypted, decrypted, hashed and copied, mostly in sequence, which takes longer
+than a round trip on loopback. Against a remote read of one block it is 2.65.
