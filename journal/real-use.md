@@ -26,6 +26,10 @@ guide and the test now use the same words.
 choices were to downgrade the user's package, or to unpack QEMU under `target/`. `scripts/install-tools` unpacks it, but only
 when apt's plan removes something. It was also run as a user with sudo, in a minimal Debian 12 made by debootstrap.
 
+CI on a machine that already has everything can hide a missing install step, so `.ci/run` was run on 5504e8b in such a new
+minimal system, held to two cores, with only Rust and its downloaded crates lent to it. It passed in 25 minutes; on 32 busy
+cores it takes 5 to 8. The end-to-end tests also passed on Debian 13, with etcd 3.5 and QEMU 10. Ubuntu was not tried.
+
 ## The guide, followed on three hosts
 
 docs/operations.md was followed on four emulated Debian 12 machines on a private bridge: three hosts with systemd, the
