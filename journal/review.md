@@ -16,6 +16,7 @@ of reading, and no proof.
 | An array that hung for longer than the grace got a healthy host powered off, although it had had no chance to answer. All hosts feel such a hang at once, so this could pass N | The agent ran after a hang of 3 s, with a grace of 2 s | The grace is counted in looks at the array, not by the clock (2e046a0) |
 | Each of a dead host's disks ran its own fence, holding one of the 128 threads that all file I/O needs, and ran a failing agent once more | Three disks, three runs of the agent | They share one try (fb60f0d) |
 | A daemon that started before its array was mounted opened its session on the bare mount point. Nobody could fence it, not even the daemon, which then never destaged or ended | The session took writes with its folder gone | Such a session is given up (fb60f0d) |
+| One volume that hung, such as a dead LUN, filled the pacer's window and stopped its host's destage | Another disk's 200 blocks were all still dirty after 100 s | After 3 s without an answer, a pass and its writes no longer count against the others. That holds for two hung volumes a host |
 | An owner never learned that an idle disk was deleted. It stepped it every tick for ever, and its map kept an equal share of the room for maps | Still listed after an hour | An unused disk's record is read every 10 minutes (a563fd4) |
 | Trims cost so little memory that a log could reach 8 million entries on a host of 8 GiB | Taking over 31 GiB of trims stalled the new owner for 4.1 s, and 1.4 GiB of data for 0.36 s (one run, busy machine, test profile) | A disk's log stops at 2^19 entries (a563fd4) |
 | An owner forgot what it had spent when a peer's membership lapsed, and the peer didn't. Credit then no longer bound that pair | By reading | It is forgotten only when the peer has restarted (a563fd4) |
@@ -39,8 +40,6 @@ of reading, and no proof.
   Discarding a whole disk of terabytes, as `mkfs` does, is slow. Entries for ranges would end that.
 - **A volume that refuses writes** costs its host a session every 5 s (R6), and the host's passes begin again each time.
   Several such disks on one host can keep long passes from ending.
-- **A volume that hangs while others work,** such as one dead LUN, keeps its writes in flight. They fill the pacer's window,
-  so the host destages nothing else until they return. Found by reading, and not tried.
 - **Reads of a client that has hung up** go on, outside the budget. Only something that reconnects in a loop while the array
   is stopped could make much of that, and a guest can't.
 - **The folders of fenced sessions** are never removed.

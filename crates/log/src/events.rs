@@ -156,7 +156,7 @@ impl Log {
             cx.session.give_up(session);
         }
         if let DestageOp::Extent { sent_at, bytes } = kind {
-            cx.pacer.answered(cx.now, succeeded.then(|| cx.now.since(sent_at)));
+            cx.pacer.answered(cx.now, sent_at, succeeded);
             cx.throttle.destaged(if succeeded { bytes } else { 0 });
         }
         cx.destage_wanted = true;

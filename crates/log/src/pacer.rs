@@ -8,7 +8,9 @@
 //! and the queue is short unless many are waiting.
 
 use crate::idle_latency::IdleLatency;
+use crate::limits::HUNG;
 use blockpool_block::Time;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const LEAST_WINDOW: f64 = 0.02;
@@ -59,7 +61,8 @@ pub(crate) struct Pacer {
     pub need: Need,
     pub idle: IdleLatency,
     window: f64,
-    in_flight: usize,
+    /// When each write in flight was sent, oldest first. Those that hang are forgotten.
+    in_flight: VecDeque<Time>,
     next_send: Time,
     mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
@@ -72,7 +75,7 @@ impl Pacer {
             need: Need::default(),
             idle,
             window: LEAST_WINDOW,
-            in_flight: 0,
+            in_flight: VecDeque::new(),
             next_send: Time::default(),
             mean_seconds: 0.005,
             limited: false,
@@ -95,6 +98,7 @@ impl Pacer {
 
     /// Whether one more write may go now, which is then counted.
     pub fn try_send(&mut self, now: Time) -> bool {
+        while self.in_flight.pop_front_if(|sent_at| now.since(*sent_at) >= HUNG).is_some() {}
         if !self.has_room() || now < self.next_send {
             self.limited = true;
             return false;
@@ -103,12 +107,12 @@ impl Pacer {
         let gap = Duration::from_secs_f64(self.mean_seconds / window).min(LONGEST_GAP);
         let earliest = Time { nanos: now.nanos.saturating_sub(SLACK.as_nanos() as u64) };
         self.next_send = self.next_send.max(earliest) + gap;
-        self.in_flight += 1;
+        self.in_flight.push_back(now);
         true
     }
 
     fn has_room(&self) -> bool {
-        (self.in_flight as f64) < self.window() + 1.0
+        (self.in_flight.len() as f64) < self.window() + 1.0
     }
 
     /// When `try_send` will agree, unless it waits for an answer.
@@ -116,11 +120,12 @@ impl Pacer {
         self.has_room().then_some(self.next_send)
     }
 
-    /// `latency` is None if the write failed.
-    pub fn answered(&mut self, now: Time, latency: Option<Duration>) {
-        self.in_flight -= 1;
-        let Some(latency) = latency else { return };
-        let seconds = latency.as_secs_f64().max(1e-5);
+    pub fn answered(&mut self, now: Time, sent_at: Time, succeeded: bool) {
+        self.in_flight.binary_search(&sent_at).ok().and_then(|index| self.in_flight.remove(index));
+        if !succeeded {
+            return;
+        }
+        let seconds = now.since(sent_at).as_secs_f64().max(1e-5);
         self.window = self.window();
         // An answer that sat out an outage would otherwise hold the pace down long after it.
         self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
@@ -157,8 +162,9 @@ mod tests {
         let mut now = Time::default();
         let mut answer = |millis| {
             assert!(pacer.try_send(now));
+            let sent_at = now;
             now = now + Duration::from_millis(millis);
-            pacer.answered(now, Some(Duration::from_millis(millis)));
+            pacer.answered(now, sent_at, true);
             now = now.max(pacer.next_send().unwrap());
             pacer.ops_per_second()
         };

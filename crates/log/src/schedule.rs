@@ -11,6 +11,9 @@ const PASS_EXTENTS: (usize, usize) = (48, 512);
 /// The next pass begins while this many seconds' work is left, so that its bitmap is flushed by its turn.
 const LOOKAHEAD_SECONDS: f64 = 0.1;
 
+/// With more passes hung than this it is the whole array, and further ones would only hold memory.
+const MOST_HUNG: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Schedule {
     passes: VecDeque<DiskId>,
@@ -24,15 +27,24 @@ impl Schedule {
     }
 
     pub fn run(&mut self, cx: &mut Context, disks: &mut BTreeMap<DiskId, Disk>, images: &dyn ImageCache) {
-        let mut unsent = 0;
+        let (mut unsent, mut hung) = (0, 0);
         self.passes.retain(|id| {
-            let extents = disks.get_mut(id).and_then(Disk::owner_mut).and_then(|owner| owner.unsent_extents(cx));
-            unsent += extents.unwrap_or(0);
-            extents.is_some()
+            let Some(owner) = disks.get_mut(id).and_then(Disk::owner_mut) else { return false };
+            let Some(extents) = owner.unsent_extents(cx) else { return false };
+            if owner.pass_is_hung(cx.now) {
+                hung += 1
+            } else {
+                unsent += extents
+            }
+            true
         });
-        self.begin_passes(cx, disks, images, unsent);
+        if hung <= MOST_HUNG {
+            self.begin_passes(cx, disks, images, unsent);
+        }
         let sent_all = self.passes.iter().all(|id| match disks.get_mut(id) {
-            Some(Disk { role: Role::Owner(owner), view, .. }) => owner.send_extents(cx, view.record()),
+            Some(Disk { role: Role::Owner(owner), view, .. }) if !owner.pass_is_hung(cx.now) => {
+                owner.send_extents(cx, view.record())
+            }
             _ => true,
         });
         self.wake_at = if sent_all { None } else { cx.pacer.next_send() };

@@ -7,7 +7,7 @@ use crate::bitmap::{self, Diverged, SLOT_BLOCKS};
 use crate::calls::{Caller, DestageOp, Output};
 use crate::context::Context;
 use crate::disk::view::View;
-use crate::limits::backoff;
+use crate::limits::{HUNG, backoff};
 use crate::{Record, Version};
 use blockpool_block::{
     ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, Role, SessionId, Set, Time, VolumeName,
@@ -40,6 +40,8 @@ struct Pass {
     stage: Stage,
     /// The tags of its array operations.
     awaited: Set<u64>,
+    /// Since when it has awaited some, and had no answer.
+    silent_since: Time,
     unsent: VecDeque<Extent>,
     sent: Vec<(BlockAddr, Version)>,
     /// It holds no write later than this.
@@ -65,6 +67,9 @@ pub(crate) enum Urgency {
 
 impl Pass {
     fn send(&mut self, cx: &mut Context, record: &Record, kind: DestageOp, op: ArrayOp) {
+        if self.awaited.is_empty() {
+            self.silent_since = cx.now;
+        }
         if !matches!(kind, DestageOp::Flush) {
             cx.session.write_sent(record.id);
         }
@@ -121,7 +126,15 @@ impl Owner {
             unsent.iter().all(|extent| (extent.start..).take(extent.blocks.len()).all(|addr| durable.contains(addr)))
         });
         let (awaited, sent) = Default::default();
-        let mut pass = Pass { session, stage: Stage::Write, awaited, unsent, sent, committed: self.committed };
+        let mut pass = Pass {
+            session,
+            stage: Stage::Write,
+            awaited,
+            silent_since: cx.now,
+            unsent,
+            sent,
+            committed: self.committed,
+        };
         if let Some(origin) = record.origin.as_ref().filter(|_| !is_marked && !planted!(NoBitmap)) {
             // It marks all that is dirty, so the passes over the rest of a backlog need no write of their own. And a
             // gap is shorter than a region, so it lies in the regions of the blocks around it.
@@ -139,6 +152,10 @@ impl Owner {
     pub fn unsent_extents(&mut self, cx: &Context) -> Option<usize> {
         self.destage.pass.take_if(|pass| Some(pass.session) != cx.session.usable());
         self.destage.pass.as_ref().map(|pass| pass.unsent.len())
+    }
+
+    pub fn pass_is_hung(&self, now: Time) -> bool {
+        self.destage.pass.as_ref().is_some_and(|pass| !pass.awaited.is_empty() && now.since(pass.silent_since) >= HUNG)
     }
 
     /// Sends what the pacer allows. False if that was not all.
@@ -162,6 +179,7 @@ impl Owner {
 
     pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, succeeded: bool) {
         let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
+        pass.silent_since = cx.now;
         if !succeeded && !planted!(FailedWriteCounts) {
             self.destage.backoff = backoff(self.destage.backoff);
             self.destage.retry_at = cx.now + self.destage.backoff;

@@ -30,6 +30,24 @@ fn a_disk_whose_volume_is_missing_does_not_stop_the_hosts_destage() {
 }
 
 #[test]
+fn a_volume_that_hangs_does_not_stop_the_hosts_destage() {
+    let mut rig = Rig { hung_volume: Some("hung"), ..Rig::new(2, MEMORY) };
+    for volume in ["hung", "sound"] {
+        let disk = rig.create(volume);
+        let client = rig.connect(0, disk);
+        (0..200).for_each(|n| rig.request(0, client, write(n * 100)));
+        rig.run(40);
+    }
+    rig.run(60);
+    let dirty = |rig: &Rig| rig.logs[0].disks().iter().map(|disk| disk.dirty_bytes / 4096).collect::<Vec<_>>();
+    assert_eq!(dirty(&rig), [200, 0]);
+
+    rig.hung_volume = None;
+    rig.run(120);
+    assert_eq!(dirty(&rig), [0, 0]);
+}
+
+#[test]
 fn a_slow_read_is_not_answered_from_the_next_volume_of_that_name() {
     for is_deleted in [false, true] {
         // With no peer, the host has no lease and its record stays clean.

@@ -27,6 +27,8 @@ pub struct Rig {
     pub replies: Vec<Reply>,
     /// Every request for this volume fails.
     pub missing_volume: Option<&'static str>,
+    /// Writes to this volume wait.
+    pub hung_volume: Option<&'static str>,
     /// Reads and writes wait for it. Sessions and flushes don't.
     pub array_is_stopped: bool,
     pub array_queue: Vec<(usize, u64, ArrayOp)>,
@@ -91,8 +93,9 @@ impl Rig {
             self.logs.iter_mut().for_each(|log| log.set_time(self.now));
             self.logs.iter_mut().for_each(Log::handle_timeout);
             let is_held = |op: &ArrayOp| {
-                self.array_is_stopped
-                    && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
+                matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume == Some(volume))
+                    || self.array_is_stopped
+                        && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
             };
             for (host, tag, op) in self.array_queue.extract_if(.., |(.., op)| !is_held(op)).collect::<Vec<_>>() {
                 self.answer_array(host, tag, op);
