@@ -73,7 +73,6 @@ pub struct Pool {
     maps: maps::Maps,
     orders: order::Orders,
     readers: Map<(ImageId, u64), prefetch::Reader>,
-    backlog: prefetch::Backlog,
     ahead: ahead::Ahead,
     deputies: deputies::Deputies,
     directory: directory::Directory,
@@ -102,7 +101,6 @@ impl Pool {
             directory: directory::Directory::new(store.capacity_bytes() / DIRECTORY_SHARE),
             orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE),
             readers: Map::default(),
-            backlog: prefetch::Backlog::default(),
             ahead: ahead::Ahead::default(),
             deputies: deputies::Deputies::default(),
             peers: peers::Peers::new(config.me),
@@ -167,11 +165,8 @@ impl Pool {
     pub fn poll_output(&mut self) -> Option<Output> {
         while self.outputs.is_empty() {
             self.collect_evicted();
-            if let Some(message) = self.to_self.pop_front() {
-                self.handle_message(self.now, self.config.me, message);
-            } else if !self.continue_prefetch() {
-                break;
-            }
+            let Some(message) = self.to_self.pop_front() else { break };
+            self.handle_message(self.now, self.config.me, message);
         }
         if self.next_tick.is_none() && !self.is_idle() {
             self.next_tick = Some(self.now + TICK);

@@ -2,9 +2,7 @@
 
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
-use blockpool_block::{BlockAddr, BlockRange, Image, Time};
-use std::collections::VecDeque;
-use std::time::Duration;
+use blockpool_block::{BlockAddr, BlockRange, Image};
 
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
 const MAX_LEAD_BLOCKS: usize = 1024;
@@ -16,27 +14,6 @@ const LEAST_STREAM_BLOCKS: u64 = 3 * PAGE_BLOCKS as u64;
 /// A guest that streams a file reads ahead itself, and so in large requests.
 const LEAST_STREAM_READ_BLOCKS: u64 = 8;
 const MAX_READERS: usize = 1024;
-
-const MAX_OPEN_PAGES: usize = 8;
-const MAX_BACKLOG_PAGES: usize = 8192;
-/// By now the reader has been and gone. Fetching what it has finished with would only make the backlog later still.
-const STALE: Duration = Duration::from_millis(100);
-
-struct Planned {
-    at: Time,
-    user: u64,
-    image: Image,
-    page: PageId,
-    mask: Mask,
-}
-
-/// What is to be fetched. It goes a few pages at a time, or their arrival would hold up every read on the host.
-#[derive(Default)]
-pub struct Backlog {
-    pages: VecDeque<Planned>,
-
-    pub open_pages: usize,
-}
 
 /// One reader of one image.
 #[derive(Default)]
@@ -94,29 +71,13 @@ impl Pool {
                 None => wanted.extend((mask != 0).then_some((page, mask))),
             }
         }
-        let room = MAX_BACKLOG_PAGES.saturating_sub(self.backlog.pages.len());
-        self.backlog.pages.extend(wanted.into_iter().take(room).map(|(page, mask)| Planned {
-            at: self.now,
-            user,
-            image: image.clone(),
-            page,
-            mask,
-        }));
-    }
-
-    /// Starts on the next page of the backlog, if it is time to.
-    pub(crate) fn continue_prefetch(&mut self) -> bool {
-        if self.backlog.open_pages >= MAX_OPEN_PAGES {
-            return false;
+        for (page, mask) in wanted {
+            let mask = self.lacking(page, mask, user);
+            if mask != 0 {
+                self.open_page(image, page);
+                self.obtain(page, mask);
+            }
         }
-        let Some(Planned { at, user, image, page, mask }) = self.backlog.pages.pop_front() else { return false };
-        let mask = if self.now.since(at) < STALE { self.lacking(page, mask, user) } else { 0 };
-        if mask != 0 {
-            let was_prefetching = std::mem::replace(&mut self.open_page(&image, page).is_prefetching, true);
-            self.backlog.open_pages += usize::from(!was_prefetching);
-            self.obtain(page, mask);
-        }
-        true
     }
 
     /// Those of the blocks that this host doesn't have. The others count as used now, or they might be evicted

@@ -18,7 +18,6 @@ pub struct OpenPage {
     pub extras: Option<AwaitedExtras>,
     /// Being searched for, or read from the array, by this host.
     pub loading: Mask,
-    pub is_prefetching: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,14 +71,7 @@ impl Pool {
     }
 
     pub(crate) fn open_page(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
-        let new = || OpenPage {
-            image: image.clone(),
-            waiters: Vec::new(),
-            asks: Vec::new(),
-            extras: None,
-            loading: 0,
-            is_prefetching: false,
-        };
+        let new = || OpenPage { image: image.clone(), waiters: Vec::new(), asks: Vec::new(), extras: None, loading: 0 };
         self.open_pages.entry(page).or_insert_with(new)
     }
 
@@ -121,7 +113,6 @@ impl Pool {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let done: Vec<Waiter> = open.waiters.extract_if(.., |waiter| waiter.missing == 0).collect();
         if open.waiters.is_empty() && open.asks.is_empty() && open.extras.is_none() && open.loading == 0 {
-            self.backlog.open_pages -= usize::from(open.is_prefetching);
             self.open_pages.remove(&page);
         }
         for waiter in done {

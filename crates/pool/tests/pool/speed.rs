@@ -151,15 +151,3 @@ fn jitter_is_not_taken_for_a_queue() {
     cluster.boot(0, 1, &order);
     assert!(cluster.bed.array.ops > 1000 * 6);
 }
-
-#[test]
-fn prefetch_that_has_had_to_wait_is_dropped() {
-    let mut cluster = Cluster::with(1, 1 << 16, false);
-    cluster.bed.array.latency = Duration::from_millis(150);
-    for stream in 0..20 {
-        let range = stream << 16..(stream << 16) + 1024;
-        cluster.bed.call(0, |pool, now| pool.read_image(now, 0, stream, &image(0), range));
-    }
-    cluster.bed.run_for(60 * SECOND);
-    assert!((1..=8 * 128).contains(&(cluster.bed.array.blocks_read - 20 * 1024)));
-}
