@@ -37,17 +37,30 @@ p99 wait. The switches are in b6dafab; three figures are three seeds.
 | 128 | | | | 4.20 s |
 | 16, divided by the array's slowdown to the 6th power | 7.75, 7.10, 7.76 s | 0.81 s | 2.90 s | 5.16 s |
 | Bolder for the images with most desktops waiting | 7.04, 7.12, 7.05 s | | | |
-| **From 1.5 to 128: cut by 30% for each read that queued, else raised by 3%** (5561ccc) | 7.30, 6.98, 7.42 s | 0.79 s | | |
+| From 1.5 to 128: cut by 30% for each read that queued, else raised by 3% (5561ccc) | 7.30, 6.98, 7.42 s | 0.79 s | | |
 
-No fixed k suits both a full array and an idle one. With 20,000 ops a second, the rule that stayed reads whole pages, and
+No fixed k suits both a full array and an idle one. With 20,000 ops a second, the last rule reads whole pages, and
 the p99 of `storm-small` is 3.87 s. It is also held to a credit that right guesses earn, or random reads on an idle array
 would each fetch 512 KiB.
 
 Favouring crowded images is what scheduling theory suggests. At first it seemed to gain 10%, but I had stopped the model
 at 12 s, which left out the very desktops that it delayed. Run to the end it gains 3%, and the worst desktop loses 10%. It went.
 
-About 7 s is close to the limit for `storm-small`: the array is full for the whole of that time. Doing much better would
-take knowing the boot order or the images' maps beforehand, which a cold start rules out.
+In the model, about 7 s is close to the limit for `storm-small`: the array is full for the whole of that time. Doing much
+better would take knowing the boot order or the images' maps beforehand, which a cold start rules out.
+
+**Jitter is not a queue.** On 120 real machines that rule left the array at 1,500 of its 20,000 ops a second: a few slow
+reads in a hundred pin k to its floor. Now the array has a queue only if *every* read of a round is slow (4d607f4).
+
+| p99 | `storm-small` | 20,000 ops, 2 ms of jitter, 1.1 ms round trip |
+|---|---|---|
+| Each read by itself | 7.26 s | 9.96 s |
+| Rounds of 8; k falls to 30%, or grows by 15% | 8.00 s | 6.28 s |
+| **Rounds of 6; k falls to 20%, or grows by 5%** (58becff) | 7.41, 7.00 s | 6.63, 6.48 s |
+
+On real processes sharing a very busy machine, the floor hardly matters. For the first 14 s of `storm-small` (a3a7ab6), p99
+was 13.3, 12.2 and 12.4 s with a floor of 1.5; 12.7, 14.1 and 12.9 s with 4; and 11.8 and 12.6 s with 10. There the hosts'
+[CPU](boot-order.md) is the limit.
 
 ## Extras
 
@@ -61,6 +74,11 @@ for *extras*: what other hosts have used of it, and what the home is reading ahe
 | **After a read of two blocks or more** | 7.85 s | 25,578 |
 | After any read | 7.65 s | 27,391 |
 | Also old read-ahead that nobody has used | 7.97 s | 28,910 |
+
+I had tried them only on boots. In `scan`, each random 16 KiB read of a warm image brought its whole page, and the links
+carried 106 GB. A credit for each host still let through 58 GB, because the scanners' streams earned it. With a credit for
+each reader (4d607f4) they carry 31 GB, for 32 GB read. Over loopback extras gain nothing that I could measure, and add a
+sixth to the bytes.
 
 Single blocks bring no extras, and small reads start no prefetch of a stream, for a second reason besides the bytes.
 `hot-blocks` reads block by block, and with whole pages sent ahead nearly all its requests would be first contacts, which
