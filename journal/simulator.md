@@ -85,6 +85,11 @@ a loss: made again, they may bring back the lost rest of their block, so such bl
 have a block from the array and never from the wire. And a thousand inputs that had piled up during a pause were counted as a
 host spinning on its timer, before it had been given a single timeout (seed 2003037 at 2c84cd8).
 
+## A million seeds
+
+At 165e26c, `search --seeds 1000000` passed seeds 0 to 999,999: 177 million requests answered and 5.3 billion events, in 601 s
+on 13 threads of a busy machine. Bug 4 showed once in 120,000 seeds, so a bug ten times rarer could well have been missed.
+
 ## From 16 to 1,000 hosts
 
 The table is in [docs/results.md](../docs/results.md#from-16-to-1000-hosts-in-the-simulator). Three things grew with the
