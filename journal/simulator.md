@@ -110,3 +110,9 @@ cell would end that, but a disk may move to any host, which must know whether it
 
 The daemon itself (sockets, TLS, NBD), etcd restored from a backup, deleting disks, a fence that needs the operator, and an
 operator who declares hosts lost that are only cut off.
+
+## One more change to a check
+
+fbf5054 lets the check for N copies pass a write that is already flushed on the array. The check counts the hosts that were
+sent the content, and so can't see a peer that was sent a fingerprint for a block that it had read from the array. The log's
+author reviewed this later: it excuses only writes that are safer than N copies would make them.
