@@ -225,13 +225,18 @@ impl<'a> Episode<'a> {
         }
         lab.nodes().into_iter().for_each(|node| lab.resume(node));
         others(self.down.clone(), &self.rig.hosts()).into_iter().try_for_each(|service| self.start(service))?;
-        self.fence_the_dead()?;
+        self.fence(&self.down)?;
+        self.leaving.sort_by_key(|host| !self.starting.contains(host));
         for host in std::mem::take(&mut self.leaving) {
             let status = lab.wait_for_exit(host)?;
             // One that was still starting held nothing, and may not have been listening for the signal yet.
             let is_clean = status.is_some_and(|status| status.success()) || self.starting.contains(&host);
             self.rig.expect(Promise::LeavesCleanly, is_clean, || format!("{status:?}: {}", lab.last_words(host)));
             ensure!(is_clean, "{host} did not leave cleanly");
+            if self.starting.contains(&host) {
+                // It may have ended before it could clear the run that was killed.
+                self.fence(&[host])?;
+            }
             self.starting.retain(|other| *other != host);
             self.down.push(host);
         }
@@ -242,10 +247,10 @@ impl<'a> Episode<'a> {
     }
 
     /// With files and no fence agent it takes the operator's word, which is refused while the host still seems to run.
-    fn fence_the_dead(&self) -> Result<()> {
+    fn fence(&self, dead: &[Node]) -> Result<()> {
         let rig = self.rig;
         let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
-        if rig.lab.spec().backend == Backend::Files { self.down.iter().try_for_each(fence) } else { Ok(()) }
+        if rig.lab.spec().backend == Backend::Files { dead.iter().try_for_each(fence) } else { Ok(()) }
     }
 
     /// The data must be made safe without the hosts that are down. Writes need them only if fewer than N + 1 are left.
