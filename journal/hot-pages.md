@@ -29,3 +29,4 @@ a deputy that it is one, and the deputy fetches whole windows for its own reads 
 
 On real processes, one run each on a busy machine: `hot-blocks` fell from 6.65 to 1.78, and doubling the desktops added
 1.7% to the requests. `storm-wide` was at 1.19 before this change, and 1.20 after.
+Three later runs (a3a7ab6, overloaded machine) gave 1.82, 2.08 and 2.14, so the target is not reliably met.

@@ -47,6 +47,9 @@ The generator has its own NBD client and its own event loop. tokio's timers tick
 has 5,400 requests in 1.9 s; a timerfd, with polling for the last 15 µs, keeps the gaps. All the answers that one wake-up
 brings are timed before any is checked.
 
+Sharing a generator might still inflate the wait. With 24 generators instead of 8, one `storm-small` (6b41257) had a median
+of 1.5 s, and runs with 8 had 1.0 to 2.1 s. That shows no gain, though on machines too noisy to show a small one.
+
 ## Figures that could have flattered
 
 - *Hit rate in `scan`* is taken from the desktops' side, as the share of reads faster than the array's latency. The hosts'

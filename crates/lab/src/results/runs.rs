@@ -35,7 +35,7 @@ impl Runs {
         std::fs::read_dir(folder)?.map(load).collect::<Result<_>>().map(Runs)
     }
 
-    pub fn reports(&self, name: &str) -> impl Iterator<Item = &Report> {
+    pub fn reports(&self, name: &str) -> impl Iterator<Item = &Report> + use<'_> {
         self.0.get(name).into_iter().flatten().filter_map(|run| run.report.as_ref())
     }
 
