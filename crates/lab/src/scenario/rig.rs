@@ -12,7 +12,7 @@ use super::report::Findings;
 use super::volumes::Volumes;
 use super::watch::{Readings, Watch};
 use super::{Report, Rival, Scale, Scenario, name};
-use crate::cluster::{ArraySpec, Lab, LabSpec};
+use crate::cluster::{Lab, LabSpec};
 use crate::desktops::{Assignment, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
@@ -40,13 +40,7 @@ impl Setup {
 
     pub fn lab_spec(&self) -> LabSpec {
         let scale = &self.scale;
-        let array = ArraySpec {
-            iops: scale.array_iops,
-            latency: scale.array_latency(),
-            bandwidth: scale.array_bandwidth,
-            write_cost: scale.array_write_cost,
-            extra_args: vec!["--store-patterns".to_owned()],
-        };
+        let array = scale.array_spec("--store-patterns");
         LabSpec {
             hosts: if self.against == Rival::Array { 0 } else { scale.hosts },
             memory_bytes: scale.memory_bytes,

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use super::Scenario;
+use crate::cluster::ArraySpec;
 use crate::desktops::Load;
 use crate::desktops::trace::Trace;
 
@@ -73,6 +74,17 @@ impl Scale {
 
     pub fn array_latency(&self) -> Duration {
         Duration::from_secs_f64(self.array_latency_ms / 1e3)
+    }
+
+    /// The stand-in array at this scale, started with one more option.
+    pub fn array_spec(&self, option: &str) -> ArraySpec {
+        ArraySpec {
+            iops: self.array_iops,
+            latency: self.array_latency(),
+            bandwidth: self.array_bandwidth,
+            write_cost: self.array_write_cost,
+            extra_args: vec![option.to_owned()],
+        }
     }
 
     /// All hosts' memory.

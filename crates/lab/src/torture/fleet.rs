@@ -12,13 +12,7 @@ use serde_json::json;
 
 pub(super) fn lab_spec(setup: &Setup, replicas: usize) -> LabSpec {
     let scale = &setup.scale;
-    let array = ArraySpec {
-        iops: scale.array_iops,
-        latency: scale.array_latency(),
-        bandwidth: scale.array_bandwidth,
-        write_cost: scale.array_write_cost,
-        extra_args: vec!["--volatile-cache".to_owned()],
-    };
+    let array = scale.array_spec("--volatile-cache");
     LabSpec {
         hosts: scale.hosts,
         memory_bytes: scale.memory_bytes,
