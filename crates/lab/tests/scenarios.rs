@@ -18,7 +18,7 @@ const LAB: &str = env!("CARGO_BIN_EXE_blockpool-lab");
 const SAMPLE: u32 = 64;
 
 fn run(arguments: &str) -> Report {
-    let small = "--hosts 3 --memory 256MiB --desktops 18 --sample 64 --spread 3s --array-iops 100000";
+    let small = "--hosts 3 --memory 256MiB --sample 64 --spread 3s --array-iops 100000";
     let output = Command::new(LAB).arg("run").args(arguments.split(' ')).args(small.split(' ')).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap()
@@ -27,9 +27,10 @@ fn run(arguments: &str) -> Report {
 #[test]
 fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
     let [array, per_host, pool] = ["array", "per-host", "blockpool"].map(|rival| {
-        let report = run(&format!("storm-small --against {rival}"));
+        // With one desktop of each image on a host, its own cache would have nothing to share.
+        let report = run(&format!("storm-small --desktops 36 --against {rival}"));
         assert!(report.scaled);
-        assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(18.0), Some(0.0)));
+        assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(36.0), Some(0.0)));
         report
     });
     let read_ops = |report: &Report| report.figure("array/read_ops").unwrap();
@@ -40,7 +41,7 @@ fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
 
 #[test]
 fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
-    assert_eq!(run("morning").figure("desktops/errors"), Some(0.0));
+    assert_eq!(run("morning --desktops 18").figure("desktops/errors"), Some(0.0));
 }
 
 /// One desktop's disk on a bare array, which the test can reach behind the desktop's back.
