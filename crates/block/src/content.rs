@@ -1,11 +1,12 @@
 //! Blocks and their fingerprints.
 
 use crate::hashing::{LANES, hash_blocks};
+use crate::spares;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::fmt;
 use std::ops::{Deref, Range};
-use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 
 pub const BLOCK_BYTES: usize = 4096;
 
@@ -36,28 +37,22 @@ impl fmt::Debug for Fingerprint {
 /// 4 KiB of content, cheap to clone. Its fingerprint only ever comes from hashing its bytes, also if they came from
 /// the wire, so it is always true.
 #[derive(Clone)]
-pub struct Block(Option<Rc<Content>>);
+pub struct Block(Option<Arc<Content>>);
 
 /// In this order, the fingerprint usually shares a cache line with the reference count.
 #[repr(C)]
-struct Content {
-    fingerprint: OnceCell<Fingerprint>,
+pub(crate) struct Content {
+    fingerprint: OnceLock<Fingerprint>,
     bytes: [u8; BLOCK_BYTES],
 }
-
-const MAX_SPARE: usize = 1024;
 
 thread_local! {
     /// New blocks wait here until there are enough to fill the processor's lanes, or one's fingerprint is wanted. So
     /// those that arrive together are hashed together, whichever requests or messages they came in.
-    static UNHASHED: RefCell<Vec<Rc<Content>>> = const { RefCell::new(Vec::new()) };
-
-    /// A full cache drops a block for each new one. Passed through the allocator, their places would be cut up for
-    /// smaller things, and the heap would outgrow what it holds.
-    static SPARE: RefCell<Vec<Rc<Content>>> = const { RefCell::new(Vec::new()) };
+    static UNHASHED: RefCell<Vec<Arc<Content>>> = const { RefCell::new(Vec::new()) };
 }
 
-fn hash_waiting(waiting: &mut Vec<Rc<Content>>) {
+fn hash_waiting(waiting: &mut Vec<Arc<Content>>) {
     let mut blocks = [&ZEROS; LANES];
     blocks.iter_mut().zip(waiting.iter()).for_each(|(bytes, content)| *bytes = &content.bytes);
     let hashes = hash_blocks(&blocks[..waiting.len()]);
@@ -67,20 +62,23 @@ fn hash_waiting(waiting: &mut Vec<Rc<Content>>) {
 }
 
 impl Content {
-    fn new(bytes: &[u8; BLOCK_BYTES]) -> Rc<Content> {
-        let Some(mut spare) = SPARE.with_borrow_mut(Vec::pop) else {
-            return Rc::new(Content { fingerprint: OnceCell::new(), bytes: *bytes });
-        };
-        let content = Rc::get_mut(&mut spare).expect("nothing else holds a spare");
+    fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Content> {
+        let mut spare = spares::take().unwrap_or_else(Content::blank);
+        let content = Arc::get_mut(&mut spare).expect("nothing else holds a spare");
         content.fingerprint.take();
         content.bytes.copy_from_slice(bytes);
         spare
     }
 
+    pub(crate) fn blank() -> Arc<Content> {
+        Arc::new(Content { fingerprint: OnceLock::new(), bytes: ZEROS })
+    }
+
     #[cold]
     fn hash_now(&self) -> Fingerprint {
-        UNHASHED.with_borrow_mut(hash_waiting);
-        *self.fingerprint.get().expect("a block without a fingerprint was waiting for one")
+        Block::hash_new_ones();
+        // It may be waiting on another thread.
+        *self.fingerprint.get_or_init(|| Fingerprint(hash_blocks(&[&self.bytes])[0]))
     }
 }
 
@@ -115,6 +113,11 @@ impl Block {
         blocks
     }
 
+    /// Hashes the blocks that this thread has made, so that the thread that gets them needn't.
+    pub fn hash_new_ones() {
+        UNHASHED.with_borrow_mut(hash_waiting);
+    }
+
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
         let Some(content) = &self.0 else { return Fingerprint::ZERO };
@@ -129,20 +132,10 @@ impl Block {
 impl Drop for Block {
     #[inline]
     fn drop(&mut self) {
-        if let Some(content) = self.0.take().filter(|content| Rc::strong_count(content) == 1) {
-            keep_spare(content);
+        if let Some(content) = self.0.take().filter(|content| Arc::strong_count(content) == 1) {
+            spares::put(content);
         }
     }
-}
-
-fn keep_spare(content: Rc<Content>) {
-    // The list is gone if the thread is ending.
-    let _ = SPARE.try_with(|spare| {
-        let mut spare = spare.borrow_mut();
-        if spare.len() < MAX_SPARE {
-            spare.push(content);
-        }
-    });
 }
 
 impl Deref for Block {

@@ -8,6 +8,7 @@ mod ids;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod random;
+mod spares;
 mod store;
 mod table;
 mod time;
@@ -16,6 +17,7 @@ pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, S
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
 pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
 pub use random::{Random, mix};
+pub use spares::stock_spares;
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};
 pub use time::Time;
 

@@ -17,6 +17,7 @@ pub struct OpenAsk {
     pub mask: Mask,
     to: Incarnation,
     route: Route,
+    is_ahead: bool,
     ticks: u32,
 }
 
@@ -122,18 +123,20 @@ impl Pool {
         if to == self.config.me || mask == 0 {
             return self.load(page, mask);
         }
-        let (image, ask) = (open.image.clone(), OpenAsk { mask, to, route, ticks: 0 });
+        let is_ahead = open.waiters.iter().all(|waiter| waiter.is_ahead || waiter.missing & mask == 0);
+        let (image, ask) = (open.image.clone(), OpenAsk { mask, to, route, is_ahead, ticks: 0 });
         open.asks.push(ask);
         self.send_ask(image, page, ask);
     }
 
-    fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, .. }: OpenAsk) {
+    fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, is_ahead, .. }: OpenAsk) {
         let used = self.maps.peek(page).map_or(0, |map| map.used);
-        self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load: self.deputies.load }));
+        let load = self.deputies.load;
+        self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load, is_ahead }));
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
-        let Answer { page, mask, blocks, from_array, instead } = answer;
+        let Answer { page, mask, blocks, from_array, instead, .. } = answer;
         let Some(open) = self.open_pages.get(&page) else { return };
         if !open.asks.iter().any(|ask| ask.to == from && ask.mask & mask != 0) {
             return;
@@ -192,7 +195,8 @@ impl Pool {
             if ask.ticks >= PATIENCE_TICKS {
                 self.handle_refuse(ask.to, page, ask.mask);
             } else if ask.ticks.is_multiple_of(REPEAT_TICKS) {
-                self.send_ask(image, page, ask);
+                // It may be the slower way that is blocked.
+                self.send_ask(image, page, OpenAsk { is_ahead: false, ..ask });
             }
         }
     }

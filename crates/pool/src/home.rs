@@ -25,7 +25,8 @@ impl Pool {
             return self.send(from, Message::Refuse { page, mask });
         }
         let user = self.user_of(from);
-        let waiter = Waiter { instead: self.shed_load(from, page, ask), ..self.gather(page, mask, client, user) };
+        let instead = self.shed_load(from, page, ask);
+        let waiter = Waiter { instead, is_ahead: ask.is_ahead, ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
         self.serve(image, page, waiter);
         if ask.route == Route::ToDeputy {

@@ -60,6 +60,18 @@ pub enum Message {
     Pong,
 }
 
+impl Message {
+    /// No read is waiting for it yet, so it may travel by a slower way.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Message::Ask(Ask { is_ahead, .. }) | Message::Answer(Answer { is_ahead, .. }) => *is_ahead,
+            Message::AskExtras(_) | Message::Extras(_) => true,
+            Message::Update { .. } | Message::Updated { .. } | Message::Pass { .. } => true,
+            _ => false,
+        }
+    }
+}
+
 /// To a page's home, which finds these blocks wherever they are, or to its deputy. Repeated until it is answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ask {
@@ -71,6 +83,8 @@ pub struct Ask {
     pub route: Route,
     /// How many asks the sender has itself served lately.
     pub load: u32,
+    /// A prefetch.
+    pub is_ahead: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +106,8 @@ pub struct Answer {
     pub from_array: Mask,
     /// The sender is busy, and this host should be asked for the page next time.
     pub instead: Option<Incarnation>,
+    /// As in the ask.
+    pub is_ahead: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

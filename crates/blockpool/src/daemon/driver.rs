@@ -1,6 +1,7 @@
 //! The loop that owns the host and every established socket. A request is read, served, mirrored and answered here,
 //! without waking another thread.
 
+use super::bulk::{Bulk, Order};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::errands::Errands;
@@ -10,7 +11,7 @@ use super::metrics::Snapshot;
 use super::polling::Polling;
 use super::process;
 use blockpool_block::{ArrayResult, Incarnation, Map, Time};
-use blockpool_cluster::links::{HostStatus, Links};
+use blockpool_cluster::links::{HostStatus, Lane, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_host::{Host, Input, Output};
 use blockpool_log::{DrainError, EtcdReply};
@@ -38,6 +39,7 @@ pub struct Driver {
     host: Host,
     clients: Clients,
     links: Links,
+    bulk: Bulk,
     errands: Errands,
     mailbox: Mailbox,
     poller: Poller,
@@ -71,6 +73,7 @@ impl Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: memory_bytes - buffer_bytes, ..config }, now),
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
+            bulk: Bulk::start(id, mailbox.clone())?,
             errands,
             mailbox,
             poller,
@@ -122,6 +125,7 @@ impl Driver {
                 self.errands.dial(dial);
             }
             if !self.clients.flush() && !self.links.has_input() {
+                self.bulk.flush();
                 return;
             }
         }
@@ -133,6 +137,7 @@ impl Driver {
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_INTERVAL;
             self.links.forget_idle_routes();
+            self.bulk.order(Order::Tidy);
             self.drains.retain(|_, operator| !operator.is_closed());
         }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
@@ -166,6 +171,7 @@ impl Driver {
         match output {
             Output::Reply { id, reply } => self.clients.handle_reply(id, reply),
             Output::Close { connection } => self.clients.close(connection),
+            Output::Send { to, message } if Lane::of(&message) == Lane::Bulk => self.bulk.send(to, message),
             Output::Send { to, message } => self.links.send(to, message),
             Output::Array { tag, op } => self.errands.array(tag, op),
             Output::Etcd { tag, op } => self.errands.etcd(tag, op),
@@ -194,6 +200,13 @@ impl Driver {
                 }
             }
             Event::Client(..) => {}
+            Event::Dial(dial) => self.errands.dial(dial),
+            Event::Dialled(dial, outcome) if dial.lane == Lane::Bulk => self.bulk.order(Order::Dialled(dial, outcome)),
+            Event::Answered(greeted) if greeted.lane == Lane::Bulk => self.bulk.order(Order::Answered(greeted)),
+            Event::Delivery(mut delivery) => {
+                delivery.inputs.drain(..).for_each(|input| self.tell_host(input));
+                blockpool_block::stock_spares();
+            }
             Event::Dialled(dial, outcome) => {
                 self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), &mut self.buffers);
             }
@@ -258,7 +271,7 @@ impl Driver {
             status,
             usage,
             clients: self.clients.stats(),
-            links: self.links.stats(),
+            links: self.links.stats() + self.bulk.stats(),
             errands: self.errands.stats,
         }
     }

@@ -1,5 +1,6 @@
 //! How other threads reach the one that owns the host.
 
+use super::bulk::Delivery;
 use super::catalog::Opened;
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
@@ -37,19 +38,27 @@ pub enum Event {
         connection: ConnectionId,
         bytes: usize,
     },
+    /// From the bulk thread.
+    Dial(Dial),
+    Delivery(Delivery),
     Exit,
 }
 
 /// Readable while it holds events.
-#[derive(Clone)]
-pub struct Mailbox(Arc<(Mutex<Vec<Event>>, OwnedFd)>);
+pub struct Mailbox<E = Event>(Arc<(Mutex<Vec<E>>, OwnedFd)>);
 
-impl Mailbox {
-    pub fn new() -> io::Result<Mailbox> {
+impl<E> Clone for Mailbox<E> {
+    fn clone(&self) -> Self {
+        Mailbox(self.0.clone())
+    }
+}
+
+impl<E> Mailbox<E> {
+    pub fn new() -> io::Result<Self> {
         Ok(Mailbox(Arc::new((Mutex::default(), eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))))
     }
 
-    pub fn post(&self, event: Event) {
+    pub fn post(&self, event: E) {
         let mut events = self.events();
         events.push(event);
         let is_first = events.len() == 1;
@@ -60,24 +69,24 @@ impl Mailbox {
     }
 
     /// Gives `None` if the daemon is ending.
-    pub async fn ask<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> Event) -> Option<T> {
+    pub async fn ask<T>(&self, question: impl FnOnce(oneshot::Sender<T>) -> E) -> Option<T> {
         let (sender, answer) = oneshot::channel();
         self.post(question(sender));
         answer.await.ok()
     }
 
-    pub fn take_all(&self) -> Vec<Event> {
+    pub fn take_all(&self) -> Vec<E> {
         // The bell is silenced first, so that an event posted meanwhile rings it again or is taken below.
         let _ = rustix::io::read(self, &mut [0; 8]);
         std::mem::take(&mut self.events())
     }
 
-    fn events(&self) -> MutexGuard<'_, Vec<Event>> {
+    fn events(&self) -> MutexGuard<'_, Vec<E>> {
         self.0.0.lock().expect("nothing panics under this lock")
     }
 }
 
-impl AsFd for Mailbox {
+impl<E> AsFd for Mailbox<E> {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.1.as_fd()
     }

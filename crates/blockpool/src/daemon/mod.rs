@@ -1,10 +1,11 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
-//! Two threads do nearly all the work. The [`driver`] owns the host and every established socket. The background thread runs what
-//! is slow or rare: handshakes ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. It
-//! reports through the [`mailbox`].
+//! Three threads do nearly all the work. The [`driver`] owns the host, and every socket that a request waits on. The
+//! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: handshakes
+//! ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. Both report through the [`mailbox`].
 
 mod addresses;
+mod bulk;
 mod catalog;
 mod clients;
 mod clock;

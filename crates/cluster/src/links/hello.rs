@@ -27,16 +27,21 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE: Duration = Duration::from_secs(120);
 
 /// Each pair of hosts has a connection for each lane that it uses, so that the log's heartbeats and writes never
-/// queue behind the pool's blocks.
+/// queue behind the pool's blocks, nor what a read waits for behind what is fetched ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lane {
     Log,
     Pool,
+    Bulk,
 }
 
 impl Lane {
     pub fn of(message: &Message) -> Lane {
-        if matches!(message, Message::Pool(_)) { Lane::Pool } else { Lane::Log }
+        match message {
+            Message::Log(_) => Lane::Log,
+            Message::Pool(message) if message.is_bulk() => Lane::Bulk,
+            Message::Pool(_) => Lane::Pool,
+        }
     }
 }
 
@@ -58,7 +63,7 @@ type Welcome = Result<(), String>;
 /// A connection whose other end is known to be one incarnation, for as long as it lasts.
 pub struct Greeted {
     pub(super) peer: Incarnation,
-    pub(super) lane: Lane,
+    pub lane: Lane,
     pub(super) stream: TlsStream<TcpStream>,
 }
 

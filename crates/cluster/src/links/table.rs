@@ -42,6 +42,21 @@ pub struct LinkStats {
     pub failures: u64,
 }
 
+impl std::ops::Add for LinkStats {
+    type Output = LinkStats;
+
+    fn add(self, other: LinkStats) -> LinkStats {
+        LinkStats {
+            open: self.open + other.open,
+            sent_messages: self.sent_messages + other.sent_messages,
+            sent_log_bytes: self.sent_log_bytes + other.sent_log_bytes,
+            sent_pool_bytes: self.sent_pool_bytes + other.sent_pool_bytes,
+            dropped_messages: self.dropped_messages + other.dropped_messages,
+            failures: self.failures + other.failures,
+        }
+    }
+}
+
 struct Link {
     route: RouteId,
     socket: Socket,
@@ -99,7 +114,9 @@ impl Links {
         let route = self.routes.entry((to, lane)).or_default();
         let full = match lane {
             Lane::Log => route.queued_bytes > LOG_QUEUE_BYTES,
-            Lane::Pool => route.queued_bytes > POOL_QUEUE_BYTES || self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES,
+            Lane::Pool | Lane::Bulk => {
+                route.queued_bytes > POOL_QUEUE_BYTES || self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES
+            }
         };
         if (full && !route.queue.is_empty()) || bytes > MAX_MESSAGE_BYTES {
             self.stats.dropped_messages += 1;
@@ -110,7 +127,7 @@ impl Links {
         }
         route.queue.push_back((message, bytes));
         route.queued_bytes += bytes;
-        if lane == Lane::Pool {
+        if lane != Lane::Log {
             self.queued_pool_bytes += bytes;
         }
     }
@@ -210,7 +227,7 @@ impl Links {
         self.stats.sent_messages += (messages_before - route.queue.len()) as u64;
         match lane {
             Lane::Log => self.stats.sent_log_bytes += sent_bytes as u64,
-            Lane::Pool => {
+            Lane::Pool | Lane::Bulk => {
                 self.stats.sent_pool_bytes += sent_bytes as u64;
                 self.queued_pool_bytes -= sent_bytes;
             }
@@ -241,7 +258,7 @@ impl Links {
         self.stats.failures += 1;
         self.stats.dropped_messages += std::mem::take(&mut route.queue).len() as u64;
         let dropped_bytes = std::mem::take(&mut route.queued_bytes);
-        if lane == Lane::Pool {
+        if lane != Lane::Log {
             self.queued_pool_bytes -= dropped_bytes;
         }
         self.inputs.push_back(Input::LinkDown { peer });

@@ -1,0 +1,57 @@
+//! The memory of dropped blocks, kept for new ones.
+//!
+//! A full cache drops a block for each new one. Passed through the allocator, their places would be cut up for smaller
+//! things, and the heap would outgrow what it holds. And one thread makes the blocks that another drops, so spares
+//! move between threads, in batches.
+
+use crate::content::Content;
+use std::cell::RefCell;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const BATCH: usize = 64;
+const MOST_BATCHES: usize = 24;
+const STOCKED_BATCHES: usize = 8;
+
+type Batch = Vec<Arc<Content>>;
+
+static SHARED: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static OWN: RefCell<Batch> = const { RefCell::new(Vec::new()) };
+}
+
+fn shared() -> MutexGuard<'static, Vec<Batch>> {
+    SHARED.lock().expect("nothing panics under this lock")
+}
+
+pub(crate) fn take() -> Option<Arc<Content>> {
+    OWN.with_borrow_mut(|own| {
+        if own.is_empty() {
+            *own = shared().pop()?;
+        }
+        own.pop()
+    })
+}
+
+pub(crate) fn put(content: Arc<Content>) {
+    // The list is gone if the thread is ending.
+    let _ = OWN.try_with(|own| {
+        let mut own = own.borrow_mut();
+        own.push(content);
+        if own.len() == 2 * BATCH {
+            let (batch, mut shared) = (own.split_off(BATCH), shared());
+            if shared.len() < MOST_BATCHES {
+                shared.push(batch);
+            }
+        }
+    });
+}
+
+/// Allocates on this thread for the blocks that others will make. What they allocated themselves would lie in arenas
+/// of their own, and be of no use to this thread's tables once it was freed.
+pub fn stock_spares() {
+    while shared().len() < STOCKED_BATCHES {
+        let batch = (0..BATCH).map(|_| Content::blank()).collect();
+        shared().push(batch);
+    }
+}
