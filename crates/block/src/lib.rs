@@ -12,6 +12,7 @@ mod spares;
 mod store;
 mod table;
 mod time;
+mod trial;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};

@@ -81,6 +81,19 @@ impl Store {
         self.0.borrow_mut().demote(key);
     }
 
+    /// Drops a block that one disk has no more use for, unless it is pinned or others seem to have one. Returns the
+    /// role that it had.
+    pub fn give_up(&self, key: u64) -> Option<Role> {
+        self.0.borrow_mut().give_up(key)
+    }
+
+    /// Brings these blocks' entries into the processor's cache, for look-ups that are about to follow.
+    pub fn warm<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>) {
+        if crate::trial!("WARM", 1.0) == 1.0 {
+            self.0.borrow().warm(fingerprints);
+        }
+    }
+
     /// The kept blocks that were evicted since the last call. Whoever inserts kept blocks must keep calling this.
     pub fn take_evicted(&self) -> Vec<Block> {
         std::mem::take(&mut self.0.borrow_mut().evicted)

@@ -5,7 +5,9 @@ use crate::{Block, Fingerprint, Random, Role, STORED_BLOCK_BYTES, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
-const COPY_SHARE: usize = 8;
+fn copy_share() -> usize {
+    crate::trial!("SHARE", 8.0) as usize
+}
 /// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
 const MAX_RESERVED_SLOTS: usize = 16 << 20;
 
@@ -95,6 +97,10 @@ impl Table {
     }
 
     pub fn count_use(&mut self, slot: Slot, user: u64) {
+        if crate::trial!("POLICY", 1.0) == 0.0 {
+            self.dequeue(slot);
+            self.enqueue(slot);
+        }
         let user = mix(user) as u16 | 1;
         if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
             self.standings[slot as usize].count_use();
@@ -132,6 +138,23 @@ impl Table {
     pub fn demote(&mut self, key: u64) {
         if let Some(slot) = self.find_key(key).filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
             self.set_role(slot, Role::Copy);
+        }
+    }
+
+    pub fn give_up(&mut self, key: u64) -> Option<Role> {
+        let is_spare =
+            |slot: &Slot| self.entries[*slot as usize].pins == 0 && !self.standings[*slot as usize].is_popular();
+        let slot = self.find_key(key).filter(is_spare)?;
+        let role = self.entries[slot as usize].role;
+        self.dequeue(slot);
+        self.release(slot);
+        role
+    }
+
+    /// Only loads, which the processor overlaps. Cloning a block would make it wait for each in turn.
+    pub fn warm<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>) {
+        for slot in fingerprints.filter_map(|fingerprint| self.find(fingerprint)) {
+            std::hint::black_box(self.standings[slot as usize]);
         }
     }
 
@@ -184,7 +207,7 @@ impl Table {
 
     pub fn room_blocks(&self) -> usize {
         let limit = self.clean_limit();
-        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Kept))
+        (limit - limit / copy_share()).saturating_sub(self.clean(Role::Kept))
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
@@ -194,8 +217,9 @@ impl Table {
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
         let limit = self.clean_limit();
-        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit {
-            let role = if self.clean(Role::Copy) > limit / COPY_SHARE { Role::Copy } else { Role::Kept };
+        let most = if crate::trial!("FIXED_SHARE", 0.0) > 0.0 { limit / copy_share() } else { limit };
+        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit || self.clean(Role::Copy) > most {
+            let role = if self.clean(Role::Copy) > limit / copy_share() { Role::Copy } else { Role::Kept };
             let slot = self.queues[role as usize]
                 .choose(&mut self.standings, self.minute, |slot| self.entries[slot as usize].key);
             self.dequeue(slot);
@@ -204,13 +228,13 @@ impl Table {
                 self.evicted.push(block);
             }
         }
-        for (role, limit) in [(Role::Kept, limit - limit / COPY_SHARE), (Role::Copy, self.copy_limit())] {
+        for (role, limit) in [(Role::Kept, limit - limit / copy_share()), (Role::Copy, self.copy_limit())] {
             self.queues[role as usize].use_room(&mut self.standings, self.minute, limit);
         }
     }
 
     fn copy_limit(&self) -> usize {
-        self.clean_limit() / COPY_SHARE + self.room_blocks()
+        self.clean_limit() / copy_share() + if crate::trial!("FIXED_SHARE", 0.0) > 0.0 { 0 } else { self.room_blocks() }
     }
 
     fn clean_limit(&self) -> usize {

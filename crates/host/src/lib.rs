@@ -154,6 +154,7 @@ impl Host {
                 self.pool.read_image(self.now, tag, disk.0, &image, range)
             }
             FromLog::Fetch { tag, fingerprints } => self.pool.fetch(self.now, tag, fingerprints),
+            FromLog::Overwritten(fingerprints) => self.pool.give_up(&fingerprints),
             FromLog::Keep(blocks) => self.pool.keep(self.now, blocks),
         }
         None

@@ -92,6 +92,7 @@ impl Storm {
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
         bed.array.op_time = Duration::from_secs(1) / options.array_iops;
         bed.round_trip = Duration::from_micros(options.round_trip_us);
+        bed.array.latency = Duration::from_micros(5400);
         bed.array.jitter = Duration::from_micros(options.jitter_us);
         let (events, reads) = Default::default();
         let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };

@@ -39,6 +39,8 @@ pub enum Output {
     },
     /// For the pool: clean blocks that may be asked for again.
     Keep(Vec<Block>),
+    /// For the pool: clean blocks that their disk has no more use for.
+    Overwritten(Vec<Fingerprint>),
     Drained {
         tag: u64,
         result: Result<(), DrainError>,

@@ -59,13 +59,12 @@ impl OwnMap {
         }
     }
 
-    pub fn remove(&mut self, addr: BlockAddr) {
-        let Some(chunk) = self.chunks.get_mut(&(addr / CHUNK_BLOCKS)) else { return };
-        if let (true, index) = chunk.find(addr) {
-            chunk.fingerprints.remove(index);
-            chunk.present &= !bit(addr);
-            self.fingerprints -= 1;
-        }
+    pub fn remove(&mut self, addr: BlockAddr) -> Option<Fingerprint> {
+        let chunk = self.chunks.get_mut(&(addr / CHUNK_BLOCKS))?;
+        let (true, index) = chunk.find(addr) else { return None };
+        chunk.present &= !bit(addr);
+        self.fingerprints -= 1;
+        Some(chunk.fingerprints.remove(index))
     }
 
     /// Gives chunks that were read since the hand last passed a second chance.

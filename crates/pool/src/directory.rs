@@ -2,7 +2,8 @@
 
 use crate::message::{Change, MAX_BLOCKS};
 use crate::{Message, Pool};
-use blockpool_block::{Incarnation, Map};
+use blockpool_block::{Incarnation, Map, trial};
+use std::collections::BTreeMap;
 
 /// An entry in a hash table that has just doubled.
 const ENTRY_BYTES: usize = 40;
@@ -55,7 +56,7 @@ impl Pool {
 
     /// The first host to claim a block keeps it.
     pub(crate) fn handle_update(&mut self, from: Incarnation, changes: Vec<(u64, Change)>, room: u32) {
-        let mut duplicates = Vec::new();
+        let (mut duplicates, mut overwritten) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
         for (key, change) in changes {
             let holder = self.directory.holder(key);
             let has_rival = holder.is_some_and(|holder| holder != from && !self.peers.is_absent(holder));
@@ -65,8 +66,13 @@ impl Pool {
                 Change::Claim | Change::Inherit { .. } => self.directory.insert(key, from),
                 Change::Withdraw if holder == Some(from) => self.directory.remove(key),
                 Change::Withdraw => {}
+                Change::Overwritten if trial!("AT_OWNER", 0.0) > 0.0 => _ = self.store.give_up(key),
+                Change::Overwritten => {
+                    holder.into_iter().for_each(|holder| overwritten.entry(holder).or_default().push(key))
+                }
             }
         }
+        overwritten.into_iter().for_each(|(holder, keys)| self.send(holder, Message::Overwritten { keys }));
         self.charge_overhead();
         self.note_room(from, room);
         if !duplicates.is_empty() || (self.is_short_of_room(room) && self.room() > 0) {

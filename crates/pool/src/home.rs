@@ -50,7 +50,7 @@ impl Pool {
             Route::ToHome => self.deputies.choose(page, from, ask.load),
             Route::ToDeputy => {
                 self.deputies.assign(page, self.config.me);
-                None
+                self.deputies.choose(page, from, ask.load).filter(|_| blockpool_block::trial!("REDIRECT", 1.0) == 1.0)
             }
             Route::Relayed => None,
         }

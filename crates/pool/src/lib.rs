@@ -4,7 +4,7 @@
 //! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
 //! blocks come in by `keeping`, and are found again by `search`.
 //!
-//! The rest is only for speed: read-`ahead` at the home, `extras` from it, `prefetch` along a boot `order`, and `deputies` for hot pages.
+//! The rest is only for speed: read-`ahead` at the home, `extras` from it, `prefetch` along a boot `order`, which spreads by `hearsay`, and `deputies` for hot pages.
 
 mod ahead;
 mod asking;
@@ -12,6 +12,7 @@ mod credit;
 mod deputies;
 mod directory;
 mod extras;
+mod hearsay;
 mod home;
 mod keeping;
 mod maps;
@@ -27,6 +28,7 @@ pub mod testbed;
 mod waiting;
 
 pub use extras::{AskExtras, Extras};
+pub use hearsay::{AskOrder, Hearsay};
 pub use message::{Answer, Ask, Change, Message, Route};
 pub use page::PageId;
 pub use stats::Stats;
@@ -124,8 +126,14 @@ impl Pool {
 
     pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
         self.set_time(now);
-        let is_request =
-            matches!(message, Message::Ask(_) | Message::AskExtras(_) | Message::Locate { .. } | Message::Fetch { .. });
+        let is_request = matches!(
+            message,
+            Message::Ask(_)
+                | Message::AskExtras(_)
+                | Message::AskOrder(_)
+                | Message::Locate { .. }
+                | Message::Fetch { .. }
+        );
         self.stats.requests_served += u64::from(is_request && from != self.config.me);
         match message {
             Message::Ask(ask) => self.handle_ask(from, &ask),
@@ -133,12 +141,17 @@ impl Pool {
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
             Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
             Message::Extras(extras) => self.handle_extras(from, &extras),
+            Message::AskOrder(ask) => {
+                self.steps_after(&ask).into_iter().for_each(|it| self.send(from, Message::Hearsay(it)))
+            }
+            Message::Hearsay(hearsay) => self.handle_hearsay(hearsay),
             Message::Locate { request, keys } => self.handle_locate(from, request, &keys),
             Message::Located { request, holders } => self.handle_located(from, request, &holders),
             Message::Fetch { request, fingerprints, listed } => self.handle_fetch(from, request, &fingerprints, listed),
             Message::Fetched { request, blocks } => self.handle_fetched(from, request, blocks),
             Message::Update { changes, room } => self.handle_update(from, changes, room),
             Message::Updated { duplicates, room } => self.handle_updated(from, &duplicates, room),
+            Message::Overwritten { keys } => self.handle_overwritten(&keys),
             Message::Pass { blocks } => self.handle_pass(from, &blocks),
             Message::Ping => self.send(from, Message::Pong),
             Message::Pong => self.handle_pong(from),

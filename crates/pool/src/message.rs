@@ -1,6 +1,7 @@
 //! What pools say to each other. Any of it may be lost, repeated or reordered.
 
 use crate::extras::{AskExtras, Extras};
+use crate::hearsay::{AskOrder, Hearsay};
 use crate::page::{Mask, PageId};
 use blockpool_block::{Block, Fingerprint, Image, Incarnation};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub enum Message {
     },
     AskExtras(AskExtras),
     Extras(Extras),
+    AskOrder(AskOrder),
+    Hearsay(Hearsay),
 
     /// To the directory: who keeps these?
     Locate {
@@ -51,6 +54,10 @@ pub enum Message {
         duplicates: Vec<u64>,
         room: u32,
     },
+    /// From the directory: the disks that these were kept for have overwritten them.
+    Overwritten {
+        keys: Vec<u64>,
+    },
     /// Kept blocks that the sender has no room for.
     Pass {
         blocks: Vec<Block>,
@@ -65,8 +72,11 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Message::Ask(Ask { is_ahead, .. }) | Message::Answer(Answer { is_ahead, .. }) => *is_ahead,
-            Message::AskExtras(_) | Message::Extras(_) => true,
-            Message::Update { .. } | Message::Updated { .. } | Message::Pass { .. } => true,
+            Message::AskExtras(_) | Message::Extras(_) | Message::AskOrder(_) | Message::Hearsay(_) => true,
+            Message::Update { .. } | Message::Updated { .. } | Message::Overwritten { .. } | Message::Pass { .. } => {
+                true
+            }
+            Message::Fetch { request, .. } | Message::Fetched { request, .. } => request >> 60 != 0,
             _ => false,
         }
     }
@@ -119,4 +129,6 @@ pub enum Change {
         giver: Incarnation,
     },
     Withdraw,
+    /// A disk has no more use for it, which its holder should hear.
+    Overwritten,
 }

@@ -2,10 +2,10 @@
 
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
-use blockpool_block::{BlockAddr, BlockRange, Image};
+use blockpool_block::{BlockAddr, BlockRange, Image, trial};
 
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
-const MAX_LEAD_BLOCKS: usize = 1024;
+const MAX_LEAD_BLOCKS: usize = 2048;
 const LEAD_SHARE: usize = 4;
 /// Reads in flight together may arrive out of order by this much.
 const STREAM_GAP_BLOCKS: u64 = PAGE_BLOCKS as u64;
@@ -19,6 +19,7 @@ const MAX_READERS: usize = 1024;
 #[derive(Default)]
 pub struct Reader {
     cursor: crate::order::Cursor,
+    pub novelties: crate::hearsay::Novelties,
     /// Its own, or a stream would earn extras for its neighbours' random reads.
     pub extras_credit: crate::credit::Credit,
     /// Its latest run of reads in address order.
@@ -51,15 +52,21 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
+        let lead_blocks = (self.store.copy_probation_blocks() / trial!("LEAD_SHARE", LEAD_SHARE as f64) as usize)
+            .min(trial!("LEAD", MAX_LEAD_BLOCKS as f64) as usize);
         let reader = self.readers.entry((image.id, user)).or_default();
         reader.extend_run(range);
-        let mut ranges = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
+        let next = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
+        let is_novel = next.is_none();
+        let mut ranges = next.unwrap_or_default();
         if reader.run_blocks >= LEAST_STREAM_BLOCKS && range.end - range.start >= LEAST_STREAM_READ_BLOCKS {
             // A stream's blocks are mostly cold, and others' misses would queue behind them.
             ranges.push(reader.stream((lead_blocks as f64 * self.ahead.slack()) as u64));
         }
         self.prefetch(user, image, ranges);
+        if is_novel {
+            self.note_novelty(image.id, user, range.start);
+        }
     }
 
     fn prefetch(&mut self, user: u64, image: &Image, ranges: Vec<BlockRange>) {

@@ -7,8 +7,8 @@ use blockpool_block::{
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// For each block carried: about what TLS and hashing cost.
-const BLOCK_DELAY: Duration = Duration::from_micros(5);
+/// For each block carried: about what TLS and hashing cost. A host takes in one message of a lane at a time.
+const BLOCK_DELAY: Duration = Duration::from_micros(8);
 const OP_BLOCKS: u64 = 16;
 
 /// What the array holds, by volume and address. `None` is an error.
@@ -24,9 +24,11 @@ pub struct Host {
     pub silent: bool,
     pub messages_sent: u64,
     timer: Option<Time>,
+    /// When it has taken in all that was sent to it, on the pool lane and on the bulk lane.
+    receiving_until: [Time; 2],
 }
 
-/// First come, first served, at one op for each started 64 KiB.
+/// First come, first served, at one op for each started 64 KiB. The latency comes on top of the queue.
 pub struct Array {
     pub content: Content,
     pub latency: Duration,
@@ -65,7 +67,7 @@ impl Testbed {
         let host = |index| {
             let (id, store) = (Incarnation { host: HostId(index as u32), run: 1 }, Store::new(memory_bytes));
             let pool = Pool::new(Config { me: id, sharing, seed: index as u64 }, store.clone());
-            Host { id, pool, store, silent: false, messages_sent: 0, timer: None }
+            Host { id, pool, store, silent: false, messages_sent: 0, timer: None, receiving_until: Default::default() }
         };
         let (latency, op_time) = (Duration::from_millis(5), Duration::from_micros(50));
         let mut testbed = Testbed {
@@ -162,7 +164,10 @@ impl Testbed {
             _ => 0,
         };
         self.blocks_sent += blocks as u64;
-        let (from, arrival) = (self.hosts[host].id, self.now + self.round_trip / 2 + BLOCK_DELAY * blocks as u32);
+        let from = self.hosts[host].id;
+        let lane = &mut self.hosts[to].receiving_until[usize::from(message.is_bulk())];
+        let arrival = (*lane).max(self.now + self.round_trip / 2) + BLOCK_DELAY * blocks as u32;
+        *lane = arrival;
         let Some(disorder) = self.disorder else { return self.schedule(arrival, Event::Message { from, to, message }) };
         for message in [message.clone(), message] {
             let delay = disorder.mul_f64(self.random.fraction());
@@ -176,8 +181,8 @@ impl Testbed {
         array.ops += count.div_ceil(OP_BLOCKS);
         array.blocks_read += count;
         array.free_at = array.free_at.max(self.now) + array.op_time * count.div_ceil(OP_BLOCKS) as u32;
-        let done =
-            array.free_at.max(self.now + array.latency) + array.jitter.mul_f64(-(1.0 - self.random.fraction()).ln());
+        let jitter = array.jitter.mul_f64(-(1.0 - self.random.fraction()).ln());
+        let done = array.free_at + (array.latency - array.op_time) + jitter;
         let blocks = range.map(|addr| (array.content)(&volume, addr)).collect::<Option<_>>();
         let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
         self.schedule(done, Event::Array { host, tag, result });

@@ -55,6 +55,9 @@ impl Pool {
     /// A waiter with all that this host has.
     pub(crate) fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
         let map = self.maps.get(page, user);
+        if let Some(map) = map.as_ref().filter(|_| mask.count_ones() > 1) {
+            self.store.warm(indices(mask).filter_map(|index| map.fingerprint(index)));
+        }
         let mut missing = 0;
         let find = |index| {
             let block = map.as_ref().and_then(|map| client.take(&self.store, map.fingerprint(index)?, user));

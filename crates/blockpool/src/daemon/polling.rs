@@ -21,16 +21,33 @@ pub struct Polling {
     enabled: bool,
     short_waits: u32,
     needed_streak: u32,
+    odds: f64,
 }
 
 impl Polling {
     pub fn new(enabled: bool) -> Polling {
-        Polling { enabled, short_waits: 0, needed_streak: SHORTEST_STREAK }
+        Polling { enabled, short_waits: 0, needed_streak: SHORTEST_STREAK, odds: 0.0 }
     }
 
     /// Until something is ready or a signal comes.
     pub fn wait(&mut self, poller: &Poller, found: &mut Readiness) -> io::Result<()> {
         let start = clock::now();
+        let (least_odds, window) = (blockpool_block::trial!("ODDS", 0.0), blockpool_block::trial!("POLL_US", 100.0));
+        if least_odds > 0.0 {
+            let window = Duration::from_micros(window as u64);
+            let polls = self.odds >= least_odds;
+            poller.wait(found, !polls)?;
+            while polls && found.is_empty() && clock::now().since(start) < window {
+                poller.wait(found, false)?;
+            }
+            let mut was_short = polls || clock::now().since(start) < window + LONGEST_POLL / 2;
+            if found.is_empty() {
+                was_short = false;
+                poller.wait(found, true)?;
+            }
+            self.odds += (f64::from(u8::from(was_short)) - self.odds) / 8.0;
+            return Ok(());
+        }
         if self.is_earned() {
             poller.wait(found, false)?;
             while found.is_empty() && clock::now().since(start) < LONGEST_POLL {

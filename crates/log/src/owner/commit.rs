@@ -72,12 +72,13 @@ impl Owner {
         if planted!(CommitOutOfOrder) {
             self.uncommitted.make_contiguous().sort_by_key(|numbered| !numbered.batch.is_held_by_all());
         }
+        let mut overwritten = Vec::new();
         while let Some(mut numbered) = self.uncommitted.pop_front_if(|numbered| numbered.batch.is_held_by_all()) {
             let must_wait = record.write_through || !self.unflushed.is_empty();
             let entries = &mut numbered.batch.entries;
             for entry in if must_wait { entries.clone() } else { std::mem::take(entries) } {
                 self.uncommitted_charge.remove(Size::of(&entry.block));
-                self.note_write(cx.now, entry.addr, entry.version);
+                overwritten.extend(self.note_write(cx.now, entry.addr, entry.version));
                 self.committed = entry.version;
                 self.log.insert(entry);
                 cx.stats.blocks_written += 1;
@@ -88,6 +89,9 @@ impl Owner {
             } else {
                 writes.part_done(&mut cx.calls, numbered.write, true);
             }
+        }
+        if !overwritten.is_empty() {
+            cx.calls.output(crate::Output::Overwritten(overwritten));
         }
         while let Some(last) = self.unflushed.front().and_then(|numbered| numbered.batch.entries.last())
             && (!record.write_through || self.has_flushed(last.version))

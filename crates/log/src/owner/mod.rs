@@ -20,7 +20,7 @@ use crate::holder::Stopped;
 use crate::map::{Maps, OwnMap};
 use crate::tally::Charge;
 use crate::{DiskStatus, Epoch, Record, Revision, SegmentId, Throttled, Version};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Map, Time};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Fingerprint, Incarnation, Map, Time};
 use commit::{Base, Numbered};
 use destage::Destage;
 use dirty::Dirty;
@@ -115,18 +115,18 @@ impl Owner {
             ask_adoption_at: cx.now,
         };
         let recovered: Vec<_> = owner.log.after(Version::default()).map(|(addr, version, _)| (addr, version)).collect();
-        recovered.into_iter().for_each(|(addr, version)| owner.note_write(cx.now, addr, version));
+        recovered.into_iter().for_each(|(addr, version)| _ = owner.note_write(cx.now, addr, version));
         owner
     }
 
-    /// What committing or recovering a write does besides logging it (R11).
-    fn note_write(&mut self, now: Time, addr: BlockAddr, version: Version) {
+    /// What committing or recovering a write does besides logging it (R11). Returns what the map had there.
+    fn note_write(&mut self, now: Time, addr: BlockAddr, version: Version) -> Option<Fingerprint> {
         self.dirty.written(now, addr, version);
-        self.maps.own.remove(addr);
         self.reads.spoil(addr);
         if self.is_clone {
             self.maps.diverged.insert(addr);
         }
+        self.maps.own.remove(addr)
     }
 
     /// The newest numbered content of a block, if it is above the watermark or its write is unanswered.
