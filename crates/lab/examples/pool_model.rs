@@ -39,9 +39,9 @@ struct Options {
     /// Stop at this second, and count only the desktops that are ready. The slowest are among the first.
     #[arg(long, default_value_t = 86400)]
     until: u64,
-    /// All desktops read the same 3,000 blocks, one by one, in place of the trace.
+    /// All desktops read the same 3,000 blocks, this many at a time, in place of the trace.
     #[arg(long)]
-    hot_blocks: bool,
+    hot_blocks: Option<u32>,
     #[arg(long, default_value_t = 120)]
     round_trip_us: u64,
     /// The mean of a random extra delay at the array.
@@ -96,8 +96,9 @@ impl Storm {
         bed.array.jitter = Duration::from_micros(options.jitter_us);
         let (events, reads) = Default::default();
         let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };
-        let script = Rc::new(if options.hot_blocks {
-            Script::default().then(4, (0..3000).map(|n| Step::new(Kind::Read, n * BLOCK_BYTES as u64, 4096)))
+        let script = Rc::new(if let Some(blocks) = options.hot_blocks {
+            let read = |n| Step::new(Kind::Read, n * BLOCK_BYTES as u64, blocks * BLOCK_BYTES as u32);
+            Script::default().then(4, (0..3000).step_by(blocks as usize).map(read))
         } else {
             Script::replay(&options.trace.sample(options.sample))
         });
@@ -106,7 +107,7 @@ impl Storm {
             let power_on = Duration::from_secs_f64(options.spread_seconds * number as f64 / options.desktops as f64);
             storm.desktops.push(Desktop {
                 host: random.below(options.hosts as u64) as usize,
-                image: content::Image::new(seed, if options.hot_blocks { 0 } else { popular_image(&mut random) }),
+                image: content::Image::new(seed, if options.hot_blocks.is_some() { 0 } else { popular_image(&mut random) }),
                 playhead: Playhead::start(script.clone(), power_on),
                 in_flight: 0,
                 waiting_since: power_on,

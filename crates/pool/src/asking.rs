@@ -1,5 +1,6 @@
 //! Reading an image: what this host lacks, it asks each page's home for.
 
+use crate::deputies::deputy;
 use crate::maps::Origin;
 use crate::message::{Answer, Ask, Route};
 use crate::page::{self, Mask, PageId};
@@ -41,6 +42,7 @@ impl Pool {
             }
             match self.peers.homes.owner(page.key()) {
                 home if home == self.config.me => self.read_ahead(image, page, mask, 0),
+                _ if self.deputies.is_hot(now, image.id) => {}
                 home => self.ask_extras(reader, image, page, mask, home),
             }
         }
@@ -93,21 +95,22 @@ impl Pool {
 
     /// Sends for those blocks of an open page that aren't on their way already.
     pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
-        self.deputies.keep_time(self.now);
-        let home = self.peers.homes.owner(page.key());
-        let is_fit =
-            |deputy: &Incarnation| *deputy != home && (*deputy == self.config.me || self.peers.answers(*deputy));
-        match self.deputies.assigned(page).filter(is_fit) {
-            Some(deputy) if deputy == self.config.me => self.obtain_as_deputy(page, mask),
+        let (me, home) = (self.config.me, self.peers.homes.owner(page.key()));
+        let is_hot = home != me && self.deputies.is_hot(self.now, page.image);
+        let deputy = is_hot.then(|| deputy(page, me, self.peers.homes.hosts())).flatten();
+        match deputy.filter(|deputy| *deputy != home && self.peers.answers(*deputy)) {
+            Some(deputy) if deputy == me => self.obtain_as_deputy(page, mask),
             Some(deputy) => self.ask(page, mask, deputy, Route::ToDeputy),
             None => self.ask(page, mask, home, Route::ToHome),
         }
     }
 
-    /// By whole windows, or deputies alone would keep the home busy.
+    /// By whole windows, and the whole page once a second is wanted, or deputies alone would keep the home busy.
     pub(crate) fn obtain_as_deputy(&mut self, page: PageId, mask: Mask) {
-        let Some(open) = self.open_pages.get(&page) else { return };
-        let lacking = self.lacking(page, page::windows(mask) & page.extent(&open.image), self.user_of(self.config.me));
+        let Some(open) = self.open_pages.get(&page).filter(|_| mask != 0) else { return };
+        let had = open.asks.iter().fold(self.maps.peek(page).map_or(0, |map| map.known), |all, ask| all | ask.mask);
+        let wanted = if had != 0 && mask & !had != 0 { Mask::MAX } else { page::windows(mask) };
+        let lacking = self.lacking(page, wanted & page.extent(&open.image), self.user_of(self.config.me));
         self.relay(page, lacking | mask);
     }
 
@@ -132,20 +135,19 @@ impl Pool {
 
     fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, is_ahead, .. }: OpenAsk) {
         let used = self.maps.peek(page).map_or(0, |map| map.used);
+        self.deputies.keep_time(self.now);
         let load = self.deputies.load;
         self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load, is_ahead }));
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
-        let Answer { page, mask, blocks, from_array, instead, .. } = answer;
+        let Answer { page, mask, blocks, from_array, .. } = answer;
         let Some(open) = self.open_pages.get(&page) else { return };
         if !open.asks.iter().any(|ask| ask.to == from && ask.mask & mask != 0) {
             return;
         }
         if !self.accept(page, mask, &blocks, from_array) {
             self.handle_refuse(from, page, mask);
-        } else if let Some(deputy) = instead {
-            self.deputies.assign(page, deputy);
         }
     }
 

@@ -1,57 +1,33 @@
-//! Spreads the load of hot pages. A home that is busier than the hosts who ask it sends them to a deputy: a
-//! quiet host that reads the same page, and so has its blocks or is about to.
+//! Spreads the load of hot pages. A home that is far busier than other homes tells all hosts that the image is hot.
+//! For a while they then ask for any page of it through a deputy, which asks the home once for several of them.
+//!
+//! Deputies are computed and not appointed. A host that had to hear of each from its home would have burdened that
+//! home already, since with prefetch it asks for a page only a few times.
 
 use crate::page::PageId;
-use blockpool_block::{Incarnation, Map, Time};
+use crate::{Ask, Message, Pool, Route};
+use blockpool_block::{ImageId, Incarnation, Map, Time, mix, trial};
 use std::time::Duration;
 
-/// Loads are halved this often, and askers go back to the homes.
+/// Loads are halved this often.
 const PERIOD: Duration = Duration::from_secs(15);
-const MAX_PAGES: usize = 4096;
+/// How long an image stays hot after a host has last heard so.
+const HOT_FOR: Duration = Duration::from_secs(4);
 /// A home is busy at this many times its askers' load.
-const BUSY: f64 = 1.2;
-const ASKERS_PER_DEPUTY: u32 = 8;
-/// Over all hot pages.
-const MAX_ASKERS: usize = 1 << 14;
+const BUSY: f64 = 3.0;
 /// Below this load, differences between hosts are chance.
 const LEAST_BUSY_LOAD: u32 = 32;
-/// A page that few hosts ask for is not worth another copy.
-const HOT_ASKERS: usize = 4;
-
-#[derive(Default)]
-struct HotPage {
-    /// Each asker's deputy. That of a deputy is itself.
-    askers: Map<Incarnation, Option<Incarnation>>,
-    /// The latest deputy, and how many more it can take.
-    vacancies: Option<(Incarnation, u32)>,
-}
-
-impl HotPage {
-    /// When the latest deputy has enough to do, the next quiet asker is appointed. Not the quietest so far: that is
-    /// whoever came first, for every page alike, and its load has changed since.
-    fn next_deputy(&mut self, asker: Incarnation, is_quiet: bool) -> Option<Incarnation> {
-        let (deputy, vacancies) = match self.vacancies {
-            Some((deputy, vacancies @ 1..)) => (deputy, vacancies - 1),
-            _ if is_quiet => (asker, ASKERS_PER_DEPUTY),
-            _ => return None,
-        };
-        self.vacancies = Some((deputy, vacancies));
-        Some(deputy)
-    }
-}
+const ASKERS_PER_DEPUTY: usize = 8;
 
 #[derive(Default)]
 pub struct Deputies {
-    /// Asks that this host has served lately.
+    /// The asks that this host has lately served as a home, or would have if there were no deputies.
     pub load: u32,
     /// The moving average of its askers' loads.
     others_load: f64,
     period_start: Time,
-    /// As a busy home.
-    hot: Map<PageId, HotPage>,
-    hot_askers: usize,
-    /// As an asker: whom to ask in place of the home, or this host if it is a deputy.
-    assigned: Map<PageId, Incarnation>,
+    /// When this host last heard that each is hot.
+    hot: Map<ImageId, Time>,
 }
 
 impl Deputies {
@@ -59,43 +35,46 @@ impl Deputies {
         let periods = now.since(self.period_start).as_secs() / PERIOD.as_secs();
         if periods > 0 {
             let halvings = periods.min(31) as u32;
-            let others_load = self.others_load / f64::from(1_u32 << halvings);
-            *self = Deputies { load: self.load >> halvings, others_load, period_start: now, ..Deputies::default() };
+            self.load >>= halvings;
+            self.others_load /= f64::from(1_u32 << halvings);
+            self.period_start = now;
+            self.hot.retain(|_, heard| now.since(*heard) < HOT_FOR);
         }
     }
 
-    pub fn count_ask(&mut self, askers_load: u32) {
-        self.load = self.load.saturating_add(1);
-        self.others_load += (f64::from(askers_load) - self.others_load) / 64.0;
+    /// Counts an ask to this home, and says whether it is busy.
+    fn count_ask(&mut self, ask: &Ask) -> bool {
+        self.load = self.load.saturating_add(if ask.route == Route::Relayed { trial!("GROUP", ASKERS_PER_DEPUTY as f64) as u32 } else { 1 });
+        self.others_load += (f64::from(ask.load) - self.others_load) / 16.0;
+        self.load >= LEAST_BUSY_LOAD && f64::from(self.load) > self.others_load * trial!("BUSY", BUSY)
     }
 
-    fn is_busy(&self) -> bool {
-        self.load >= LEAST_BUSY_LOAD && f64::from(self.load) > self.others_load * BUSY
+    pub fn note_hot(&mut self, now: Time, image: ImageId) {
+        self.keep_time(now);
+        self.hot.insert(image, now);
     }
 
-    /// Whom this asker should ask next time, if not this home. If that is the asker itself, it is a deputy.
-    pub fn choose(&mut self, page: PageId, asker: Incarnation, askers_load: u32) -> Option<Incarnation> {
-        if !self.is_busy() || self.hot_askers >= MAX_ASKERS {
-            return None;
+    pub fn is_hot(&self, now: Time, image: ImageId) -> bool {
+        self.hot.get(&image).is_some_and(|heard| now.since(*heard) < HOT_FOR)
+    }
+}
+
+impl Pool {
+    pub(crate) fn weigh_ask(&mut self, ask: &Ask) {
+        let (now, image, deputies) = (self.now, ask.image.id, &mut self.deputies);
+        deputies.keep_time(now);
+        let is_busy = ask.route != Route::ToDeputy && deputies.count_ask(ask);
+        if is_busy && !deputies.is_hot(now + HOT_FOR / 2, image) {
+            deputies.note_hot(now, image);
+            self.peers.homes.hosts().to_vec().into_iter().for_each(|host| self.send(host, Message::Hot(image)));
         }
-        let hot = self.hot.entry(page).or_default();
-        let known = hot.askers.get(&asker).copied();
-        self.hot_askers += usize::from(known.is_none());
-        let is_hot = hot.askers.len() >= HOT_ASKERS;
-        let is_quiet = f64::from(askers_load) <= self.others_load;
-        let deputy = known.flatten().or_else(|| is_hot.then(|| hot.next_deputy(asker, is_quiet))?);
-        hot.askers.insert(asker, deputy);
-        deputy
     }
+}
 
-    pub fn assign(&mut self, page: PageId, deputy: Incarnation) {
-        if self.assigned.len() >= MAX_PAGES {
-            self.assigned.clear();
-        }
-        self.assigned.insert(page, deputy);
-    }
-
-    pub fn assigned(&self, page: PageId) -> Option<Incarnation> {
-        self.assigned.get(&page).copied()
-    }
+/// The hosts take turns page by page, so that a hot stretch of an image falls evenly on all.
+pub fn deputy(page: PageId, asker: Incarnation, hosts: &[Incarnation]) -> Option<Incarnation> {
+    let place = hosts.iter().position(|host| *host == asker)?;
+    let deputies = hosts.len().div_ceil(trial!("GROUP", ASKERS_PER_DEPUTY as f64) as usize) as u64;
+    let turn = (mix(page.image.0) >> 8).wrapping_add(page.number.wrapping_mul(deputies)) + place as u64 % deputies;
+    Some(hosts[(turn % hosts.len() as u64) as usize])
 }

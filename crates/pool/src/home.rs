@@ -25,8 +25,8 @@ impl Pool {
             return self.send(from, Message::Refuse { page, mask });
         }
         let user = self.user_of(from);
-        let instead = self.shed_load(from, page, ask);
-        let waiter = Waiter { instead, is_ahead: ask.is_ahead, ..self.gather(page, mask, client, user) };
+        self.weigh_ask(ask);
+        let waiter = Waiter { is_ahead: ask.is_ahead, ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
         self.serve(image, page, waiter);
         if ask.route == Route::ToDeputy {
@@ -40,20 +40,6 @@ impl Pool {
     pub(crate) fn can_serve(&self, image: &Image, page: PageId, mask: Mask) -> bool {
         let is_same_image = self.open_pages.get(&page).is_none_or(|open| open.image == *image);
         is_same_image && mask != 0 && mask & !page.extent(image) == 0 && self.waiting_hosts < MAX_WAITING_HOSTS
-    }
-
-    /// Whom the asker should ask next time, if this host is too busy.
-    fn shed_load(&mut self, from: Incarnation, page: PageId, ask: &Ask) -> Option<Incarnation> {
-        self.deputies.keep_time(self.now);
-        self.deputies.count_ask(ask.load);
-        match ask.route {
-            Route::ToHome => self.deputies.choose(page, from, ask.load),
-            Route::ToDeputy => {
-                self.deputies.assign(page, self.config.me);
-                self.deputies.choose(page, from, ask.load).filter(|_| blockpool_block::trial!("REDIRECT", 1.0) == 1.0)
-            }
-            Route::Relayed => None,
-        }
     }
 
     /// Notes what a host reads now and has read before, and reads what will be wanted next. This comes after the

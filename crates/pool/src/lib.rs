@@ -139,6 +139,7 @@ impl Pool {
             Message::Ask(ask) => self.handle_ask(from, &ask),
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
+            Message::Hot(image) => self.deputies.note_hot(now, image),
             Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
             Message::Extras(extras) => self.handle_extras(from, &extras),
             Message::AskOrder(ask) => {

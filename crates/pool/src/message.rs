@@ -3,7 +3,7 @@
 use crate::extras::{AskExtras, Extras};
 use crate::hearsay::{AskOrder, Hearsay};
 use crate::page::{Mask, PageId};
-use blockpool_block::{Block, Fingerprint, Image, Incarnation};
+use blockpool_block::{Block, Fingerprint, Image, ImageId, Incarnation};
 use serde::{Deserialize, Serialize};
 
 /// No message carries more blocks, or asks for more.
@@ -18,6 +18,8 @@ pub enum Message {
         page: PageId,
         mask: Mask,
     },
+    /// From a busy home: ask for this image through deputies.
+    Hot(ImageId),
     AskExtras(AskExtras),
     Extras(Extras),
     AskOrder(AskOrder),
@@ -91,7 +93,7 @@ pub struct Ask {
     /// What the sender's own readers have read of the page.
     pub used: Mask,
     pub route: Route,
-    /// How many asks the sender has itself served lately.
+    /// How busy the sender has lately been as a home.
     pub load: u32,
     /// A prefetch.
     pub is_ahead: bool,
@@ -114,8 +116,6 @@ pub struct Answer {
     pub blocks: Vec<Block>,
     /// Those for which the asker had to wait for the array.
     pub from_array: Mask,
-    /// The sender is busy, and this host should be asked for the page next time.
-    pub instead: Option<Incarnation>,
     /// As in the ask.
     pub is_ahead: bool,
 }

@@ -45,7 +45,6 @@ pub struct Waiter {
     pub missing: Mask,
     pub from_array: Mask,
     /// For the answer to another host.
-    pub instead: Option<Incarnation>,
     pub is_ahead: bool,
     /// One for each of the mask. Held here, since the store may evict them at any moment.
     pub blocks: Vec<Option<Block>>,
@@ -66,7 +65,7 @@ impl Pool {
         };
         let mut blocks = Vec::with_capacity(mask.count_ones() as usize);
         blocks.extend(indices(mask).map(find));
-        Waiter { client, user, mask, missing, from_array: 0, instead: None, is_ahead: false, blocks }
+        Waiter { client, user, mask, missing, from_array: 0, is_ahead: false, blocks }
     }
 
     /// A host that comes back for a block within moments is still making the same use of it.
@@ -143,10 +142,10 @@ impl Pool {
     }
 
     fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
-        let Waiter { mask, from_array, instead, is_ahead, blocks, .. } = waiter;
+        let Waiter { mask, from_array, is_ahead, blocks, .. } = waiter;
         match blocks.into_iter().collect() {
             Some(blocks) => {
-                self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, instead, is_ahead }))
+                self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, is_ahead }))
             }
             None => self.send(to, Message::Refuse { page, mask }),
         }
