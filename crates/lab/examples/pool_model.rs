@@ -107,7 +107,10 @@ impl Storm {
             let power_on = Duration::from_secs_f64(options.spread_seconds * number as f64 / options.desktops as f64);
             storm.desktops.push(Desktop {
                 host: random.below(options.hosts as u64) as usize,
-                image: content::Image::new(seed, if options.hot_blocks.is_some() { 0 } else { popular_image(&mut random) }),
+                image: content::Image::new(
+                    seed,
+                    if options.hot_blocks.is_some() { 0 } else { popular_image(&mut random) },
+                ),
                 playhead: Playhead::start(script.clone(), power_on),
                 in_flight: 0,
                 waiting_since: power_on,

@@ -96,21 +96,30 @@ impl Pool {
     /// Sends for those blocks of an open page that aren't on their way already.
     pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
         let (me, home) = (self.config.me, self.peers.homes.owner(page.key()));
-        let is_hot = home != me && self.deputies.is_hot(self.now, page.image);
-        let deputy = is_hot.then(|| deputy(page, me, self.peers.homes.hosts())).flatten();
-        match deputy.filter(|deputy| *deputy != home && self.peers.answers(*deputy)) {
-            Some(deputy) if deputy == me => self.obtain_as_deputy(page, mask),
-            Some(deputy) => self.ask(page, mask, deputy, Route::ToDeputy),
-            None => self.ask(page, mask, home, Route::ToHome),
+        if home == me || !self.deputies.is_hot(self.now, page.image) {
+            return self.ask(page, mask, home, Route::ToHome);
+        }
+        for (window, mask) in page::by_window(mask) {
+            let deputy = deputy(page, window, me, self.peers.homes.hosts());
+            match deputy.filter(|deputy| *deputy != me && *deputy != home && self.peers.answers(*deputy)) {
+                Some(deputy) => self.ask(page, self.widen(page, mask), deputy, Route::ToDeputy),
+                None => self.obtain_as_deputy(page, mask),
+            }
         }
     }
 
-    /// By whole windows, and the whole page once a second is wanted, or deputies alone would keep the home busy.
+    /// A second ask within one window is for all that this host hasn't seen of it.
+    fn widen(&self, page: PageId, mask: Mask) -> Mask {
+        let Some(open) = self.open_pages.get(&page) else { return mask };
+        let seen = open.asks.iter().fold(self.maps.peek(page).map_or(0, |map| map.known), |all, ask| all | ask.mask);
+        let window = page::windows(mask) & page.extent(&open.image);
+        if seen & window == 0 || blockpool_block::trial!("WIDEN", 1.0) == 0.0 { mask } else { mask | window & !seen }
+    }
+
+    /// By whole windows, or deputies alone would keep the home busy.
     pub(crate) fn obtain_as_deputy(&mut self, page: PageId, mask: Mask) {
-        let Some(open) = self.open_pages.get(&page).filter(|_| mask != 0) else { return };
-        let had = open.asks.iter().fold(self.maps.peek(page).map_or(0, |map| map.known), |all, ask| all | ask.mask);
-        let wanted = if had != 0 && mask & !had != 0 { Mask::MAX } else { page::windows(mask) };
-        let lacking = self.lacking(page, wanted & page.extent(&open.image), self.user_of(self.config.me));
+        let Some(open) = self.open_pages.get(&page) else { return };
+        let lacking = self.lacking(page, page::windows(mask) & page.extent(&open.image), self.user_of(self.config.me));
         self.relay(page, lacking | mask);
     }
 

@@ -6,7 +6,7 @@
 
 use crate::page::PageId;
 use crate::{Ask, Message, Pool, Route};
-use blockpool_block::{ImageId, Incarnation, Map, Time, mix, trial};
+use blockpool_block::{ImageId, Incarnation, Map, Time, trial};
 use std::time::Duration;
 
 /// Loads are halved this often.
@@ -17,7 +17,7 @@ const HOT_FOR: Duration = Duration::from_secs(4);
 const BUSY: f64 = 3.0;
 /// Below this load, differences between hosts are chance.
 const LEAST_BUSY_LOAD: u32 = 32;
-const ASKERS_PER_DEPUTY: usize = 8;
+const ASKERS_PER_DEPUTY: usize = 16;
 
 #[derive(Default)]
 pub struct Deputies {
@@ -44,7 +44,11 @@ impl Deputies {
 
     /// Counts an ask to this home, and says whether it is busy.
     fn count_ask(&mut self, ask: &Ask) -> bool {
-        self.load = self.load.saturating_add(if ask.route == Route::Relayed { trial!("GROUP", ASKERS_PER_DEPUTY as f64) as u32 } else { 1 });
+        self.load = self.load.saturating_add(if ask.route == Route::Relayed {
+            trial!("GROUP", ASKERS_PER_DEPUTY as f64) as u32
+        } else {
+            1
+        });
         self.others_load += (f64::from(ask.load) - self.others_load) / 16.0;
         self.load >= LEAST_BUSY_LOAD && f64::from(self.load) > self.others_load * trial!("BUSY", BUSY)
     }
@@ -71,10 +75,10 @@ impl Pool {
     }
 }
 
-/// The hosts take turns page by page, so that a hot stretch of an image falls evenly on all.
-pub fn deputy(page: PageId, asker: Incarnation, hosts: &[Incarnation]) -> Option<Incarnation> {
-    let place = hosts.iter().position(|host| *host == asker)?;
-    let deputies = hosts.len().div_ceil(trial!("GROUP", ASKERS_PER_DEPUTY as f64) as usize) as u64;
-    let turn = (mix(page.image.0) >> 8).wrapping_add(page.number.wrapping_mul(deputies)) + place as u64 % deputies;
-    Some(hosts[(turn % hosts.len() as u64) as usize])
+/// Hosts form groups, whose members take turns window by window. So one hot page falls evenly on all hosts.
+pub fn deputy(page: PageId, window: usize, asker: Incarnation, hosts: &[Incarnation]) -> Option<Incarnation> {
+    let groups = hosts.len().div_ceil(trial!("GROUP", ASKERS_PER_DEPUTY as f64) as usize);
+    let group = hosts.iter().position(|host| *host == asker)? % groups;
+    let members = (hosts.len() - group).div_ceil(groups);
+    Some(hosts[group + groups * ((page.key() as u16 as usize + window) % members)])
 }

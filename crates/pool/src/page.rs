@@ -59,8 +59,16 @@ pub fn span(range: Range<u32>) -> Mask {
 
 /// Rounds out to whole windows. On the traces, aligned windows take fewer ops than ones that start at the miss.
 pub fn windows(mask: Mask) -> Mask {
-    let all = (0..PAGE_BLOCKS).step_by(WINDOW_BLOCKS as usize).map(|start| span(start..start + WINDOW_BLOCKS));
-    all.filter(|window| window & mask != 0).fold(0, |rounded, window| rounded | window)
+    all_windows().filter(|window| window & mask != 0).fold(0, |rounded, window| rounded | window)
+}
+
+/// Cuts a mask at the windows' borders, and numbers the parts by their windows.
+pub fn by_window(mask: Mask) -> impl Iterator<Item = (usize, Mask)> {
+    all_windows().map(move |window| window & mask).enumerate().filter(|(_, part)| *part != 0)
+}
+
+fn all_windows() -> impl Iterator<Item = Mask> {
+    (0..PAGE_BLOCKS).step_by(WINDOW_BLOCKS as usize).map(|start| span(start..start + WINDOW_BLOCKS))
 }
 
 pub fn bit(index: u32) -> Mask {

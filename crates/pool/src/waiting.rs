@@ -144,9 +144,7 @@ impl Pool {
     fn answer(&mut self, to: Incarnation, page: PageId, waiter: Waiter) {
         let Waiter { mask, from_array, is_ahead, blocks, .. } = waiter;
         match blocks.into_iter().collect() {
-            Some(blocks) => {
-                self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, is_ahead }))
-            }
+            Some(blocks) => self.send(to, Message::Answer(Answer { page, mask, blocks, from_array, is_ahead })),
             None => self.send(to, Message::Refuse { page, mask }),
         }
     }
