@@ -1,7 +1,6 @@
 //! The one TOML file that the daemon and the operator's commands read.
 
 use blockpool_array::ArrayConfig;
-use blockpool_cluster::etcd::{Etcd, EtcdError};
 use blockpool_cluster::tls::{Credentials, TlsError};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -10,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 pub const DEFAULT_PATH: &str = "/etc/blockpool/blockpool.toml";
 
-/// Less leaves no room for a guest's largest request beside the daemon's own buffers.
+/// The least that torture runs with. The clients' buffers take 2 MiB of it.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,10 +90,6 @@ impl Config {
 
     pub fn credentials(&self) -> Result<Credentials, TlsError> {
         Credentials::load(&self.tls.dir)
-    }
-
-    pub async fn connect_etcd(&self, credentials: &Credentials) -> Result<Etcd, EtcdError> {
-        Etcd::connect(&self.etcd.endpoints, credentials).await
     }
 
     pub fn to_toml(&self) -> String {

@@ -3,4 +3,4 @@
 pub mod cli;
 pub mod commands;
 pub mod config;
-pub mod daemon;
+mod daemon;

@@ -6,9 +6,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The most that one read or write may carry.
-pub const MAX_REQUEST_BYTES: u32 = 32 << 20;
-
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

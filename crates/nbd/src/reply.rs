@@ -18,12 +18,8 @@ pub struct Errno(pub u32);
 impl Errno {
     pub const PERMISSION: Errno = Errno(1);
     pub const IO: Errno = Errno(5);
-    pub const NO_MEMORY: Errno = Errno(12);
     pub const INVALID: Errno = Errno(22);
     pub const NO_SPACE: Errno = Errno(28);
-    pub const OVERFLOW: Errno = Errno(75);
-    pub const NOT_SUPPORTED: Errno = Errno(95);
-    pub const SHUTDOWN: Errno = Errno(108);
 }
 
 impl fmt::Display for Errno {

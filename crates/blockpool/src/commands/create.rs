@@ -80,10 +80,6 @@ impl Operator {
         Ok(shared_bytes)
     }
 
-    pub async fn clone_disk(&self, name: &str, image: &str) -> Result<()> {
-        self.clone_disks(&[(name, image)]).await
-    }
-
     /// Each pair is a new disk's name and an image's.
     pub async fn clone_disks(&self, clones: &[(impl AsRef<str>, impl AsRef<str>)]) -> Result<()> {
         let clones: Vec<(&str, &str)> = clones.iter().map(|(name, image)| (name.as_ref(), image.as_ref())).collect();

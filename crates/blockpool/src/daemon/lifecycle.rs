@@ -36,7 +36,7 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     let listeners = Listeners::bind(host)?;
     process::prepare();
 
-    let etcd = until_etcd_answers(async || config.connect_etcd(&credentials).await).await?;
+    let etcd = until_etcd_answers(async || Etcd::connect(&config.etcd.endpoints, &credentials).await).await?;
     let register = async || etcd.register(&host.name, host.domain(), host.advertised(), config.replicas).await;
     let me = until_etcd_answers(register).await?;
     let membership = join(&etcd, me, host).await?;

@@ -1,8 +1,8 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
-//! Two threads do nearly all the work. The [`driver`] owns the host and every established socket. The background thread runs what
-//! is slow or rare: handshakes ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. It
-//! reports through the [`mailbox`].
+//! Two threads do nearly all the work. The [`driver`] owns the host and every established socket. The background
+//! thread runs what is slow or rare: handshakes ([`reception`]), the array, etcd and dialling ([`errands`]), and the
+//! metrics page. It reports through the [`mailbox`].
 
 mod addresses;
 mod catalog;
@@ -50,7 +50,5 @@ fn start_logging() -> anyhow::Result<()> {
     };
     let lines =
         tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
-    // The program may have set up its own already.
-    let _ = tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init();
-    Ok(())
+    Ok(tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init()?)
 }

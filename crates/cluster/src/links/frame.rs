@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-pub const LENGTH_BYTES: usize = 4;
+const LENGTH_BYTES: usize = 4;
 
 /// Appends one frame, whose body `fill` appends.
 pub fn append(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {

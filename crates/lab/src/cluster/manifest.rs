@@ -4,13 +4,13 @@ use super::layout::Layout;
 use super::process::Process;
 use super::{Node, replace_file};
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Manifest {
+#[derive(Serialize)]
+struct Manifest {
     pub hosts: Vec<HostInfo>,
     /// Absent with the file back end.
     pub array: Option<ArrayInfo>,
@@ -20,7 +20,7 @@ pub struct Manifest {
     pub namespace: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct HostInfo {
     pub name: String,
     pub pid: u32,
@@ -32,7 +32,7 @@ pub struct HostInfo {
     pub address: SocketAddr,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ArrayInfo {
     pub pid: u32,
     /// A URI in which `{disk}` stands for the volume's name.
@@ -41,7 +41,7 @@ pub struct ArrayInfo {
     pub metrics: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct EtcdInfo {
     pub pid: u32,
     pub endpoint: String,

@@ -16,7 +16,7 @@ mod ports;
 mod process;
 mod spec;
 
-pub use manifest::{ArrayInfo, EtcdInfo, HostInfo, Manifest};
+pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
 pub use network::check_namespaces;
 pub use operator::DiskStatus;
