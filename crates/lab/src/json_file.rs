@@ -15,3 +15,10 @@ pub fn write(path: &Path, value: &impl Serialize) -> Result<()> {
     std::fs::write(path, serde_json::to_string(value)? + "\n")
         .with_context(|| format!("can't write {}", path.display()))
 }
+
+/// Writes it for people too, and so that a reader sees the old file or the new, never a part.
+pub fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("new");
+    let written = std::fs::write(&draft, serde_json::to_string_pretty(value)? + "\n");
+    written.and_then(|()| std::fs::rename(&draft, path)).with_context(|| format!("can't write {}", path.display()))
+}

@@ -10,3 +10,10 @@ pub mod results;
 pub mod scenario;
 pub mod torture;
 pub mod yardsticks;
+
+/// The array and the load generators hold a connection for each of thousands of desktops.
+fn allow_many_open_files() -> std::io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

@@ -2,8 +2,7 @@
 
 use std::process::ExitCode;
 
-use blockpool_lab::cluster;
-use blockpool_lab::{desktops, scenario};
+use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, torture, yardsticks};
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -23,20 +22,20 @@ enum Command {
     /// End every process of a lab
     Down(cluster::cli::Down),
     /// Faults under load, then a check of the record against each promise
-    Torture(blockpool_lab::torture::cli::Torture),
+    Torture(torture::cli::Torture),
     /// Serve the stand-in array
-    Array(blockpool_lab::array::Options),
+    Array(array::Options),
     /// Time single requests with fio, in turn with `nbdkit memory`
-    Yardsticks(blockpool_lab::yardsticks::Yardsticks),
+    Yardsticks(yardsticks::Yardsticks),
     /// Run a scenario on a new cluster, and print its figures
     Run(Box<scenario::cli::Run>),
     /// Show a small boot storm on the bare array and through blockpool
     Demo(scenario::demo::Demo),
     /// Run a scenario on separate machines
     #[command(subcommand)]
-    Fleet(blockpool_lab::fleet::Fleet),
+    Fleet(fleet::Fleet),
     /// Run the scenarios, and write their figures and charts into docs/results.md
-    Results(blockpool_lab::results::Results),
+    Results(results::Results),
     /// One load generator, as `run` starts it
     #[command(hide = true)]
     Desktops(desktops::cli::Desktops),

@@ -74,9 +74,7 @@ struct Array {
 impl Options {
     /// Serves until the process is ended.
     pub fn run(self) -> anyhow::Result<()> {
-        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        crate::allow_many_open_files()?;
         let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
         runtime.block_on(async {

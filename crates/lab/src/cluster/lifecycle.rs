@@ -3,7 +3,8 @@
 use super::layout::Layout;
 use super::ports::Ports;
 use super::process::Process;
-use super::{Lab, LabSpec, Node, replace_file, scrape};
+use super::{Lab, LabSpec, Node, scrape};
+use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, DirBuilder};
 use std::io::Write;
@@ -37,7 +38,7 @@ impl Lab {
         let layout =
             Layout { dir: dir.canonicalize()?, name, spec: spec.clone(), programs, ports: ports.range.clone() };
         FOLDERS.iter().try_for_each(|folder| DirBuilder::new().mode(0o700).create(dir.join(folder)))?;
-        replace_file(&Layout::file(dir), &layout)?;
+        json_file::replace(&Layout::file(dir), &layout)?;
 
         // From here on, an error drops the lab, which ends whatever has started.
         let lab = Lab { guardian: Some(Guardian::start(&layout)?), layout };
@@ -87,7 +88,7 @@ impl Lab {
         let advice = if matches!(node, Node::Etcd(_)) { "install etcd-server" } else { "run `make build`" };
         let process = Process::spawn(&mut command, &self.layout.log(node));
         let process = process.with_context(|| format!("can't start {node} ({advice})"))?;
-        replace_file(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
+        json_file::replace(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
     }
 
     /// Waits until the node serves and, if it is a host, counts at least `members` hosts.

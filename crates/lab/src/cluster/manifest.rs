@@ -1,8 +1,9 @@
 //! `DIR/lab.json`: what scripts need to reach a lab's processes.
 
+use super::Node;
 use super::layout::Layout;
 use super::process::Process;
-use super::{Node, replace_file};
+use crate::json_file;
 use anyhow::Result;
 use serde::Serialize;
 use std::fs::File;
@@ -85,7 +86,7 @@ impl Layout {
             etcd: self.etcd_members().map(|member| self.etcd_info(member)).collect(),
             namespace: self.network().map(|network| network.name(None)),
         };
-        let written = replace_file(&self.dir.join("lab.json"), &manifest);
+        let written = json_file::replace(&self.dir.join("lab.json"), &manifest);
         lock.unlock()?;
         written
     }

@@ -23,7 +23,7 @@ pub use operator::DiskStatus;
 pub use placement::Placement;
 pub use spec::{ArraySpec, Backend, LabSpec};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use layout::Layout;
 use lifecycle::Guardian;
 use serde::{Deserialize, Serialize};
@@ -126,11 +126,4 @@ impl fmt::Display for Node {
             Node::Array => write!(formatter, "array"),
         }
     }
-}
-
-/// Writes JSON so that a reader sees the old file or the new, never a part.
-fn replace_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    let draft = path.with_extension("new");
-    let written = std::fs::write(&draft, serde_json::to_string_pretty(value)? + "\n");
-    written.and_then(|()| std::fs::rename(&draft, path)).with_context(|| format!("can't write {}", path.display()))
 }

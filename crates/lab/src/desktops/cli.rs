@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::desktop::Desktop;
 use super::generator::Generator;
@@ -42,8 +41,7 @@ pub struct Desktops {
 
 impl Desktops {
     pub fn run(self) -> anyhow::Result<()> {
-        let most = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        crate::allow_many_open_files()?;
         let plan: Plan = json_file::read(&self.plan)?;
         std::fs::create_dir_all(&self.ledgers)?;
         let desktops = self.prepare(&plan)?;

@@ -5,24 +5,13 @@ use super::guest::{Guest, Habits};
 use super::report::Report;
 use super::rig::Rig;
 use crate::cluster::{ArraySpec, LabSpec, Node};
-use crate::scenario::{Rival, Setup};
+use crate::scenario::Setup;
 use anyhow::Result;
 use blockpool_block::mix;
 use serde_json::json;
 
 pub(super) fn lab_spec(setup: &Setup, replicas: usize) -> LabSpec {
-    let scale = &setup.scale;
-    let array = scale.array_spec("--volatile-cache");
-    LabSpec {
-        hosts: scale.hosts,
-        memory_bytes: scale.memory_bytes,
-        replicas,
-        array,
-        sharing: setup.against != Rival::PerHost,
-        settings: setup.settings.clone(),
-        programs: setup.programs.clone(),
-        ..LabSpec::default()
-    }
+    LabSpec { replicas, array: setup.scale.array_spec("--volatile-cache"), ..setup.lab_spec() }
 }
 
 /// Makes a disk for each desktop, and starts them all, evenly over the hosts.

@@ -12,8 +12,6 @@ use tokio::task::JoinHandle;
 /// A paused host accepts connections, and never greets them.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 
-const FLAG_FUA: u16 = 1;
-
 #[derive(Clone)]
 pub struct Line {
     client: Client,
@@ -87,7 +85,7 @@ impl Line {
             Action::Write(stamp) => self.client.write(offset, &stamp.generate(sectors)),
             Action::WriteWithFua(stamp) => {
                 let write = blockpool_nbd::Request::new(Command::Write, offset, length);
-                let write = blockpool_nbd::Request { flags: FLAG_FUA, ..write };
+                let write = blockpool_nbd::Request { flags: blockpool_nbd::Request::FUA, ..write };
                 self.client.submit(write, |out| out.extend(stamp.generate(sectors)))
             }
             Action::Trim => self.client.trim(offset, length),
