@@ -1,6 +1,6 @@
 //! Draining: has each disk's owner flush all that it has acknowledged, wherever the disk moves meanwhile.
 
-use super::fleet::Members;
+use super::contacts::Members;
 use super::list::Wait;
 use super::{Operator, first_failure};
 use anyhow::{Result, anyhow, bail};
@@ -79,7 +79,7 @@ impl Operator {
         let (mut hint, mut pause) = (None, FIRST_RETRY);
         let name = disk.record.volume.clone();
         loop {
-            let members = self.fleet.members().await?;
+            let members = self.contacts.members().await?;
             if disk.record.is_clean() && disk.record.owner.is_none_or(|owner| !members.contains_key(&owner)) {
                 return Ok(());
             }
@@ -88,7 +88,7 @@ impl Operator {
             let unanswered = unreachable.note(matches!(setback, Setback::Unreachable(_)));
             hint = match setback {
                 Setback::Waiting(wait) if waited >= WAITING_FOR_GOOD => {
-                    bail!("disk {name} is {}", wait.explain(&name, &self.fleet.survey().await?))
+                    bail!("disk {name} is {}", wait.explain(&name, &self.contacts.survey().await?))
                 }
                 Setback::Unreachable(why) if unanswered >= UNREACHABLE_FOR_GOOD => {
                     bail!("can't drain disk {name}: {why}; see `blockpool status`")
@@ -117,7 +117,7 @@ impl Operator {
             return Ok(Err(Setback::Unreachable("no host is running".into())));
         };
         let ask = async {
-            let client = self.fleet.client(host.address).await?;
+            let client = self.contacts.client(host.address).await?;
             client.drain(disk.clone()).await.map_err(|error| error.to_string())
         };
         Ok(tokio::select! {
@@ -126,7 +126,7 @@ impl Operator {
                 Ok(Ok(()) | Err(DrainError::Deleted)) => Ok(()),
                 Ok(Err(DrainError::OwnedBy(owner))) => Err(Setback::Moved(Some(owner))),
                 Err(why) => {
-                    self.fleet.hang_up(host.address).await;
+                    self.contacts.hang_up(host.address).await;
                     Err(silent(host, &why))
                 }
             },
@@ -137,10 +137,10 @@ impl Operator {
     async fn watch_drain(&self, host: &LiveHost, record: &Record) -> Result<Setback> {
         loop {
             sleep(POLL).await;
-            if !self.fleet.members().await?.contains_key(&host.member.id) {
+            if !self.contacts.members().await?.contains_key(&host.member.id) {
                 return Ok(Setback::Moved(None));
             }
-            let status = match self.fleet.status(host.address).await {
+            let status = match self.contacts.status(host.address).await {
                 Ok(status) => status,
                 Err(why) => return Ok(silent(host, &why)),
             };
@@ -153,7 +153,7 @@ impl Operator {
     async fn show_dirty_bytes(&self, bar: &ProgressBar, disks: &HashSet<DiskId>) -> Result<()> {
         while !bar.is_hidden() {
             sleep(POLL).await;
-            let Ok(survey) = self.fleet.survey().await else { continue };
+            let Ok(survey) = self.contacts.survey().await else { continue };
             let ours = survey.disks().into_values().filter(|disk| disks.contains(&disk.id));
             bar.set_message(format!(", {} dirty", ByteSize(ours.map(|disk| disk.dirty_bytes).sum())));
         }

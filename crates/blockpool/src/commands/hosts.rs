@@ -25,7 +25,7 @@ impl Operator {
     pub async fn evacuate(&self, name: &str, disconnect_clients: bool) -> Result<()> {
         let entry = self.host(name).await?;
         let silent = |why| anyhow!("{name} doesn't answer at {} ({why}); see `blockpool status`", entry.address);
-        let status = self.fleet.status_now(entry.address).await.map_err(silent)?;
+        let status = self.contacts.status_now(entry.address).await.map_err(silent)?;
         ensure!(status.name == name, "{} answers at the address of {name}", status.name);
         let used: Vec<&String> = status.clients.iter().filter(|(_, count)| **count > 0).map(|(name, _)| name).collect();
         ensure!(
@@ -36,13 +36,13 @@ impl Operator {
         let held = |log: &blockpool_log::Stats| log.dirty_bytes + log.mirrored_bytes;
         let at_first = held(&status.host.log);
         let bar = self.byte_bar("evacuating", at_first);
-        let client = self.fleet.client(entry.address).await.map_err(silent)?;
+        let client = self.contacts.client(entry.address).await.map_err(silent)?;
         let mut left = std::pin::pin!(client.leave());
         loop {
             if let Ok(left) = tokio::time::timeout(Duration::from_millis(500), &mut left).await {
                 return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
             }
-            if let Ok(status) = self.fleet.status(entry.address).await {
+            if let Ok(status) = self.contacts.status(entry.address).await {
                 bar.set_position(at_first.saturating_sub(held(&status.host.log)));
             }
         }
@@ -63,8 +63,8 @@ impl Operator {
 
     /// Its incarnations that are members, or answer although they are not.
     async fn running(&self, entry: &HostEntry) -> Result<Vec<Incarnation>> {
-        let mut running: Vec<Incarnation> = self.fleet.members_now().await?.keys().copied().collect();
-        running.extend(self.fleet.status_now(entry.address).await.map(|status| status.id));
+        let mut running: Vec<Incarnation> = self.contacts.members_now().await?.keys().copied().collect();
+        running.extend(self.contacts.status_now(entry.address).await.map(|status| status.id));
         running.retain(|id| id.host == entry.id.host);
         Ok(running)
     }

@@ -1,6 +1,6 @@
 //! The lists of disks and images, and how a disk's state is told from its record and its owner.
 
-use super::fleet::Survey;
+use super::contacts::Survey;
 use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::Incarnation;
@@ -128,12 +128,13 @@ impl Operator {
     pub async fn list_disks(&self) -> Result<Vec<DiskRow>> {
         // Records first: a host that they name has then had time to be in the survey.
         let records = self.etcd.records().await?;
-        Ok(disk_rows(&records, &self.fleet.survey().await?))
+        Ok(disk_rows(&records, &self.contacts.survey().await?))
     }
 
     /// In alphabetical order.
     pub async fn list_images(&self) -> Result<Vec<ImageRow>> {
-        let (names, slots, survey) = (self.etcd.names().await?, self.etcd.slots().await?, self.fleet.survey().await?);
+        let (names, slots, survey) =
+            (self.etcd.names().await?, self.etcd.slots().await?, self.contacts.survey().await?);
         let clients = survey.clients();
         let rows = names.into_iter().filter_map(|name| {
             let Named::Image(image) = name.named else { return None };

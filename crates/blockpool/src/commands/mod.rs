@@ -1,8 +1,8 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
+mod contacts;
 mod create;
 mod drain;
-mod fleet;
 mod hosts;
 mod list;
 mod remove;
@@ -19,13 +19,13 @@ use anyhow::{Result, anyhow, bail};
 use blockpool_array::Array;
 use blockpool_block::Image;
 use blockpool_cluster::etcd::{Etcd, Named, StoredRecord};
-use fleet::Fleet;
+use contacts::Contacts;
 use indicatif::{ProgressBar, ProgressStyle};
 
 pub struct Operator {
     etcd: Etcd,
     array: Array,
-    fleet: Fleet,
+    contacts: Contacts,
     /// N as configured here, for as long as no host has set it in etcd.
     replicas: usize,
     shows_progress: bool,
@@ -35,8 +35,14 @@ impl Operator {
     pub async fn connect(config: &Config) -> Result<Operator> {
         let credentials = config.credentials()?;
         let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &credentials).await?;
-        let fleet = Fleet::new(etcd.clone(), credentials);
-        Ok(Operator { etcd, array: Array::new(&config.array), fleet, replicas: config.replicas, shows_progress: false })
+        let contacts = Contacts::new(etcd.clone(), credentials);
+        Ok(Operator {
+            etcd,
+            array: Array::new(&config.array),
+            contacts,
+            replicas: config.replicas,
+            shows_progress: false,
+        })
     }
 
     /// Long commands draw a bar on standard error, if that is a terminal.

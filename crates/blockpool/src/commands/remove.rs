@@ -104,10 +104,10 @@ impl Operator {
     async fn ensure_no_clients(&self, kind: Kind, name: &str) -> Result<()> {
         let start = Instant::now();
         loop {
-            let (hosts, members) = (self.etcd.hosts().await?, self.fleet.members_now().await?);
+            let (hosts, members) = (self.etcd.hosts().await?, self.contacts.members_now().await?);
             let matters = |host: &&HostEntry| members.contains_key(&host.id) || (kind == Kind::Image && !host.retired);
             let hosts = hosts.iter().map(|host| &host.entry).filter(matters);
-            let ask = async |host: &HostEntry| (host.name.clone(), self.fleet.withdraw(host.address, name).await);
+            let ask = async |host: &HostEntry| (host.name.clone(), self.contacts.withdraw(host.address, name).await);
             let answers = join_all(hosts.map(ask)).await;
             let users = answers.iter().filter(|(_, clients)| clients.as_ref().is_ok_and(|clients| *clients > 0));
             let users: Vec<&String> = users.map(|(host, _)| host).collect();

@@ -1,6 +1,6 @@
 //! The operator's word of R8: serve a waiting disk from what is left.
 
-use super::fleet::Survey;
+use super::contacts::Survey;
 use super::list::{DiskState, Wait};
 use super::{Operator, first_failure, some_of};
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +19,7 @@ impl Operator {
         if disks.iter().any(|disk| disk.from_backup) {
             self.ensure_no_host_outlived_etcd().await?;
         }
-        let survey = self.fleet.survey().await?;
+        let survey = self.contacts.survey().await?;
         let bar = self.disk_bar("reopening", disks.len());
         let reopen = async |disk: StoredRecord| {
             let reopened = self.accept_data_loss(disk, &survey).await?;
@@ -64,7 +64,7 @@ impl Operator {
             if !disk.from_backup && disk.revised.record.writer.is_none() && disk.revised.record.epoch >= record.epoch {
                 return Ok(disk.revised);
             }
-            fresh_survey = Some(self.fleet.survey().await?);
+            fresh_survey = Some(self.contacts.survey().await?);
         }
     }
 
@@ -81,7 +81,7 @@ impl Operator {
     /// A host that is only cut off from etcd, or from the others, still has the log.
     async fn ensure_gone(&self, lost: &[Incarnation], survey: &Survey) -> Result<()> {
         for (host, entry) in lost.iter().filter_map(|host| Some((host, survey.hosts.get(&host.host)?))) {
-            if self.fleet.status(entry.address).await.is_ok_and(|status| status.id == *host) {
+            if self.contacts.status(entry.address).await.is_ok_and(|status| status.id == *host) {
                 bail!(
                     "{} still runs; reconnect it to etcd and the other hosts, or kill it to give its log up",
                     entry.name
@@ -95,7 +95,7 @@ impl Operator {
     pub(super) async fn ensure_no_host_outlived_etcd(&self) -> Result<()> {
         let hosts = self.etcd.hosts().await?;
         let old: Vec<_> = hosts.iter().filter(|host| host.from_backup).map(|host| &host.entry).collect();
-        let answers = join_all(old.iter().map(|entry| self.fleet.status_now(entry.address))).await;
+        let answers = join_all(old.iter().map(|entry| self.contacts.status_now(entry.address))).await;
         let running = old
             .iter()
             .zip(answers)

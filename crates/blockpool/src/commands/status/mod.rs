@@ -5,7 +5,7 @@ mod problems;
 pub use problems::{Problem, Severity};
 
 use super::Operator;
-use super::fleet::Survey;
+use super::contacts::Survey;
 use super::list::{DiskRow, DiskState, disk_rows};
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
@@ -111,7 +111,7 @@ impl Operator {
     pub async fn status(&self) -> Result<Status> {
         let (replicas, names, records) =
             (self.agreed_replicas().await?, self.etcd.names().await?, self.etcd.records().await?);
-        let survey = self.fleet.survey().await?;
+        let survey = self.contacts.survey().await?;
         let disks = disk_rows(&records, &survey);
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();

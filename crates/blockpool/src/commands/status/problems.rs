@@ -1,7 +1,7 @@
 //! What is wrong, and what to do about it. Disks with the same trouble are one problem.
 
 use super::{HostRow, HostState};
-use crate::commands::fleet::Survey;
+use crate::commands::contacts::Survey;
 use crate::commands::list::{DiskRow, DiskState, throttle_words};
 use crate::commands::some_of;
 use blockpool_cluster::etcd::{Name, Named};

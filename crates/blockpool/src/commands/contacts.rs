@@ -21,11 +21,11 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Otherwise why the host could not be asked.
 pub type Answer<T> = Result<T, String>;
 
-pub struct Fleet {
+pub struct Contacts {
     etcd: Etcd,
     credentials: Credentials,
     members: Recent<Arc<Members>>,
-    contacts: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
+    by_address: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
 }
 
 pub type Members = BTreeMap<Incarnation, LiveHost>;
@@ -44,9 +44,9 @@ pub struct Survey {
     pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
 }
 
-impl Fleet {
-    pub fn new(etcd: Etcd, credentials: Credentials) -> Fleet {
-        Fleet { etcd, credentials, members: Recent::default(), contacts: Mutex::default() }
+impl Contacts {
+    pub fn new(etcd: Etcd, credentials: Credentials) -> Contacts {
+        Contacts { etcd, credentials, members: Recent::default(), by_address: Mutex::default() }
     }
 
     pub async fn members(&self) -> Result<Arc<Members>> {
@@ -117,7 +117,7 @@ impl Fleet {
     }
 
     async fn contact(&self, address: SocketAddr) -> Arc<Contact> {
-        self.contacts.lock().await.entry(address).or_default().clone()
+        self.by_address.lock().await.entry(address).or_default().clone()
     }
 }
 
