@@ -178,3 +178,23 @@ async fn a_session_opened_before_the_mount_is_given_up() {
     a.fence(hidden).await.unwrap();
     a.flush(a.open_session().await.unwrap(), "disk").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_host_that_started_before_the_mount_still_settles_its_earlier_session() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let (sessions, unmounted) = (folder.path().join(".sessions"), folder.path().join(".unmounted"));
+    std::fs::rename(&sessions, &unmounted).unwrap();
+    let restarted = host(&folder, "a", None);
+    // This one is on the bare mount point. Once it is given up, the host has looked there for earlier ones.
+    let hidden = restarted.open_session().await.unwrap();
+    std::fs::write(sessions.join(format!("{:016x}/revoked", hidden.0)), "yes").unwrap();
+    while std::fs::read(sessions.join(format!("{:016x}/fenced", hidden.0))).unwrap().is_empty() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+
+    std::fs::rename(&sessions, folder.path().join(".hidden")).unwrap();
+    std::fs::rename(&unmounted, &sessions).unwrap();
+    host(&folder, "b", agent(&folder, 0, 20)).fence(session).await.unwrap();
+    assert_eq!(agent_input(&folder), "", "a healthy host was powered off");
+}

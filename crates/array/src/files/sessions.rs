@@ -15,6 +15,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
@@ -169,13 +170,13 @@ impl Sessions {
         Ok(rebooted || ended)
     }
 
-    /// The sessions of this host's earlier incarnations that are not yet fenced.
-    fn earlier(&self) -> Vec<SessionId> {
+    /// The sessions of this host, in any incarnation, that are not yet fenced.
+    fn unfenced(&self) -> Vec<SessionId> {
         let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let sessions = entries.filter_map(|entry| u64::from_str_radix(entry.file_name().to_str()?, 16).ok());
         let mine = |holder: Holder| self.me.as_ref().is_some_and(|me| me.host == holder.host);
         (sessions.map(SessionId))
-            .filter(|session| !self.is_set(*session, "fenced").unwrap_or(true) && !self.own().contains_key(session))
+            .filter(|session| !self.is_set(*session, "fenced").unwrap_or(true))
             .filter(|session| Holder::read(&self.folder(*session)).is_ok_and(mine))
             .collect()
     }
@@ -211,10 +212,15 @@ impl Sessions {
 /// Gives up this host's sessions when asked to, and settles those of its earlier incarnations. What fails is tried
 /// again in the next round.
 fn watch(sessions: &Weak<Sessions>) {
-    let mut earlier = sessions.upgrade().map_or(Vec::new(), |sessions| sessions.earlier());
+    let (mut searched, mut earlier) = (None, Vec::new());
     while let Some(sessions) = sessions.upgrade() {
-        earlier.retain(|session| !sessions.settle_earlier(*session).unwrap_or(false));
+        // The array may be mounted only after the daemon has started.
+        let directory = sessions.directory.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+        if std::mem::replace(&mut searched, directory) != directory {
+            earlier = sessions.unfenced();
+        }
         let own: Vec<SessionId> = sessions.own().keys().copied().collect();
+        earlier.retain(|session| !own.contains(session) && !sessions.settle_earlier(*session).unwrap_or(false));
         for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
             _ = sessions.fence_own(session);
         }
