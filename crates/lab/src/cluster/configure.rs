@@ -5,6 +5,7 @@ use super::{Backend, Node};
 use anyhow::{Context, Result};
 use blockpool_cluster::tls::{Authority, CA_FILE, CERT_FILE, KEY_FILE, Role};
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
 use toml::{Table, Value, toml};
@@ -20,7 +21,10 @@ impl Layout {
         authority.enrol(Role::Operator, OPERATOR, &[], &self.credentials(OPERATOR))?;
         let members = self.etcd_members().map(|member| (Role::Etcd, member));
         for (role, node) in members.chain(self.hosts().map(|host| (Role::Host, host))) {
-            let addresses = [self.address(node).ip().to_string()];
+            // etcd checks a peer's certificate against where it calls from, which on loopback is always the same.
+            let ip = self.address(node).ip();
+            let mut addresses = vec![ip.to_string()];
+            addresses.extend(ip.is_loopback().then(|| Ipv4Addr::LOCALHOST.to_string()));
             authority.enrol(role, &node.to_string(), &addresses, &self.credentials(node))?;
         }
         fs::write(self.operator_config(), self.config(None)?.to_string())?;

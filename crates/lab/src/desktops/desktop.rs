@@ -4,6 +4,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use super::carbon::{Carbon, Stage};
 use super::connection::Connection;
 use super::ledger::{SectorContent, Write};
 use super::script::{Playhead, Script, Step};
@@ -38,6 +39,7 @@ impl Flight {
 pub struct Desktop {
     script: Rc<Script>,
     pub ledger: Ledger,
+    carbon: Option<Rc<Carbon>>,
     pub outcome: DesktopOutcome,
     /// Absent until the disk is open.
     playhead: Option<Playhead>,
@@ -49,7 +51,7 @@ pub struct Desktop {
 }
 
 impl Desktop {
-    pub fn new(assignment: &Assignment, script: Rc<Script>, ledger: Ledger) -> Desktop {
+    pub fn new(assignment: &Assignment, script: Rc<Script>, ledger: Ledger, carbon: Option<Rc<Carbon>>) -> Desktop {
         let Assignment { desktop, host, group, power_on, .. } = *assignment;
         let zero = Duration::ZERO;
         let outcome = DesktopOutcome {
@@ -69,6 +71,7 @@ impl Desktop {
         Desktop {
             script,
             ledger,
+            carbon,
             outcome,
             playhead: None,
             in_flight,
@@ -157,7 +160,9 @@ impl Desktop {
             pattern.fill(start, &mut data[range]);
             pattern
         });
-        Write { offset, length: step.length, patterns: patterns.collect() }
+        let write = Write { offset, length: step.length, patterns: patterns.collect() };
+        self.carbon.iter().for_each(|carbon| carbon.note(self.outcome.desktop, Stage::Sent, &write));
+        write
     }
 
     fn complete(&mut self, cookie: u64, data: &[u8], now: Duration, totals: &mut Outcome) {
@@ -190,6 +195,7 @@ impl Desktop {
             read.concurrent.extend(self.ledger.replaced_by(write));
         }
         self.ledger.acknowledge(write);
+        self.carbon.iter().for_each(|carbon| carbon.note(self.outcome.desktop, Stage::Acknowledged, write));
         let second = now.saturating_sub(self.outcome.power_on).as_secs() as usize;
         self.outcome.writes.resize(self.outcome.writes.len().max(second + 1), 0);
         self.outcome.writes[second] += 1;

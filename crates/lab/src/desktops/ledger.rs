@@ -12,7 +12,7 @@ const SECTOR_BYTES: usize = 512;
 const SECTORS: usize = BLOCK_BYTES / SECTOR_BYTES;
 
 /// A write: where it goes, and the pattern of each block that it touches.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub offset: u64,
     pub length: u32,

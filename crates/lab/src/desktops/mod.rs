@@ -3,6 +3,7 @@
 //! A [`Plan`] says which desktop does what, where and when. Each generator process plays its share of a plan and
 //! leaves an [`Outcome`], and a [`Ledger`] of what each disk must now hold.
 
+mod carbon;
 pub mod cli;
 mod connection;
 mod desktop;
@@ -14,6 +15,7 @@ mod plan;
 mod script;
 pub mod trace;
 
+pub use carbon::replay_carbon;
 pub use connection::Endpoint;
 pub use ledger::Ledger;
 pub use load::{FREE_BYTES, FREE_START, Load};

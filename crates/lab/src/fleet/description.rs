@@ -23,15 +23,17 @@ pub struct Description {
     etcd_on: Vec<String>,
     hosts_on: Vec<String>,
     first_port: u16,
+    pub carbon_port: Option<u16>,
     failure_domains: usize,
 }
 
 pub fn write(init: Init) -> Result<()> {
-    let Init { description: folder, scenario, against, array_on, etcd_on, hosts_on, first_port, .. } = init;
+    let Init { description: folder, scenario, against, array_on, etcd_on, hosts_on, first_port, carbon_port, .. } =
+        init;
     let usual = Setup::new(scenario, against, init.overrides.scale(scenario)?);
     let setup = Setup { seed: init.seed.unwrap_or(usual.seed), settings: init.settings, ..usual };
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
-    let description = Description { setup, array_on, etcd_on, hosts_on, first_port, failure_domains };
+    let description = Description { setup, array_on, etcd_on, hosts_on, first_port, carbon_port, failure_domains };
     description.is_burst()?;
     ensure!(against != Rival::Array, "the bare array needs no separate machines; use `blockpool-lab run`");
     Authority::create(&folder.join(AUTHORITY))?;

@@ -3,6 +3,7 @@
 //! The machines share a description and a start time, and nothing else: each runs the same few commands, and leaves
 //! a result file for `report` to merge.
 
+mod carbons;
 mod description;
 mod steps;
 
@@ -71,6 +72,9 @@ pub struct Init {
     /// The first of the ports, of which each process takes two
     #[arg(long, default_value_t = 7000)]
     first_port: u16,
+    /// Keep a carbon copy of every ledger on the array's machine, sent to this port, so that it can check every disk
+    #[arg(long, value_name = "PORT")]
+    carbon_port: Option<u16>,
     /// Deal the hosts to this many racks, in turn [default: one for each machine]
     #[arg(long)]
     failure_domains: Option<usize>,

@@ -1,5 +1,6 @@
 //! What each machine does, step by step.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -7,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::Play;
 use super::description::Description;
+use super::{Play, carbons};
 use crate::cluster::{Lab, Node};
 use crate::desktops::{Outcome, Plan};
 use crate::json_file;
@@ -17,6 +18,8 @@ use crate::scenario::progress::progress_bar;
 use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
 use crate::scenario::{Observation, Report, figures};
+
+const CARBONS: &str = "carbons";
 
 /// What one machine saw.
 #[derive(Serialize, Deserialize)]
@@ -53,18 +56,23 @@ impl Machine {
         Volumes::connect(self.lab.array().context("the lab has no array")?.address, config.as_deref())
     }
 
+    fn carbon_address(&self) -> Option<SocketAddr> {
+        Some(SocketAddr::new(self.lab.array()?.address.ip(), self.description.carbon_port?))
+    }
+
     fn run_desktops(&self, play: &Play, start: SystemTime) -> Result<Outcome> {
         let hosts = (0..self.description.setup.scale.hosts).filter(|host| self.lab.is_here(Node::Host(*host)));
         let hosts = hosts.map(|host| Ok((host, endpoint(&self.lab, host)?))).collect::<Result<Vec<_>>>()?;
         let mut desktops = self.description.desktops()?;
         desktops.retain(|desktop| hosts.iter().any(|(host, _)| *host == desktop.host));
         let plan = Plan { seed: self.description.setup.seed, desktops, outages: play.outages.clone() };
-        let generators = Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work)?;
+        let generators = Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, self.carbon_address())?;
         generators.play(start, &progress_bar("playing", plan.desktops.len()))
     }
 
     /// The desktops are done when the last has powered on and all have hung up, which they do a machine at a time.
     fn watch(&self, play: &Play, start: SystemTime) -> Result<Watched> {
+        self.carbon_address().map(|address| carbons::receive(address, &self.work.join(CARBONS))).transpose()?;
         let volumes = self.volumes(true)?;
         let start = Instant::now() + start.duration_since(SystemTime::now()).context("the start has passed")?;
         let watch = Watch::start(&self.lab, start)?;
@@ -122,7 +130,13 @@ pub fn play(play: &Play) -> Result<()> {
 pub fn check(dir: &Path, out: &Path) -> Result<()> {
     let machine = Machine::open(dir)?;
     let part: Part = json_file::read(&machine.work.join("part.json")).context("`play` has not ended here")?;
-    machine.volumes(false)?.check(&ledgers(&machine.work))?;
+    let (volumes, Machine { description, work, .. }) = (machine.volumes(false)?, &machine);
+    volumes.check(&ledgers(work))?;
+    if part.watched.is_some() && description.carbon_port.is_some() {
+        let restored = work.join("restored");
+        carbons::restore(&work.join(CARBONS), &description.desktops()?, description.setup.seed, &restored)?;
+        volumes.check(&restored).context("by the carbon copy of its ledger")?;
+    }
     json_file::write(out, &part)
 }
 
@@ -141,7 +155,11 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
 
     let drain = Some(drained.saturating_sub(outcome.last_ready()));
     let seen = Observation { outcome, hosts, array, drain };
-    let fleet = json!({ "machines": results.len(), "desktops_without_result": planned - reported });
+    let fleet = json!({
+        "machines": results.len(),
+        "desktops_without_result": planned - reported,
+        "disks_unchecked": if description.carbon_port.is_some() { 0 } else { planned - reported },
+    });
     let mut findings = description.findings(&seen)?.with("fleet", fleet);
     if seen.outcome.desktops.iter().any(|desktop| desktop.restarted.is_some()) {
         findings = findings.with("faults", figures::restarts(&seen.outcome));

@@ -1,6 +1,7 @@
 //! The generator processes that play one plan on this machine.
 
 use std::io::{BufRead, BufReader, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::SystemTime;
@@ -22,7 +23,13 @@ struct Generator {
 
 impl Generators {
     /// Starts the processes, and returns when they need only to be told the start. `dir` is for their files.
-    pub fn prepare(plan: &Plan, hosts: &[(usize, Endpoint)], count: usize, dir: &Path) -> Result<Generators> {
+    pub fn prepare(
+        plan: &Plan,
+        hosts: &[(usize, Endpoint)],
+        count: usize,
+        dir: &Path,
+        carbon: Option<SocketAddr>,
+    ) -> Result<Generators> {
         let plan_path = dir.join("plan.json");
         json_file::write(&plan_path, plan)?;
         let shares = count.min(plan.desktops.len());
@@ -31,6 +38,7 @@ impl Generators {
             let mut command = Command::new(std::env::current_exe()?);
             command.arg("desktops").args([format!("--shares={shares}"), format!("--share={share}")]);
             command.args(hosts.iter().map(|(host, endpoint)| format!("--host={host}={endpoint}")));
+            command.args(carbon.map(|address| format!("--carbon={address}")));
             command.arg("--plan").arg(&plan_path).arg("--ledgers").arg(ledgers(dir)).arg("--out").arg(&out);
             let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
             let progress = BufReader::new(process.stdout.take().expect("it is piped"));

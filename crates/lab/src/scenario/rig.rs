@@ -125,7 +125,7 @@ impl Rig<'_> {
     ) -> Result<(Observation, T)> {
         let endpoints = (0..self.scale().hosts).map(|host| Ok((host, endpoint(self.lab, host)?)));
         let endpoints = endpoints.collect::<Result<Vec<_>>>()?;
-        let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path())?;
+        let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path(), None)?;
 
         let start = Instant::now() + LEAD;
         let watch = Watch::start(self.lab, start)?;

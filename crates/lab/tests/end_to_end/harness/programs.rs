@@ -1,6 +1,7 @@
 //! Finds programs and runs them, so that none hangs a test or outlives it.
 
 use super::PATIENCE;
+use rustix::process::{Pid, Signal};
 use std::fs::File;
 use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
@@ -87,6 +88,11 @@ pub struct Background {
 impl Background {
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
+    }
+
+    /// Kills a program that was started as a process group of its own, and all that it has started.
+    pub fn kill_group(self) {
+        rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL).unwrap();
     }
 
     #[track_caller]
