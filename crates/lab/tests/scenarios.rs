@@ -27,7 +27,7 @@ fn run(arguments: &str) -> Report {
 #[test]
 fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
     let [array, per_host, pool] = ["array", "per-host", "blockpool"].map(|rival| {
-        // With one desktop of each image on a host, its own cache would have nothing to share.
+        // With one desktop of each image on a host, its own cache has nothing to share, and reads ahead in vain.
         let report = run(&format!("storm-small --desktops 36 --against {rival}"));
         assert!(report.scaled);
         assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(36.0), Some(0.0)));
@@ -35,7 +35,8 @@ fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
     });
     let read_ops = |report: &Report| report.figure("array/read_ops").unwrap();
     assert!(read_ops(&per_host) < read_ops(&array));
-    // Each of the three hosts runs all six images.
+    // Each of the three hosts runs all six images twice. Unlike the ops, this figure doesn't grow with read-ahead.
+    assert!(per_host.figure("array/reads_per_distinct_image_block").unwrap() < 4.0);
     assert!(read_ops(&pool) < 0.6 * read_ops(&per_host));
 }
 
