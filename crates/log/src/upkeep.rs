@@ -6,7 +6,7 @@ use crate::message::SegmentHead;
 use crate::owner::Owner;
 use crate::pacer::Need;
 use crate::{DiskStatus, Log, Message, Output, Stats};
-use blockpool_block::Incarnation;
+use blockpool_block::{BLOCK_BYTES, Incarnation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -115,17 +115,23 @@ impl Log {
         self.disks.values().filter_map(|disk| disk.status(&self.cx)).collect()
     }
 
+    /// Destage that is only biding its time has shown little of its pace, but would write at least a block an op.
+    fn drain_bytes_per_second(&self) -> f64 {
+        let ops = if self.schedule.is_busy() { 0.0 } else { self.cx.pacer.ops_per_second() };
+        self.cx.throttle.bytes_per_second().max(ops * BLOCK_BYTES as f64)
+    }
+
     pub fn stats(&self) -> Stats {
         let (cx, disks) = (&self.cx, self.disks());
         let dirty_bytes = disks.iter().map(|disk| disk.dirty_bytes).sum();
         Stats {
             etcd_ops: cx.calls.etcd_ops,
             dirty_bytes,
-            mirrored_bytes: (cx.mirrored.entries * blockpool_block::BLOCK_BYTES) as u64,
+            mirrored_bytes: (cx.mirrored.entries * BLOCK_BYTES) as u64,
             pinned_bytes: cx.store.pinned_bytes() as u64,
             dirty_limit_bytes: cx.split.dirty_bytes as u64,
             oldest_dirty: disks.iter().map(|disk| disk.oldest_dirty).max().unwrap_or_default(),
-            drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / cx.throttle.bytes_per_second()),
+            drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / self.drain_bytes_per_second()),
             destage_ops_per_second: cx.pacer.ops_per_second(),
             ..cx.stats.clone()
         }

@@ -91,3 +91,16 @@ fn trims_wait_for_the_array_before_a_log_is_too_long_to_take_over() {
     rig.run(60);
     assert!(matches!(rig.replies[..], [Reply::Written]) && rig.logs[0].stats().dirty_bytes == 0);
 }
+
+#[test]
+fn a_drain_is_said_to_be_long_only_if_the_array_is_slow() {
+    let mut rig = Rig { array_is_stopped: true, ..Rig::new(2, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    (0..60).for_each(|n| rig.request(0, client, write(n * 100)));
+    rig.run(1);
+    let stats = rig.logs[0].stats();
+    assert!(stats.dirty_bytes > 0 && stats.drain_estimate.as_secs() == 0, "{stats:?}");
+    rig.run(60);
+    assert!(rig.logs[0].stats().drain_estimate.as_secs() >= 10);
+}
