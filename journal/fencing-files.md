@@ -27,7 +27,7 @@ The mount is the right channel because a host that can't see the request is also
 
 **What it costs.** A dead host's disks wait the grace (15 s by default; real-use.md says why it is no longer 3) and then the agent, so the 5 s takeover of the
 stand-in array is not promised here. On NFS, a daemon that crashed with dirty disks leaves a session that only a
-power-off, a reboot or the operator's word can end. Session folders are never removed: a few hundred bytes each.
+power-off, a reboot or the operator's word can end. Session folders are never removed: a folder and three tiny files each.
 
 **What is not tested.** NFS was tried only by hand (real-use.md), and a SCSI target not at all. The tests run on a local file system, with a
 script as the agent. A write that has returned an error is assumed to be over, which is false on a `soft` NFS mount.

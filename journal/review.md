@@ -50,3 +50,27 @@ Of all that changed in those crates up to a3a7ab6: recovery in slices, widened r
 pacer, and the `unsafe` code of the courier and the heap. It found one thing, by reading, and no test was written for it. A
 page with no entries didn't count as fitting while the logs were above their ceiling, so a clean disk's handover could wait
 behind another disk's slice that was stuck on a fence (8f596b6).
+
+## A third reading
+
+Of the whole repository but the pool and the content store, as a newcomer, at 695fdb3. No way was found to lose a write or
+to serve a stale one. Both of these have a test that failed first:
+
+- **A host whose daemon started before the array was mounted never cleared its earlier run.** It looked for old sessions once,
+  on the bare mount point. A takeover then waited out the grace and powered off a healthy host, or with no agent waited for
+  the operator. The daemon now looks again whenever `.sessions` is another folder.
+- **`status` said that draining 1 MiB would take 64 s,** in the README's own example. Until a host had destaged, it went by the
+  throttle's floor of 16 KiB a second.
+
+**A test that was changed after it failed** (695fdb3) was reviewed by measuring. It asks that `per-host` make fewer array reads
+than no cache. With 18 desktops each host had one of each image, so the cache's only gain was reading whole windows, and
+read-ahead was blamed for using that up. Array read ops, on busy cores:
+
+| Desktops | No cache | `per-host`, no read-ahead | As built, six seeds | Read-ahead held at its boldest, three seeds |
+|---:|---:|---:|---:|---:|
+| 18 | 26,982 | 13,320 | 17,067 to 25,791 | 26,900, 27,031, 27,028 |
+| 36 | 53,964 | 13,338 to 13,341 | 16,985 to 28,033 | 27,239, 27,642, 27,595 |
+
+So the cause is real: an array that looks idle gets whole pages read, which is as many ops as no cache, and two runs of three
+then fail the old test. But the new one allowed twice as many ops, and neither showed that a host's desktops share blocks.
+It now also requires fewer than 4 reads of each image block by three hosts. That was 2.7 to 3.2, and is up to 6 with no sharing.

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 const DESKTOPS_PER_HOST: usize = 33;
 const HOSTS_PER_FAILURE: usize = 16;
-/// Larkfield's 20,000 ops a second, shared by 120 hosts.
+/// The full storm's 20,000 ops a second, shared by 120 hosts.
 const ARRAY_OPS_PER_HOST: u64 = 167;
 
 const IMAGES: u64 = 6;

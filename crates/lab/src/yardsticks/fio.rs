@@ -46,7 +46,7 @@ impl Job {
             Until::Requests(count) => fio.arg(format!("--number_ios={count}")),
         };
         let cpu_before = cpu_time(servers)?;
-        let output = fio.output().context("can't run fio; `make build` installs it")?;
+        let output = fio.output().context("can't run fio; `scripts/install-tools test` installs it")?;
         let cpu = cpu_time(servers)? - cpu_before;
         ensure!(output.status.success(), "fio failed: {}", String::from_utf8_lossy(&output.stderr));
 

@@ -22,7 +22,7 @@ impl Nbdkit {
         let mut command = Command::new("nbdkit");
         command.args(["--foreground", "--exit-with-parent", "--unix"]).arg(&socket).arg("--pidfile").arg(&ready);
         let process = command.arg("memory").arg(content.metadata()?.len().to_string()).spawn();
-        let process = process.context("can't run nbdkit; `make build` installs it")?;
+        let process = process.context("can't run nbdkit; `scripts/install-tools test` installs it")?;
         let mut nbdkit = Nbdkit { process, uri: format!("nbd+unix:///?socket={}", socket.display()) };
         while !ready.exists() {
             ensure!(nbdkit.process.try_wait()?.is_none(), "nbdkit ended at once");
