@@ -7,7 +7,7 @@ use super::Draw;
 use super::check::Promise;
 use super::fault::{Deck, Fault};
 use super::guest::Guest;
-use super::history::{Time, What};
+use super::history::{Time, What, seconds};
 use super::rig::Rig;
 use crate::cluster::{Backend, Node};
 use anyhow::{Result, ensure};
@@ -38,8 +38,13 @@ struct Starved {
 }
 
 impl<'a> Episode<'a> {
-    /// Returns the faults that it was made of.
-    pub fn play(rig: &'a Rig<'a>, guests: &[Guest], deck: &mut Deck, random: &'a mut Random) -> Result<Vec<Fault>> {
+    /// Returns the faults that it was made of, and how long the cluster took to be whole once they were undone.
+    pub fn play(
+        rig: &'a Rig<'a>,
+        guests: &[Guest],
+        deck: &mut Deck,
+        random: &'a mut Random,
+    ) -> Result<(Vec<Fault>, Time)> {
         let disk = guests[random.index(guests.len())].export;
         let focus = rig.eventually(|| rig.status(disk))?;
         let holders = focus.owner.iter().chain(&focus.peers).map(|name| rig.lab.node(name)).collect::<Result<_>>()?;
@@ -63,8 +68,7 @@ impl<'a> Episode<'a> {
         }
         sleep(episode.hold());
         episode.undo()?;
-        episode.await_recovery(guests)?;
-        Ok(faults)
+        Ok((faults, episode.await_recovery(guests)?))
     }
 
     /// From none, through the middle of a takeover, to just when a membership ends.
@@ -254,7 +258,7 @@ impl<'a> Episode<'a> {
     }
 
     /// The data must be made safe without the hosts that are down. Writes need them only if fewer than N + 1 are left.
-    fn await_recovery(&mut self, guests: &[Guest]) -> Result<()> {
+    fn await_recovery(&mut self, guests: &[Guest]) -> Result<Time> {
         let (rig, undone) = (self.rig, self.rig.recorder.now());
         let recovery = rig.await_copies(&self.down).and_then(|()| {
             if rig.lab.spec().hosts - self.down.len() <= rig.lab.spec().replicas {
@@ -265,8 +269,9 @@ impl<'a> Episode<'a> {
         others(rig.hosts(), &self.down).into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
         recovery?;
         rig.expect(Promise::Recovers, true, String::new);
-        rig.recorder.note("recovered");
-        self.bring_back()
+        let took = rig.recorder.now() - undone;
+        rig.recorder.note(format!("recovered in {:.1} s", seconds(took)));
+        self.bring_back().map(|()| took)
     }
 
     fn bring_back(&mut self) -> Result<()> {

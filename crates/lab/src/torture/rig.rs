@@ -20,6 +20,8 @@ use tokio::runtime::Runtime;
 
 /// When to call the cluster stuck. How fast it should be is a matter for the benchmarks.
 pub const STUCK_AFTER: Duration = Duration::from_secs(90);
+/// A long wait says this often what it is for.
+const NOTE_EVERY: Duration = Duration::from_secs(5);
 
 /// What a host may use beyond `--memory`.
 const MEMORY_SLACK_BYTES: u64 = 48 << 20;
@@ -182,10 +184,14 @@ impl<'a> Rig<'a> {
 
     /// Asks until `attempt` succeeds. Its last error says what the cluster is stuck on.
     pub fn eventually<T>(&self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        let began = Instant::now();
+        let (began, mut note_after) = (Instant::now(), NOTE_EVERY);
         loop {
             match attempt() {
                 Err(error) if began.elapsed() > STUCK_AFTER => bail!("after {STUCK_AFTER:?}, {error:#}"),
+                Err(error) if began.elapsed() > note_after => {
+                    self.recorder.note(format!("after {note_after:?}, {error:#}"));
+                    note_after += NOTE_EVERY;
+                }
                 Err(_) => std::thread::sleep(Duration::from_millis(50).max(began.elapsed() / 20)),
                 Ok(value) => return Ok(value),
             }

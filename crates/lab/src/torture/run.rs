@@ -3,7 +3,7 @@
 use super::episode::Episode;
 use super::fault::Deck;
 use super::guest::{Guest, Habits};
-use super::report::Report;
+use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
 use super::{Draw, ambush, chores, finale, watcher};
@@ -121,6 +121,7 @@ fn play_episodes(
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec()));
+    let mut recoveries = Vec::new();
     while began.elapsed() < plan.duration || report.faults < plan.faults {
         let is_flood = random.one_in(4);
         guests.iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
@@ -128,7 +129,8 @@ fn play_episodes(
             report.episodes_with_full_buffers += u64::from(await_full_buffers(rig));
         }
         std::thread::sleep(random.millis(0, 700));
-        let faults = Episode::play(rig, guests, &mut deck, random)?;
+        let (faults, recovery) = Episode::play(rig, guests, &mut deck, random)?;
+        recoveries.push(recovery);
         faults.into_iter().for_each(|fault| report.count_fault(fault));
         if let Some(fault) = (report.faults < 10 || random.one_in(3)).then(|| ambushes.next()).flatten() {
             ambush::play(rig, fault, bait, random)?;
@@ -139,6 +141,7 @@ fn play_episodes(
             chores::renew(rig, &mut guests[1 + random.index(DISKS - 1)], images, random)?;
         }
     }
+    report.figures["recovery_ms"] = percentiles(recoveries);
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK));
     Ok(())
 }
