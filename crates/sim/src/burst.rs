@@ -4,7 +4,7 @@
 use crate::cluster::{Cluster, Notice, Setup};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
-use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation};
+use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation, Map};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Record, Reply, Request, RequestId};
 
@@ -13,6 +13,8 @@ const DISK_BYTES: u64 = 40 << 30;
 const WRITES_IN_FLIGHT: u64 = 16;
 /// Uncached reads take this part of the array.
 const READ_SHARE: u64 = 30;
+const VICTIM: usize = 2;
+const ABSENCE: Nanos = 7 * SECOND;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Burst {
@@ -36,6 +38,9 @@ pub struct Burst {
     /// What the writers offer, of what the array can take.
     #[arg(long, default_value_t = 1000)]
     pub offered_percent: u64,
+    /// Kill one of the busiest hosts halfway, and start it and its writers again 7 s later. They are not measured.
+    #[arg(long)]
+    pub kill: bool,
     /// Only the last half is measured.
     #[arg(long, default_value_t = 60)]
     pub seconds: u64,
@@ -59,12 +64,13 @@ enum Step {
     Write { disk: usize },
     Read,
     Halfway,
+    Restart,
     End,
 }
 
 struct Disk {
-    host: Incarnation,
-    connection: ConnectionId,
+    machine: usize,
+    socket: Option<(Incarnation, ConnectionId)>,
     requests: u64,
     writes_measured: u64,
 }
@@ -75,6 +81,7 @@ struct Run<'a> {
     steps: Queue<Step>,
     /// The writers' disks, then one reader's for each host.
     disks: Vec<Disk>,
+    connections: Map<ConnectionId, usize>,
     write_times: Vec<Nanos>,
     read_times: Vec<Nanos>,
     /// Set from halfway on.
@@ -92,7 +99,8 @@ impl Burst {
                 None => match run.steps.pop().expect("the end is still to come") {
                     Step::Write { disk } => run.write(disk),
                     Step::Read => run.read(),
-                    Step::Halfway => run.ops_before = Some(run.array_ops()),
+                    Step::Halfway => run.pass_halfway(),
+                    Step::Restart => run.restart(),
                     Step::End => return Ok(run.figures()),
                 },
             }
@@ -128,13 +136,12 @@ impl Run<'_> {
         cluster.array.is_steady = !burst.jitter;
         cluster.array.distance = burst.distance_ms * MILLISECOND;
         while cluster.run_until(SECOND).is_some() {}
-        let (disks, write_times, read_times) = Default::default();
-        let mut run = Run { burst, cluster, steps: Queue::new(), disks, write_times, read_times, ops_before: None };
+        let (disks, connections, write_times, read_times) = Default::default();
+        let mut run =
+            Run { burst, cluster, steps: Queue::new(), disks, connections, write_times, read_times, ops_before: None };
         let places = (0..3).flat_map(|round| (0..burst.hosts).filter(move |machine| machine % 3 >= round));
         places.cycle().take(burst.writers).chain(0..burst.hosts).for_each(|machine| run.add_disk(machine));
-        for disk in (0..burst.writers).flat_map(|disk| (0..WRITES_IN_FLIGHT).map(move |_| disk)) {
-            run.steps.push(SECOND + run.cluster.dice.below(SECOND), Step::Write { disk });
-        }
+        (0..run.disks.len()).for_each(|disk| run.power_on(disk));
         run.steps.push(SECOND, Step::Read);
         run.steps.push(SECOND + burst.seconds * SECOND / 2, Step::Halfway);
         run.steps.push(SECOND + burst.seconds * SECOND, Step::End);
@@ -145,9 +152,39 @@ impl Run<'_> {
         let (id, volume) = (DiskId(self.disks.len() as u64), format!("desktop-{}", self.disks.len()));
         self.cluster.array.create(volume.as_str().into(), DISK_BYTES, Default::default());
         self.cluster.etcd.put(Record::new(id, volume.into(), DISK_BYTES, None));
-        let host = self.cluster.machines[machine].incarnation().expect("no host fails");
-        let connection = self.cluster.connect(host, Export::Disk(self.cluster.etcd.get(id)));
-        self.disks.push(Disk { host, connection, requests: 0, writes_measured: 0 });
+        self.disks.push(Disk { machine, socket: None, requests: 0, writes_measured: 0 });
+    }
+
+    fn power_on(&mut self, disk: usize) {
+        let host = self.cluster.machines[self.disks[disk].machine].incarnation().expect("its host runs");
+        let connection = self.cluster.connect(host, Export::Disk(self.cluster.etcd.get(DiskId(disk as u64))));
+        self.disks[disk].socket = Some((host, connection));
+        self.connections.insert(connection, disk);
+        for _ in (0..WRITES_IN_FLIGHT).filter(|_| disk < self.burst.writers) {
+            self.steps.push(self.cluster.now + self.cluster.dice.below(SECOND), Step::Write { disk });
+        }
+    }
+
+    fn pass_halfway(&mut self) {
+        self.ops_before = Some(self.array_ops());
+        if self.burst.kill {
+            self.cluster.crash(VICTIM);
+            self.disks.iter_mut().filter(|disk| disk.machine == VICTIM).for_each(|disk| disk.socket = None);
+            self.steps.push(self.cluster.now + ABSENCE, Step::Restart);
+        }
+    }
+
+    fn restart(&mut self) {
+        self.cluster.start(VICTIM);
+        for disk in 0..self.disks.len() {
+            if self.disks[disk].socket.is_none() {
+                self.power_on(disk);
+            }
+        }
+    }
+
+    fn is_spared(&self, disk: &Disk) -> bool {
+        !self.burst.kill || disk.machine != VICTIM
     }
 
     fn write(&mut self, disk: usize) {
@@ -164,19 +201,19 @@ impl Run<'_> {
 
     /// Each request is for a new block, too far from the others to share an op. Its cookie is the time.
     fn send(&mut self, disk: usize, request: impl FnOnce(u64) -> Request) {
-        let Disk { host, connection, requests, .. } = &mut self.disks[disk];
+        let Disk { socket: Some((host, connection)), requests, .. } = &mut self.disks[disk] else { return };
         *requests += 1;
         let id = RequestId { connection: *connection, cookie: self.cluster.now };
         self.cluster.tell(*host, Input::Request { id, request: request(*requests * 32 * BLOCK_BYTES as u64) });
     }
 
     fn handle_reply(&mut self, id: RequestId, reply: &Reply) -> Result<(), String> {
-        let (now, is_measured) = (self.cluster.now, self.ops_before.is_some());
+        let (now, disk) = (self.cluster.now, self.connections[&id.connection]);
+        let is_measured = self.ops_before.is_some() && self.is_spared(&self.disks[disk]);
         match reply {
             Reply::Failed => return Err("a request failed".into()),
             Reply::Blocks(_) => self.read_times.extend(is_measured.then_some(now - id.cookie)),
             Reply::Written => {
-                let disk = self.disks.partition_point(|disk| disk.connection < id.connection);
                 self.write_times.extend(is_measured.then_some(now - id.cookie));
                 self.disks[disk].writes_measured += u64::from(is_measured);
                 let period = self.burst.write_period();
@@ -192,15 +229,16 @@ impl Run<'_> {
 
     fn figures(mut self) -> Figures {
         let ops = self.array_ops() - self.ops_before.unwrap_or(0);
-        let shares = || self.disks[..self.burst.writers].iter().map(|disk| disk.writes_measured as f64);
-        let squares: f64 = shares().map(|share| share * share).sum();
+        let writers = self.disks[..self.burst.writers].iter().filter(|disk| self.is_spared(disk));
+        let shares: Vec<f64> = writers.map(|disk| disk.writes_measured as f64).collect();
+        let squares: f64 = shares.iter().map(|share| share * share).sum();
         let seconds = |nanos: Nanos| nanos as f64 / SECOND as f64;
         self.read_times.sort();
         let statuses = self.cluster.machines.iter().filter_map(|machine| machine.status());
         Figures {
             oldest_dirty_seconds: statuses.map(|status| status.log.oldest_dirty.as_secs_f64()).fold(0.0, f64::max),
             array_busy: 2.0 * ops as f64 / (self.burst.seconds * self.burst.array_iops) as f64,
-            fairness: shares().sum::<f64>().powi(2) / (self.burst.writers as f64 * squares),
+            fairness: shares.iter().sum::<f64>().powi(2) / (shares.len() as f64 * squares),
             mean_write_seconds: seconds(self.write_times.iter().sum()) / self.write_times.len() as f64,
             longest_write_seconds: self.write_times.iter().max().map_or(f64::NAN, |time| seconds(*time)),
             read_p99_ms: self.read_times.get(self.read_times.len() * 99 / 100).map_or(f64::NAN, |t| 1e3 * seconds(*t)),
