@@ -34,6 +34,9 @@ const DRAIN_WRITERS: f64 = 16.0;
 const PATIENCE: Duration = Duration::from_secs(20);
 const MOST_BACKLOG_WRITERS: f64 = 100.0;
 
+/// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
+const PASS_EXTENTS: (usize, usize) = (48, 512);
+
 /// Sending may catch up by this much, since timers are coarse.
 const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, it is tried again this soon.
@@ -84,6 +87,10 @@ impl Pacer {
 
     pub fn ops_per_second(&self) -> f64 {
         self.window() / self.mean_seconds
+    }
+
+    pub fn pass_extents(&self) -> usize {
+        (self.ops_per_second() as usize).clamp(PASS_EXTENTS.0, PASS_EXTENTS.1)
     }
 
     /// Until the idle latency is known it is the floor, which is low enough for all hosts to learn that at once.

@@ -6,8 +6,6 @@ use crate::owner::{ImageCache, Urgency};
 use blockpool_block::{DiskId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
-/// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
-const PASS_EXTENTS: (usize, usize) = (48, 512);
 /// The next pass begins while this many seconds' work is left, so that its bitmap is flushed by its turn.
 const LOOKAHEAD_SECONDS: f64 = 0.1;
 
@@ -60,17 +58,19 @@ impl Schedule {
         let rate = cx.pacer.ops_per_second();
         let has_enough = |unsent: usize| unsent as f64 > rate * LOOKAHEAD_SECONDS;
         let urgency = |disk: &Disk| disk.owner()?.urgency(cx, disk.view.record(), disk.demand());
-        let is_eligible = |disk: &&Disk| !has_enough(unsent) || disk.view.record().write_through;
+        let has_arrived = |disk: &Disk| disk.owner().is_some_and(|owner| owner.short_pass(cx).is_some());
+        let is_eligible = |disk: &&Disk| !has_enough(unsent) || disk.view.record().write_through || has_arrived(disk);
         let mut due: Vec<_> =
             disks.values().filter(is_eligible).filter_map(|disk| Some((urgency(disk)?, disk.id))).collect();
         due.sort();
         for (urgency, id) in due {
             let Some(Disk { role: Role::Owner(owner), view, .. }) = disks.get_mut(&id) else { continue };
-            let goes_first = urgency == Urgency::WriteThrough;
+            let goes_first = urgency.goes_first();
             if has_enough(unsent) && !goes_first {
                 break;
             }
-            if owner.begin_pass(cx, view, images, (rate as usize).clamp(PASS_EXTENTS.0, PASS_EXTENTS.1)) {
+            let extents = if let Urgency::Arrived(extents) = urgency { extents } else { cx.pacer.pass_extents() };
+            if owner.begin_pass(cx, view, images, extents) {
                 unsent += owner.unsent_extents(cx).unwrap_or(0);
                 if goes_first { self.passes.push_front(id) } else { self.passes.push_back(id) }
             }

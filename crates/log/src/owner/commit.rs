@@ -109,7 +109,8 @@ impl Owner {
             disk_bytes: size.bytes(),
         };
         // The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
-        if load.disk_bytes >= load.limit_bytes || size.entries >= LOG_ENTRIES {
+        let most_bytes = load.limit_bytes.max(self.inheritance.bytes().saturating_sub(cx.limits.piece_bytes));
+        if load.disk_bytes >= most_bytes || size.entries >= LOG_ENTRIES {
             return Err(Throttled::BuffersFull);
         }
         let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);

@@ -8,7 +8,7 @@ use crate::calls::{Caller, DestageOp, Output};
 use crate::context::Context;
 use crate::disk::view::View;
 use crate::limits::{HUNG, backoff};
-use crate::{Record, Version};
+use crate::{Record, Throttled, Version};
 use blockpool_block::{
     ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, Role, SessionId, Set, Time, VolumeName,
 };
@@ -60,9 +60,18 @@ enum Stage {
 pub(crate) enum Urgency {
     /// Its writes are acknowledged only once flushed.
     WriteThrough,
+    /// It has just moved here, and its writer waits for room. The pass has this many extents.
+    Arrived(usize),
     /// Somebody waits for it, or it has too few copies.
     Awaited(Time),
     Due(Time),
+}
+
+impl Urgency {
+    /// Whether its pass overtakes those that are under way.
+    pub fn goes_first(self) -> bool {
+        matches!(self, Urgency::WriteThrough | Urgency::Arrived(_))
+    }
 }
 
 impl Pass {
@@ -91,6 +100,8 @@ impl Owner {
             None
         } else if !self.unflushed.is_empty() {
             Some(Urgency::WriteThrough)
+        } else if let Some(extents) = self.short_pass(cx) {
+            Some(Urgency::Arrived(extents))
         } else if self.is_awaited(cx, demand) {
             Some(Urgency::Awaited(oldest))
         } else {
@@ -103,6 +114,11 @@ impl Owner {
                 || self.throttled.is_some();
             is_due.then_some(Urgency::Due(oldest))
         }
+    }
+
+    pub fn short_pass(&self, cx: &Context) -> Option<usize> {
+        let lacks_room = matches!(self.throttled, Some(Throttled::BuffersFull | Throttled::PeerFull));
+        self.inheritance.short_pass(cx.pacer.pass_extents()).filter(|_| lacks_room)
     }
 
     pub fn is_awaited(&self, cx: &Context, demand: Demand) -> bool {
@@ -219,13 +235,14 @@ impl Owner {
                 self.log.get(addr).is_some_and(|(newest, _)| newest > version) && !planted!(MarkPastOverwritten);
             self.dirty.flushed(addr, is_overwritten.then(|| pass.committed.next()));
         }
-        let mut clean = Vec::new();
+        let (mut clean, bytes_before) = (Vec::new(), self.log.size().bytes());
         while let Some((version, _)) = self.log.oldest().filter(|(_, addr)| !self.dirty.contains(*addr)) {
             self.log.raise_watermark(version, |addr, block| {
                 self.maps.own.insert(addr, block.fingerprint());
                 clean.extend((!block.is_zero()).then(|| block.clone()));
             });
         }
+        self.inheritance.drained(bytes_before - self.log.size().bytes());
         if self.is_heavy_writer(cx.now) {
             // A flood of writes must not wash out what desktops read.
             clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Copy));

@@ -4,6 +4,7 @@ mod commit;
 mod destage;
 mod dirty;
 mod extents;
+mod inheritance;
 mod reads;
 mod segments;
 mod stream;
@@ -24,6 +25,7 @@ use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Map, T
 use commit::{Base, Numbered};
 use destage::Destage;
 use dirty::Dirty;
+use inheritance::Inheritance;
 use reads::Reads;
 use std::collections::VecDeque;
 use stream::Stream;
@@ -37,6 +39,7 @@ pub(crate) struct Owner {
 
     /// The newest committed version of each block above the watermark.
     log: Entries,
+    inheritance: Inheritance,
     dirty: Dirty,
     maps: Maps,
     reads: Reads,
@@ -89,6 +92,7 @@ impl Owner {
             epoch: record.epoch,
             is_clone: record.origin.is_some(),
             slice_end,
+            inheritance: Inheritance::new(log.size().bytes()),
             log,
             dirty: Dirty::default(),
             maps,

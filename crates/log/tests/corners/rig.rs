@@ -42,10 +42,14 @@ fn incarnation(host: usize) -> Incarnation {
 
 impl Rig {
     pub fn new(hosts: usize, memory_bytes: usize) -> Rig {
+        Rig::with_memory(&vec![memory_bytes; hosts])
+    }
+
+    pub fn with_memory(hosts: &[usize]) -> Rig {
         let mut rig = Rig::default();
         let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
-        let members: Vec<Member> = (0..hosts).map(member).collect();
-        for member in &members {
+        let members: Vec<Member> = (0..hosts.len()).map(member).collect();
+        for (member, &memory_bytes) in members.iter().zip(hosts) {
             let config = Config { me: member.id, replicas: 1, seed: 1, time_of_day: Duration::ZERO };
             let mut log = Log::new(config, Store::new(memory_bytes), rig.now);
             log.handle_members(&members);
@@ -87,7 +91,11 @@ impl Rig {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
+        self.run_millis(1000 * seconds);
+    }
+
+    pub fn run_millis(&mut self, millis: u64) {
+        let end = self.now + Duration::from_millis(millis);
         while self.now < end {
             self.now = self.now + STEP;
             self.logs.iter_mut().for_each(|log| log.set_time(self.now));
