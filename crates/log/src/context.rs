@@ -14,6 +14,9 @@ use blockpool_block::{Block, DiskId, Incarnation, Random, Store, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// Longer than a takeover waits before it tries again.
+const ROOM_WANTED_FOR: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: Incarnation,
@@ -47,6 +50,8 @@ pub(crate) struct Context {
     pub destage_wanted: bool,
     /// As of the last tick, destage could still free memory.
     pub has_dirty_blocks: bool,
+    /// A takeover has lately found no room for its log.
+    pub room_wanted_until: Time,
     /// How often this host has lately read the array.
     pub misses_per_second: f64,
     pub stats: Stats,
@@ -73,6 +78,7 @@ impl Context {
             alarms: BTreeSet::new(),
             destage_wanted: false,
             has_dirty_blocks: false,
+            room_wanted_until: Time::default(),
             misses_per_second: 0.0,
             stats: Stats::default(),
         }
@@ -101,6 +107,11 @@ impl Context {
 
     pub fn has_reserve(&self) -> bool {
         self.log_bytes() < self.limits.recovery_bytes
+    }
+
+    /// Hurries destage, for a takeover that waits.
+    pub fn want_room(&mut self) {
+        self.room_wanted_until = self.now + ROOM_WANTED_FOR;
     }
 
     /// How full the buffers for this host's own writes are, from 0 to about 1.

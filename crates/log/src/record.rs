@@ -120,6 +120,11 @@ impl Record {
         self.epoch != self.writer.map_or(Epoch::default(), |writer| writer.epoch)
     }
 
+    /// How many takeovers in a row have begun before the present one, and never ended.
+    pub(crate) fn abandoned_takeovers(&self) -> u32 {
+        self.epoch.0.saturating_sub(self.writer.map_or(0, |writer| writer.epoch.0)).saturating_sub(1)
+    }
+
     /// Whether the array's volume is the disk, with no log needed and nobody left to fence.
     pub fn is_clean(&self) -> bool {
         self.segments.is_empty() && !self.is_recovering()

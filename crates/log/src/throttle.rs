@@ -9,6 +9,7 @@ use std::time::Duration;
 pub(crate) const START: f64 = 0.6;
 /// The rest is kept for light writers.
 pub(crate) const STOP: f64 = 0.95;
+const EVEN: f64 = (START + STOP) / 2.0;
 /// The pace of destage is averaged over at most this long, so that writers don't feel its every change.
 const MEMORY_TICKS: u64 = 64;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ pub(crate) struct Load {
     pub limit_bytes: usize,
     pub host_bytes: usize,
     pub disk_bytes: usize,
+    pub is_inherited: bool,
 }
 
 impl Throttle {
@@ -50,7 +52,8 @@ impl Throttle {
         self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes / 2);
     }
 
-    pub fn tick(&mut self, destaging: bool, host_bytes: usize, writers: usize, heavy_writers: usize) {
+    /// `inherited_bytes` is the most that can still be excused: a disk that has moved on takes its excuse along.
+    pub fn tick(&mut self, destaging: bool, inherited_bytes: usize, writers: usize, heavy_writers: usize) {
         let rate = std::mem::take(&mut self.bytes_this_tick) as f64 / TICK.as_secs_f64();
         if destaging {
             self.busy_ticks += 1;
@@ -60,13 +63,16 @@ impl Throttle {
         if heavy_writers == 0 {
             self.busy_ticks = self.busy_ticks.min(MEMORY_TICKS);
         }
-        self.inherited_bytes = self.inherited_bytes.min(host_bytes);
+        self.inherited_bytes = self.inherited_bytes.min(inherited_bytes);
         (self.writers, self.heavy_writers) = (writers, heavy_writers);
     }
 
     /// Whether a disk may write now. If so, and it is being slowed, the seconds that each byte must be paid with.
     pub fn admit(&self, now: Time, paused_until: Time, load: &Load) -> Result<Option<f64>, Throttled> {
-        let fullness = load.host_bytes.saturating_sub(self.inherited_bytes) as f64 / load.limit_bytes as f64;
+        let share = |bytes: usize| bytes as f64 / load.limit_bytes as f64;
+        let excused = share(load.host_bytes.saturating_sub(self.inherited_bytes));
+        // The excuse keeps an inherited log from stopping its writer. It is no leave to outrun the array.
+        let fullness = if load.is_inherited { excused.max(share(load.host_bytes).min(EVEN)) } else { excused };
         let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes;
         if fullness >= if is_light { 1.0 } else { STOP } {
             Err(Throttled::BuffersFull)

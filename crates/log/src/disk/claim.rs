@@ -1,15 +1,16 @@
 //! When a host that is not the owner takes a disk over: step 1 of R7.
 
 use super::Disk;
-use crate::Epoch;
 use crate::context::Context;
+use crate::{Epoch, Record};
 use blockpool_block::Time;
 use std::time::Duration;
 
 /// A forwarded read waits this long for an owner whose link is down, and this long for any owner.
 const DOWN_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A host that is recovering is left alone for one to two of these, doubled at each pre-emption in a row.
+/// A host that is recovering is left alone for one to two of these, doubled for each takeover in a row that didn't end.
+/// Those are counted in the record, since a guest that is restarted elsewhere brings a new rival each time.
 const PREEMPTION_WAIT: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 4;
 const WAITING_READ: Duration = Duration::from_millis(250);
@@ -19,16 +20,12 @@ pub(super) struct Claim {
     /// The epoch whose owner is dead, is leaving, or has no client of its own.
     pub invited: Option<Epoch>,
     preempt: Option<(Epoch, Time)>,
-    preemptions: u32,
     read_at: Time,
 }
 
 impl Disk {
     pub(super) fn consider_takeover(&mut self, cx: &mut Context) {
         let record = self.view.record();
-        if !record.is_recovering() {
-            self.claim.preemptions = 0;
-        }
         if !self.view.is_settled() || record.deleted {
             return;
         }
@@ -41,7 +38,7 @@ impl Disk {
             || read_wait.is_some_and(|wait| wait >= if is_down { DOWN_PATIENCE } else { PATIENCE });
         if !wanted {
             return;
-        } else if record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record.epoch) {
+        } else if record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record) {
             // Nobody tells us when that takeover ends, and it may have ended long ago.
             if cx.now >= self.claim.read_at {
                 self.claim.read_at = cx.now + WAITING_READ;
@@ -57,13 +54,12 @@ impl Disk {
 }
 
 impl Claim {
-    fn may_preempt(&mut self, cx: &mut Context, epoch: Epoch) -> bool {
-        if let Some((_, at)) = self.preempt.filter(|(waited_for, _)| *waited_for == epoch) {
+    fn may_preempt(&mut self, cx: &mut Context, record: &Record) -> bool {
+        if let Some((_, at)) = self.preempt.filter(|(waited_for, _)| *waited_for == record.epoch) {
             return cx.now >= at;
         }
-        let wait = PREEMPTION_WAIT * (1 << self.preemptions.min(MOST_DOUBLINGS));
-        self.preempt = Some((epoch, cx.now + wait.mul_f64(1.0 + cx.random.fraction())));
-        self.preemptions += 1;
+        let wait = PREEMPTION_WAIT * (1 << record.abandoned_takeovers().min(MOST_DOUBLINGS));
+        self.preempt = Some((record.epoch, cx.now + wait.mul_f64(1.0 + cx.random.fraction())));
         false
     }
 }

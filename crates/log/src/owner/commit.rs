@@ -50,9 +50,9 @@ impl Owner {
         if !writes.parked.is_empty() {
             writes.unpark();
         }
-        self.throttled = None;
+        (self.throttled, self.is_stopped_by_own_log) = (None, false);
         while !writes.queue.is_empty() {
-            match self.admit(cx) {
+            match self.admit(cx, record) {
                 Ok(seconds_per_byte) => self.number_next(cx, record, writes, seconds_per_byte),
                 Err(reason) => {
                     self.throttled = Some(reason);
@@ -97,8 +97,15 @@ impl Owner {
         }
     }
 
+    /// The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
+    fn is_at_limit(&self, cx: &Context) -> bool {
+        let size = self.log.size().plus(self.uncommitted_charge.size());
+        let most_bytes = cx.split.dirty_bytes.max(self.inheritance.bytes().saturating_sub(cx.limits.piece_bytes));
+        size.bytes() >= most_bytes || size.entries >= LOG_ENTRIES
+    }
+
     /// Whether there is room for one more piece, here and on every peer.
-    fn admit(&mut self, cx: &mut Context) -> Result<Option<f64>, Throttled> {
+    fn admit(&mut self, cx: &mut Context, record: &Record) -> Result<Option<f64>, Throttled> {
         if self.stream.is_none() || self.lacks_peers {
             return Err(Throttled::NoPeers);
         }
@@ -107,10 +114,12 @@ impl Owner {
             limit_bytes: cx.split.dirty_bytes,
             host_bytes: cx.memory_of(cx.own.size()),
             disk_bytes: size.bytes(),
+            is_inherited: self.inheritance.bytes() > 0,
         };
-        // The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
-        let most_bytes = load.limit_bytes.max(self.inheritance.bytes().saturating_sub(cx.limits.piece_bytes));
-        if load.disk_bytes >= most_bytes || size.entries >= LOG_ENTRIES {
+        // In write-through mode it would be answered only after the inherited blocks, and each move would add to them.
+        let is_behind_backlog = record.write_through && self.dirty.oldest().is_some_and(|it| it.epoch < self.epoch);
+        self.is_stopped_by_own_log = self.is_at_limit(cx) || is_behind_backlog;
+        if self.is_stopped_by_own_log {
             return Err(Throttled::BuffersFull);
         }
         let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);

@@ -122,7 +122,9 @@ impl Owner {
     }
 
     pub fn is_awaited(&self, cx: &Context, demand: Demand) -> bool {
-        self.dirty.blocks() > 0 && (!self.unflushed.is_empty() || demand.draining || self.lacks_peers || cx.leaving)
+        let by_writer = !self.unflushed.is_empty() || self.is_stopped_by_own_log;
+        let by_host = cx.leaving || cx.now < cx.room_wanted_until;
+        self.dirty.blocks() > 0 && (by_writer || by_host || demand.draining || self.lacks_peers)
     }
 
     /// False if the disk can't be written through this session yet (R12).

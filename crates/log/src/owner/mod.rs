@@ -55,6 +55,8 @@ pub(crate) struct Owner {
     /// The old content of blocks that are to be written in part.
     bases: Map<BlockAddr, Base>,
     throttled: Option<Throttled>,
+    /// Only its own destage can let its writer go on.
+    is_stopped_by_own_log: bool,
     paused_until: Time,
     slowed_at: Option<Time>,
 
@@ -84,7 +86,6 @@ pub(crate) struct Demand {
 
 impl Owner {
     pub fn new(cx: &mut Context, record: &Record, log: Entries, maps: Maps, slice_end: Option<BlockAddr>) -> Owner {
-        cx.throttle.inherited(log.size().bytes());
         let start = Version { epoch: record.epoch, sequence: 0 };
         let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
         let mut owner = Owner {
@@ -105,6 +106,7 @@ impl Owner {
             unflushed: VecDeque::new(),
             bases: Map::default(),
             throttled: None,
+            is_stopped_by_own_log: false,
             paused_until: Time::default(),
             slowed_at: None,
             stream: None,
@@ -177,6 +179,10 @@ impl Owner {
 
     pub fn map_bytes(&self) -> (usize, usize) {
         (self.maps.own.bytes(), self.maps.diverged.bytes())
+    }
+
+    pub fn inherited_bytes(&self) -> usize {
+        self.inheritance.bytes().min(self.log.size().bytes())
     }
 
     pub fn dirty_bytes(&self) -> u64 {

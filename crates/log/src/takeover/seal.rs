@@ -90,7 +90,10 @@ impl Sealing {
         for index in 0..self.asked.len() {
             let Asked { host, source, cursor, ask_at } = self.asked[index];
             let is_due = cx.now >= ask_at && (source == Source::Writer || !has_head_start) && !self.has(source);
-            if let Some(cursor) = cursor.filter(|_| is_due && self.is_worth_asking(cx, host)) {
+            let Some(cursor) = cursor.filter(|_| is_due) else { continue };
+            if !self.is_worth_asking(cx, host) {
+                cx.want_room();
+            } else {
                 cx.calls.send(host, Message::Seal { record: Box::new(self.record.clone()), source, cursor });
                 self.asked[index].ask_at = cx.now + RESEND;
             }
@@ -129,7 +132,7 @@ impl Sealing {
                 let fits = page.entries.is_empty() || cx.fits(page.entries.iter().map(|(.., block)| block));
                 if self.slice_end.is_none() && !fits {
                     if cx.has_dirty_blocks || cx.log_bytes() + FULL_ENTRY_BYTES > cx.limits.slice_bytes {
-                        return;
+                        return cx.want_room();
                     }
                     tracing::warn!(disk = %self.record.record.volume, "no room for the log: destaging it in slices");
                     self.slice_end = Some(self.record.record.blocks());
@@ -141,7 +144,9 @@ impl Sealing {
                 if source == Source::Writer && page.next.is_none() && page.quiet {
                     self.quiet_writer = Some(host);
                 }
+                let bytes_before = self.entries.size().bytes();
                 self.merge(cx, source, *page);
+                cx.throttle.inherited(self.entries.size().bytes().saturating_sub(bytes_before));
             }
         }
     }

@@ -3,6 +3,7 @@
 use crate::rig::Rig;
 use crate::write;
 use blockpool_block::DiskId;
+use std::time::Duration;
 
 /// Leaves the disk with as long a log as the host will take, of blocks that the array must take one by one.
 fn fill(rig: &mut Rig, host: usize, disk: DiskId, blocks: u64) {
@@ -14,6 +15,17 @@ fn fill(rig: &mut Rig, host: usize, disk: DiskId, blocks: u64) {
     rig.replies.clear();
 }
 
+/// Starts the guest on one host after another, from the third on. Each time it sends new writes and waits a while.
+fn hop(rig: &mut Rig, disk: DiskId, restarts: u64, writes: u64, patience_millis: u64) {
+    for restart in 0..restarts {
+        let host = (restart as usize + 2) % rig.logs.len();
+        let client = rig.connect(host, disk);
+        (0..writes).for_each(|n| rig.request(host, client, write((restart * writes + n) * 100 + 50)));
+        rig.run_millis(patience_millis);
+        rig.logs[host].handle_disconnect(client);
+    }
+}
+
 #[test]
 fn a_guest_that_is_restarted_elsewhere_whenever_it_stalls_gets_to_write() {
     let mut rig = Rig::new(3, 16 << 20);
@@ -22,12 +34,7 @@ fn a_guest_that_is_restarted_elsewhere_whenever_it_stalls_gets_to_write() {
     fill(&mut rig, 0, disk, 600);
     fill(&mut rig, 1, disk, 2000);
     rig.array_is_stopped = false;
-    for host in (2..22).map(|restart| restart % 3) {
-        let client = rig.connect(host, disk);
-        rig.request(host, client, write(50));
-        rig.run_millis(150);
-        rig.logs[host].handle_disconnect(client);
-    }
+    hop(&mut rig, disk, 20, 1, 150);
     assert!(rig.replies.len() >= 15, "{} of 20 writes were answered", rig.replies.len());
 }
 
@@ -48,4 +55,66 @@ fn a_log_that_is_too_long_for_its_new_host_shrinks_while_its_guest_writes() {
         assert!(rig.replies.len() < 20_000, "the log didn't shrink");
         rig.run(1);
     }
+}
+
+#[test]
+fn such_a_guest_also_gets_through_the_backlog_of_a_write_through_disk() {
+    let mut rig = Rig::new(3, 64 << 20);
+    let disk = rig.create("desktop");
+    fill(&mut rig, 0, disk, 600);
+    rig.switch_write_through_on(disk);
+    rig.array_is_stopped = false;
+    hop(&mut rig, disk, 100, 4, 150);
+    assert!(!rig.replies.is_empty());
+}
+
+#[test]
+fn such_a_guest_does_not_keep_a_slow_takeover_from_ending() {
+    let mut rig = Rig::new(6, 64 << 20);
+    let disk = rig.create("desktop");
+    fill(&mut rig, 0, disk, 10);
+    let writer = rig.records[&disk].record.writer;
+    rig.array_latency = Duration::from_secs(5);
+    hop(&mut rig, disk, 12, 1, 3000);
+    assert_ne!(rig.records[&disk].record.writer, writer);
+}
+
+#[test]
+fn a_takeover_that_is_stuck_with_a_long_log_does_not_stop_the_hosts_other_writers() {
+    let mut rig = Rig::with_memory(&[256 << 20, 64 << 20, 256 << 20]);
+    let (stuck, other) = (rig.create("stuck"), rig.create("other"));
+    fill(&mut rig, 0, stuck, 6_000);
+    (rig.array_is_stopped, rig.missing_volume) = (false, Some("stuck"));
+    for disk in [stuck, other] {
+        let client = rig.connect(1, disk);
+        rig.request(1, client, write(50));
+        rig.run(1);
+    }
+    assert!(rig.records[&stuck].record.is_recovering());
+    assert_eq!(rig.replies.len(), 1);
+}
+
+#[test]
+fn a_host_hurries_its_destage_for_a_takeover_that_needs_the_room() {
+    let mut rig = Rig::with_memory(&[256 << 20, 16 << 20, 256 << 20]);
+    let (large, small) = (rig.create("large"), rig.create("small"));
+    let client = rig.connect(1, small);
+    let write_small = |rig: &mut Rig, blocks| (0..blocks).for_each(|n| rig.request(1, client, write(n * 100 + 7)));
+    write_small(&mut rig, 100);
+    rig.run(5);
+    // The array seems to have a queue from now on, so that a host that needs nothing of it holds back.
+    rig.array_latency = Duration::from_millis(20);
+    for _ in 0..10 {
+        write_small(&mut rig, 70);
+        rig.run(5);
+    }
+    rig.hung_volume = Some("large");
+    let filler = rig.connect(0, large);
+    (0..3200).for_each(|n| rig.request(0, filler, write(n * 100)));
+    write_small(&mut rig, 500);
+    rig.run(1);
+    let mover = rig.connect(1, large);
+    rig.request(1, mover, write(50));
+    rig.run(10);
+    assert_eq!(rig.records[&large].record.writer.map(|writer| writer.epoch.0), Some(2));
 }

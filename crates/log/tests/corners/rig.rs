@@ -31,7 +31,9 @@ pub struct Rig {
     pub hung_volume: Option<&'static str>,
     /// Reads and writes wait for it. Sessions and flushes don't.
     pub array_is_stopped: bool,
-    pub array_queue: Vec<(usize, u64, ArrayOp)>,
+    /// Every op takes a step, or this if it is longer.
+    pub array_latency: Duration,
+    pub array_queue: Vec<(usize, u64, Time, ArrayOp)>,
     pub now: Time,
     pub last_number: u64,
 }
@@ -80,6 +82,10 @@ impl Rig {
         self.store(Record { deleted: true, ..self.records[&disk].record.clone() });
     }
 
+    pub fn switch_write_through_on(&mut self, disk: DiskId) {
+        self.store(Record { write_through: true, ..self.records[&disk].record.clone() });
+    }
+
     pub fn connect(&mut self, host: usize, disk: DiskId) -> ConnectionId {
         let connection = ConnectionId(self.number());
         self.logs[host].handle_connect(connection, &self.records[&disk]);
@@ -105,7 +111,8 @@ impl Rig {
                     || self.array_is_stopped
                         && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
             };
-            for (host, tag, op) in self.array_queue.extract_if(.., |(.., op)| !is_held(op)).collect::<Vec<_>>() {
+            let is_done = |(.., due, op): &mut (_, _, Time, ArrayOp)| *due <= self.now && !is_held(op);
+            for (host, tag, _, op) in self.array_queue.extract_if(.., is_done).collect::<Vec<_>>() {
                 self.answer_array(host, tag, op);
             }
             while (0..self.logs.len()).filter(|host| self.carry_out(*host)).count() > 0 {}
@@ -123,7 +130,7 @@ impl Rig {
                 Output::Send { to, message } => {
                     self.logs[to.host.0 as usize].handle_message(incarnation(host), message)
                 }
-                Output::Array { tag, op } => self.array_queue.push((host, tag, op)),
+                Output::Array { tag, op } => self.array_queue.push((host, tag, self.now + self.array_latency, op)),
                 Output::Etcd { tag, op } => {
                     let reply = self.answer_etcd(op);
                     self.logs[host].handle_etcd(tag, reply);
