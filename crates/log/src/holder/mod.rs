@@ -131,7 +131,7 @@ impl Holder {
             Some(mirror) => append(cx, &mut mirror.entries, entries),
         };
         cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, spent.unwrap_or(0));
+        let credit = self.accounts.credit(cx, owner, spent);
         cx.calls.send(owner, Message::Appended { disk: head.disk, segment: head.segment, batch, outcome, credit });
     }
 
@@ -153,7 +153,7 @@ impl Holder {
             }
         }
         cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, spent);
+        let credit = self.accounts.credit(cx, owner, Some(spent));
         cx.calls.send(owner, Message::HeartbeatReply { asked_at, credit, leased, refused });
     }
 
