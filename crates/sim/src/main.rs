@@ -1,6 +1,6 @@
 //! The simulator's command line.
 
-use blockpool_sim::scale::{Costs, PerHost};
+use blockpool_sim::scale::{Costs, PerHost, Trouble};
 use clap::Parser;
 use std::io::Write;
 use std::process::ExitCode;
@@ -43,6 +43,8 @@ enum Command {
     Scale {
         #[arg(default_values_t = [16, 120, 1000])]
         hosts: Vec<usize>,
+        #[arg(long, default_value = "crashes")]
+        trouble: Trouble,
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
@@ -57,7 +59,9 @@ fn main() -> ExitCode {
         Command::Burst(burst) => {
             burst.measure().map(|figures| println!("{figures:.3?}")).inspect_err(|why| eprintln!("{why}")).is_ok()
         }
-        Command::Scale { hosts, seed } => scale(&hosts, seed).inspect_err(|why| eprintln!("{why}")).is_ok(),
+        Command::Scale { hosts, trouble, seed } => {
+            scale(&hosts, trouble, seed).inspect_err(|why| eprintln!("{why}")).is_ok()
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -103,8 +107,9 @@ fn replay(seed: u64) -> bool {
 }
 
 /// Prints a Markdown table.
-fn scale(sizes: &[usize], seed: u64) -> Result<(), String> {
-    let measure = |hosts| blockpool_sim::scale::measure(hosts, seed).map_err(|why| format!("{hosts} hosts: {why}"));
+fn scale(sizes: &[usize], trouble: Trouble, seed: u64) -> Result<(), String> {
+    let measure =
+        |hosts| blockpool_sim::scale::measure(hosts, trouble, seed).map_err(|why| format!("{hosts} hosts: {why}"));
     let columns: Vec<Costs> = sizes.iter().copied().map(measure).collect::<Result<_, _>>()?;
     let print_row = |name: &str, cell: &dyn Fn(usize) -> String| {
         println!("| {name} | {} |", Vec::from_iter((0..sizes.len()).map(cell)).join(" | "));

@@ -44,10 +44,20 @@ pub struct Costs {
     pub rows: Vec<(&'static str, PerHost)>,
 }
 
+/// What goes wrong during the storm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Trouble {
+    /// One host in 16 crashes, and starts again.
+    Crashes,
+    /// No host fails, but half of them are out of the membership for some seconds, as after a stall of etcd.
+    Lapses,
+}
+
 enum Step {
     Request { desktop: usize },
     Crash { machine: usize },
     Start { machine: usize },
+    Lapse { machine: usize },
     Sample,
 }
 
@@ -71,15 +81,18 @@ struct Fleet {
 }
 
 /// Fails if a byte is wrong, or if the fleet has not booted and drained in the time given.
-pub fn measure(hosts: usize, seed: u64) -> Result<Costs, String> {
+pub fn measure(hosts: usize, trouble: Trouble, seed: u64) -> Result<Costs, String> {
     let mut fleet = Fleet::new(hosts, seed);
-    let failures = (hosts + HOSTS_PER_FAILURE / 2) / HOSTS_PER_FAILURE;
+    let failures = if trouble == Trouble::Crashes { (hosts + HOSTS_PER_FAILURE / 2) / HOSTS_PER_FAILURE } else { 0 };
     for desktop in 0..fleet.desktops.len() {
         fleet.steps.push(SECOND + fleet.cluster.dice.below(POWER_ON_SPREAD), Step::Request { desktop });
     }
     for _ in 0..failures {
         let (at, machine) = (SECOND + fleet.cluster.dice.below(POWER_ON_SPREAD), fleet.cluster.dice.index(hosts));
         fleet.steps.push(at, Step::Crash { machine });
+    }
+    for machine in (0..hosts).step_by(2).filter(|_| trouble == Trouble::Lapses) {
+        fleet.steps.push(POWER_ON_SPREAD / 2, Step::Lapse { machine });
     }
     fleet.steps.push(0, Step::Sample);
     fleet.run()?;
@@ -160,6 +173,10 @@ impl Fleet {
             }
             Step::Crash { machine } => self.steps.push(now + SECOND, Step::Crash { machine }),
             Step::Start { machine } => self.cluster.start(machine),
+            Step::Lapse { machine } => {
+                let span = self.cluster.dice.between(SECOND, 8 * SECOND);
+                self.cluster.disown(machine, span);
+            }
             Step::Sample => {
                 for (index, status) in self.cluster.machines.iter().map(|machine| machine.status()).enumerate() {
                     let (status, peak) = (status.unwrap_or_default(), &mut self.peak_directory_bytes[index]);
@@ -242,6 +259,7 @@ impl Fleet {
             most: (0..hosts).map(figure).max().unwrap_or(0),
         };
         let traffic = |machine: usize| self.cluster.machines[machine].traffic;
+        let log = |machine: usize| self.cluster.machines[machine].status().unwrap_or_default().log;
         let mean_wait = |machine: usize| {
             let desktops = self.desktops[machine * DESKTOPS_PER_HOST..].iter().take(DESKTOPS_PER_HOST);
             desktops.map(|desktop| desktop.waited).sum::<Nanos>() / DESKTOPS_PER_HOST as u64 / MILLISECOND
@@ -253,6 +271,8 @@ impl Fleet {
             ("Peak directory bytes", per_host(&|machine| self.peak_directory_bytes[machine])),
             ("etcd operations", per_host(&|machine| traffic(machine).etcd_ops)),
             ("Changes of membership heard", per_host(&|machine| traffic(machine).member_changes)),
+            ("Peers replaced", per_host(&|machine| log(machine).peers_replaced)),
+            ("Takeovers", per_host(&|machine| log(machine).takeovers)),
             ("Array ops", per_host(&|machine| traffic(machine).array_ops)),
             ("Seconds with dirty data", per_host(&|machine| self.dirty_seconds[machine])),
             ("Mean storage wait of its desktops, ms", per_host(&mean_wait)),

@@ -1,5 +1,6 @@
 //! The simulator, as continuous integration runs it.
 
+use blockpool_sim::scale::{Trouble, measure};
 use blockpool_sim::{run, search};
 
 #[test]
@@ -21,7 +22,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_fleet_boots_and_drains_while_hosts_fail() {
-    blockpool_sim::scale::measure(16, 0).unwrap();
+    measure(16, Trouble::Crashes, 0).unwrap();
 }
 
 /// Most are found within a hundred seeds. The rarest takes a few thousand, so this limit leaves nothing to luck.

@@ -10,6 +10,7 @@ mod file_back_end;
 mod fleet;
 mod in_and_out;
 mod interface;
+mod membership_costs;
 mod monitoring;
 mod nbd_features;
 mod outages;

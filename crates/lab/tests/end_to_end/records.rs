@@ -8,7 +8,7 @@ use blockpool_lab::cluster::Node;
 use blockpool_log::{Epoch, EtcdOp, EtcdReply, Record, Revised, Revision};
 use futures::future::join_all;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 async fn open(etcd: &Etcd, name: &str) -> Revised {
     let Some(Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("{name} should be a disk") };
@@ -23,7 +23,7 @@ async fn swap(etcd: &Etcd, from: &Revised, epoch: u32) -> Revised {
     }
 }
 
-async fn start(etcd: &Etcd, name: &str) -> (Incarnation, Membership) {
+pub async fn start(etcd: &Etcd, name: &str) -> (Incarnation, Membership) {
     let address = "127.0.0.1:1".parse().unwrap();
     let id = etcd.register(name, name, address, 1).await.unwrap();
     let member = Member { id, domain: name.into(), memory_bytes: 1 << 30, leaving: false };
@@ -161,45 +161,4 @@ async fn hosts_that_start_at_once_get_numbers_of_their_own_and_must_agree_on_n()
     (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
     etcd.register("odd", "rack", address, 2).await.unwrap();
     assert_eq!(etcd.replicas().await.unwrap(), Some(2));
-}
-
-/// A measurement, not a test: `HOSTS=1000 cargo test --test end_to_end membership_costs -- --ignored --nocapture`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 6)]
-#[ignore]
-async fn membership_costs() {
-    let hosts: usize = std::env::var("HOSTS").map_or(120, |hosts| hosts.parse().unwrap());
-    let cluster = Cluster::start();
-    let etcd_cpu_ticks = || -> u64 {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(Node::Etcd(0)))).unwrap();
-        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
-    };
-    let began = Instant::now();
-    let join = async |index| start(&cluster.connect_etcd().await, &format!("new-{index}")).await.1;
-    let mut all = join_all((0..hosts).map(join)).await;
-    let all_see = async |all: &[Membership], count| {
-        join_all(all.iter().map(|one| sees(one, "all agree", move |members| members.len() == count))).await
-    };
-    all_see(&all, hosts + 3).await;
-    println!("{hosts} hosts saw each other after {:?}", began.elapsed());
-
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    let before = etcd_cpu_ticks();
-    tokio::time::sleep(Duration::from_secs(20)).await;
-    println!("at rest, etcd takes {:.1}% of a core", (etcd_cpu_ticks() - before) as f64 / 20.0);
-
-    let began = Instant::now();
-    drop(all.pop());
-    all_see(&all, hosts + 2).await;
-    println!("all saw a silent death after {:?}", began.elapsed());
-
-    let watches: Vec<_> = all.iter().map(Membership::members).collect();
-    cluster.pause(Node::Etcd(0));
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    cluster.resume(Node::Etcd(0));
-    let mut misled = BTreeSet::new();
-    for _ in 0..1000 {
-        misled.extend((0..watches.len()).filter(|index| watches[*index].borrow().len() < hosts + 2));
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    println!("after etcd stalled for 6 s, {} hosts were told of a death that didn't happen", misled.len());
 }
