@@ -1,6 +1,7 @@
 //! The words that every other crate uses, and the content store. No I/O.
 
 mod array;
+mod cell;
 mod content;
 mod eviction;
 mod hashing;
@@ -13,6 +14,7 @@ mod table;
 mod time;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
+pub use cell::{CELL_HOSTS, Cell, Members};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
 pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
 pub use random::{Random, mix};

@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Member};
+use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Members};
 use blockpool_log::{ConnectionId, DrainError, EtcdOp, EtcdReply, Reply, Request, RequestId, Revised};
 
 #[derive(Clone, Debug)]
@@ -36,8 +36,8 @@ pub enum Input {
     LinkDown {
         peer: Incarnation,
     },
-    /// All members, whenever they change. While etcd is unreachable, the last list stands.
-    Members(Vec<Member>),
+    /// The members of this host's cell, whenever they change. While etcd is unreachable, the last list stands.
+    Members(Members),
     Array {
         tag: u64,
         result: ArrayResult,

@@ -90,10 +90,7 @@ impl Host {
                 self.pool.handle_link_down(now, peer);
                 self.log.handle_link_down(peer);
             }
-            Input::Members(members) => {
-                self.pool.handle_members(now, &members);
-                self.log.handle_members(&members);
-            }
+            Input::Members(members) => self.log.handle_members(members),
             Input::Array { tag, result } if tag & NOT_THE_LOGS == 0 => self.log.handle_array(tag, result),
             Input::Array { tag, result } => self.pool.handle_array(now, tag ^ NOT_THE_LOGS, result),
             Input::Etcd { tag, reply } => self.log.handle_etcd(tag, reply),
@@ -103,6 +100,9 @@ impl Host {
                 self.pool.handle_timeout(now);
                 self.log.handle_timeout();
             }
+        }
+        if let Some(members) = self.log.poll_members() {
+            self.pool.handle_members(now, &members);
         }
     }
 

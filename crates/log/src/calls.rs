@@ -51,6 +51,7 @@ pub enum Output {
 pub(crate) enum Caller {
     Nobody,
     Session,
+    Roll(Incarnation),
     Holder(DiskId),
     Record(DiskId),
     Takeover(DiskId),

@@ -6,6 +6,7 @@ use crate::idle_latency::IdleLatency;
 use crate::limits::Limits;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
+use crate::roll::Roll;
 use crate::session::Session;
 use crate::split::Split;
 use crate::tally::{Size, Tally};
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     pub random: Random,
     pub store: Store,
     pub calls: Calls,
+    pub roll: Roll,
     pub peers: Peers,
     pub session: Session,
     pub pacer: Pacer,
@@ -69,6 +71,7 @@ impl Context {
             random: Random::new(config.seed),
             store,
             calls: Calls::new(config.me),
+            roll: Roll::default(),
             peers: Peers::new(config.me, config.replicas),
             session: Session::new(config.me),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day)),

@@ -16,6 +16,8 @@ pub enum EtcdOp {
     ForgetSession { host: Incarnation, session: SessionId },
     /// Gives `Sessions`.
     ListSessions { hosts: Vec<Incarnation> },
+    /// Gives `IsMember`.
+    IsMember { host: Incarnation },
 }
 
 #[derive(Clone, Debug)]
@@ -24,6 +26,7 @@ pub enum EtcdReply {
     Record(Box<Revised>),
     Missing,
     Sessions(Vec<(Incarnation, SessionId)>),
+    IsMember(bool),
     /// An error or a timeout. A change may have applied, or may still (R5).
     Unknown,
 }

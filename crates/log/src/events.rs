@@ -4,7 +4,7 @@ use crate::calls::{Caller, DestageOp};
 use crate::disk::{Disk, Role};
 use crate::message::{Forwarded, Outcome};
 use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
-use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, SessionId};
+use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Members, SessionId};
 
 impl Log {
     /// `known` is the record as the handshake saw it (R10).
@@ -35,14 +35,25 @@ impl Log {
         self.touch_where(|_| true);
     }
 
-    pub fn handle_members(&mut self, members: &[Member]) {
-        self.cx.peers.set_members(members);
+    pub fn handle_members(&mut self, members: Members) {
+        self.cx.roll.handle_members(&mut self.cx.calls, members);
+        self.follow_roll();
+    }
+
+    /// Acts on any change in who is alive.
+    pub(crate) fn follow_roll(&mut self) {
+        if !std::mem::take(&mut self.cx.roll.has_changed) {
+            return;
+        }
+        self.cx.peers.set_members(self.new_members.insert(self.cx.roll.members()));
         self.holder.read_silent_records(&mut self.cx, true);
         self.touch_where(|_| true);
     }
 
     pub fn handle_link_down(&mut self, host: Incarnation) {
         self.cx.peers.link_down(self.cx.now, host);
+        self.cx.roll.handle_link_down(host);
+        self.follow_roll();
         self.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
     }
 
@@ -104,6 +115,13 @@ impl Log {
                     disk.handle_read_reply(cx, from, tag, reply);
                 }
             }
+            // If it is out of etcd it can't say that it is leaving, and must not be kept on as a peer.
+            Message::Probe if self.cx.leaving => {}
+            Message::Probe => self.cx.calls.send(from, Message::ProbeReply),
+            Message::ProbeReply => {
+                self.cx.roll.handle_probe_reply(from);
+                self.follow_roll();
+            }
         }
     }
 
@@ -142,7 +160,7 @@ impl Log {
                 }
             }
             Caller::Destage { disk, session, kind } => self.handle_destaged(disk, session, kind, tag, result),
-            Caller::Nobody | Caller::Holder(_) | Caller::Record(_) => {}
+            Caller::Nobody | Caller::Roll(_) | Caller::Holder(_) | Caller::Record(_) => {}
         }
     }
 
@@ -193,13 +211,14 @@ impl Log {
                     cx.destage_wanted = true;
                 }
             }
-            // Dirty data must reach the array even if its desktop never comes back. But an owner that is cut off only
-            // from etcd still sends heartbeats, and is left alone.
+            Caller::Roll(host) => {
+                self.cx.roll.handle_etcd(&mut self.cx.calls, self.cx.now, host, &reply);
+                self.follow_roll();
+            }
             Caller::Holder(disk) => {
                 let is_silent = self.holder.record_was_read(self.cx.now, disk);
-                let is_alive = |owner| self.cx.peers.is_member(owner);
-                if let Some(found) = found.filter(|found| is_silent && !found.record.owner.is_some_and(is_alive)) {
-                    self.open(found).0.invite(found.record.epoch);
+                if let Some(found) = found.filter(|_| is_silent) {
+                    self.adopt_if_orphaned(found);
                 }
             }
             Caller::Takeover(disk) => {
@@ -209,5 +228,18 @@ impl Log {
             }
             Caller::Nobody | Caller::Read(_) | Caller::Destage { .. } => {}
         }
+    }
+
+    /// Dirty data must reach the array even if its desktop never comes back. This is only for a silent log: an owner
+    /// that is cut off only from etcd still sends heartbeats, and is left alone.
+    fn adopt_if_orphaned(&mut self, known: &Revised) {
+        let cx = &mut self.cx;
+        if let Some(owner) = known.record.owner {
+            cx.roll.look_up(&mut cx.calls, cx.now, owner);
+            if cx.roll.standing(owner).seems_alive() {
+                return;
+            }
+        }
+        self.open(known).0.invite(known.record.epoch);
     }
 }

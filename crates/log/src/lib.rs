@@ -25,6 +25,7 @@ mod owner;
 mod pacer;
 mod peers;
 mod record;
+mod roll;
 mod schedule;
 mod session;
 mod split;
@@ -42,7 +43,7 @@ pub use message::Message;
 pub use owner::ImageCache;
 pub use record::{Epoch, FirstWrites, Origin, Record, Revised, Revision, Segment, SegmentId, Writer};
 
-use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Map, Store, Time};
+use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Map, Member, Store, Time};
 use context::Context;
 use disk::Disk;
 use holder::Holder;
@@ -66,6 +67,8 @@ pub struct Log {
     ticks: u64,
     map_bytes: usize,
     has_left: bool,
+    /// For `poll_members`.
+    new_members: Option<Vec<Member>>,
 }
 
 impl Log {
@@ -81,6 +84,7 @@ impl Log {
             ticks: 0,
             map_bytes: 0,
             has_left: false,
+            new_members: None,
         }
     }
 
@@ -116,6 +120,11 @@ impl Log {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.cx.calls.outputs.pop_front()
+    }
+
+    /// The members of this host's cell, if they have changed. Unlike etcd's list, this keeps hosts that still answer.
+    pub fn poll_members(&mut self) -> Option<Vec<Member>> {
+        self.new_members.take()
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -70,6 +70,10 @@ pub enum Message {
         tag: u64,
         reply: Forwarded,
     },
+
+    /// To a host that etcd has dropped from the membership: is it still there?
+    Probe,
+    ProbeReply,
 }
 
 /// All that a peer needs to begin or to trim a segment's log.

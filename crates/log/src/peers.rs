@@ -1,4 +1,4 @@
-//! What an owner knows of other hosts: who is alive, who should mirror its logs, and how much they will take.
+//! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
 use crate::limits::MISSED_HEARTBEATS;
 use blockpool_block::{Incarnation, Map, Member, Time};
@@ -68,10 +68,7 @@ impl Peers {
         domain(a) == domain(b)
     }
 
-    pub fn members(&self) -> usize {
-        self.members.len()
-    }
-
+    /// Of this cell, where all peers should be.
     pub fn is_member(&self, host: Incarnation) -> bool {
         self.members.contains_key(&host)
     }

@@ -34,6 +34,8 @@ impl Log {
         self.touch_where(|_| true);
         self.cx.destage_wanted = true;
         self.cx.session.tick();
+        self.cx.roll.tick(&mut self.cx.calls, self.cx.now);
+        self.follow_roll();
         self.holder.read_silent_records(&mut self.cx, false);
 
         self.weigh_load();
@@ -62,7 +64,7 @@ impl Log {
         let is_awaited = |disk: &Disk| disk.owner().is_some_and(|owner| owner.is_awaited(cx, disk.demand()));
         let is_awaited = self.disks.values().any(is_awaited);
         let oldest_dirty = owners().map(|owner| owner.oldest_dirty(cx.now)).max().unwrap_or_default();
-        cx.pacer.need = Need { heavy_writers, is_awaited, oldest_dirty, hosts: cx.peers.members() };
+        cx.pacer.need = Need { heavy_writers, is_awaited, oldest_dirty, hosts: cx.roll.cluster_hosts() };
         cx.misses_per_second *= 1.0 - TICK.as_secs_f64();
         cx.split.sample(&cx.store, &mut cx.random);
         cx.split.adjust(&cx.limits, host_bytes, cx.throttle.bytes_per_second() * TICK.as_secs_f64());

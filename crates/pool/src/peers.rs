@@ -3,7 +3,7 @@
 //! A late answer proves nothing, since a home may be waiting for the array. It only starts a probe, and a host is
 //! judged by how long it leaves that unanswered.
 
-use crate::placement::{self, Placement};
+use crate::placement::Placement;
 use crate::{Message, Pool};
 use blockpool_block::{Incarnation, Member, Set, Time};
 use std::collections::BTreeMap;
@@ -66,18 +66,19 @@ impl Peers {
 }
 
 impl Pool {
+    /// Those of this host's cell.
     pub fn handle_members(&mut self, now: Time, members: &[Member]) {
         self.set_time(now);
         if !self.config.sharing {
             return;
         }
         let peers = &mut self.peers;
-        let cell = || placement::cell(peers.me, members).map(|member| member.id);
+        let cell = || members.iter().map(|member| member.id);
         peers.to_greet.extend(cell().filter(|host| *host != peers.me && !peers.members.contains(host)));
         peers.members = cell().collect();
         peers.to_greet.retain(|host| peers.members.contains(host));
         peers.probes.retain(|host, _| peers.members.contains(host));
-        let staying = placement::cell(peers.me, members).filter(|member| !member.leaving);
+        let staying = members.iter().filter(|member| !member.leaving);
         let directory = Placement::new(staying.map(|member| member.id), peers.me);
         if directory.hosts() != peers.directory.hosts() {
             let former = std::mem::replace(&mut peers.directory, directory);

@@ -1,22 +1,10 @@
 //! Which host a key belongs to: fixed slots, assigned by rendezvous hashing.
 
-use blockpool_block::{Incarnation, Member, mix};
+use blockpool_block::{Incarnation, mix};
 use std::cell::Cell;
 
 const SLOTS: usize = 1 << 14;
 const UNKNOWN: u16 = u16::MAX;
-
-/// A pool's hosts all talk to each other. So a larger cluster is split into cells, each a pool of its own, and a
-/// host's links, messages and tables stop growing at about this size.
-const CELL_HOSTS: usize = 128;
-
-/// The members that share a pool with this host.
-pub fn cell(me: Incarnation, members: &[Member]) -> impl Iterator<Item = &Member> {
-    // A power of two, so that a growing cluster splits its cells and doesn't shuffle them.
-    let cells = members.len().div_ceil(CELL_HOSTS).next_power_of_two() as u64;
-    let cell_of = move |id: Incarnation| mix(id.host.0.into()) % cells;
-    members.iter().filter(move |member| cell_of(member.id) == cell_of(me))
-}
 
 pub struct Placement {
     hosts: Vec<Incarnation>,

@@ -2,7 +2,8 @@
 
 use crate::{Config, Message, Output, Pool};
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, HostId, Incarnation, Member, Random, Store, Time,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, CELL_HOSTS, Cell, HostId, Incarnation, Member,
+    Random, Store, Time,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -99,7 +100,11 @@ impl Testbed {
             Member { id: *id, domain: String::new(), memory_bytes: store.capacity_bytes() as u64, leaving: false }
         };
         let members: Vec<Member> = hosts.into_iter().map(member).collect();
-        (0..self.hosts.len()).for_each(|host| self.call(host, |pool, now| pool.handle_members(now, &members)));
+        for host in 0..self.hosts.len() {
+            let cell = Cell::of(self.hosts[host].id.host, Cell::splits_for(members.len(), CELL_HOSTS));
+            let members: Vec<Member> = members.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            self.call(host, |pool, now| pool.handle_members(now, &members));
+        }
     }
 
     /// Gives a pool an input, and carries out what it asks for.

@@ -4,7 +4,7 @@
 use crate::cluster::{Cluster, Notice, Setup};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
-use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation, Map};
+use blockpool_block::{BLOCK_BYTES, CELL_HOSTS, DiskId, Incarnation, Map};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Record, Reply, Request, RequestId};
 
@@ -115,6 +115,7 @@ impl Burst {
     fn setup(&self) -> Setup {
         Setup {
             hosts: self.hosts,
+            cell_hosts: CELL_HOSTS,
             replicas: 1,
             memory_bytes: self.memory_mib << 20,
             sharing: true,

@@ -6,7 +6,9 @@ use crate::cluster::{Blocks, Cluster, Notice, Setup};
 use crate::content;
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, mix};
+use blockpool_block::{
+    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, mix,
+};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Origin, Record, Reply, Request, RequestId, bitmap};
 use std::rc::Rc;
@@ -108,6 +110,7 @@ impl Fleet {
     fn new(hosts: usize, seed: u64) -> Fleet {
         let setup = Setup {
             hosts,
+            cell_hosts: CELL_HOSTS,
             replicas: 1,
             memory_bytes: 64 << 20,
             sharing: true,
@@ -271,8 +274,9 @@ impl Fleet {
             ("Peak directory bytes", per_host(&|machine| self.peak_directory_bytes[machine])),
             ("etcd operations", per_host(&|machine| traffic(machine).etcd_ops)),
             ("Changes of membership heard", per_host(&|machine| traffic(machine).member_changes)),
+            ("Most members held", per_host(&|machine| traffic(machine).most_members)),
             ("Peers replaced", per_host(&|machine| log(machine).peers_replaced)),
-            ("Takeovers", per_host(&|machine| log(machine).takeovers)),
+            ("Takeovers, first openings included", per_host(&|machine| log(machine).takeovers)),
             ("Array ops", per_host(&|machine| traffic(machine).array_ops)),
             ("Seconds with dirty data", per_host(&|machine| self.dirty_seconds[machine])),
             ("Mean storage wait of its desktops, ms", per_host(&mean_wait)),

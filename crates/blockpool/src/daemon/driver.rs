@@ -57,6 +57,7 @@ struct About {
     memory_bytes: u64,
     started: Time,
     members: usize,
+    cells: usize,
 }
 
 impl Driver {
@@ -80,7 +81,14 @@ impl Driver {
             drains: Map::default(),
             next_drain_tag: 0,
             next_tidy: now + TIDY_INTERVAL,
-            about: About { name: name.into(), id, memory_bytes: memory_bytes as u64, started: now, members: 0 },
+            about: About {
+                name: name.into(),
+                id,
+                memory_bytes: memory_bytes as u64,
+                started: now,
+                members: 0,
+                cells: 1,
+            },
         })
     }
 
@@ -199,7 +207,7 @@ impl Driver {
             }
             Event::Answered(greeted) => self.links.handle_answered(*greeted, &mut self.buffers),
             Event::Members(members) => {
-                self.about.members = members.len();
+                (self.about.members, self.about.cells) = (members.list.len(), members.cell.count());
                 self.tell_host(Input::Members(members));
             }
             Event::Array { tag, outcome } => {
@@ -249,6 +257,7 @@ impl Driver {
             uptime: clock::now().since(self.about.started),
             leaving: !matches!(self.phase, Phase::Serving),
             members: self.about.members,
+            cells: self.about.cells,
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
             clients: self.clients.count_by_export(),

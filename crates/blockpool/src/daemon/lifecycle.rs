@@ -10,8 +10,8 @@ use super::reception::Reception;
 use super::{metrics, process};
 use crate::config::{Config, HostConfig};
 use blockpool_array::Array;
-use blockpool_block::{Incarnation, Member};
-use blockpool_cluster::etcd::{Etcd, EtcdError, LiveHost, Membership};
+use blockpool_block::{Incarnation, Member, Members};
+use blockpool_cluster::etcd::{Etcd, EtcdError, LiveHost, Membership, Roster};
 use sd_notify::NotifyState;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -87,15 +87,16 @@ async fn until_etcd_answers<T>(attempt: impl AsyncFn() -> Result<T, EtcdError>) 
 async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result<Membership> {
     let member = Member { id: me, domain: host.domain().into(), memory_bytes: host.memory, leaving: false };
     let membership = etcd.join(LiveHost { member, name: host.name.clone(), address: host.advertised() });
-    membership.members().wait_for(|members| members.iter().any(|live| live.member.id == me)).await?;
+    membership.members().wait_for(|roster| roster.hosts.iter().any(|live| live.member.id == me)).await?;
     Ok(membership)
 }
 
-async fn follow_members(mut members: watch::Receiver<Arc<Vec<LiveHost>>>, addresses: Addresses, mailbox: Mailbox) {
+async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Addresses, mailbox: Mailbox) {
     loop {
-        let hosts = members.borrow_and_update().clone();
-        hosts.iter().for_each(|live| addresses.learn(live.member.id, live.address));
-        mailbox.post(Event::Members(hosts.iter().map(|live| live.member.clone()).collect()));
+        let roster = members.borrow_and_update().clone();
+        roster.hosts.iter().for_each(|live| addresses.learn(live.member.id, live.address));
+        let list = roster.hosts.iter().map(|live| live.member.clone()).collect();
+        mailbox.post(Event::Members(Members { cell: roster.cell, list }));
         if members.changed().await.is_err() {
             return;
         }

@@ -3,7 +3,7 @@
 use super::catalog::Opened;
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
-use blockpool_block::Member;
+use blockpool_block::Members;
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
 use blockpool_log::{ConnectionId, DrainError, EtcdReply, Revised};
@@ -19,7 +19,7 @@ pub enum Event {
     Client(Established, Negotiated<Opened>),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
-    Members(Vec<Member>),
+    Members(Members),
     Array {
         tag: u64,
         outcome: Outcome,

@@ -18,6 +18,8 @@ use std::time::Duration;
 const HOST_PATIENCE: Patience = Patience { time: Duration::from_secs(4), rounds: 2 };
 /// A command outlasts an election.
 const COMMAND_PATIENCE: Patience = Patience { time: Duration::from_secs(20), rounds: 40 };
+/// etcd allows 128 operations in a transaction.
+pub(super) const GETS_PER_TXN: usize = 100;
 /// Listings come whole.
 const MAX_REPLY_BYTES: usize = 1 << 30;
 
@@ -50,6 +52,7 @@ pub(super) struct Outcome {
     cluster_id: u64,
     /// What each get found, in order.
     pub found: Vec<Vec<KeyValue>>,
+    counts: Vec<i64>,
 }
 
 impl Etcd {
@@ -154,12 +157,12 @@ async fn learn_identity(client: Client) -> Result<Identity, EtcdError> {
 async fn send(client: &Client, txn: Txn) -> Result<Outcome, EtcdError> {
     let reply = client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES).txn(txn).await?;
     let header = reply.header().ok_or_else(|| EtcdError::Unreachable("its answer has no header".into()))?;
-    let found = reply.op_responses().into_iter().filter_map(|response| match response {
-        TxnOpResponse::Get(mut got) => Some(got.take_kvs()),
+    let gets = reply.op_responses().into_iter().filter_map(|response| match response {
+        TxnOpResponse::Get(mut got) => Some((got.take_kvs(), got.count())),
         _ => None,
     });
-    let (revision, cluster_id) = (header.revision(), header.cluster_id());
-    Ok(Outcome { held: reply.succeeded(), revision, cluster_id, found: found.collect() })
+    let (found, counts) = gets.unzip();
+    Ok(Outcome { held: reply.succeeded(), revision: header.revision(), cluster_id: header.cluster_id(), found, counts })
 }
 
 impl Outcome {
@@ -170,6 +173,10 @@ impl Outcome {
 
     pub fn all(&self, get: usize) -> &[KeyValue] {
         self.found.get(get).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn count(&self, get: usize) -> usize {
+        self.counts.get(get).and_then(|count| usize::try_from(*count).ok()).unwrap_or(0)
     }
 }
 
@@ -195,6 +202,10 @@ pub(super) fn get(key: &str) -> TxnOp {
 
 pub(super) fn get_all(prefix: &str) -> TxnOp {
     TxnOp::get(prefix, Some(GetOptions::new().with_prefix()))
+}
+
+pub(super) fn count_all(prefix: &str) -> TxnOp {
+    TxnOp::get(prefix, Some(GetOptions::new().with_prefix().with_count_only()))
 }
 
 pub(super) fn put(key: &str, value: Vec<u8>) -> TxnOp {

@@ -1,6 +1,6 @@
 //! Where everything is in etcd.
 
-use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
+use blockpool_block::{Cell, DiskId, HostId, Incarnation, SessionId};
 
 pub const IDENTITY: &str = "/blockpool/identity";
 pub const REPLICAS: &str = "/blockpool/replicas";
@@ -8,6 +8,8 @@ pub const REPLICAS: &str = "/blockpool/replicas";
 pub const HOST_COUNTER: &str = "/blockpool/host-counter";
 pub const HOSTS: &str = "/blockpool/hosts/";
 pub const MEMBERS: &str = "/blockpool/members/";
+/// How often the cluster has been halved into cells. Absent means never.
+pub const SPLITS: &str = "/blockpool/splits";
 pub const NAMES: &str = "/blockpool/names/";
 pub const RECORDS: &str = "/blockpool/records/";
 pub const SLOTS: &str = "/blockpool/slots/";
@@ -23,8 +25,13 @@ pub fn host(host: HostId) -> String {
     format!("{HOSTS}{}", host.0)
 }
 
+/// The members of a cell share a prefix, however many cells there are.
 pub fn member(host: HostId) -> String {
-    format!("{MEMBERS}{}", host.0)
+    format!("{}/{}", members_of(Cell::of(host, Cell::MOST_SPLITS)), host.0)
+}
+
+pub fn members_of(cell: Cell) -> String {
+    format!("{MEMBERS}{}", cell.path())
 }
 
 pub fn name(name: &str) -> String {

@@ -34,8 +34,8 @@ impl Lease {
     pub async fn keep(mut self) {
         let mut complained = false;
         loop {
-            let ended = self.hold().await;
-            complained &= self.steady_since.send_replace(None).is_none();
+            let ended = self.hold(&mut complained).await;
+            self.steady_since.send_replace(None);
             match ended {
                 Ok(()) => {
                     tracing::warn!("this host's membership has expired, and it joins again");
@@ -52,7 +52,7 @@ impl Lease {
     }
 
     /// Returns when the lease has expired.
-    async fn hold(&mut self) -> Result<(), EtcdError> {
+    async fn hold(&mut self, complained: &mut bool) -> Result<(), EtcdError> {
         if self.id.load(Ordering::SeqCst) == 0 {
             let grant = |mut client: Client| async move { Ok(client.lease_grant(LEASE_SECONDS, None).await?.id()) };
             self.id.store(self.etcd.endpoints.call(ONE_ROUND, grant).await?, Ordering::SeqCst);
@@ -63,17 +63,23 @@ impl Lease {
             return Ok(());
         };
         self.announce(id).await?;
-        self.steady_since.send_replace(Some(Instant::now()));
-        let within = if self.etcd.endpoints.has_spare() { RENEW_WITHIN } else { LEASE - RENEW_EVERY };
+        self.note_steady();
+        *complained = false;
         loop {
             tokio::select! {
                 () = sleep(RENEW_EVERY) => {}
                 Ok(()) = self.entry.changed() => self.announce(id).await?,
             }
             keeper.keep_alive().await?;
-            match timeout(within, answers.message()).await {
+            let mut answer = timeout(RENEW_WITHIN, answers.message()).await;
+            if answer.is_err() && !self.etcd.endpoints.has_spare() {
+                // This lease may outlast a stall that others, renewed a little earlier, don't.
+                self.steady_since.send_replace(None);
+                answer = timeout(LEASE - RENEW_EVERY - RENEW_WITHIN, answers.message()).await;
+            }
+            match answer {
                 Ok(answer) => match answer? {
-                    Some(answer) if answer.ttl() > 0 => {}
+                    Some(answer) if answer.ttl() > 0 => self.note_steady(),
                     Some(_) => return Ok(()),
                     None => return Err(EtcdError::Unreachable("it closed the connection".into())),
                 },
@@ -85,7 +91,11 @@ impl Lease {
         }
     }
 
-    /// Writes nothing if the entry is there already, since every write wakes every host.
+    fn note_steady(&self) {
+        self.steady_since.send_modify(|since| *since = since.or(Some(Instant::now())));
+    }
+
+    /// Writes nothing if the entry is there already, since every write wakes the whole cell.
     async fn announce(&mut self, lease: i64) -> Result<(), EtcdError> {
         let live = self.entry.borrow_and_update().clone();
         let (host_key, key) = (keys::host(live.member.id.host), keys::member(live.member.id.host));

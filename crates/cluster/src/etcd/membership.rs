@@ -1,10 +1,11 @@
-//! Who is probably alive. Leases and watches are hints, so the list is read whole now and then.
+//! Who is probably alive in a host's cell. Leases and watches are hints, so the cell is read whole now and then.
 
-use super::client::{Stamped, decode, get_all};
+use super::cells::Merger;
+use super::client::{Stamped, decode, get};
 use super::endpoints::Patience;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::Member;
+use blockpool_block::{Cell, Incarnation, Member};
 use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,11 +33,18 @@ pub struct LiveHost {
     pub address: SocketAddr,
 }
 
+/// The members of one cell, in order of id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Roster {
+    pub cell: Cell,
+    pub hosts: Vec<LiveHost>,
+}
+
 /// A host's place among the members, and its view of them. Dropping it lets the membership expire.
 pub struct Membership {
     etcd: Etcd,
     entry: watch::Sender<LiveHost>,
-    members: watch::Receiver<Arc<Vec<LiveHost>>>,
+    members: watch::Receiver<Arc<Roster>>,
     lease: Arc<AtomicI64>,
     tasks: JoinSet<()>,
 }
@@ -54,6 +62,8 @@ impl Etcd {
             entry: entry.clone(),
             steady_since,
             told,
+            cell: None,
+            merger: Merger::default(),
             listed: BTreeMap::new(),
             revision: 0,
             list_at: Instant::now(),
@@ -64,8 +74,14 @@ impl Etcd {
         Membership { etcd: self.clone(), entry, members, lease: id, tasks }
     }
 
+    /// Of all cells.
     pub async fn members(&self) -> Result<Vec<LiveHost>, EtcdError> {
         Ok(self.list(keys::MEMBERS).await?.iter().filter_map(|stored| self.decode_member(stored)).collect())
+    }
+
+    pub(super) async fn is_member(&self, host: Incarnation) -> Result<bool, EtcdError> {
+        let outcome = self.read(vec![get(&keys::member(host.host))]).await?;
+        Ok(outcome.first(0).and_then(|stored| self.decode_member(stored)).is_some_and(|live| live.member.id == host))
     }
 
     fn decode_member(&self, stored: &KeyValue) -> Option<LiveHost> {
@@ -75,8 +91,8 @@ impl Etcd {
 }
 
 impl Membership {
-    /// All members, in order of id. While etcd is unreachable, the last list stands.
-    pub fn members(&self) -> watch::Receiver<Arc<Vec<LiveHost>>> {
+    /// Those of this host's cell. While etcd is unreachable, the last list stands.
+    pub fn members(&self) -> watch::Receiver<Arc<Roster>> {
         self.members.clone()
     }
 
@@ -95,8 +111,11 @@ struct Watcher {
     etcd: Etcd,
     entry: watch::Sender<LiveHost>,
     steady_since: watch::Receiver<Option<Instant>>,
-    told: watch::Sender<Arc<Vec<LiveHost>>>,
-    /// What etcd has, by key.
+    told: watch::Sender<Arc<Roster>>,
+    /// None until the first listing.
+    cell: Option<Cell>,
+    merger: Merger,
+    /// What etcd has of the cell, by key.
     listed: BTreeMap<Vec<u8>, LiveHost>,
     /// As of which `listed` is true.
     revision: i64,
@@ -105,6 +124,10 @@ struct Watcher {
 
 impl Watcher {
     async fn run(mut self) {
+        // The first count of the members must include this one, which may be the one that makes the cells split.
+        if self.steady_since.wait_for(Option::is_some).await.is_err() {
+            return;
+        }
         loop {
             if let Err(error) = self.follow().await {
                 tracing::debug!(%error, "can't follow the membership");
@@ -120,10 +143,12 @@ impl Watcher {
             self.list().await?;
         }
         let mut tell_at = self.tell();
-        let options = WatchOptions::new().with_prefix().with_start_revision(self.revision + 1);
-        let watch = |mut client: Client| {
-            let options = options.clone();
-            async move { Ok(client.watch(keys::MEMBERS, Some(options)).await?) }
+        let (cell, from) = (self.cell.unwrap_or_default(), self.revision + 1);
+        let watch = |mut client: Client| async move {
+            let options = || WatchOptions::new().with_start_revision(from);
+            let mut events = client.watch(keys::members_of(cell), Some(options().with_prefix())).await?;
+            events.watch(keys::SPLITS, Some(options())).await?;
+            Ok(events)
         };
         let mut events = self.etcd.endpoints.call(ONE_ROUND, watch).await?;
         let mut turns = self.etcd.endpoints.turns();
@@ -142,11 +167,14 @@ impl Watcher {
     }
 
     async fn list(&mut self) -> Result<(), EtcdError> {
-        let outcome = self.etcd.read(vec![get_all(keys::MEMBERS)]).await?;
+        let me = self.entry.borrow().member.id;
+        let listing = self.etcd.list_cell(me.host, self.cell).await?;
+        self.cell = Some(listing.cell);
         self.listed.clear();
-        outcome.all(0).iter().for_each(|stored| self.apply(EventType::Put, stored));
-        (self.revision, self.list_at) = (outcome.revision, Instant::now() + relist_after(self.listed.len()));
-        Ok(())
+        listing.members.iter().for_each(|stored| self.apply(EventType::Put, stored));
+        (self.revision, self.list_at) = (listing.revision, Instant::now() + relist_after(self.listed.len()));
+        let steady_since = *self.steady_since.borrow();
+        self.merger.review(&self.etcd, &listing, steady_since).await
     }
 
     fn take(&mut self, answer: Option<WatchResponse>) -> Result<(), EtcdError> {
@@ -156,8 +184,12 @@ impl Watcher {
             return Err(EtcdError::Unreachable("it ended the watch".into()));
         };
         for (event, stored) in answer.events().iter().filter_map(|event| Some((event.event_type(), event.kv()?))) {
-            self.apply(event, stored);
-            self.revision = self.revision.max(stored.mod_revision());
+            if stored.key() == keys::SPLITS.as_bytes() {
+                self.list_at = Instant::now();
+            } else {
+                self.apply(event, stored);
+                self.revision = self.revision.max(stored.mod_revision());
+            }
         }
         Ok(())
     }
@@ -181,22 +213,23 @@ impl Watcher {
         if !am_listed && steady_since.is_some() {
             self.entry.send_modify(|_| {});
         }
-        let (listed, grace) = (members.len(), GRACE + GRACE_PER_HOST * self.told.borrow().len() as u32);
+        let (cell, told) = (self.cell.unwrap_or_default(), self.told.borrow().clone());
+        let (listed, grace) = (members.len(), GRACE + GRACE_PER_HOST * (told.hosts.len() * told.cell.count()) as u32);
         if !(replaced || am_listed && steady_since.is_some_and(|since| since.elapsed() >= grace)) {
-            for live in self.told.borrow().iter() {
+            for live in told.hosts.iter().filter(|live| cell.contains(live.member.id.host)) {
                 members.entry(live.member.id.host).or_insert_with(|| live.clone());
             }
         }
         let again = (members.len() > listed).then(|| Instant::now() + grace / 4);
-        let members = Arc::new(members.into_values().collect());
-        if *self.told.borrow() != members {
-            self.told.send_replace(members);
+        let roster = Roster { cell, hosts: members.into_values().collect() };
+        if *told != roster {
+            self.told.send_replace(Arc::new(roster));
         }
         again
     }
 }
 
-/// Longer in a larger cluster, so that what etcd sends grows with the number of hosts and not with its square.
+/// Longer in a larger cell, so that what etcd sends each host stays about the same.
 fn relist_after(hosts: usize) -> Duration {
     Duration::from_secs_f64((10.0 + hosts as f64 / 4.0) * (0.5 + rand::random::<f64>()))
 }

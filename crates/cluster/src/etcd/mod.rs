@@ -1,6 +1,7 @@
 //! Records, membership and the catalog of names, in etcd. Values are JSON, so that `etcdctl` can show them.
 
 mod catalog;
+mod cells;
 mod client;
 mod endpoints;
 mod error;
@@ -13,6 +14,6 @@ mod registry;
 pub use catalog::{Claim, Claimed, Name, Named, Slots};
 pub use client::Etcd;
 pub use error::EtcdError;
-pub use membership::{LiveHost, Membership};
+pub use membership::{LiveHost, Membership, Roster};
 pub use records::StoredRecord;
 pub use registry::{HostEntry, Registered};

@@ -1,6 +1,6 @@
 //! Disks' records and hosts' array sessions: all that the log asks of etcd.
 
-use super::client::{Stamped, decode, delete, encode, get, get_all, put, unchanged};
+use super::client::{GETS_PER_TXN, Stamped, decode, delete, encode, get, get_all, put, unchanged};
 use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
@@ -8,8 +8,6 @@ use blockpool_log::{EtcdOp, EtcdReply, Record, Revised, Revision};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
 use std::time::Duration;
 
-/// etcd allows 128 operations in a transaction.
-const GETS_PER_TXN: usize = 100;
 const PRUNED_AT_ONCE: i64 = 50;
 
 #[derive(Clone, Debug)]
@@ -50,6 +48,7 @@ impl Etcd {
                 return Ok(EtcdReply::Done);
             }
             EtcdOp::ListSessions { hosts } => return Ok(EtcdReply::Sessions(self.sessions(&hosts).await?)),
+            EtcdOp::IsMember { host } => return Ok(EtcdReply::IsMember(self.is_member(host).await?)),
         };
         stored.map_or(Ok(EtcdReply::Missing), |stored| stored.trusted().map(EtcdReply::Record))
     }

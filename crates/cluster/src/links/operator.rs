@@ -28,8 +28,9 @@ pub struct HostStatus {
     pub version: String,
     pub uptime: Duration,
     pub leaving: bool,
-    /// How many members it knows of, itself included.
+    /// How many members its cell has, itself included.
     pub members: usize,
+    pub cells: usize,
     pub memory_bytes: u64,
     pub rss_bytes: u64,
     /// NBD connections, by export.

@@ -3,7 +3,7 @@
 use super::layout::Layout;
 use super::ports::Ports;
 use super::process::Process;
-use super::{Lab, LabSpec, Node, scrape};
+use super::{Lab, LabSpec, Metrics, Node, scrape};
 use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, DirBuilder};
@@ -91,7 +91,7 @@ impl Lab {
         json_file::replace(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
     }
 
-    /// Waits until the node serves and, if it is a host, counts at least `members` hosts.
+    /// Waits until the node serves and, if it is a host, counts at least `members` hosts or is in one cell of several.
     pub(super) fn wait_ready(&self, node: Node, members: usize) -> Result<()> {
         let deadline = Instant::now() + READY_LIMIT;
         self.within_network(|| {
@@ -111,7 +111,8 @@ impl Lab {
             Node::Etcd(_) => TcpStream::connect_timeout(&self.layout.address(node), Duration::from_secs(1)).is_ok(),
             Node::Array => metrics().is_ok(),
             Node::Host(_) => {
-                metrics().is_ok_and(|metrics| metrics.sum("blockpool_members") >= members as f64)
+                let is_split = |metrics: &Metrics| metrics.sum("blockpool_cells") > 1.0;
+                metrics().is_ok_and(|metrics| metrics.sum("blockpool_members") >= members as f64 || is_split(&metrics))
                     && UnixStream::connect(self.layout.socket(node)).is_ok()
             }
         }

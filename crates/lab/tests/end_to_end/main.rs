@@ -5,6 +5,7 @@
 mod harness;
 
 mod bad_input;
+mod cells;
 mod clients;
 mod file_back_end;
 mod fleet;

@@ -46,7 +46,7 @@ impl Spent {
 }
 
 fn view(host: &Membership) -> Vec<Incarnation> {
-    host.members().borrow().iter().map(|live| live.member.id).collect()
+    host.members().borrow().hosts.iter().map(|live| live.member.id).collect()
 }
 
 /// Until the hosts' views, without repeats, hold every member once.
@@ -65,7 +65,7 @@ async fn until_all_agree(all: &[Membership], members: usize) {
 
 /// How many hosts are told of a death that didn't happen.
 async fn misled_by_stall(cluster: &Cluster, all: &[Membership], stall: Duration) -> usize {
-    let size = |host: usize| all[host].members().borrow().len();
+    let size = |host: usize| all[host].members().borrow().hosts.len();
     let before: Vec<usize> = (0..all.len()).map(size).collect();
     cluster.pause(Node::Etcd(0));
     sleep(stall).await;

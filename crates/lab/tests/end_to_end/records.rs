@@ -30,9 +30,9 @@ pub async fn start(etcd: &Etcd, name: &str) -> (Incarnation, Membership) {
     (id, etcd.join(LiveHost { member, name: name.into(), address }))
 }
 
-async fn sees(watcher: &Membership, what: &str, holds: impl Fn(&[LiveHost]) -> bool) {
+pub async fn sees(watcher: &Membership, what: &str, holds: impl Fn(&[LiveHost]) -> bool) {
     let mut members = watcher.members();
-    let seen = tokio::time::timeout(PATIENCE, members.wait_for(|members| holds(members))).await;
+    let seen = tokio::time::timeout(PATIENCE, members.wait_for(|roster| holds(&roster.hosts))).await;
     assert!(seen.is_ok_and(|seen| seen.is_ok()), "gave up waiting until {what}");
 }
 

@@ -2,11 +2,12 @@
 
 use super::Disk;
 use crate::context::Context;
+use crate::roll::Standing;
 use crate::{Epoch, Record};
 use blockpool_block::Time;
 use std::time::Duration;
 
-/// A forwarded read waits this long for an owner whose link is down, and this long for any owner.
+/// A forwarded read waits this long for an owner whose link is down or whose lease has lapsed, and this long for any.
 const DOWN_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A host that is recovering is left alone for one to two of these, doubled for each takeover in a row that didn't end.
@@ -29,16 +30,23 @@ impl Disk {
         if !self.view.is_settled() || record.deleted {
             return;
         }
-        let live_owner = record.owner.filter(|owner| *owner != cx.me && cx.peers.is_member(*owner));
-        let is_down = live_owner.is_some_and(|owner| cx.peers.is_down(cx.now, owner));
-        let read_wait = self.forwards.longest_wait(cx.now);
-        let wanted = self.writes.are_pending()
-            || self.claim.invited == Some(record.epoch)
-            || live_owner.is_none() && (read_wait.is_some() || self.drains_need_an_owner())
-            || read_wait.is_some_and(|wait| wait >= if is_down { DOWN_PATIENCE } else { PATIENCE });
-        if !wanted {
+        let is_needed = self.writes.are_pending() || self.claim.invited == Some(record.epoch);
+        let (read_wait, is_draining) = (self.forwards.longest_wait(cx.now), self.drains_need_an_owner());
+        if !is_needed && read_wait.is_none() && !is_draining {
             return;
-        } else if record.is_recovering() && live_owner.is_some() && !self.claim.may_preempt(cx, record) {
+        }
+        let owner = record.owner.filter(|owner| *owner != cx.me);
+        owner.inspect(|owner| cx.roll.look_up(&mut cx.calls, cx.now, *owner));
+        let standing = owner.map_or(Standing::Gone, |owner| cx.roll.standing(owner));
+        let patience = match standing {
+            Standing::Gone => Duration::ZERO,
+            _ if !standing.may_be_listed() || owner.is_some_and(|it| cx.peers.is_down(cx.now, it)) => DOWN_PATIENCE,
+            _ => PATIENCE,
+        };
+        // The operator's command finds hosts through etcd, and so can't take its drain to one that has lapsed.
+        if !(is_needed || is_draining && !standing.may_be_listed() || read_wait.is_some_and(|wait| wait >= patience)) {
+            return;
+        } else if record.is_recovering() && standing.may_be_listed() && !self.claim.may_preempt(cx, record) {
             // Nobody tells us when that takeover ends, and it may have ended long ago.
             if cx.now >= self.claim.read_at {
                 self.claim.read_at = cx.now + WAITING_READ;

@@ -4,6 +4,7 @@ use super::view::Ticket;
 use super::{Disk, Role};
 use crate::calls::Output;
 use crate::context::Context;
+use crate::roll::Standing;
 use crate::{DrainError, Version};
 
 pub(super) struct Drain {
@@ -42,7 +43,7 @@ impl Disk {
                     }
                     Ok(())
                 }
-                (Role::None, Some(owner)) if owner != cx.me && cx.peers.is_member(owner) => {
+                (Role::None, Some(owner)) if owner != cx.me && cx.roll.standing(owner) == Standing::Listed => {
                     Err(DrainError::OwnedBy(owner))
                 }
                 _ => return true,

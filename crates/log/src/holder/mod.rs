@@ -212,8 +212,9 @@ impl Holder {
     pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
         self.held.retain(|_, held| !(planted!(PeerLetsGo) && held.is_silent(cx.now)));
         for (&disk, held) in &mut self.held {
-            // Other changes of membership are as many as the cluster is large, and must not each cost a read.
-            let has_lost_owner = members_changed && held.mirrors.values().any(|it| !cx.peers.is_member(it.owner));
+            // Other changes of membership are as many as the cell is large, and must not each cost a read.
+            let is_lost = |mirror: &Mirror| !cx.roll.standing(mirror.owner).seems_alive();
+            let has_lost_owner = members_changed && held.mirrors.values().any(is_lost);
             if !held.reading && held.is_silent(cx.now) && (has_lost_owner || cx.now >= held.read_at) {
                 cx.calls.etcd(Caller::Holder(disk), EtcdOp::Read { disk });
                 (held.reading, held.read_at) = (true, cx.now + SILENCE);

@@ -77,8 +77,12 @@ impl Sealing {
     /// True once enough has been sealed. There is no giving up (R8).
     pub fn step(&mut self, cx: &mut Context) -> bool {
         let record = &self.record.record;
+        if let Some(writer) = record.writer.filter(|_| cx.now < self.head_start_until) {
+            cx.roll.look_up(&mut cx.calls, cx.now, writer.host);
+        }
         let writer_may_answer = record.writer.is_some_and(|writer| {
-            writer.host == cx.me || cx.peers.is_member(writer.host) && !cx.peers.is_down(cx.now, writer.host)
+            writer.host == cx.me
+                || cx.roll.standing(writer.host).seems_alive() && !cx.peers.is_down(cx.now, writer.host)
         });
         let has_head_start = writer_may_answer && cx.now < self.head_start_until;
         let needed = if planted!(SealLastSegmentOnly) { 1 } else { usize::MAX };

@@ -1,8 +1,8 @@
 //! A few logs on a perfect network, with an etcd and an array that do as a test says.
 
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, DiskId, HostId, ImageId, Incarnation, Map, Member, SessionId,
-    Store, Time,
+    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map, Member,
+    Members, SessionId, Store, Time,
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
@@ -34,6 +34,10 @@ pub struct Rig {
     /// Every op takes a step, or this if it is longer.
     pub array_latency: Duration,
     pub array_queue: Vec<(usize, u64, Time, ArrayOp)>,
+    /// These hosts hear nothing, and nothing is heard of them.
+    pub cut_off: Vec<usize>,
+    pub look_ups: usize,
+    pub members: Vec<Member>,
     pub now: Time,
     pub last_number: u64,
 }
@@ -49,15 +53,23 @@ impl Rig {
 
     pub fn with_memory(hosts: &[usize]) -> Rig {
         let mut rig = Rig::default();
-        let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
-        let members: Vec<Member> = (0..hosts.len()).map(member).collect();
-        for (member, &memory_bytes) in members.iter().zip(hosts) {
-            let config = Config { me: member.id, replicas: 1, seed: 1, time_of_day: Duration::ZERO };
-            let mut log = Log::new(config, Store::new(memory_bytes), rig.now);
-            log.handle_members(&members);
-            rig.logs.push(log);
+        for (host, &memory_bytes) in hosts.iter().enumerate() {
+            let config = Config { me: incarnation(host), replicas: 1, seed: 1, time_of_day: Duration::ZERO };
+            rig.logs.push(Log::new(config, Store::new(memory_bytes), rig.now));
         }
+        rig.set_members(0..hosts.len(), 0);
         rig
+    }
+
+    /// Tells each host of those in its cell.
+    pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>, splits: u32) {
+        let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
+        self.members = hosts.into_iter().map(member).collect();
+        for (host, log) in self.logs.iter_mut().enumerate() {
+            let cell = Cell::of(incarnation(host).host, splits);
+            let list = self.members.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            log.handle_members(Members { cell, list });
+        }
     }
 
     fn number(&mut self) -> u64 {
@@ -121,12 +133,16 @@ impl Rig {
 
     /// Whether the host had anything to say.
     fn carry_out(&mut self, host: usize) -> bool {
+        if self.cut_off.contains(&host) {
+            return false;
+        }
         self.logs[host].advance(&NoImages);
         let outputs: Vec<Output> = std::iter::from_fn(|| self.logs[host].poll_output()).collect();
         let has_spoken = !outputs.is_empty();
         for output in outputs {
             match output {
                 Output::Reply { reply, .. } => self.replies.push(reply),
+                Output::Send { to, .. } if self.cut_off.contains(&(to.host.0 as usize)) => {}
                 Output::Send { to, message } => {
                     self.logs[to.host.0 as usize].handle_message(incarnation(host), message)
                 }
@@ -165,6 +181,10 @@ impl Rig {
                     self.store(*record);
                 }
                 disk
+            }
+            EtcdOp::IsMember { host } => {
+                self.look_ups += 1;
+                return EtcdReply::IsMember(self.members.iter().any(|member| member.id == host));
             }
             EtcdOp::ListSessions { .. } => return EtcdReply::Sessions(Vec::new()),
             EtcdOp::RecordSession { .. } | EtcdOp::ForgetSession { .. } => return EtcdReply::Done,

@@ -1,5 +1,6 @@
 //! etcd: linearizable, but an operation that timed out may have applied, or may still (R5).
 
+use super::members::Membership;
 use super::{Cluster, Event, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{DiskId, Incarnation, Map, SessionId, Set};
@@ -55,7 +56,7 @@ impl Etcd {
         self.records.get(&disk).map_or(EtcdReply::Missing, |revised| EtcdReply::Record(Box::new(revised.clone())))
     }
 
-    fn apply(&mut self, op: EtcdOp) -> EtcdReply {
+    fn apply(&mut self, op: EtcdOp, members: &Membership) -> EtcdReply {
         match op {
             EtcdOp::Read { disk } => self.read(disk),
             EtcdOp::Swap { expected, record } => {
@@ -77,6 +78,7 @@ impl Etcd {
                 let of = |host| self.sessions.get(&host).into_iter().flatten().map(move |session| (host, *session));
                 EtcdReply::Sessions(hosts.into_iter().flat_map(of).collect())
             }
+            EtcdOp::IsMember { host } => EtcdReply::IsMember(members.has(host)),
         }
     }
 }
@@ -134,7 +136,7 @@ impl Cluster {
     pub(super) fn apply_etcd(&mut self, call: Call) {
         let Some(op) = self.etcd.pending.remove(&call.number) else { return };
         let revision = self.etcd.revision;
-        let reply = self.etcd.apply(op);
+        let reply = self.etcd.apply(op, &self.members);
         if self.etcd.revision != revision {
             self.note(format_args!("etcd has {reply:?}"));
         }

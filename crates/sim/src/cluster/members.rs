@@ -2,26 +2,46 @@
 
 use super::{Cluster, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
-use blockpool_block::{HostId, Incarnation, Member};
+use blockpool_block::{Cell, HostId, Incarnation, Member, Members};
 use blockpool_host::Input;
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 /// How long after its last renewal etcd ends a lease.
 const LEASE: Nanos = 2400 * MILLISECOND;
+/// Far sooner than in the daemon, so that short trials see merges.
+const MERGE_AFTER: Nanos = 2 * SECOND;
 
 #[derive(Default)]
-pub(super) struct Members {
+pub(super) struct Membership {
     list: BTreeMap<HostId, Member>,
     version: u64,
-    unpublished_changes: u64,
+    splits: u32,
+    /// The cells that have changed since the last publication.
+    unpublished: Vec<Cell>,
+}
+
+impl Membership {
+    pub fn has(&self, host: Incarnation) -> bool {
+        self.list.get(&host.host).is_some_and(|member| member.id == host)
+    }
+
+    fn of(&self, cell: Cell) -> impl Iterator<Item = &Member> {
+        self.list.values().filter(move |member| cell.contains(member.id.host))
+    }
+
+    fn cell_of(&self, machine: usize) -> Cell {
+        Cell::of(HostId(machine as u32), self.splits)
+    }
 }
 
 pub(super) enum Event {
     Join(Incarnation),
     Expire(Incarnation),
+    Merge,
     Publish,
-    Arrive { to: Incarnation, version: u64, list: Rc<Vec<Member>> },
+    Arrive { to: Incarnation, version: u64, members: Rc<Members> },
 }
 
 impl Cluster {
@@ -62,42 +82,80 @@ impl Cluster {
                 let leaving = self.machines[machine_of(id)].is_leaving();
                 let member = Member { id, domain, memory_bytes: self.setup.memory_bytes as u64, leaving };
                 self.members.list.insert(id.host, member);
-                self.count_change();
+                self.note_change(id);
             }
-            Event::Expire(id) if self.members.list.get(&id.host).is_some_and(|member| member.id == id) => {
+            Event::Expire(id) if self.members.has(id) => {
                 self.members.list.remove(&id.host);
-                self.count_change();
+                self.note_change(id);
             }
-            Event::Join(_) | Event::Expire(_) => {}
+            Event::Merge if self.splits_wanted() < self.members.splits => self.redraw_cells(),
+            Event::Join(_) | Event::Expire(_) | Event::Merge => {}
             Event::Publish => self.publish(),
-            Event::Arrive { to, version, list } => {
+            Event::Arrive { to, version, members } => {
                 if let Some(process) = self.process(to).filter(|process| process.members_version < version) {
                     process.members_version = version;
-                    self.deliver(to, Input::Members(list.to_vec()));
+                    self.deliver(to, Input::Members((*members).clone()));
                 }
             }
         }
     }
 
-    fn count_change(&mut self) {
-        self.members.unpublished_changes += 1;
-        if self.members.unpublished_changes == 1 {
+    fn splits_wanted(&self) -> u32 {
+        let has_peers = |cell| self.members.of(cell).count() > self.setup.replicas;
+        let most = Cell::splits_for(self.members.list.len(), self.setup.cell_hosts);
+        (1..=most).rfind(|splits| Cell::all(*splits).all(has_peers)).unwrap_or(0)
+    }
+
+    fn note_change(&mut self, host: Incarnation) {
+        self.tell_cell(self.members.cell_of(machine_of(host)), 1);
+        match self.splits_wanted().cmp(&self.members.splits) {
+            Ordering::Greater => self.redraw_cells(),
+            Ordering::Less => self.schedule(self.now + MERGE_AFTER, Event::Merge),
+            Ordering::Equal => {}
+        }
+    }
+
+    /// Each host hears of that, and lists its new cell.
+    fn redraw_cells(&mut self) {
+        self.members.splits = self.splits_wanted();
+        self.members.unpublished.clear();
+        for machine in 0..self.machines.len() {
+            let cell = self.members.cell_of(machine);
+            if !self.members.unpublished.contains(&cell) {
+                self.tell_cell(cell, 1 + self.members.of(cell).count());
+            }
+        }
+    }
+
+    fn tell_cell(&mut self, cell: Cell, changes: usize) {
+        for machine in &mut self.machines {
+            let hears = machine.incarnation().is_some_and(|id| cell.contains(id.host));
+            machine.traffic.member_changes += if hears { changes as u64 } else { 0 };
+        }
+        if self.members.unpublished.is_empty() {
             self.schedule(self.now, Event::Publish);
+        }
+        if !self.members.unpublished.contains(&cell) {
+            self.members.unpublished.push(cell);
         }
     }
 
     fn publish(&mut self) {
         self.members.version += 1;
-        let changes = std::mem::take(&mut self.members.unpublished_changes);
-        let list = Rc::new(Vec::from_iter(self.members.list.values().cloned()));
-        for machine in 0..self.machines.len() {
-            let Some(to) = self.machines[machine].incarnation() else { continue };
-            self.machines[machine].traffic.member_changes += changes;
-            let mut at = self.now.max(self.machines[machine].etcd_cut_until) + self.about(self.setup.etcd_latency);
-            if self.dice.percent(self.weather.late_members) {
-                at += self.dice.span(10 * MILLISECOND, 5 * SECOND);
+        for cell in std::mem::take(&mut self.members.unpublished) {
+            let members = Rc::new(Members { cell, list: self.members.of(cell).cloned().collect() });
+            for machine in 0..self.machines.len() {
+                let Some(to) = self.machines[machine].incarnation().filter(|id| cell.contains(id.host)) else {
+                    continue;
+                };
+                let most = &mut self.machines[machine].traffic.most_members;
+                *most = (*most).max(members.list.len() as u64);
+                let mut at = self.now.max(self.machines[machine].etcd_cut_until) + self.about(self.setup.etcd_latency);
+                if self.dice.percent(self.weather.late_members) {
+                    at += self.dice.span(10 * MILLISECOND, 5 * SECOND);
+                }
+                self.schedule(at, Event::Arrive { to, version: self.members.version, members: members.clone() });
             }
-            self.schedule(at, Event::Arrive { to, version: self.members.version, list: list.clone() });
         }
     }
 }

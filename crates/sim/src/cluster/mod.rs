@@ -26,6 +26,8 @@ use std::fmt::Write;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub hosts: usize,
+    /// More members than this are split into cells.
+    pub cell_hosts: usize,
     pub replicas: usize,
     pub memory_bytes: usize,
     pub sharing: bool,
@@ -108,7 +110,7 @@ pub struct Cluster {
     pub is_tapped: bool,
     pub trace: Option<String>,
     pub events_run: u64,
-    members: members::Members,
+    members: members::Membership,
     links: Map<(usize, usize), network::Link>,
     connections_made: u64,
     events: Queue<Event>,
@@ -130,7 +132,7 @@ impl Cluster {
             is_tapped: false,
             trace,
             events_run: 0,
-            members: members::Members::default(),
+            members: members::Membership::default(),
             links: Map::default(),
             connections_made: 0,
             events: Queue::new(),

@@ -30,6 +30,7 @@ pub struct Traffic {
     pub array_ops: u64,
     pub etcd_ops: u64,
     pub member_changes: u64,
+    pub most_members: u64,
 }
 
 #[derive(Clone, Copy)]

@@ -5,6 +5,7 @@ use super::faults::{Fault, LONGEST_FAULT};
 use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use blockpool_block::CELL_HOSTS;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -64,6 +65,7 @@ impl Plan {
         match dice.below(100) {
             0..4 => plan.overloaded(dice),
             4..6 => plan.crowded(),
+            6..12 => plan.in_cells(dice),
             _ => plan,
         }
     }
@@ -72,6 +74,11 @@ impl Plan {
     fn crowded(self) -> Plan {
         let setup = Setup { hosts: 12, ..self.setup };
         Plan { setup, disks: 4, extent_blocks: 140, longest_request_blocks: 32, write_percent: 5, ..self }
+    }
+
+    /// Two cells, for disks to move between. With the larger size, they merge while any host is away.
+    fn in_cells(self, dice: &mut Dice) -> Plan {
+        Plan { setup: Setup { hosts: 12, cell_hosts: dice.pick(&[8, 11]), ..self.setup }, ..self }
     }
 
     /// Writers far outrun the array, so that even the reserves for recovery fill up.
@@ -87,6 +94,7 @@ fn choose_setup(dice: &mut Dice) -> Setup {
     let hosts = replicas + dice.pick(&[1, 2, 2, 3, 3, 4]);
     Setup {
         hosts,
+        cell_hosts: CELL_HOSTS,
         replicas,
         memory_bytes: dice.pick(&[256 << 10, 256 << 10, 1 << 20, 64 << 20]),
         sharing: dice.percent(90),

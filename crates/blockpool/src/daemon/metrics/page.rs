@@ -110,7 +110,8 @@ impl Snapshot {
 
     fn cluster(&self, page: &mut Page) -> Result {
         let (links, errands) = (&self.links, &self.errands);
-        page.gauge("members", "Hosts that this one believes alive, itself included", self.status.members as f64)?;
+        page.gauge("members", "Members of this host's cell, itself included", self.status.members as f64)?;
+        page.gauge("cells", "Cells that the cluster is split into: 1, up to 128 hosts", self.status.cells as f64)?;
         page.gauge("links", "Open connections with other hosts", links.open as f64)?;
         let lanes = [("log", links.sent_log_bytes), ("pool", links.sent_pool_bytes)];
         page.counters("link_sent_bytes", "Sent to other hosts", "lane", lanes)?;
