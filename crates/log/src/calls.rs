@@ -53,6 +53,7 @@ pub enum Output {
 pub(crate) enum Caller {
     Nobody,
     Session,
+    Roll(Incarnation),
     Holder(DiskId),
     Record(DiskId),
     Takeover(DiskId),

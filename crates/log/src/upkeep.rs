@@ -6,7 +6,7 @@ use crate::message::SegmentHead;
 use crate::owner::Owner;
 use crate::pacer::Need;
 use crate::{DiskStatus, Log, Message, Output, Stats};
-use blockpool_block::Incarnation;
+use blockpool_block::{BLOCK_BYTES, Incarnation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ impl Log {
         self.touch_where(|_| true);
         self.cx.destage_wanted = true;
         self.cx.session.tick();
+        self.cx.roll.tick(&mut self.cx.calls, self.cx.now);
+        self.follow_roll();
         self.holder.read_silent_records(&mut self.cx, false);
 
         self.weigh_load();
@@ -56,12 +58,13 @@ impl Log {
         let host_bytes = cx.memory_of(cx.own.size());
         // A lull is too short for writers to need to feel it.
         let is_at_full_pace = self.schedule.is_busy() && !cx.pacer.idle.is_lull(cx.now);
-        cx.throttle.tick(is_at_full_pace, host_bytes, writers, heavy_writers);
+        let inherited_bytes = self.disks.values().map(Disk::inherited_bytes).sum();
+        cx.throttle.tick(is_at_full_pace, host_bytes.min(inherited_bytes), writers, heavy_writers);
 
         let is_awaited = |disk: &Disk| disk.owner().is_some_and(|owner| owner.is_awaited(cx, disk.demand()));
         let is_awaited = self.disks.values().any(is_awaited);
         let oldest_dirty = owners().map(|owner| owner.oldest_dirty(cx.now)).max().unwrap_or_default();
-        cx.pacer.need = Need { heavy_writers, is_awaited, oldest_dirty, hosts: cx.peers.members() };
+        cx.pacer.need = Need { heavy_writers, is_awaited, oldest_dirty, hosts: cx.roll.cluster_hosts() };
         cx.misses_per_second *= 1.0 - TICK.as_secs_f64();
         cx.split.sample(&cx.store, &mut cx.random);
         cx.split.adjust(&cx.limits, host_bytes, cx.throttle.bytes_per_second() * TICK.as_secs_f64());
@@ -115,17 +118,23 @@ impl Log {
         self.disks.values().filter_map(|disk| disk.status(&self.cx)).collect()
     }
 
+    /// Destage that is only biding its time has shown little of its pace, but would write at least a block an op.
+    fn drain_bytes_per_second(&self) -> f64 {
+        let ops = if self.schedule.is_busy() { 0.0 } else { self.cx.pacer.ops_per_second() };
+        self.cx.throttle.bytes_per_second().max(ops * BLOCK_BYTES as f64)
+    }
+
     pub fn stats(&self) -> Stats {
         let (cx, disks) = (&self.cx, self.disks());
         let dirty_bytes = disks.iter().map(|disk| disk.dirty_bytes).sum();
         Stats {
             etcd_ops: cx.calls.etcd_ops,
             dirty_bytes,
-            mirrored_bytes: (cx.mirrored.entries * blockpool_block::BLOCK_BYTES) as u64,
+            mirrored_bytes: (cx.mirrored.entries * BLOCK_BYTES) as u64,
             pinned_bytes: cx.store.pinned_bytes() as u64,
             dirty_limit_bytes: cx.split.dirty_bytes as u64,
             oldest_dirty: disks.iter().map(|disk| disk.oldest_dirty).max().unwrap_or_default(),
-            drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / cx.throttle.bytes_per_second()),
+            drain_estimate: Duration::from_secs_f64(dirty_bytes as f64 / self.drain_bytes_per_second()),
             destage_ops_per_second: cx.pacer.ops_per_second(),
             ..cx.stats.clone()
         }

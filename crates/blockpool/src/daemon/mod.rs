@@ -51,7 +51,5 @@ fn start_logging() -> anyhow::Result<()> {
     };
     let lines =
         tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(std::io::stderr().is_terminal());
-    // The program may have set up its own already.
-    let _ = tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init();
-    Ok(())
+    Ok(tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(filter).try_init()?)
 }

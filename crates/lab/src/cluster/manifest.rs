@@ -1,16 +1,17 @@
 //! `DIR/lab.json`: what scripts need to reach a lab's processes.
 
+use super::Node;
 use super::layout::Layout;
 use super::process::Process;
-use super::{Node, replace_file};
+use crate::json_file;
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Manifest {
+#[derive(Serialize)]
+struct Manifest {
     pub hosts: Vec<HostInfo>,
     /// Absent with the file back end.
     pub array: Option<ArrayInfo>,
@@ -20,7 +21,7 @@ pub struct Manifest {
     pub namespace: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct HostInfo {
     pub name: String,
     pub pid: u32,
@@ -32,7 +33,7 @@ pub struct HostInfo {
     pub address: SocketAddr,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ArrayInfo {
     pub pid: u32,
     /// A URI in which `{disk}` stands for the volume's name.
@@ -41,7 +42,7 @@ pub struct ArrayInfo {
     pub metrics: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct EtcdInfo {
     pub pid: u32,
     pub endpoint: String,
@@ -85,7 +86,7 @@ impl Layout {
             etcd: self.etcd_members().map(|member| self.etcd_info(member)).collect(),
             namespace: self.network().map(|network| network.name(None)),
         };
-        let written = replace_file(&self.dir.join("lab.json"), &manifest);
+        let written = json_file::replace(&self.dir.join("lab.json"), &manifest);
         lock.unlock()?;
         written
     }

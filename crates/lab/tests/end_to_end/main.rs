@@ -5,10 +5,13 @@
 mod harness;
 
 mod bad_input;
+mod cells;
 mod clients;
 mod file_back_end;
+mod fleet;
 mod in_and_out;
 mod interface;
+mod membership_costs;
 mod monitoring;
 mod nbd_features;
 mod outages;

@@ -131,7 +131,7 @@ impl Holder {
             Some(mirror) => append(cx, &mut mirror.entries, entries),
         };
         cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, spent.unwrap_or(0));
+        let credit = self.accounts.credit(cx, owner, spent);
         cx.calls.send(owner, Message::Appended { disk: head.disk, segment: head.segment, batch, outcome, credit });
     }
 
@@ -153,7 +153,7 @@ impl Holder {
             }
         }
         cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, spent);
+        let credit = self.accounts.credit(cx, owner, Some(spent));
         cx.calls.send(owner, Message::HeartbeatReply { asked_at, credit, leased, refused });
     }
 
@@ -212,8 +212,9 @@ impl Holder {
     pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
         self.held.retain(|_, held| !(planted!(PeerLetsGo) && held.is_silent(cx.now)));
         for (&disk, held) in &mut self.held {
-            // Other changes of membership are as many as the cluster is large, and must not each cost a read.
-            let has_lost_owner = members_changed && held.mirrors.values().any(|it| !cx.peers.is_member(it.owner));
+            // Other changes of membership are as many as the cell is large, and must not each cost a read.
+            let is_lost = |mirror: &Mirror| !cx.roll.standing(mirror.owner).seems_alive();
+            let has_lost_owner = members_changed && held.mirrors.values().any(is_lost);
             if !held.reading && held.is_silent(cx.now) && (has_lost_owner || cx.now >= held.read_at) {
                 cx.calls.etcd(Caller::Holder(disk), EtcdOp::Read { disk });
                 (held.reading, held.read_at) = (true, cx.now + SILENCE);

@@ -77,8 +77,12 @@ impl Sealing {
     /// True once enough has been sealed. There is no giving up (R8).
     pub fn step(&mut self, cx: &mut Context) -> bool {
         let record = &self.record.record;
+        if let Some(writer) = record.writer.filter(|_| cx.now < self.head_start_until) {
+            cx.roll.look_up(&mut cx.calls, cx.now, writer.host);
+        }
         let writer_may_answer = record.writer.is_some_and(|writer| {
-            writer.host == cx.me || cx.peers.is_member(writer.host) && !cx.peers.is_down(cx.now, writer.host)
+            writer.host == cx.me
+                || cx.roll.standing(writer.host).seems_alive() && !cx.peers.is_down(cx.now, writer.host)
         });
         let has_head_start = writer_may_answer && cx.now < self.head_start_until;
         let needed = if planted!(SealLastSegmentOnly) { 1 } else { usize::MAX };
@@ -90,7 +94,10 @@ impl Sealing {
         for index in 0..self.asked.len() {
             let Asked { host, source, cursor, ask_at } = self.asked[index];
             let is_due = cx.now >= ask_at && (source == Source::Writer || !has_head_start) && !self.has(source);
-            if let Some(cursor) = cursor.filter(|_| is_due && self.is_worth_asking(cx, host)) {
+            let Some(cursor) = cursor.filter(|_| is_due) else { continue };
+            if !self.is_worth_asking(cx, host) {
+                cx.want_room();
+            } else {
                 cx.calls.send(host, Message::Seal { record: Box::new(self.record.clone()), source, cursor });
                 self.asked[index].ask_at = cx.now + RESEND;
             }
@@ -129,7 +136,7 @@ impl Sealing {
                 let fits = page.entries.is_empty() || cx.fits(page.entries.iter().map(|(.., block)| block));
                 if self.slice_end.is_none() && !fits {
                     if cx.has_dirty_blocks || cx.log_bytes() + FULL_ENTRY_BYTES > cx.limits.slice_bytes {
-                        return;
+                        return cx.want_room();
                     }
                     tracing::warn!(disk = %self.record.record.volume, "no room for the log: destaging it in slices");
                     self.slice_end = Some(self.record.record.blocks());
@@ -141,7 +148,9 @@ impl Sealing {
                 if source == Source::Writer && page.next.is_none() && page.quiet {
                     self.quiet_writer = Some(host);
                 }
+                let bytes_before = self.entries.size().bytes();
                 self.merge(cx, source, *page);
+                cx.throttle.inherited(self.entries.size().bytes().saturating_sub(bytes_before));
             }
         }
     }

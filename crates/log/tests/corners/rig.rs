@@ -1,8 +1,8 @@
 //! A few logs on a perfect network, with an etcd and an array that do as a test says.
 
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, DiskId, HostId, ImageId, Incarnation, Map, Member, SessionId,
-    Store, Time,
+    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map, Member,
+    Members, SessionId, Store, Time,
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
@@ -31,7 +31,13 @@ pub struct Rig {
     pub hung_volume: Option<&'static str>,
     /// Reads and writes wait for it. Sessions and flushes don't.
     pub array_is_stopped: bool,
-    pub array_queue: Vec<(usize, u64, ArrayOp)>,
+    /// Every op takes a step, or this if it is longer.
+    pub array_latency: Duration,
+    pub array_queue: Vec<(usize, u64, Time, ArrayOp)>,
+    /// These hosts hear nothing, and nothing is heard of them.
+    pub cut_off: Vec<usize>,
+    pub look_ups: usize,
+    pub members: Vec<Member>,
     pub now: Time,
     pub last_number: u64,
 }
@@ -42,16 +48,28 @@ fn incarnation(host: usize) -> Incarnation {
 
 impl Rig {
     pub fn new(hosts: usize, memory_bytes: usize) -> Rig {
+        Rig::with_memory(&vec![memory_bytes; hosts])
+    }
+
+    pub fn with_memory(hosts: &[usize]) -> Rig {
         let mut rig = Rig::default();
-        let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
-        let members: Vec<Member> = (0..hosts).map(member).collect();
-        for member in &members {
-            let config = Config { me: member.id, replicas: 1, seed: 1, time_of_day: Duration::ZERO };
-            let mut log = Log::new(config, Store::new(memory_bytes), rig.now);
-            log.handle_members(&members);
-            rig.logs.push(log);
+        for (host, &memory_bytes) in hosts.iter().enumerate() {
+            let config = Config { me: incarnation(host), replicas: 1, seed: 1, time_of_day: Duration::ZERO };
+            rig.logs.push(Log::new(config, Store::new(memory_bytes), rig.now));
         }
+        rig.set_members(0..hosts.len(), 0);
         rig
+    }
+
+    /// Tells each host of those in its cell.
+    pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>, splits: u32) {
+        let member = |host| Member { id: incarnation(host), domain: String::new(), memory_bytes: 0, leaving: false };
+        self.members = hosts.into_iter().map(member).collect();
+        for (host, log) in self.logs.iter_mut().enumerate() {
+            let cell = Cell::of(incarnation(host).host, splits);
+            let list = self.members.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
+            log.handle_members(Members { cell, list });
+        }
     }
 
     fn number(&mut self) -> u64 {
@@ -76,6 +94,10 @@ impl Rig {
         self.store(Record { deleted: true, ..self.records[&disk].record.clone() });
     }
 
+    pub fn switch_write_through_on(&mut self, disk: DiskId) {
+        self.store(Record { write_through: true, ..self.records[&disk].record.clone() });
+    }
+
     pub fn connect(&mut self, host: usize, disk: DiskId) -> ConnectionId {
         let connection = ConnectionId(self.number());
         self.logs[host].handle_connect(connection, &self.records[&disk]);
@@ -87,7 +109,11 @@ impl Rig {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
+        self.run_millis(1000 * seconds);
+    }
+
+    pub fn run_millis(&mut self, millis: u64) {
+        let end = self.now + Duration::from_millis(millis);
         while self.now < end {
             self.now = self.now + STEP;
             self.logs.iter_mut().for_each(|log| log.set_time(self.now));
@@ -97,7 +123,8 @@ impl Rig {
                     || self.array_is_stopped
                         && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
             };
-            for (host, tag, op) in self.array_queue.extract_if(.., |(.., op)| !is_held(op)).collect::<Vec<_>>() {
+            let is_done = |(.., due, op): &mut (_, _, Time, ArrayOp)| *due <= self.now && !is_held(op);
+            for (host, tag, _, op) in self.array_queue.extract_if(.., is_done).collect::<Vec<_>>() {
                 self.answer_array(host, tag, op);
             }
             while (0..self.logs.len()).filter(|host| self.carry_out(*host)).count() > 0 {}
@@ -106,16 +133,20 @@ impl Rig {
 
     /// Whether the host had anything to say.
     fn carry_out(&mut self, host: usize) -> bool {
+        if self.cut_off.contains(&host) {
+            return false;
+        }
         self.logs[host].advance(&NoImages);
         let outputs: Vec<Output> = std::iter::from_fn(|| self.logs[host].poll_output()).collect();
         let has_spoken = !outputs.is_empty();
         for output in outputs {
             match output {
                 Output::Reply { reply, .. } => self.replies.push(reply),
+                Output::Send { to, .. } if self.cut_off.contains(&(to.host.0 as usize)) => {}
                 Output::Send { to, message } => {
                     self.logs[to.host.0 as usize].handle_message(incarnation(host), message)
                 }
-                Output::Array { tag, op } => self.array_queue.push((host, tag, op)),
+                Output::Array { tag, op } => self.array_queue.push((host, tag, self.now + self.array_latency, op)),
                 Output::Etcd { tag, op } => {
                     let reply = self.answer_etcd(op);
                     self.logs[host].handle_etcd(tag, reply);
@@ -150,6 +181,10 @@ impl Rig {
                     self.store(*record);
                 }
                 disk
+            }
+            EtcdOp::IsMember { host } => {
+                self.look_ups += 1;
+                return EtcdReply::IsMember(self.members.iter().any(|member| member.id == host));
             }
             EtcdOp::ListSessions { .. } => return EtcdReply::Sessions(Vec::new()),
             EtcdOp::RecordSession { .. } | EtcdOp::ForgetSession { .. } => return EtcdReply::Done,
