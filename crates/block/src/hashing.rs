@@ -67,6 +67,13 @@ mod tests {
     use crate::{BLOCK_BYTES, Block, Random};
 
     #[test]
+    fn a_block_that_waits_to_be_hashed_on_one_thread_has_its_fingerprint_on_another() {
+        let block = Block::new(&[7; BLOCK_BYTES]);
+        let fingerprint = std::thread::spawn(move || block.fingerprint()).join().unwrap();
+        assert_eq!(fingerprint.0, *blake3::hash(&[7; BLOCK_BYTES]).as_bytes());
+    }
+
+    #[test]
     fn any_number_of_blocks_get_the_librarys_hashes() {
         let mut random = Random::new(1);
         // Each round reuses the last one's memory, so a fingerprint that was left behind would show too.

@@ -97,23 +97,23 @@ impl Pool {
     pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
         let (me, home) = (self.config.me, self.peers.homes.owner(page.key()));
         if home == me || !self.deputies.is_hot(self.now, page.image) {
-            return self.ask(page, mask, home, Route::ToHome);
+            return self.ask(page, self.widen(page, mask, 0), home, Route::ToHome);
         }
         for (window, mask) in page::by_window(mask) {
             let deputy = deputy(page, window, me, self.peers.homes.hosts());
             match deputy.filter(|deputy| *deputy != me && *deputy != home && self.peers.answers(*deputy)) {
-                Some(deputy) => self.ask(page, self.widen(page, mask), deputy, Route::ToDeputy),
+                Some(deputy) => self.ask(page, self.widen(page, mask, Mask::MAX), deputy, Route::ToDeputy),
                 None => self.obtain_as_deputy(page, mask),
             }
         }
     }
 
-    /// A second ask within one window is for all that this host hasn't seen of it.
-    fn widen(&self, page: PageId, mask: Mask) -> Mask {
-        let Some(open) = self.open_pages.get(&page) else { return mask };
-        let seen = open.asks.iter().fold(self.maps.peek(page).map_or(0, |map| map.known), |all, ask| all | ask.mask);
-        let window = page::windows(mask) & page.extent(&open.image);
-        if seen & window == 0 || blockpool_block::trial!("WIDEN", 1.0) == 0.0 { mask } else { mask | window & !seen }
+    /// A few blocks beside others that are on their way, or are known and `recent`, bring the rest of their window.
+    fn widen(&self, page: PageId, mask: Mask, recent: Mask) -> Mask {
+        let Some(open) = self.open_pages.get(&page).filter(|_| mask.count_ones() < 8) else { return mask };
+        let (known, window) = (self.maps.peek(page).map_or(0, |map| map.known), page::windows(mask));
+        let is_second = (open.asked() | known & recent) & window & !mask != 0;
+        if is_second { mask | window & page.extent(&open.image) & !known } else { mask }
     }
 
     /// By whole windows, or deputies alone would keep the home busy.

@@ -5,7 +5,7 @@
 
 use crate::maps::Origin;
 use crate::page::{Mask, PageId, bit, indices, windows};
-use crate::waiting::{Client, Waiter};
+use crate::waiting::{Client, OpenPage, Waiter};
 use crate::{Message, Pool};
 use blockpool_block::{Block, Image, Incarnation, trial};
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,7 @@ impl Pool {
     /// Notes a read that is the first of some of its blocks on this host, of a page with its home elsewhere.
     pub(crate) fn ask_extras(&mut self, reader: u64, image: &Image, page: PageId, read: Mask, home: Incarnation) {
         let map = self.maps.open(page, Origin::Borrowed);
-        let asked = self.open_pages.get(&page).map_or(0, |open| open.asks.iter().fold(0, |all, ask| all | ask.mask));
+        let asked = self.open_pages.get(&page).map_or(0, OpenPage::asked);
         let (used, unseen) = (map.used, page.extent(image) & !map.known & !read & !asked);
         map.used |= read;
         let credit = &mut self.readers.entry((image.id, reader)).or_default().extras_credit;

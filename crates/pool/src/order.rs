@@ -157,7 +157,7 @@ impl Cursor {
         // The order may have been shortened since the cursor last moved.
         let fetched = steps.get(self.place + 1..self.fetched_to).unwrap_or_default();
         let lead: usize = fetched.iter().map(|step| step.blocks as usize).sum();
-        let wanted = (self.followed * trial!("RAMP", 4.0) as usize).min(lead_blocks);
+        let wanted = (self.followed * trial!("RAMP", 1.0) as usize).min(lead_blocks);
         if lead as f64 > wanted as f64 * trial!("REFILL", 0.5) {
             return Vec::new();
         }

@@ -20,6 +20,12 @@ pub struct OpenPage {
     pub loading: Mask,
 }
 
+impl OpenPage {
+    pub fn asked(&self) -> Mask {
+        self.asks.iter().fold(0, |all, ask| all | ask.mask)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Client {
     Read(u64),
@@ -104,7 +110,7 @@ impl Pool {
     pub(crate) fn fail(&mut self, page: PageId, mask: Mask) {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         // A home may still give them, and if it refuses they are tried again here.
-        let asked = open.asks.iter().fold(0, |all, ask| all | ask.mask);
+        let asked = open.asked();
         for waiter in &mut open.waiters {
             waiter.missing &= if let Client::Read(_) = waiter.client { !mask | asked } else { !mask };
         }

@@ -101,7 +101,8 @@ fn an_answer_from_a_host_that_was_not_asked_is_ignored() {
     let stranger = blockpool_block::Incarnation { run: 0, ..cluster.bed.hosts[1].id };
     for number in 0..8 {
         let page = blockpool_pool::PageId { image: ImageId(0), number };
-        let answer = blockpool_pool::Answer { page, mask: 1, blocks: vec![Block::ZERO], from_array: 0, instead: None };
+        let answer =
+            blockpool_pool::Answer { page, mask: 1, blocks: vec![Block::ZERO], from_array: 0, is_ahead: false };
         cluster.bed.call(0, |pool, now| pool.handle_message(now, stranger, Message::Answer(answer)));
     }
     assert_eq!(cluster.next_found().1, (0..1024).map(|addr| content(0, addr)).collect::<Vec<_>>());
@@ -138,4 +139,13 @@ fn every_read_ends_right_through_loss_disorder_and_changes_of_membership() {
         cluster.bed.run_for(30 * SECOND);
         assert!(cluster.bed.hosts.iter().all(|host| host.pool.poll_timeout().is_none()), "seed {seed}");
     }
+}
+
+#[test]
+fn reads_go_on_from_memory_when_only_the_bulk_lane_is_lost() {
+    let mut cluster = Cluster::new(4, 1 << 15);
+    cluster.read(0, 0, 0..8192);
+    cluster.bed.run_for(SECOND);
+    cluster.bed.tamper = Box::new(|_, _, message| !message.is_bulk());
+    assert_eq!(cluster.array_blocks(|cluster| assert!(cluster.read(1, 0, 0..4096) < SECOND / 2)), 0);
 }

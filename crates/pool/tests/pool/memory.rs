@@ -56,3 +56,16 @@ fn a_host_that_reads_much_keeps_the_maps_that_it_is_the_home_of() {
     let again = cluster.array_blocks(|cluster| cluster.read(1, 0, 0..blocks));
     assert!(again < blocks / 200, "{again} of {blocks}");
 }
+
+#[test]
+fn a_block_that_its_disk_overwrote_elsewhere_is_dropped_unless_others_read_it() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.keep(0, 0..1000);
+    assert_eq!(cluster.fetch(1, 0..1000), 1000);
+    assert_eq!(cluster.fetch(2, 0..100), 100);
+    let overwritten: Vec<_> = own_blocks(0..600).iter().map(Block::fingerprint).collect();
+    cluster.bed.call(1, |pool, _| pool.give_up(&overwritten));
+    cluster.bed.run_for(SECOND);
+    assert_eq!(cluster.sum(|stats| stats.kept_bytes), 500 * BLOCK_BYTES as u64);
+    assert_eq!((cluster.fetch(3, 0..100), cluster.fetch(3, 100..600), cluster.fetch(3, 600..1000)), (100, 0, 400));
+}

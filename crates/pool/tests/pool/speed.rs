@@ -151,3 +151,26 @@ fn jitter_is_not_taken_for_a_queue() {
     cluster.boot(0, 1, &order);
     assert!(cluster.bed.array.ops > 1000 * 6);
 }
+
+#[test]
+fn a_hosts_first_desktop_follows_the_order_that_another_host_learned() {
+    // One read in each page, so that extras are no help.
+    let (mut cluster, order) = (Cluster::new(8, 1 << 15), scattered(1 << 22, 2000));
+    cluster.boot(0, 1, &order);
+    for host in 1..8 {
+        let waits = cluster.boot(host, host as u64 + 1, &order);
+        assert!(waits < 400, "host {host} waited {waits} times");
+    }
+}
+
+#[test]
+fn random_reads_are_told_no_order() {
+    let (mut cluster, mut order) = (Cluster::new(2, 1 << 15), scattered(1 << 16, 2000));
+    cluster.boot(0, 1, &order);
+    cluster.bed.tamper = Box::new(|_, _, message| {
+        assert!(!matches!(message, blockpool_pool::Message::Hearsay(_)));
+        true
+    });
+    order.sort();
+    cluster.boot(1, 2, &order);
+}
