@@ -1,83 +1,75 @@
 //! When to poll for the next event, and not sleep.
 //!
-//! Waking a thread takes longer than serving a hit, and takes CPU too. While events follow each other closely, as
-//! when a guest's every read waits for the one before, polling is faster and costs about the same. At any other time
-//! it only takes a core from the desktops, so it has to be earned by a streak of short waits, and each poll that finds
-//! nothing makes the streak longer.
+//! Waking a thread takes longer than serving a hit. While a desktop boots, most events follow closely on the one
+//! before, and polling shortens its wait by a third. But the cores are the desktops' first: the loop polls only while
+//! that often finds something, and stops for a while as soon as another thread wants its core.
 
 use super::clock;
+use blockpool_block::{Time, trial};
 use blockpool_cluster::socket::{Poller, Readiness};
 use std::io;
 use std::time::Duration;
 
-/// About a round trip to another host.
-const LONGEST_POLL: Duration = Duration::from_micros(100);
-/// A wait that was slept through includes the waking, at both ends.
-const SHORT_SLEEP: Duration = Duration::from_micros(200);
-const SHORTEST_STREAK: u32 = 4;
-const LONGEST_STREAK: u32 = 256;
+const LONGEST_POLL: Duration = Duration::from_micros(250);
+/// A wait that was slept through includes the waking.
+const WAKING: Duration = Duration::from_micros(50);
+/// The part of recent waits that must have been short enough to poll through.
+const LEAST_ODDS: f64 = 0.3;
+const RECENT_WAITS: f64 = 8.0;
+/// Offering the core takes longer than this only if another thread accepts it.
+const LONGEST_OFFER: Duration = Duration::from_micros(50);
+const SHORTEST_REST: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 pub struct Polling {
     enabled: bool,
-    short_waits: u32,
-    needed_streak: u32,
     odds: f64,
+    rests_until: Time,
+    rest: Duration,
 }
 
 impl Polling {
     pub fn new(enabled: bool) -> Polling {
-        Polling { enabled, short_waits: 0, needed_streak: SHORTEST_STREAK, odds: 0.0 }
+        Polling { enabled, odds: 0.0, rests_until: Time::default(), rest: SHORTEST_REST }
     }
 
     /// Until something is ready or a signal comes.
     pub fn wait(&mut self, poller: &Poller, found: &mut Readiness) -> io::Result<()> {
         let start = clock::now();
-        let (least_odds, window) = (blockpool_block::trial!("ODDS", 0.0), blockpool_block::trial!("POLL_US", 100.0));
-        if least_odds > 0.0 {
-            let window = Duration::from_micros(window as u64);
-            let polls = self.odds >= least_odds;
-            poller.wait(found, !polls)?;
-            while polls && found.is_empty() && clock::now().since(start) < window {
-                poller.wait(found, false)?;
+        let longest = Duration::from_micros(trial!("POLL_US", LONGEST_POLL.as_micros() as f64) as u64);
+        let (mut now, polls) = (start, self.pays(start));
+        poller.wait(found, !polls)?;
+        while polls && found.is_empty() {
+            if trial!("YIELD", 1.0) == 1.0 {
+                std::thread::yield_now();
             }
-            let mut was_short = polls || clock::now().since(start) < window + LONGEST_POLL / 2;
-            if found.is_empty() {
-                was_short = false;
-                poller.wait(found, true)?;
+            let before = std::mem::replace(&mut now, clock::now());
+            if now.since(before) > LONGEST_OFFER && trial!("YIELD", 1.0) == 1.0 {
+                self.give_way(now);
             }
-            self.odds += (f64::from(u8::from(was_short)) - self.odds) / 8.0;
-            return Ok(());
-        }
-        if self.is_earned() {
-            poller.wait(found, false)?;
-            while found.is_empty() && clock::now().since(start) < LONGEST_POLL {
-                poller.wait(found, false)?;
-            }
-            self.polled(!found.is_empty());
-            if !found.is_empty() {
-                return Ok(());
+            let gives_up = now.since(start) > longest || now < self.rests_until;
+            poller.wait(found, gives_up)?;
+            if gives_up {
+                break;
             }
         }
-        poller.wait(found, true)?;
-        self.slept(clock::now().since(start));
+        self.note_wait(clock::now().since(start) < longest + WAKING);
         Ok(())
     }
 
-    fn is_earned(&self) -> bool {
-        self.enabled && self.short_waits >= self.needed_streak
+    fn pays(&self, now: Time) -> bool {
+        self.enabled && self.odds >= trial!("ODDS", LEAST_ODDS) && now >= self.rests_until
     }
 
-    fn polled(&mut self, found: bool) {
-        if found {
-            self.needed_streak = SHORTEST_STREAK.max(self.needed_streak - 1);
-        } else {
-            self.needed_streak = LONGEST_STREAK.min(self.needed_streak * 2);
-            self.short_waits = 0;
-        }
+    fn note_wait(&mut self, was_short: bool) {
+        self.odds += (f64::from(u8::from(was_short)) - self.odds) / RECENT_WAITS;
     }
 
-    fn slept(&mut self, time: Duration) {
-        self.short_waits = if time < SHORT_SLEEP { self.short_waits.saturating_add(1) } else { 0 };
+    /// The rest doubles while the core is wanted again soon after each, and halves while it isn't.
+    fn give_way(&mut self, now: Time) {
+        let is_soon = now.since(self.rests_until) < 4 * SHORTEST_REST;
+        self.rest = (if is_soon { self.rest * 2 } else { self.rest / 2 }).clamp(SHORTEST_REST, LONGEST_REST);
+        self.rests_until = now + self.rest;
     }
 }
 
@@ -85,29 +77,27 @@ impl Polling {
 mod tests {
     use super::*;
 
-    /// How many of these waits were polled for.
-    fn polls(polling: &mut Polling, waits: usize, micros: u64) -> usize {
-        let time = Duration::from_micros(micros);
-        let mut wait = || {
-            let polls = polling.is_earned();
-            if polls {
-                polling.polled(time < LONGEST_POLL);
+    /// How many of these waits, one a millisecond, were polled for.
+    fn polls(polling: &mut Polling, now: &mut Time, short_one_in: usize, is_core_wanted: bool) -> usize {
+        let mut wait = |number: usize| {
+            *now = *now + Duration::from_millis(1);
+            let polls = polling.pays(*now);
+            if polls && is_core_wanted {
+                polling.give_way(*now);
             }
-            if !polls || time >= LONGEST_POLL {
-                polling.slept(time);
-            }
+            polling.note_wait(number.is_multiple_of(short_one_in));
             polls
         };
-        (0..waits).filter(|_| wait()).count()
+        (0..10_000).filter(|number| wait(*number)).count()
     }
 
     #[test]
-    fn it_polls_only_while_that_finds_something() {
-        let polling = &mut Polling::new(true);
-        assert_eq!(polls(polling, 10_000, 1000), 0);
-        assert!(polls(polling, 10_000, 150) < 50, "polls that just miss");
-        assert!(polls(polling, 10_000, 50) > 9700);
-        assert_eq!(polls(polling, 10_000, 1000), 1);
-        assert_eq!(polls(&mut Polling::new(false), 10_000, 50), 0);
+    fn it_polls_only_while_that_finds_something_and_nobody_wants_the_core() {
+        let (polling, now) = (&mut Polling::new(true), &mut Time::default());
+        assert_eq!(polls(polling, now, 10, false), 0);
+        assert!(polls(polling, now, 2, false) > 9900);
+        assert!(polls(polling, now, 1, true) < 30);
+        assert!(polls(polling, now, 1, false) > 8900);
+        assert_eq!(polls(&mut Polling::new(false), now, 1, false), 0);
     }
 }
