@@ -3,9 +3,10 @@
 //! `cargo run --release -p blockpool-lab --example pool_model -- --help`
 
 use blockpool_block::{BLOCK_BYTES, Block, Image, ImageId, Map, Random, Time};
-use blockpool_lab::content::{self, IMAGE_BYTES, IMAGES, Pattern};
+use blockpool_lab::content::{self, IMAGE_BYTES, Pattern};
 use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Kind, Playhead, Script, Step};
+use blockpool_lab::scenario::storm::popular_image;
 use blockpool_pool::Stats;
 use blockpool_pool::testbed::Testbed;
 use clap::Parser;
@@ -25,6 +26,9 @@ struct Options {
     trace: Trace,
     #[arg(long, default_value_t = 16)]
     sample: u32,
+    /// The whole trace, at the addresses where it was recorded: pages that were neighbours still are.
+    #[arg(long)]
+    as_recorded: bool,
     #[arg(long, default_value_t = 16)]
     hosts: usize,
     /// Of each host, after what its log takes.
@@ -75,6 +79,7 @@ struct Storm {
     reads: Map<u64, (usize, Step)>,
     last_id: u64,
     waits: Vec<Duration>,
+    as_recorded: bool,
 }
 
 /// Only the pattern, so that making a block costs no more than hashing it.
@@ -86,7 +91,7 @@ fn block(pattern: Pattern) -> Block {
 
 impl Storm {
     fn new(options: &Options) -> Storm {
-        let seed = options.seed;
+        let Options { seed, as_recorded, .. } = *options;
         let content =
             move |volume: &str, addr| Some(block(content::Image::new(seed, volume.parse().ok()?).pattern(addr)));
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
@@ -95,10 +100,12 @@ impl Storm {
         bed.array.latency = Duration::from_micros(5400);
         bed.array.jitter = Duration::from_micros(options.jitter_us);
         let (events, reads) = Default::default();
-        let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new() };
+        let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new(), as_recorded };
         let script = Rc::new(if let Some(blocks) = options.hot_blocks {
             let read = |n| Step::new(Kind::Read, n * BLOCK_BYTES as u64, blocks * BLOCK_BYTES as u32);
             Script::default().then(4, (0..3000).step_by(blocks as usize).map(read))
+        } else if options.as_recorded {
+            Script::replay(&options.trace.recorded())
         } else {
             Script::replay(&options.trace.sample(options.sample))
         });
@@ -126,6 +133,10 @@ impl Storm {
         self.bed.now.since(Time::default())
     }
 
+    fn place(&self, image: content::Image, step: Step) -> u64 {
+        if self.as_recorded { step.offset } else { image.place(step.offset) }
+    }
+
     fn schedule(&mut self, at: Duration, event: Event) {
         self.last_id += 1;
         self.events.insert((at, self.last_id), event);
@@ -144,7 +155,7 @@ impl Storm {
             while let Some((tag, blocks)) = self.bed.found.pop_front() {
                 let (number, step) = self.reads.remove(&tag).expect("one answer for each read");
                 let image = self.desktops[number].image;
-                for (block, addr) in blocks.iter().zip(image.place(step.offset) / BLOCK_BYTES as u64..) {
+                for (block, addr) in blocks.iter().zip(self.place(image, step) / BLOCK_BYTES as u64..) {
                     assert!(block.as_ref().is_some_and(|block| block[..8] == image.pattern(addr).0.to_le_bytes()));
                 }
                 self.schedule(self.now() + READ_TIME, Event::Finish(number, step));
@@ -186,7 +197,7 @@ impl Storm {
 
     fn send(&mut self, number: usize, step: Step) {
         let Desktop { host, image, .. } = self.desktops[number];
-        let offset = image.place(step.offset);
+        let offset = self.place(image, step);
         let range = offset / BLOCK_BYTES as u64..(offset + u64::from(step.length)).div_ceil(BLOCK_BYTES as u64);
         if step.kind != Kind::Read {
             let written = range.filter(|_| step.kind == Kind::Write);
@@ -197,7 +208,7 @@ impl Storm {
         self.last_id += 1;
         self.reads.insert(self.last_id, (number, step));
         let (id, volume) = (ImageId(image.index.into()), image.index.to_string().into());
-        let image = Image { id, volume, size_bytes: IMAGE_BYTES };
+        let image = Image { id, volume, size_bytes: if self.as_recorded { u64::MAX } else { IMAGE_BYTES } };
         self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, number as u64, &image, range));
     }
 
@@ -222,17 +233,6 @@ impl Storm {
             self.bed.blocks_sent / 256,
         );
     }
-}
-
-/// The n-th most popular image is drawn with a weight of 1/n.
-fn popular_image(random: &mut Random) -> u32 {
-    let weight = |index: u32| 1.0 / f64::from(index + 1);
-    let mut rest = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
-    let drawn = (0..IMAGES).find(|index| {
-        rest -= weight(*index);
-        rest < 0.0
-    });
-    drawn.unwrap_or(0)
 }
 
 fn main() {

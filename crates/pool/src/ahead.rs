@@ -67,6 +67,10 @@ impl Ahead {
         (self.boldness / AT_EASE).min(1.0)
     }
 
+    pub fn is_at_ease(&self) -> bool {
+        self.boldness >= AT_EASE
+    }
+
     /// Notes that a host which has read `used` now reads `asked`. Returns which of the candidates to read ahead:
     /// forwards from there, and half as far backwards.
     pub fn guess(&mut self, map: &mut MapPage, asked: Mask, used: Mask, candidates: Mask) -> Mask {

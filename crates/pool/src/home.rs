@@ -46,10 +46,15 @@ impl Pool {
     /// blocks that were asked for, so that they don't queue behind it.
     pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) {
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
-        let guess = self.ahead.guess(self.maps.open(page, Origin::Own), asked, used, page.extent(image) & !loading);
+        let map = self.maps.open(page, Origin::Own);
+        let (is_first_use, was_guessed) = (map.used == 0, map.guessed != 0);
+        let guess = self.ahead.guess(map, asked, used, page.extent(image) & !loading);
         if guess != 0 {
             self.open_page(image, page);
             self.read_array(page, guess);
+        }
+        if is_first_use {
+            self.note_first_use(image, page, was_guessed);
         }
     }
 

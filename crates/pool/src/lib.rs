@@ -4,7 +4,7 @@
 //! blocks, finds them by `search` through the `directory`, or reads the array; `waiting` hands them out. A disk's own
 //! blocks come in by `keeping`, and are found again by `search`.
 //!
-//! The rest is only for speed: read-`ahead` at the home, `extras` from it, `prefetch` along a boot `order`, which spreads by `hearsay`, and `deputies` for hot pages.
+//! The rest is only for speed: read-`ahead` at the home and its `neighbours`, `extras` from it, `prefetch` along a boot `order`, which spreads by `hearsay`, and `deputies` for hot pages.
 
 mod ahead;
 mod asking;
@@ -17,6 +17,7 @@ mod home;
 mod keeping;
 mod maps;
 mod message;
+mod neighbours;
 mod order;
 mod page;
 mod peers;
@@ -76,6 +77,7 @@ pub struct Pool {
     orders: order::Orders,
     readers: Map<(ImageId, u64), prefetch::Reader>,
     ahead: ahead::Ahead,
+    neighbour_credit: u32,
     deputies: deputies::Deputies,
     directory: directory::Directory,
     peers: peers::Peers,
@@ -104,6 +106,7 @@ impl Pool {
             orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE),
             readers: Map::default(),
             ahead: ahead::Ahead::default(),
+            neighbour_credit: 0,
             deputies: deputies::Deputies::default(),
             peers: peers::Peers::new(config.me),
             keeping: keeping::Keeping::default(),
@@ -140,6 +143,7 @@ impl Pool {
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
             Message::Hot(image) => self.deputies.note_hot(now, image),
+            Message::Neighbour { image, page, is_next } => self.handle_neighbour(&image, page, is_next),
             Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
             Message::Extras(extras) => self.handle_extras(from, &extras),
             Message::AskOrder(ask) => {

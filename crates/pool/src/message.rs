@@ -20,6 +20,12 @@ pub enum Message {
     },
     /// From a busy home: ask for this image through deputies.
     Hot(ImageId),
+    /// To a page's home: a page beside it has just been used for the first time, the one before if `is_next`.
+    Neighbour {
+        image: Image,
+        page: u64,
+        is_next: bool,
+    },
     AskExtras(AskExtras),
     Extras(Extras),
     AskOrder(AskOrder),
@@ -75,6 +81,7 @@ impl Message {
         match self {
             Message::Ask(Ask { is_ahead, .. }) | Message::Answer(Answer { is_ahead, .. }) => *is_ahead,
             Message::AskExtras(_) | Message::Extras(_) | Message::AskOrder(_) | Message::Hearsay(_) => true,
+            Message::Neighbour { .. } => true,
             Message::Update { .. } | Message::Updated { .. } | Message::Overwritten { .. } | Message::Pass { .. } => {
                 true
             }

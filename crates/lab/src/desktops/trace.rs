@@ -57,7 +57,8 @@ impl Trace {
         requests
     }
 
-    fn recorded(self) -> Vec<Request> {
+    /// With the offsets of the disk that it was recorded on.
+    pub fn recorded(self) -> Vec<Request> {
         let (gzip, ready): (&[u8], _) = match self {
             Trace::Windows => (include_bytes!("../../traces/windows11-boot.csv.gz"), Trace::LENGTH),
             Trace::Debian => (include_bytes!("../../traces/desktop-boot-a.csv.gz"), Duration::from_secs(199)),

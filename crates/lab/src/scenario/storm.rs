@@ -29,7 +29,7 @@ pub fn fleet(scale: &Scale, seed: u64) -> Vec<Assignment> {
 }
 
 /// The n-th image is drawn 1/n as often as the first.
-fn popular_image(random: &mut Random) -> u32 {
+pub fn popular_image(random: &mut Random) -> u32 {
     let weight = |image: u32| 1.0 / f64::from(image + 1);
     let mut left = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
     let drawn = (0..IMAGES).find(|image| {

@@ -174,3 +174,17 @@ fn random_reads_are_told_no_order() {
     order.sort();
     cluster.boot(1, 2, &order);
 }
+
+#[test]
+fn on_an_idle_array_the_pages_beside_a_used_one_are_read_while_that_pays() {
+    let boot = |pages_apart: u64| {
+        let mut cluster = Cluster::new(4, 1 << 17);
+        // Files of four pages, of each of which one piece is read.
+        let order: Vec<_> = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128 + n % 3 * 32).collect();
+        cluster.boot(0, 1, &order);
+        (cluster.sum(|stats| stats.blocks_from_array) / 4, cluster.bed.array.ops)
+    };
+    let (together, apart) = (boot(1), boot(8));
+    assert!(together.0 < 1000, "{together:?}");
+    assert!(apart.0 == 2000 && apart.1 < 2000 * 3, "{apart:?}");
+}
