@@ -40,8 +40,11 @@ impl Pool {
             if mask & !self.maps.peek(page).map_or(0, |map| map.used) == 0 {
                 continue;
             }
+            self.note_clustering(page);
             match self.peers.homes.owner(page.key()) {
-                home if home == self.config.me => self.read_ahead(image, page, mask, 0),
+                home if home == self.config.me => {
+                    self.read_ahead(image, page, mask, 0, self.clustering.is_worth_guessing())
+                }
                 _ if self.deputies.is_hot(now, image.id) => {}
                 home => self.ask_extras(reader, image, page, mask, home),
             }
@@ -145,8 +148,8 @@ impl Pool {
     fn send_ask(&mut self, image: Image, page: PageId, OpenAsk { mask, to, route, is_ahead, .. }: OpenAsk) {
         let used = self.maps.peek(page).map_or(0, |map| map.used);
         self.deputies.keep_time(self.now);
-        let load = self.deputies.load;
-        self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load, is_ahead }));
+        let (load, is_clustered) = (self.deputies.load, self.clustering.is_worth_guessing());
+        self.send(to, Message::Ask(Ask { image, page: page.number, mask, used, route, load, is_ahead, is_clustered }));
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {

@@ -23,6 +23,8 @@ pub struct AskExtras {
     pub used: Mask,
     /// The blocks that the host has never had.
     pub unseen: Mask,
+    /// As in an ask.
+    pub is_clustered: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +60,8 @@ impl Pool {
         let open = self.open_page(image, page);
         if open.extras.is_none() {
             open.extras = Some(AwaitedExtras { home, reader, ticks: 0 });
-            let ask = AskExtras { image: image.clone(), page: page.number, read, used, unseen };
+            let is_clustered = self.clustering.is_worth_guessing();
+            let ask = AskExtras { image: image.clone(), page: page.number, read, used, unseen, is_clustered };
             self.send(home, Message::AskExtras(ask));
         }
     }
@@ -68,7 +71,7 @@ impl Pool {
         if !self.can_serve(image, page, ask.read) {
             return;
         }
-        self.read_ahead(image, page, ask.read, ask.used);
+        self.read_ahead(image, page, ask.read, ask.used, ask.is_clustered);
         // Read-ahead that has lain unused since an earlier desktop came by was a wrong guess.
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
         let used = self.maps.peek(page).map_or(0, |map| windows(map.used));

@@ -33,7 +33,7 @@ impl Pool {
             self.obtain_as_deputy(page, missing);
         } else {
             self.load(page, missing);
-            self.read_ahead(image, page, mask, ask.used);
+            self.read_ahead(image, page, mask, ask.used, ask.is_clustered);
         }
     }
 
@@ -44,17 +44,17 @@ impl Pool {
 
     /// Notes what a host reads now and has read before, and reads what will be wanted next. This comes after the
     /// blocks that were asked for, so that they don't queue behind it.
-    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask) {
+    pub(crate) fn read_ahead(&mut self, image: &Image, page: PageId, asked: Mask, used: Mask, is_clustered: bool) {
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
         let map = self.maps.open(page, Origin::Own);
-        let (is_first_use, was_guessed) = (map.used == 0, map.guessed != 0);
+        let is_first_use = map.used == 0;
         let guess = self.ahead.guess(map, asked, used, page.extent(image) & !loading);
         if guess != 0 {
             self.open_page(image, page);
             self.read_array(page, guess);
         }
-        if is_first_use {
-            self.note_first_use(image, page, was_guessed);
+        if is_first_use && is_clustered && self.ahead.is_at_ease() {
+            self.tell_neighbours(image, page);
         }
     }
 

@@ -5,8 +5,11 @@ use crate::placement::Placement;
 use crate::{Message, Pool};
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Incarnation, Role, Time, trial};
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 const UPDATE_CHANGES: usize = 512;
+/// The directory's owners take turns, so that a larger pool has later updates and not more of them.
+const UPDATES_PER_TICK: usize = 16;
 const PASS_BLOCKS: usize = 64;
 const REBUILD_SLOTS_PER_TICK: usize = 1 << 16;
 /// After more changes of membership than this in one rebuild, every block is claimed again.
@@ -16,6 +19,7 @@ const MAX_FORMER_PLACEMENTS: usize = 4;
 pub struct Keeping {
     /// Not yet sent, by the directory's owner.
     changes: BTreeMap<Incarnation, Vec<(u64, Change)>>,
+    last_updated: Option<Incarnation>,
     /// Evicted, and waiting to be passed on together.
     spilled: Vec<Block>,
     /// The hosts that last said they had room, and for how many blocks.
@@ -102,8 +106,7 @@ impl Pool {
         let changes = self.keeping.changes.entry(owner).or_default();
         changes.push((key, change));
         if changes.len() >= UPDATE_CHANGES {
-            let changes = self.keeping.changes.remove(&owner).unwrap_or_default();
-            self.send(owner, Message::Update { changes, room: self.room() });
+            self.send_update(owner);
         }
     }
 
@@ -189,9 +192,18 @@ impl Pool {
         if !self.keeping.spilled.is_empty() {
             self.pass_spilled();
         }
-        for (owner, changes) in std::mem::take(&mut self.keeping.changes) {
-            self.send(owner, Message::Update { changes, room: self.room() });
+        for _ in 0..UPDATES_PER_TICK {
+            let Keeping { changes, last_updated, .. } = &mut self.keeping;
+            let after = last_updated.map_or(Bound::Unbounded, Bound::Excluded);
+            let Some((&owner, _)) = changes.range((after, Bound::Unbounded)).chain(&*changes).next() else { break };
+            *last_updated = Some(owner);
+            self.send_update(owner);
         }
+    }
+
+    fn send_update(&mut self, owner: Incarnation) {
+        let changes = self.keeping.changes.remove(&owner).unwrap_or_default();
+        self.send(owner, Message::Update { changes, room: self.room() });
     }
 
     fn continue_rebuild(&mut self) {

@@ -20,11 +20,10 @@ pub enum Message {
     },
     /// From a busy home: ask for this image through deputies.
     Hot(ImageId),
-    /// To a page's home: a page beside it has just been used for the first time, the one before if `is_next`.
+    /// To a page's home: a page beside it has just been used for the first time.
     Neighbour {
         image: Image,
         page: u64,
-        is_next: bool,
     },
     AskExtras(AskExtras),
     Extras(Extras),
@@ -104,6 +103,8 @@ pub struct Ask {
     pub load: u32,
     /// A prefetch.
     pub is_ahead: bool,
+    /// The sender's reads often go on to a neighbouring page.
+    pub is_clustered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,7 +31,8 @@ fn blocks_in_two_images_are_kept_once_and_found_for_both() {
     cluster.read(0, 1, 0..3072);
     cluster.bed.run_for(SECOND);
     // A block that is passed on while its double is being demoted ends as a copy, where the directory still finds it.
-    assert!((4064..=4096).contains(&(cluster.sum(|stats| stats.kept_bytes) / BLOCK_BYTES as u64)));
+    // Up to three pages are read beyond the last that was used.
+    assert!((4064..=4096 + 3 * 128).contains(&(cluster.sum(|stats| stats.kept_bytes) / BLOCK_BYTES as u64)));
     assert_eq!(cluster.array_blocks(|cluster| (cluster.read(1, 0, 0..4096), cluster.read(2, 1, 0..3072))), 0);
 }
 

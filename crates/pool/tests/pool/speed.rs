@@ -181,10 +181,11 @@ fn on_an_idle_array_the_pages_beside_a_used_one_are_read_while_that_pays() {
         let mut cluster = Cluster::new(4, 1 << 17);
         // Files of four pages, of each of which one piece is read.
         let order: Vec<_> = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128 + n % 3 * 32).collect();
+        let began = cluster.bed.now;
         cluster.boot(0, 1, &order);
-        (cluster.sum(|stats| stats.blocks_from_array) / 4, cluster.bed.array.ops)
+        (cluster.bed.now.since(began), cluster.bed.array.ops)
     };
     let (together, apart) = (boot(1), boot(8));
-    assert!(together.0 < 1000, "{together:?}");
-    assert!(apart.0 == 2000 && apart.1 < 2000 * 3, "{apart:?}");
+    assert!(together.0 < apart.0 * 2 / 3, "{together:?} against {apart:?}");
+    assert!(apart.1 < 2000 * 3, "{apart:?}");
 }
