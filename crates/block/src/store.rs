@@ -173,6 +173,13 @@ impl Store {
         table.pool_overhead_bytes = bytes;
         table.make_way();
     }
+
+    /// The same for what the process takes beyond all that is counted.
+    pub fn set_withheld_bytes(&self, bytes: usize) {
+        let mut table = self.0.borrow_mut();
+        table.withheld_bytes = bytes;
+        table.make_way();
+    }
 }
 
 /// A block that can't be evicted.

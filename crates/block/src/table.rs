@@ -34,6 +34,7 @@ pub(crate) struct Table {
     pub capacity_bytes: usize,
     pub log_overhead_bytes: usize,
     pub pool_overhead_bytes: usize,
+    pub withheld_bytes: usize,
     pub pinned: usize,
     pub minute: u16,
     pub evicted: Vec<Block>,
@@ -53,6 +54,7 @@ impl Table {
             capacity_bytes,
             log_overhead_bytes: 0,
             pool_overhead_bytes: 0,
+            withheld_bytes: 0,
             pinned: 0,
             minute: 0,
             evicted: Vec::new(),
@@ -238,7 +240,8 @@ impl Table {
     }
 
     fn clean_limit(&self) -> usize {
-        let for_blocks = self.capacity_bytes.saturating_sub(self.log_overhead_bytes + self.pool_overhead_bytes);
+        let taken_bytes = self.log_overhead_bytes + self.pool_overhead_bytes + self.withheld_bytes;
+        let for_blocks = self.capacity_bytes.saturating_sub(taken_bytes);
         (for_blocks / STORED_BLOCK_BYTES).saturating_sub(self.pinned)
     }
 

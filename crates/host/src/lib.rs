@@ -37,6 +37,7 @@ pub struct Status {
 pub struct Host {
     pool: Pool,
     log: Log,
+    store: Store,
     now: Time,
     /// The log has had events that it has not acted on. Acting once for a batch of them saves work.
     log_is_behind: bool,
@@ -62,7 +63,8 @@ impl Host {
         let store = Store::new(memory_bytes);
         Host {
             pool: Pool::new(blockpool_pool::Config { me, sharing, seed }, store.clone()),
-            log: Log::new(blockpool_log::Config { me, replicas, seed: mix(seed), time_of_day }, store, now),
+            log: Log::new(blockpool_log::Config { me, replicas, seed: mix(seed), time_of_day }, store.clone(), now),
+            store,
             now,
             log_is_behind: true,
             images: Map::default(),
@@ -180,6 +182,11 @@ impl Host {
     /// When to give `Input::Timeout`. Ask after `poll_output` has given `None`.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.pool.poll_timeout().into_iter().chain([self.log.poll_timeout()]).min()
+    }
+
+    /// Takes this much, in all, from the cache. The logs keep their limits.
+    pub fn withhold_memory(&mut self, bytes: usize) {
+        self.store.set_withheld_bytes(bytes);
     }
 
     pub fn status(&self) -> Status {

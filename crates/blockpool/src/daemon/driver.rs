@@ -8,6 +8,7 @@ use super::errands::Errands;
 use super::heap::Heap;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
+use super::overrun::Overrun;
 use super::polling::Polling;
 use super::process;
 use blockpool_block::{ArrayResult, Incarnation, Map, Time};
@@ -49,6 +50,7 @@ pub struct Driver {
     drains: Map<u64, oneshot::Sender<Result<(), DrainError>>>,
     next_drain_tag: u64,
     next_tidy: Time,
+    overrun: Overrun,
     about: About,
 }
 
@@ -84,6 +86,7 @@ impl Driver {
             drains: Map::default(),
             next_drain_tag: 0,
             next_tidy: now + TIDY_INTERVAL,
+            overrun: Overrun::new(memory_bytes),
             about: About {
                 name: name.into(),
                 id,
@@ -147,6 +150,9 @@ impl Driver {
             self.links.forget_idle_routes();
             self.bulk.order(Order::Tidy);
             self.drains.retain(|_, operator| !operator.is_closed());
+        }
+        if let Some(bytes) = self.overrun.check(now) {
+            self.host.withhold_memory(bytes);
         }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
             self.host.handle(now, Input::Timeout);

@@ -16,6 +16,7 @@ mod lifecycle;
 mod listeners;
 mod mailbox;
 mod metrics;
+mod overrun;
 mod polling;
 mod process;
 mod reception;
