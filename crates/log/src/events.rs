@@ -223,7 +223,7 @@ impl Log {
             }
             Caller::Takeover(disk) => {
                 if let Some((Disk { role: Role::Recovering(takeover), .. }, cx)) = self.touch(disk) {
-                    takeover.handle_etcd(cx.now, tag, reply);
+                    takeover.handle_etcd(cx, tag, reply);
                 }
             }
             Caller::Nobody | Caller::Read(_) | Caller::Destage { .. } => {}

@@ -10,6 +10,7 @@ use crate::limits::{TICK, backoff};
 use crate::map::Maps;
 use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
+use crate::roll::Standing;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, METADATA_VOLUME, SessionId, Time,
@@ -35,7 +36,9 @@ pub(crate) struct Takeover {
     flush_backoff: Duration,
     bitmap_call: Option<u64>,
     read_record_at: Time,
-    /// Who could not be fenced at the last try.
+    /// What was left to fence at the last failure. A session that has been opened since can't write this disk (R12).
+    left_to_fence: Option<Vec<(Incarnation, SessionId)>>,
+    /// Who could not be fenced at the last try, and those yet to be tried that are gone too.
     unfenced: Vec<Incarnation>,
 }
 
@@ -61,6 +64,7 @@ impl Takeover {
             flush_backoff: Duration::ZERO,
             bitmap_call: None,
             read_record_at: cx.now + STUCK,
+            left_to_fence: None,
             unfenced: Vec::new(),
         }
     }
@@ -145,11 +149,20 @@ impl Takeover {
         }
     }
 
-    pub fn handle_etcd(&mut self, now: Time, tag: u64, reply: EtcdReply) {
+    pub fn handle_etcd(&mut self, cx: &Context, tag: u64, reply: EtcdReply) {
         match (self.call.take_if(|call| *call == tag), reply) {
             (None, _) => {}
-            (Some(_), EtcdReply::Sessions(sessions)) => self.stage = Stage::Fence(sessions),
-            (Some(_), _) => self.retry_at = now + TICK / 2,
+            (Some(_), EtcdReply::Sessions(mut sessions)) => {
+                sessions.retain(|session| self.left_to_fence.as_ref().is_none_or(|left| left.contains(session)));
+                // The last goes first. A fence costs a healthy host all its passes, so it waits for those that may fail.
+                sessions.sort_by_key(|(host, _)| match cx.roll.standing(*host) {
+                    Standing::Listed | Standing::Reprieved => 0,
+                    Standing::Unknown => 1,
+                    Standing::Doubted | Standing::Gone => 2,
+                });
+                self.stage = Stage::Fence(sessions);
+            }
+            (Some(_), _) => self.retry_at = cx.now + TICK / 2,
         }
     }
 
@@ -172,8 +185,11 @@ impl Takeover {
                 if self.unfenced.is_empty() {
                     tracing::warn!(disk = %record.volume, %error, "can't fence a former owner");
                 }
-                self.unfenced = sessions.iter().map(|(host, _)| *host).collect();
+                let (hosts, failed) = (sessions.iter().map(|(host, _)| *host), sessions.last().map(|(host, _)| *host));
+                self.unfenced =
+                    hosts.filter(|host| Some(*host) == failed || !cx.roll.standing(*host).seems_alive()).collect();
                 self.unfenced.dedup();
+                self.left_to_fence = Some(std::mem::take(sessions));
                 (self.stage, self.retry_at) = (Stage::ListSessions, cx.now + FENCE_RETRY);
             }
             (Stage::Flush(_), Ok(_)) => self.stage = Stage::Flushed,

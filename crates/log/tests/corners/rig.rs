@@ -1,8 +1,8 @@
 //! A few logs on a perfect network, with an etcd and an array that do as a test says.
 
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map, Member,
-    Members, SessionId, Store, Time,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map,
+    Member, Members, SessionId, Store, Time,
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
@@ -38,6 +38,12 @@ pub struct Rig {
     pub cut_off: Vec<usize>,
     pub look_ups: usize,
     pub members: Vec<Member>,
+    /// Those that etcd knows.
+    pub sessions: Vec<(Incarnation, SessionId)>,
+    /// The array can't fence this host.
+    pub unfenceable: Option<usize>,
+    /// Whose sessions have been fenced, in order.
+    pub fenced: Vec<usize>,
     pub now: Time,
     pub last_number: u64,
 }
@@ -166,10 +172,24 @@ impl Rig {
                 Err(ArrayError::Failed("no such volume".into()))
             }
             ArrayOp::Read { range, .. } => Ok(ArrayReply::Blocks(range.map(|_| Block::ZERO).collect())),
+            ArrayOp::Fence { session } => self.fence(session),
             ArrayOp::OpenSession => Ok(ArrayReply::Session(SessionId(self.number()))),
             _ => Ok(ArrayReply::Done),
         };
         self.logs[host].handle_array(tag, result);
+    }
+
+    /// A host that is fenced has another session at once, as a busy one would.
+    fn fence(&mut self, session: SessionId) -> ArrayResult {
+        if let Some(&(holder, _)) = self.sessions.iter().find(|(_, recorded)| *recorded == session) {
+            if self.unfenceable == Some(holder.host.0 as usize) {
+                return Err(ArrayError::Failed("it may still be writing".into()));
+            }
+            let next = SessionId(self.number());
+            self.sessions.push((holder, next));
+            self.fenced.push(holder.host.0 as usize);
+        }
+        Ok(ArrayReply::Done)
     }
 
     fn answer_etcd(&mut self, op: EtcdOp) -> EtcdReply {
@@ -186,8 +206,18 @@ impl Rig {
                 self.look_ups += 1;
                 return EtcdReply::IsMember(self.members.iter().any(|member| member.id == host));
             }
-            EtcdOp::ListSessions { .. } => return EtcdReply::Sessions(Vec::new()),
-            EtcdOp::RecordSession { .. } | EtcdOp::ForgetSession { .. } => return EtcdReply::Done,
+            EtcdOp::ListSessions { hosts } => {
+                let of = |host| self.sessions.iter().copied().filter(move |(holder, _)| *holder == host);
+                return EtcdReply::Sessions(hosts.into_iter().flat_map(of).collect());
+            }
+            EtcdOp::RecordSession { host, session } => {
+                self.sessions.push((host, session));
+                return EtcdReply::Done;
+            }
+            EtcdOp::ForgetSession { session, .. } => {
+                self.sessions.retain(|(_, recorded)| *recorded != session);
+                return EtcdReply::Done;
+            }
         };
         EtcdReply::Record(Box::new(self.records[&disk].clone()))
     }
