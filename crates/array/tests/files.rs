@@ -198,3 +198,28 @@ async fn a_host_that_started_before_the_mount_still_settles_its_earlier_session(
     host(&folder, "b", agent(&folder, 0, 20)).fence(session).await.unwrap();
     assert_eq!(agent_input(&folder), "", "a healthy host was powered off");
 }
+
+#[tokio::test]
+async fn folders_of_fenced_sessions_are_removed_and_those_stay_fenced() {
+    let folder = folder();
+    let unfenced = session_of_dead_host(&folder, "c").await;
+    let mut sessions = vec![session_of_dead_host(&folder, "a").await];
+    let a = host(&folder, "a", None);
+    for _ in 0..10 {
+        sessions.push(a.open_session().await.unwrap());
+        a.fence(sessions[sessions.len() - 1]).await.unwrap();
+    }
+    let has_folder = |session: &&SessionId| folder.path().join(format!(".sessions/{:016x}", session.0)).exists();
+    let until_few = async {
+        while sessions.iter().filter(has_folder).count() > 4 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), until_few).await.unwrap();
+
+    let b = host(&folder, "b", None);
+    for session in sessions {
+        assert_eq!((a.fence(session).await, b.fence(session).await), (Ok(()), Ok(())));
+    }
+    assert!(b.fence(unfenced).await.is_err() && b.fence(SessionId(1)).await.is_err());
+}

@@ -2,6 +2,7 @@
 
 mod agent;
 mod direct;
+mod retired;
 mod sessions;
 
 use crate::{Change, Error, FenceConfig, check_name};

@@ -8,10 +8,10 @@
 //! its holder, when asked, once its writes have returned; the holder's next incarnation, if it can tell that the
 //! writes are over; whoever ran the fence agent.
 
-use super::agent;
+use super::{agent, retired};
 use crate::{Error, FenceConfig};
 use blockpool_block::SessionId;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
@@ -26,6 +26,9 @@ const POLL_EVERY: Duration = Duration::from_millis(50);
 /// With no agent the caller asks again, so this only has to let a live holder answer.
 const GRACE_WITHOUT_AGENT: Duration = Duration::from_secs(1);
 
+/// A host leaves the folders of its latest fenced sessions, which others may still be looking at.
+const FOLDERS_KEPT: usize = 4;
+
 /// File systems on which a write can't outlive the process that made it: ext4, XFS, tmpfs, Btrfs, overlayfs, GFS2 and
 /// OCFS2. NFS is not one: a killed process leaves its requests to the kernel, which goes on sending them.
 const WRITES_END_WITH_PROCESS: [u32; 7] =
@@ -36,6 +39,8 @@ pub(super) struct Sessions {
     agent: Option<FenceConfig>,
     me: Option<Holder>,
     own: Mutex<HashMap<SessionId, Own>>,
+    /// This host's fenced sessions that still have folders, oldest first.
+    ended: Mutex<VecDeque<SessionId>>,
     write_ended: Condvar,
     /// One at a time, since power switches often allow only one login.
     running_agent: Mutex<()>,
@@ -59,9 +64,9 @@ pub(super) struct Permit<'a>(&'a Sessions, SessionId);
 
 impl Sessions {
     pub fn start(directory: PathBuf, agent: Option<FenceConfig>, host: Option<&str>) -> Arc<Sessions> {
-        let (own, write_ended, running_agent) = Default::default();
+        let (own, ended, write_ended, running_agent) = Default::default();
         let sessions =
-            Arc::new(Sessions { directory, agent, me: host.map(Holder::here), own, write_ended, running_agent });
+            Arc::new(Sessions { directory, agent, me: host.map(Holder::here), own, ended, write_ended, running_agent });
         if host.is_some() {
             let sessions = Arc::downgrade(&sessions);
             std::thread::spawn(move || watch(&sessions));
@@ -107,7 +112,12 @@ impl Sessions {
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
         let is_own = self.own().contains_key(&session);
         let fenced = if is_own { self.fence_own(session) } else { self.fence_other(session) };
-        fenced.map_err(|error| self.failure(session, &error))
+        match fenced {
+            Err(_) if !self.folder(session).join("fenced").exists() && retired::contains(&self.directory, session) => {
+                Ok(())
+            }
+            fenced => fenced.map_err(|error| self.failure(session, &error)),
+        }
     }
 
     fn fence_own(&self, session: SessionId) -> io::Result<()> {
@@ -117,12 +127,12 @@ impl Sessions {
         match self.set(session, "fenced") {
             // It stays among our own, which alone can still say that it is over.
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            marked => marked.map(|()| drop(self.own().remove(&session))),
+            marked => marked.map(|()| self.ended().extend(self.own().remove(&session).map(|_| session))),
         }
     }
 
     fn fence_other(&self, session: SessionId) -> io::Result<()> {
-        if self.is_set(session, "fenced")? || self.settle_earlier(session)? {
+        if self.settle(session)? {
             return Ok(());
         }
         self.set(session, "revoked")?;
@@ -153,6 +163,11 @@ impl Sessions {
         self.set(session, "fenced")
     }
 
+    /// Whether the session is fenced, or can be without anybody's help.
+    fn settle(&self, session: SessionId) -> io::Result<bool> {
+        Ok(self.is_set(session, "fenced")? || self.settle_earlier(session)?)
+    }
+
     /// Marks the session as fenced if it is of an earlier incarnation of this host, whose writes are surely over.
     fn settle_earlier(&self, session: SessionId) -> io::Result<bool> {
         let (folder, Some(me)) = (self.folder(session), &self.me) else { return Ok(false) };
@@ -170,15 +185,30 @@ impl Sessions {
         Ok(rebooted || ended)
     }
 
-    /// The sessions of this host, in any incarnation, that are not yet fenced.
-    fn unfenced(&self) -> Vec<SessionId> {
+    /// The sessions of this host, in any incarnation, oldest first.
+    fn mine(&self) -> Vec<SessionId> {
         let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let sessions = entries.filter_map(|entry| u64::from_str_radix(entry.file_name().to_str()?, 16).ok());
-        let mine = |holder: Holder| self.me.as_ref().is_some_and(|me| me.host == holder.host);
-        (sessions.map(SessionId))
-            .filter(|session| !self.is_set(*session, "fenced").unwrap_or(true))
-            .filter(|session| Holder::read(&self.folder(*session)).is_ok_and(mine))
-            .collect()
+        let is_me = |holder: Holder| self.me.as_ref().is_some_and(|me| me.host == holder.host);
+        let mut mine: Vec<_> =
+            sessions.map(SessionId).filter(|session| Holder::read(&self.folder(*session)).is_ok_and(is_me)).collect();
+        mine.sort_by_cached_key(|session| self.folder(*session).metadata().and_then(|it| it.modified()).ok());
+        mine
+    }
+
+    /// Removes a few folders at a time, since a request to give a session up must not wait long. One that can't be
+    /// removed is left to the next incarnation.
+    fn retire_old(&self) {
+        let old: Vec<SessionId> = {
+            let mut ended = self.ended();
+            let count = ended.len().saturating_sub(FOLDERS_KEPT).min(FOLDERS_KEPT);
+            ended.drain(..count).collect()
+        };
+        for (session, me) in old.into_iter().filter_map(|session| Some((session, self.me.as_ref()?))) {
+            if retired::add(&self.directory, &me.host, session).is_ok() {
+                _ = fs::remove_dir_all(self.folder(session));
+            }
+        }
     }
 
     /// A session whose folder is gone, as when the array was mounted over it, could be fenced by nobody else.
@@ -204,26 +234,33 @@ impl Sessions {
         self.own.lock().expect("not poisoned")
     }
 
+    fn ended(&self) -> MutexGuard<'_, VecDeque<SessionId>> {
+        self.ended.lock().expect("not poisoned")
+    }
+
     fn failure(&self, session: SessionId, error: &io::Error) -> Error {
         Error::Failed(format!("{}: {error}", self.folder(session).display()))
     }
 }
 
-/// Gives up this host's sessions when asked to, and settles those of its earlier incarnations. What fails is tried
-/// again in the next round.
+/// Gives up this host's sessions when asked to, settles those of its earlier incarnations, and removes old folders.
+/// What fails is tried again in the next round.
 fn watch(sessions: &Weak<Sessions>) {
     let (mut searched, mut earlier) = (None, Vec::new());
     while let Some(sessions) = sessions.upgrade() {
         // The array may be mounted only after the daemon has started.
         let directory = sessions.directory.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
         if std::mem::replace(&mut searched, directory) != directory {
-            earlier = sessions.unfenced();
+            earlier = sessions.mine();
         }
         let own: Vec<SessionId> = sessions.own().keys().copied().collect();
-        earlier.retain(|session| !own.contains(session) && !sessions.settle_earlier(*session).unwrap_or(false));
+        earlier.retain(|session| !own.contains(session));
+        let settled: Vec<_> = earlier.extract_if(.., |session| sessions.settle(*session).unwrap_or(false)).collect();
+        sessions.ended().extend(settled);
         for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
             _ = sessions.fence_own(session);
         }
+        sessions.retire_old();
         drop(sessions);
         std::thread::sleep(WATCH_EVERY);
     }
