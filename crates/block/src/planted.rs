@@ -16,7 +16,7 @@ macro_rules! bugs {
 bugs! {
     1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted;
     2: PeerKeepsLastArrived, MarkBeforeDestage, MarkPastOverwritten;
-    3: DropWithoutCopy, OldPeersCount;
+    3: DropWithoutCopy, DropSomeSegments, OldPeersCount;
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
     5: SwapAssumedFailed, AppendAssumedDone;
     6: NoFlush, RewriteWithoutFence, FailedWriteCounts;

@@ -185,7 +185,8 @@ impl Owner {
             self.stream = None;
             view.propose(|record| record.segments.clear());
         } else if view.record().segments.len() > 1 && self.stream.as_ref().is_some_and(Stream::is_copied) {
-            view.propose(|record| drop(record.segments.drain(..record.segments.len() - 1)));
+            let first = usize::from(planted!(DropSomeSegments) && view.record().segments.len() > 2);
+            view.propose(|record| drop(record.segments.drain(first..record.segments.len() - 1)));
         } else if self.last_stamp == Some(view.known().revision) {
             // The peers of an abandoned candidate can let it go only at a later revision (R4).
             view.propose(|_| ());

@@ -49,6 +49,8 @@ pub struct Setup {
 #[derive(Clone, Debug, Default)]
 pub struct Weather {
     pub lost_messages: u64,
+    /// Of the copies of a log to new peers. A real log takes seconds to copy, and one of these a round trip.
+    pub lost_copies: u64,
     pub repeated_messages: u64,
     pub late_messages: u64,
     pub etcd_timeouts: u64,

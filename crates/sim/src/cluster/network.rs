@@ -63,7 +63,9 @@ impl Cluster {
                 _ => return self.misuse(from, format!("sent {} bytes that no host would accept", wire.len())),
             }
         }
-        let Some(at) = self.arrival(from, to) else {
+        let is_copy = matches!(message, Message::Log(blockpool_log::Message::Append { spent: None, .. }));
+        let Some(at) = self.arrival(from, to).filter(|_| !(is_copy && self.dice.percent(self.weather.lost_copies)))
+        else {
             return self.note(format_args!("{from:?} loses to {to:?} {message:?}"));
         };
         if let Some(message) = self.tampered(&message) {

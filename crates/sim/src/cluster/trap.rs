@@ -13,6 +13,8 @@ enum Bait {
     Takeover,
     /// Whatever an owner does while it replaces a peer (R3).
     Replacement,
+    /// A swap that removes earlier segments, of three or more.
+    Shortening,
     Swap,
     Session,
     ArrayWrite,
@@ -50,6 +52,11 @@ impl Cluster {
         self.traps.insert(0, Trap { bait, to_let_pass, stops_after: self.dice.percent(60) });
     }
 
+    /// Stops an owner just as its record is left with fewer segments.
+    pub fn set_trap_for_shortening(&mut self) {
+        self.traps = vec![Trap { bait: Bait::Shortening, to_let_pass: 0, stops_after: true }];
+    }
+
     pub(super) fn spring_trap(&mut self, host: Incarnation, output: &Output) -> Option<Trap> {
         let index = self.traps.iter().position(|trap| self.is_bait(trap.bait, host, output))?;
         let Some(fewer) = self.traps[index].to_let_pass.checked_sub(1) else { return Some(self.traps.remove(index)) };
@@ -65,6 +72,10 @@ impl Cluster {
             }
             (Bait::Replacement, _) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.segments.len() > 1)
+            }
+            (Bait::Shortening, Output::Etcd { op: EtcdOp::Swap { record, .. }, .. }) => {
+                let before = self.etcd.get(record.id).record.segments.len();
+                before > 2 && (1..before).contains(&record.segments.len())
             }
             (Bait::Swap, Output::Etcd { op: EtcdOp::Swap { .. }, .. })
             | (Bait::Session, Output::Etcd { op: EtcdOp::RecordSession { .. } | EtcdOp::ListSessions { .. }, .. })

@@ -21,6 +21,8 @@ pub enum Fault {
     CutFromArray,
     RestartArray,
     Trap,
+    /// The owner takes a peer for dead, again and again, and is trapped when it has caught up.
+    Churn,
     Migrate,
     RestartGuest,
     StopGuest,
@@ -114,6 +116,7 @@ impl Trial {
             CutFromArray => cluster.cut_from_array(victim, span),
             RestartArray => cluster.restart_array(span / 8),
             Trap => cluster.set_trap(),
+            Churn => self.churn(disk),
             Migrate => self.begin_migration(disk),
             RestartGuest => self.restart_guest(disk),
             StopGuest => {
@@ -139,6 +142,16 @@ impl Trial {
                 self.after(patience, Step::Strike { fault, disk });
             }
             self.after(span - MILLISECOND, Step::Burst { disk, requests: 6 });
+        }
+    }
+
+    fn churn(&mut self, disk: usize) {
+        let record = self.cluster.etcd.get(self.disks[disk].id).record;
+        let peers = record.segments.last().map_or(&[][..], |segment| &segment.peers);
+        if let Some(owner) = record.owner.filter(|_| !peers.is_empty()) {
+            let peer = self.cluster.dice.pick(peers);
+            self.cluster.hint(machine_of(owner), peer);
+            self.cluster.set_trap_for_shortening();
         }
     }
 

@@ -66,6 +66,7 @@ impl Plan {
             0..4 => plan.overloaded(dice),
             4..6 => plan.crowded(),
             6..12 => plan.in_cells(dice),
+            12..16 => plan.churning(dice),
             _ => plan,
         }
     }
@@ -79,6 +80,28 @@ impl Plan {
     /// Two cells, for disks to move between. With the larger size, they merge while any host is away.
     fn in_cells(self, dice: &mut Dice) -> Plan {
         Plan { setup: Setup { hosts: 12, cell_hosts: dice.pick(&[8, 11]), ..self.setup }, ..self }
+    }
+
+    /// Peers are replaced faster than a busy log can be copied, so that segments pile up, each with versions of its own.
+    fn churning(self, dice: &mut Dice) -> Plan {
+        let (memory_bytes, array_op_time) = (dice.pick(&[256 << 10, 512 << 10]), dice.pick(&[20, 60]) * MILLISECOND);
+        let faults_end = self.faults_end.min(8 * SECOND);
+        Plan {
+            setup: Setup { hosts: self.setup.replicas + 3, memory_bytes, array_op_time, ..self.setup },
+            weather: Weather { lost_copies: dice.pick(&[40, 70]), ..Weather::default() },
+            faults: vec![Fault::Churn],
+            faults_end,
+            fault_gap: dice.pick(&[100, 250]) * MILLISECOND,
+            follow_up_percent: 0,
+            disks: 1,
+            extent_blocks: 12,
+            longest_request_blocks: 1,
+            write_percent: 85,
+            burst_gap: dice.pick(&[80, 200]) * MILLISECOND,
+            guest_patience: faults_end,
+            longest_fault: SECOND,
+            ..self
+        }
     }
 
     /// Writers far outrun the array, so that even the reserves for recovery fill up.
@@ -114,6 +137,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
     let mut chance = |most: u64| if dice.percent(share) { dice.between(1, most) } else { 0 };
     Weather {
         lost_messages: chance(15),
+        lost_copies: 0,
         repeated_messages: chance(15),
         late_messages: chance(30),
         etcd_timeouts: chance(35),
