@@ -38,7 +38,8 @@ off from the array, is given 2 s.
 **Cells.** Every host of a pool talks to every other. Routing over an overlay would keep links logarithmic, and put
 several hops in each remote hit on 120 hosts, which have no need of it. Instead a cluster of over 128 hosts splits
 into cells that are separate pools. Each cell reads an image once, and a disk that moves to another cell finds its own
-blocks on the array. In the simulator a host talks to 15, 119 and 136 others in clusters of 16, 120 and 1,000.
+blocks on the array. In the simulator a host talks to 15, 119 and 126 others in clusters of 16, 120 and 1,000.
+A host now also [hears only of its own cell](membership.md#hearing-only-of-ones-cell).
 
 **Known cost.** A host that joins becomes the home of pages whose maps it doesn't have, and reads them from the array
 again, although the former home still keeps the blocks.

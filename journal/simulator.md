@@ -103,8 +103,7 @@ cluster and were changed. The figures are per host.
 
 I had guessed that the first of these explained the growth in log messages. It was the third.
 
-**Still linear:** every host hears of every change of membership, and sorts the whole list again. Watching only one's own
-cell would end that, but a disk may move to any host, which must know whether its owner is alive. It wasn't built.
+A fourth, that every host heard of every change of membership, is in [membership.md](membership.md#hearing-only-of-ones-cell).
 
 ## What it leaves out
 
