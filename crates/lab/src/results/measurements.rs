@@ -28,6 +28,7 @@ pub const MEASUREMENTS: &[Measurement] = &[
     run("storm-narrow", "storm-wide --hosts 16 --desktops 533 --array-iops 667"),
     run("hot-blocks", "hot-blocks"),
     run("one-pool", "one-pool"),
+    run("leave-and-join", "leave-and-join"),
     run("patch", "patch"),
     run("scan", "scan"),
     run("burst", "burst"),

@@ -48,6 +48,8 @@ pub enum Scenario {
     HotBlocks,
     /// Three quarters of all memory is read through one host, and then through another
     OnePool,
+    /// A host leaves a warm pool, and joins it again
+    LeaveAndJoin,
     /// Half the desktops offer ten times the writes that the array can take
     Burst,
     /// The same burst from 120 hosts
@@ -93,6 +95,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Patch => sharing::patch,
         Scenario::Scan => sharing::scan,
         Scenario::HotBlocks => sharing::hot_blocks,
+        Scenario::LeaveAndJoin => sharing::leave_and_join,
         Scenario::OnePool => sharing::one_pool,
         Scenario::Burst | Scenario::BurstWide => burst::burst,
         Scenario::BurstArrayStopped => burst::array_stopped,

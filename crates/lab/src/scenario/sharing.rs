@@ -12,6 +12,7 @@ use super::report::Findings;
 use super::rig::{Rig, Then};
 use super::storm::fleet;
 use super::watch::{Measure, Readings};
+use crate::cluster::Node;
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::trace::OP_BYTES;
 use crate::desktops::{Assignment, FREE_BYTES, FREE_START, Group, Kind, Load};
@@ -108,6 +109,39 @@ pub(super) fn hot_blocks(rig: &Rig) -> Result<Findings> {
         "growth_percent": 100.0 * (requests(&all) / requests(&half) - 1.0),
     });
     Ok(figures::common(&all, scale).with("doubling", doubling))
+}
+
+/// Every host reads a part of a stretch. After the last host has left and come back, each reads another part.
+pub(super) fn leave_and_join(rig: &Rig) -> Result<Findings> {
+    const SETTLING: Duration = Duration::from_secs(4);
+    let (scale, hosts) = (rig.scale(), rig.scale().hosts);
+    let filled = scale.pool_bytes() / 4;
+    ensure!(filled <= FREE_BYTES, "an image is too small to fill this pool; give less --memory");
+    let readers = |round: usize| -> Vec<Assignment> {
+        let reader =
+            |host| at_once((round * hosts + host) as u32, 0, host, slice(0, filled, (host + round) % hosts, hosts));
+        (0..hosts).map(reader).collect()
+    };
+    rig.create_disks(&[readers(0), readers(1)].concat())?;
+    rig.play("warming the pool", readers(0), Then::Drain)?;
+
+    let last = Node::Host(hosts - 1);
+    let of_the_others = |metric: &str| -> Result<f64> {
+        (0..hosts - 1).map(|host| Ok(rig.lab.metrics(Node::Host(host))?.sum(metric))).sum()
+    };
+    // Of the entries for the other hosts' blocks, against one host's share of them.
+    let moved_by = |change: &dyn Fn() -> Result<()>| -> Result<f64> {
+        let before = of_the_others("blockpool_directory_entries_moved_total")?;
+        change()?;
+        std::thread::sleep(SETTLING);
+        let share = of_the_others("blockpool_kept_bytes")? / BLOCK_BYTES as f64 / hosts as f64;
+        Ok((of_the_others("blockpool_directory_entries_moved_total")? - before) / share)
+    };
+    let (leaving, joining) = (moved_by(&|| rig.lab.terminate(last).map(drop))?, moved_by(&|| rig.lab.restart(last))?);
+    let after = rig.play("reading again", readers(1), Then::Drain)?;
+    Ok(figures::common(&after, scale)
+        .with("moved_to_share", json!({ "leaving": leaving, "joining": joining }))
+        .with("hit_percent", (100.0 * figures::share_without_array(&after)).into()))
 }
 
 pub(super) fn one_pool(rig: &Rig) -> Result<Findings> {

@@ -51,6 +51,11 @@ impl Snapshot {
         let help = "Where reads were served from, in whole blocks";
         page.counters("read_bytes", help, "source", sources.map(|(source, blocks)| (source, blocks * BLOCK)))?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
+        page.counter(
+            "directory_entries_moved",
+            "Sent to a new owner, as hosts came and went",
+            pool.blocks_claimed_again,
+        )?;
         page.gauge("kept_bytes", "Blocks whose one kept copy is here", pool.kept_bytes as f64)?;
         page.gauge("local_copy_bytes", "Disposable copies of blocks kept elsewhere", pool.local_copy_bytes as f64)?;
         page.gauge("map_bytes", "Images' maps", pool.map_bytes as f64)?;
