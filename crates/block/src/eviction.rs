@@ -45,7 +45,6 @@ pub(crate) struct Standing {
     rank: Rank,
     /// The minute at which it got its rank.
     since: u16,
-    era: u8,
 }
 
 impl Standing {
@@ -54,11 +53,7 @@ impl Standing {
     }
 
     pub fn count_use(&mut self) {
-        self.uses = (self.uses + 1).min(if crate::trial!("POLICY", 1.0) == 2.0 { 15 } else { MAX_USES });
-    }
-
-    fn aged(self, era: u8) -> Standing {
-        Standing { uses: self.uses.checked_shr(era.wrapping_sub(self.era).into()).unwrap_or(0), era, ..self }
+        self.uses = (self.uses + 1).min(MAX_USES);
     }
 }
 
@@ -117,19 +112,6 @@ impl Eviction {
     pub fn welcome(&mut self, key: u64) -> Standing {
         // In runs, so that blocks which come together stay together.
         self.welcomed += 1;
-        if crate::trial!("POLICY", 1.0) == 0.0 {
-            return Standing::default();
-        }
-        if crate::trial!("POLICY", 1.0) == 2.0 {
-            let era = self.era();
-            let (ghost, tag) = self.ghost(key);
-            let remembered = Standing { uses: *ghost as u8, era: (*ghost >> 8) as u8, ..Standing::default() };
-            return if *ghost >> 16 == tag >> 16 {
-                remembered.aged(era)
-            } else {
-                Standing { era, ..Standing::default() }
-            };
-        }
         let has_turn = (self.welcomed / TURN_BLOCKS).is_multiple_of(self.policy.readmit_share);
         let (ghost, tag) = self.ghost(key);
         Standing { rank: if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation }, ..Standing::default() }
@@ -145,29 +127,16 @@ impl Eviction {
 
     /// Ends probations without evicting, while fewer than `limit` blocks are queued. Two a call keep up with inserts.
     pub fn use_room(&mut self, slots: &mut [Standing], minute: u16, limit: usize) {
-        for _ in 0..if crate::trial!("POLICY", 1.0) == 0.0 { 0 } else { 2 } {
+        for _ in 0..2 {
             let Queue { oldest, len, .. } = self.queues[Rank::Probation as usize];
             if len * self.policy.probation_share > limit && self.len() < limit {
-                let rank = if crate::trial!("POLICY", 1.0) == 2.0 { Rank::Main } else { Rank::Guest };
-                self.move_to(slots, oldest, rank, minute);
+                self.move_to(slots, oldest, Rank::Guest, minute);
             }
         }
     }
 
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
-        if crate::trial!("POLICY", 1.0) == 0.0 {
-            return self.queues[0].oldest;
-        }
-        if crate::trial!("POLICY", 1.0) == 2.0 {
-            let slot = self.contest(slots, minute);
-            let Standing { uses, era, .. } = slots[slot as usize];
-            if uses > 0 {
-                let (ghost, tag) = self.ghost(key_of(slot));
-                *ghost = tag & 0xffff_0000 | u32::from(era) << 8 | u32::from(uses);
-            }
-            return slot;
-        }
         loop {
             let [probation, guests, main] = &self.queues;
             let is_due = probation.len * self.policy.probation_share >= self.len();
@@ -193,29 +162,6 @@ impl Eviction {
                 return slot;
             }
         }
-    }
-
-    fn era(&self) -> u8 {
-        (self.welcomed / (self.ghosts.len() * 4)) as u8
-    }
-
-    /// Admission by aged frequency, as in TinyLFU.
-    fn contest(&mut self, slots: &mut [Standing], minute: u16) -> Slot {
-        let era = self.era();
-        let (candidate, victim) = (self.queues[0].oldest, self.queues[2].oldest);
-        if self.queues[0].len * self.policy.probation_share < self.len() || victim == NONE {
-            return if victim == NONE { candidate } else { victim };
-        }
-        for slot in [candidate, victim] {
-            slots[slot as usize] = slots[slot as usize].aged(era);
-        }
-        let (stays, goes) = if slots[candidate as usize].uses > slots[victim as usize].uses {
-            (candidate, victim)
-        } else {
-            (victim, candidate)
-        };
-        self.move_to(slots, stays, Rank::Main, minute);
-        goes
     }
 
     fn move_to(&mut self, slots: &mut [Standing], slot: Slot, rank: Rank, minute: u16) {

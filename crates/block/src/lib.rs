@@ -13,7 +13,6 @@ mod spares;
 mod store;
 mod table;
 mod time;
-mod trial;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
 pub use cell::{CELL_HOSTS, Cell, Members};

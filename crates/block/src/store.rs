@@ -89,9 +89,7 @@ impl Store {
 
     /// Brings these blocks' entries into the processor's cache, for look-ups that are about to follow.
     pub fn warm<'a>(&self, fingerprints: impl Iterator<Item = &'a Fingerprint>) {
-        if crate::trial!("WARM", 1.0) == 1.0 {
-            self.0.borrow().warm(fingerprints);
-        }
+        self.0.borrow().warm(fingerprints);
     }
 
     /// The kept blocks that were evicted since the last call. Whoever inserts kept blocks must keep calling this.

@@ -5,9 +5,7 @@ use crate::{Block, Fingerprint, Random, Role, STORED_BLOCK_BYTES, mix};
 use hashbrown::HashTable;
 
 /// Local copies may fill all memory that nothing else wants, and are sure of this part of what is left for clean blocks.
-fn copy_share() -> usize {
-    crate::trial!("SHARE", 8.0) as usize
-}
+const COPY_SHARE: usize = 8;
 /// Tables are made at full size, so that growing never stalls a host. Past 64 GiB they do grow.
 const MAX_RESERVED_SLOTS: usize = 16 << 20;
 
@@ -99,10 +97,6 @@ impl Table {
     }
 
     pub fn count_use(&mut self, slot: Slot, user: u64) {
-        if crate::trial!("POLICY", 1.0) == 0.0 {
-            self.dequeue(slot);
-            self.enqueue(slot);
-        }
         let user = mix(user) as u16 | 1;
         if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
             self.standings[slot as usize].count_use();
@@ -209,7 +203,7 @@ impl Table {
 
     pub fn room_blocks(&self) -> usize {
         let limit = self.clean_limit();
-        (limit - limit / copy_share()).saturating_sub(self.clean(Role::Kept))
+        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Kept))
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
@@ -219,9 +213,8 @@ impl Table {
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
         let limit = self.clean_limit();
-        let most = if crate::trial!("FIXED_SHARE", 0.0) > 0.0 { limit / copy_share() } else { limit };
-        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit || self.clean(Role::Copy) > most {
-            let role = if self.clean(Role::Copy) > limit / copy_share() { Role::Copy } else { Role::Kept };
+        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit {
+            let role = if self.clean(Role::Copy) > limit / COPY_SHARE { Role::Copy } else { Role::Kept };
             let slot = self.queues[role as usize]
                 .choose(&mut self.standings, self.minute, |slot| self.entries[slot as usize].key);
             self.dequeue(slot);
@@ -230,13 +223,13 @@ impl Table {
                 self.evicted.push(block);
             }
         }
-        for (role, limit) in [(Role::Kept, limit - limit / copy_share()), (Role::Copy, self.copy_limit())] {
+        for (role, limit) in [(Role::Kept, limit - limit / COPY_SHARE), (Role::Copy, self.copy_limit())] {
             self.queues[role as usize].use_room(&mut self.standings, self.minute, limit);
         }
     }
 
     fn copy_limit(&self) -> usize {
-        self.clean_limit() / copy_share() + if crate::trial!("FIXED_SHARE", 0.0) > 0.0 { 0 } else { self.room_blocks() }
+        self.clean_limit() / COPY_SHARE + self.room_blocks()
     }
 
     fn clean_limit(&self) -> usize {

@@ -17,6 +17,8 @@ use std::time::Duration;
 /// What a request costs apart from the pool.
 const READ_TIME: Duration = Duration::from_micros(40);
 const WRITE_TIME: Duration = Duration::from_micros(150);
+/// From a host to the array and back.
+const ARRAY_PATH_TIME: Duration = Duration::from_micros(400);
 const MAX_IN_FLIGHT: usize = 16;
 
 /// The defaults are `storm-small`.
@@ -97,7 +99,7 @@ impl Storm {
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
         bed.array.op_time = Duration::from_secs(1) / options.array_iops;
         bed.round_trip = Duration::from_micros(options.round_trip_us);
-        bed.array.latency = Duration::from_micros(5400);
+        bed.array.latency += ARRAY_PATH_TIME;
         bed.array.jitter = Duration::from_micros(options.jitter_us);
         let (events, reads) = Default::default();
         let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new(), as_recorded };

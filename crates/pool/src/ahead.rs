@@ -6,7 +6,7 @@
 use crate::credit::Credit;
 use crate::maps::MapPage;
 use crate::page::{Mask, PAGE_BLOCKS, span, windows};
-use blockpool_block::{Time, trial};
+use blockpool_block::Time;
 use std::time::Duration;
 
 /// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
@@ -82,12 +82,9 @@ impl Ahead {
             return 0;
         }
 
-        let boldness = if trial!("K", -1.0) >= 0.0 { trial!("K", -1.0) } else { self.boldness };
-        let reach = (boldness * f64::from(map.used.count_ones())) as u32;
-        let around = span(
-            asked.trailing_zeros().saturating_sub((f64::from(reach) * trial!("BACK", 0.5)) as u32)
-                ..PAGE_BLOCKS - asked.leading_zeros() + reach,
-        );
+        let reach = (self.boldness * f64::from(map.used.count_ones())) as u32;
+        let around =
+            span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach);
         let guess = windows(around) & !windows(asked) & candidates & !map.known;
         if !self.credit.covers(guess) {
             return 0;

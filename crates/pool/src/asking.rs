@@ -135,8 +135,7 @@ impl Pool {
         let Some(open) = self.open_pages.get_mut(&page) else { return };
         let will_do = open.asks.iter().filter(|ask| route != Route::Relayed || ask.route != Route::ToDeputy);
         let mask = will_do.fold(mask & !open.loading, |mask, ask| mask & !ask.mask);
-        let is_mapped = || self.maps.peek(page).is_some_and(|map| mask & !map.known == 0);
-        if to == self.config.me || mask == 0 || (blockpool_block::trial!("AT_OWNER", 0.0) > 0.0 && is_mapped()) {
+        if to == self.config.me || mask == 0 {
             return self.load(page, mask);
         }
         let is_ahead = open.waiters.iter().all(|waiter| waiter.is_ahead || waiter.missing & mask == 0);

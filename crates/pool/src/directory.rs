@@ -2,7 +2,7 @@
 
 use crate::message::{Change, MAX_BLOCKS};
 use crate::{Message, Pool};
-use blockpool_block::{Incarnation, Map, trial};
+use blockpool_block::{Incarnation, Map};
 use std::collections::BTreeMap;
 
 /// An entry in a hash table that has just doubled.
@@ -66,7 +66,6 @@ impl Pool {
                 Change::Claim | Change::Inherit { .. } => self.directory.insert(key, from),
                 Change::Withdraw if holder == Some(from) => self.directory.remove(key),
                 Change::Withdraw => {}
-                Change::Overwritten if trial!("AT_OWNER", 0.0) > 0.0 => _ = self.store.give_up(key),
                 Change::Overwritten => {
                     holder.into_iter().for_each(|holder| overwritten.entry(holder).or_default().push(key))
                 }

@@ -7,7 +7,7 @@ use crate::maps::Origin;
 use crate::page::{Mask, PageId, bit, indices, windows};
 use crate::waiting::{Client, OpenPage, Waiter};
 use crate::{Message, Pool};
-use blockpool_block::{Block, Image, Incarnation, trial};
+use blockpool_block::{Block, Image, Incarnation};
 use serde::{Deserialize, Serialize};
 
 /// After this long they are no longer expected.
@@ -54,7 +54,7 @@ impl Pool {
         credit.earn(read & !used, !asked);
         let is_news = read & !windows(used) & (map.guessed | !map.known) != 0;
         // A single block says little about its neighbours.
-        if !is_news || trial!("EXTRAS", 2.0) == 0.0 || read.count_ones() == 1 || !credit.covers(unseen) {
+        if !is_news || read.count_ones() == 1 || !credit.covers(unseen) {
             return;
         }
         let open = self.open_page(image, page);
@@ -75,12 +75,7 @@ impl Pool {
         // Read-ahead that has lain unused since an earlier desktop came by was a wrong guess.
         let loading = self.open_pages.get(&page).map_or(0, |open| open.loading);
         let used = self.maps.peek(page).map_or(0, |map| windows(map.used));
-        let mut waiter = self.gather(
-            page,
-            ask.unseen & (if trial!("EXTRAS", 2.0) == 2.0 { used } else { 0 } | loading),
-            Client::Extras(from),
-            self.user_of(from),
-        );
+        let mut waiter = self.gather(page, ask.unseen & (used | loading), Client::Extras(from), self.user_of(from));
         waiter.missing &= loading;
         self.serve(image, page, waiter);
     }

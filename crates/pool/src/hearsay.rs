@@ -5,7 +5,7 @@
 //! from the first desktop to every host, no host is in charge of it, and random reads get no answer.
 
 use crate::{Message, Pool};
-use blockpool_block::{BlockAddr, ImageId, trial};
+use blockpool_block::{BlockAddr, ImageId};
 use serde::{Deserialize, Serialize};
 
 /// How many reads say where a reader is.
@@ -44,9 +44,7 @@ impl Pool {
         let novelties = &mut self.readers.entry((image, reader)).or_default().novelties;
         novelties.latest[novelties.count % LANDMARKS] = start;
         novelties.count += 1;
-        if novelties.count - novelties.count_when_asked < LANDMARKS.max(novelties.count / BACKOFF_SHARE)
-            || trial!("HEARSAY", 1.0) == 0.0
-        {
+        if novelties.count - novelties.count_when_asked < LANDMARKS.max(novelties.count / BACKOFF_SHARE) {
             return;
         }
         novelties.count_when_asked = novelties.count;

@@ -3,7 +3,7 @@
 use crate::message::{Change, MAX_BLOCKS};
 use crate::placement::Placement;
 use crate::{Message, Pool};
-use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Incarnation, Role, Time, trial};
+use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Incarnation, Role, Time};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -25,12 +25,11 @@ pub struct Keeping {
     /// The hosts that last said they had room, and for how many blocks.
     room: BTreeMap<Incarnation, u32>,
     rebuild: Option<Rebuild>,
-    to_owners: BTreeMap<Incarnation, Vec<Block>>,
 }
 
 impl Keeping {
     pub fn is_idle(&self) -> bool {
-        self.to_owners.is_empty() && self.changes.is_empty() && self.spilled.is_empty() && self.rebuild.is_none()
+        self.changes.is_empty() && self.spilled.is_empty() && self.rebuild.is_none()
     }
 }
 
@@ -60,9 +59,6 @@ impl Pool {
 
     /// A disk has overwritten these blocks of its own. Kept until they were evicted, they would crowd out the copies.
     pub fn give_up(&mut self, fingerprints: &[Fingerprint]) {
-        if trial!("GIVE_UP", 1.0) == 0.0 {
-            return;
-        }
         for fingerprint in fingerprints.iter().filter(|fingerprint| **fingerprint != Fingerprint::ZERO) {
             let key = fingerprint.key();
             match self.store.give_up(key) {
@@ -84,22 +80,13 @@ impl Pool {
     pub(crate) fn keep_block(&mut self, block: &Block, change: Change) {
         // An earlier eviction of this very block must be withdrawn before it is claimed again.
         self.collect_evicted();
-        if trial!("AT_OWNER", 0.0) > 0.0 && self.config.sharing {
-            let owner = self.peers.directory.owner(block.fingerprint().key());
-            let is_mine = owner == self.config.me || change != Change::Claim;
-            self.store.insert(block, if is_mine { Role::Kept } else { Role::Copy });
-            if !is_mine {
-                self.keeping.to_owners.entry(owner).or_default().push(block.clone());
-            }
-            return;
-        }
         if self.store.insert(block, Role::Kept) || change != Change::Claim {
             self.tell_directory(block.fingerprint().key(), change);
         }
     }
 
     pub(crate) fn tell_directory(&mut self, key: u64, change: Change) {
-        if !self.config.sharing || (trial!("AT_OWNER", 0.0) > 0.0 && change != Change::Overwritten) {
+        if !self.config.sharing {
             return;
         }
         let owner = self.peers.directory.owner(key);
@@ -135,7 +122,7 @@ impl Pool {
     pub(crate) fn collect_evicted(&mut self) {
         for block in self.store.take_evicted() {
             self.tell_directory(block.fingerprint().key(), Change::Withdraw);
-            if !self.keeping.room.is_empty() && trial!("AT_OWNER", 0.0) == 0.0 {
+            if !self.keeping.room.is_empty() {
                 self.keeping.spilled.push(block);
             }
             if self.keeping.spilled.len() >= PASS_BLOCKS {
@@ -185,9 +172,6 @@ impl Pool {
     }
 
     pub(crate) fn tick_keeping(&mut self) {
-        for (owner, blocks) in std::mem::take(&mut self.keeping.to_owners) {
-            blocks.chunks(MAX_BLOCKS).for_each(|blocks| self.send(owner, Message::Pass { blocks: blocks.to_vec() }));
-        }
         self.continue_rebuild();
         if !self.keeping.spilled.is_empty() {
             self.pass_spilled();

@@ -84,7 +84,6 @@ impl Message {
             Message::Update { .. } | Message::Updated { .. } | Message::Overwritten { .. } | Message::Pass { .. } => {
                 true
             }
-            Message::Fetch { request, .. } | Message::Fetched { request, .. } => request >> 60 != 0,
             _ => false,
         }
     }

@@ -6,7 +6,7 @@
 use crate::maps::Origin;
 use crate::page::PageId;
 use crate::{Message, Pool};
-use blockpool_block::{Image, trial};
+use blockpool_block::Image;
 
 /// On the recorded boots the next page is used four times in ten, and each of the others about half as often.
 const DISTANCES: [i64; 3] = [1, -1, 2];
@@ -19,7 +19,7 @@ pub struct Clustering(f64);
 
 impl Clustering {
     pub fn is_worth_guessing(&self) -> bool {
-        self.0 >= trial!("CLUSTERING", LEAST_CLUSTERING)
+        self.0 >= LEAST_CLUSTERING
     }
 }
 
@@ -35,8 +35,7 @@ impl Pool {
 
     /// At the home of a page that no host has used before.
     pub(crate) fn tell_neighbours(&mut self, image: &Image, page: PageId) {
-        let distances = DISTANCES.into_iter().take(trial!("NEIGHBOURS", 3.0) as usize);
-        for number in distances.filter_map(|distance| page.number.checked_add_signed(distance)) {
+        for number in DISTANCES.into_iter().filter_map(|distance| page.number.checked_add_signed(distance)) {
             let home = self.peers.homes.owner(PageId { number, ..page }.key());
             self.send(home, Message::Neighbour { image: image.clone(), page: number });
         }

@@ -3,7 +3,7 @@
 //! Desktops of one image read nearly the same blocks in nearly the same order. For one that is seen to follow the
 //! order, the next stretch is fetched before it asks, so that its reads are local although the host can't hold it all.
 
-use blockpool_block::{BlockAddr, BlockRange, ImageId, Map, trial};
+use blockpool_block::{BlockAddr, BlockRange, ImageId, Map};
 
 /// A step, and its place in a hash table that has just doubled.
 const STEP_BYTES: usize = 64;
@@ -151,17 +151,14 @@ impl Cursor {
     /// Fetches in stretches and not step by step, so that the steps of one page go in one message.
     fn next_stretch(&mut self, steps: &mut [Step], lead_blocks: usize) -> Vec<BlockRange> {
         self.fetched_to = self.fetched_to.max(self.place + 1);
-        if self.fetched_to - self.place > trial!("REFILL_STEPS", 9999.0) as usize {
-            return Vec::new();
-        }
         // The order may have been shortened since the cursor last moved.
         let fetched = steps.get(self.place + 1..self.fetched_to).unwrap_or_default();
         let lead: usize = fetched.iter().map(|step| step.blocks as usize).sum();
-        let wanted = (self.followed * trial!("RAMP", 1.0) as usize).min(lead_blocks);
-        if lead as f64 > wanted as f64 * trial!("REFILL", 0.5) {
+        let wanted = self.followed.min(lead_blocks);
+        if lead > wanted / 2 {
             return Vec::new();
         }
-        let mut budget = wanted.saturating_sub(lead);
+        let mut budget = wanted - lead;
         let mut stretch = Vec::new();
         while let Some(step) = steps.get_mut(self.fetched_to).filter(|_| budget > 0) {
             let blocks = (step.blocks as usize).min(lead_blocks);

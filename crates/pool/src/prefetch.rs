@@ -2,7 +2,7 @@
 
 use crate::Pool;
 use crate::page::{self, Mask, PAGE_BLOCKS, PageId};
-use blockpool_block::{BlockAddr, BlockRange, Image, trial};
+use blockpool_block::{BlockAddr, BlockRange, Image};
 
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new copies.
 const MAX_LEAD_BLOCKS: usize = 2048;
@@ -52,8 +52,7 @@ impl Pool {
         if self.readers.len() > MAX_READERS {
             self.readers.clear();
         }
-        let lead_blocks = (self.store.copy_probation_blocks() / trial!("LEAD_SHARE", LEAD_SHARE as f64) as usize)
-            .min(trial!("LEAD", MAX_LEAD_BLOCKS as f64) as usize);
+        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
         let reader = self.readers.entry((image.id, user)).or_default();
         reader.extend_run(range);
         let next = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);

@@ -7,7 +7,7 @@ use crate::message::{Change, MAX_BLOCKS};
 use crate::page::{Mask, PageId};
 use crate::peers::PROBE_AFTER_TICKS;
 use crate::{Message, Output, Pool};
-use blockpool_block::{Block, Fingerprint, Incarnation, Map, Role, Time, trial};
+use blockpool_block::{Block, Fingerprint, Incarnation, Map, Role, Time};
 use std::collections::BTreeMap;
 
 /// Whatever a search has not found by now is a miss.
@@ -70,7 +70,7 @@ impl Pool {
         for places in missing.chunks(MAX_BLOCKS) {
             let key = self.searches.open[&id].fingerprints[places[0]].key();
             let to = self.peers.directory.owner(key);
-            if trial!("AT_OWNER", 0.0) == 0.0 && places.len() > 1 && self.peers.answers(to) {
+            if places.len() > 1 && self.peers.answers(to) {
                 let request = self.open_request(Request { search: id, to, places: places.to_vec(), is_guess: true });
                 self.send(to, Message::Locate { request, keys: vec![key] });
             } else {
@@ -90,9 +90,7 @@ impl Pool {
             keys.push(key);
         }
         for (to, (places, keys)) in by_owner {
-            if self.peers.answers(to) && trial!("AT_OWNER", 0.0) > 0.0 {
-                self.send_fetch(Request { search, to, places, is_guess: false });
-            } else if self.peers.answers(to) {
+            if self.peers.answers(to) {
                 let request = self.open_request(Request { search, to, places, is_guess: false });
                 self.send(to, Message::Locate { request, keys });
             }
@@ -159,10 +157,7 @@ impl Pool {
     }
 
     fn open_request(&mut self, request: Request) -> u64 {
-        let is_ahead = trial!("AT_OWNER", 0.0) > 0.0
-            && matches!(self.searches.open[&request.search].purpose, Purpose::Page { page, mask }
-                if self.open_pages[&page].waiters.iter().all(|waiter| waiter.is_ahead || waiter.missing & mask == 0));
-        let id = self.next_id() | u64::from(is_ahead) << 60;
+        let id = self.next_id();
         self.searches.open.get_mut(&request.search).expect("only an open search sends requests").open_requests += 1;
         self.searches.requests.insert(id, request);
         id

@@ -5,7 +5,7 @@
 //! that often finds something, and stops for a while as soon as another thread wants its core.
 
 use super::clock;
-use blockpool_block::{Time, trial};
+use blockpool_block::Time;
 use blockpool_cluster::socket::{Poller, Readiness};
 use std::io;
 use std::time::Duration;
@@ -36,29 +36,26 @@ impl Polling {
     /// Until something is ready or a signal comes.
     pub fn wait(&mut self, poller: &Poller, found: &mut Readiness) -> io::Result<()> {
         let start = clock::now();
-        let longest = Duration::from_micros(trial!("POLL_US", LONGEST_POLL.as_micros() as f64) as u64);
         let (mut now, polls) = (start, self.pays(start));
         poller.wait(found, !polls)?;
         while polls && found.is_empty() {
-            if trial!("YIELD", 1.0) == 1.0 {
-                std::thread::yield_now();
-            }
+            std::thread::yield_now();
             let before = std::mem::replace(&mut now, clock::now());
-            if now.since(before) > LONGEST_OFFER && trial!("YIELD", 1.0) == 1.0 {
+            if now.since(before) > LONGEST_OFFER {
                 self.give_way(now);
             }
-            let gives_up = now.since(start) > longest || now < self.rests_until;
+            let gives_up = now.since(start) > LONGEST_POLL || now < self.rests_until;
             poller.wait(found, gives_up)?;
             if gives_up {
                 break;
             }
         }
-        self.note_wait(clock::now().since(start) < longest + WAKING);
+        self.note_wait(clock::now().since(start) < LONGEST_POLL + WAKING);
         Ok(())
     }
 
     fn pays(&self, now: Time) -> bool {
-        self.enabled && self.odds >= trial!("ODDS", LEAST_ODDS) && now >= self.rests_until
+        self.enabled && self.odds >= LEAST_ODDS && now >= self.rests_until
     }
 
     fn note_wait(&mut self, was_short: bool) {
