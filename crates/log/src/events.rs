@@ -77,9 +77,10 @@ impl Log {
                 self.cx.pacer.idle.hear(self.cx.now, idle);
                 self.holder.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
             }
-            Message::HeartbeatReply { asked_at, credit, leased, refused } => {
+            Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused } => {
                 let asked_at = if planted!(LeaseFromAnswer) { self.cx.now } else { asked_at.min(self.cx.now) };
                 self.cx.peers.heartbeat_answered(from, asked_at);
+                self.cx.peers.link(from).room_bytes = Some(room_bytes);
                 self.credit_granted(from, credit);
                 for (disk, segment) in leased {
                     if let Some(owner) = self.touch(disk).and_then(|(disk, _)| disk.owner_mut()) {

@@ -36,6 +36,8 @@ pub enum Message {
     HeartbeatReply {
         asked_at: Time,
         credit: u64,
+        /// How much more the peer could mirror within its limit.
+        room_bytes: u64,
         leased: Vec<(DiskId, SegmentId)>,
         refused: Vec<DiskId>,
     },

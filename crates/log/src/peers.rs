@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// Hosts in the fixed set beyond N. They spread a dead host's load, and stand ready to replace a peer.
 const SPARES: usize = 2;
+/// A peer should have room for this many logs like the one at hand: after a crash, several owners choose at once.
+const AMPLE_LOGS: u64 = 4;
 /// How long a broken link or a refusal for want of room is held against a host.
 const GRUDGE: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,8 @@ pub(crate) struct Link {
     /// When the newest heartbeat that it answered was sent.
     pub answered: Time,
     full_until: Time,
+    /// As it last said, less the logs that it has been chosen for since.
+    pub room_bytes: Option<u64>,
     /// Both count up for ever, so that a lost or repeated message can't put them out of step.
     pub spent: u64,
     pub credit: u64,
@@ -152,8 +156,9 @@ impl Peers {
         far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
     }
 
-    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible.
-    pub fn choose(&mut self, now: Time) -> Option<Vec<Incarnation>> {
+    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible. One
+    /// that the log would leave with little room comes last, since a full peer holds up every disk that it mirrors.
+    pub fn choose(&mut self, now: Time, log_bytes: u64) -> Option<Vec<Incarnation>> {
         let mut set: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
         if set.len() < self.replicas {
             return None;
@@ -165,8 +170,14 @@ impl Peers {
         while chosen.len() < self.replicas {
             let clashes =
                 |host| (self.same_domain(host, self.me), chosen.iter().any(|other| self.same_domain(host, *other)));
-            let best = (0..set.len()).min_by_key(|index| clashes(set[*index]))?;
-            chosen.push(set.remove(best));
+            let room = |host| self.links.get(&host).and_then(|link| link.room_bytes).unwrap_or(u64::MAX);
+            let shortfall = |host| (AMPLE_LOGS * log_bytes).saturating_sub(room(host));
+            let best = (0..set.len()).min_by_key(|index| (clashes(set[*index]), shortfall(set[*index])))?;
+            let peer = set.remove(best);
+            if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
+                *room_bytes = room_bytes.saturating_sub(log_bytes);
+            }
+            chosen.push(peer);
         }
         Some(chosen)
     }
@@ -194,7 +205,7 @@ mod tests {
         for member in &members {
             let mut peers = Peers::new(member.id, 2);
             peers.set_members(&members);
-            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default()).unwrap()).collect();
+            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default(), 0).unwrap()).collect();
             for chosen in &segments {
                 assert!(!peers.same_domain(chosen[0], chosen[1]));
                 assert!(chosen.iter().all(|peer| !peers.same_domain(*peer, member.id)));
@@ -225,9 +236,9 @@ mod tests {
         let members = racks(3, 2);
         let mut peers = Peers::new(members[0].id, 1);
         peers.set_members(&members);
-        assert!((0..4).all(|_| peers.choose(Time::default()) == Some(vec![members[2].id])));
+        assert!((0..4).all(|_| peers.choose(Time::default(), 0) == Some(vec![members[2].id])));
         (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
-        assert_eq!(peers.choose(Time::default()), Some(vec![members[1].id]));
+        assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
         assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
         peers.heartbeat_answered(members[2].id, Time::default());
         assert!(peers.are_too_near(Time::default(), &[members[1].id]));

@@ -154,7 +154,8 @@ impl Holder {
         }
         cx.mirrored = self.accounts.total();
         let credit = self.accounts.credit(cx, owner, Some(spent));
-        cx.calls.send(owner, Message::HeartbeatReply { asked_at, credit, leased, refused });
+        let room_bytes = cx.limits.mirrored_bytes.saturating_sub(cx.memory_of(cx.mirrored)) as u64;
+        cx.calls.send(owner, Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused });
     }
 
     /// Step 2 of a takeover. The seal's record has been observed, so the log can no longer change.

@@ -94,7 +94,7 @@ impl Owner {
             view.record().is_recovering() && self.log.size().bytes() > BORROW_PIECES * cx.limits.piece_bytes;
         let borrowed = may_borrow.then(|| cx.peers.choose_among(cx.now, &self.earlier_holders)).flatten();
         let is_borrowed = borrowed.is_some();
-        let peers = borrowed.or_else(|| cx.peers.choose(cx.now))?;
+        let peers = borrowed.or_else(|| cx.peers.choose(cx.now, self.log.size().bytes() as u64))?;
         self.segments_proposed += 1;
         self.last_stamp = Some(view.known().revision);
         let id = SegmentId { epoch: self.epoch, index: self.segments_proposed };
