@@ -7,8 +7,6 @@ use std::time::Duration;
 
 /// Hosts in the fixed set beyond N. They spread a dead host's load, and stand ready to replace a peer.
 const SPARES: usize = 2;
-/// A peer should have room for this many logs like the one at hand: after a crash, several owners choose at once.
-const AMPLE_LOGS: u64 = 4;
 /// How long a broken link or a refusal for want of room is held against a host.
 const GRUDGE: Duration = Duration::from_secs(1);
 
@@ -156,6 +154,20 @@ impl Peers {
         far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
     }
 
+    /// With as much again to spare, since other owners may be choosing it too.
+    fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
+        self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
+    }
+
+    /// Whether one of these has reached its limit, while N others, no nearer, have room for the log.
+    pub fn are_too_full(&self, now: Time, peers: &[Incarnation], log_bytes: u64) -> bool {
+        let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
+        let is_better =
+            |host: &Incarnation| self.has_room_for(*host, log_bytes) && (is_far(host) || !peers.iter().any(is_far));
+        peers.iter().any(|peer| !self.has_room_for(*peer, 0))
+            && self.usable(now).take(self.replicas + SPARES).filter(is_better).count() >= self.replicas
+    }
+
     /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible. One
     /// that the log would leave with little room comes last, since a full peer holds up every disk that it mirrors.
     pub fn choose(&mut self, now: Time, log_bytes: u64) -> Option<Vec<Incarnation>> {
@@ -170,9 +182,8 @@ impl Peers {
         while chosen.len() < self.replicas {
             let clashes =
                 |host| (self.same_domain(host, self.me), chosen.iter().any(|other| self.same_domain(host, *other)));
-            let room = |host| self.links.get(&host).and_then(|link| link.room_bytes).unwrap_or(u64::MAX);
-            let shortfall = |host| (AMPLE_LOGS * log_bytes).saturating_sub(room(host));
-            let best = (0..set.len()).min_by_key(|index| (clashes(set[*index]), shortfall(set[*index])))?;
+            let best = (0..set.len())
+                .min_by_key(|index| (clashes(set[*index]), !self.has_room_for(set[*index], log_bytes)))?;
             let peer = set.remove(best);
             if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
                 *room_bytes = room_bytes.saturating_sub(log_bytes);

@@ -41,11 +41,11 @@ fn hosts_that_each_get_few_ops_still_share_equally() {
     assert!(figures.array_busy > 0.9 && figures.fairness > 0.95, "{figures:?}");
 }
 
-/// In the second seed the dead host's logs, and those that it mirrored, gather on one peer.
+/// With no fault the longest write takes 0.7 s. The logs that the dead host owned and mirrored can gather on one peer.
 #[test]
 fn a_killed_host_does_not_stop_the_other_hosts_writers() {
     for seed in [5, 8] {
         let figures = burst(&format!("--hosts 24 --writers 53 --array-iops 1600 --seconds 70 --kill --seed {seed}"));
-        assert!(figures.longest_write_seconds < 3.0 && figures.fairness > 0.9, "{figures:?}");
+        assert!(figures.longest_write_seconds < 1.2 && figures.fairness > 0.9, "{figures:?}");
     }
 }

@@ -21,6 +21,8 @@ const LINGER: Duration = Duration::from_millis(500);
 const BORROW_PIECES: usize = 4;
 /// Nobody tells an owner that a clean disk was deleted, and its maps would take room from those in use for ever.
 const UNUSED_READ: Duration = Duration::from_secs(600);
+/// A full peer is left after this many ticks on average. If all its disks left at once, they would fill the next.
+const LEAVE_FULL_TICKS: u64 = 20;
 const ADOPTION_RETRY: Duration = Duration::from_millis(500);
 
 impl Owner {
@@ -199,14 +201,16 @@ impl Owner {
     }
 
     /// Whether the peers work, but should be replaced if others can be had. Looked into once a tick.
-    fn could_do_better(&mut self, cx: &Context) -> bool {
+    fn could_do_better(&mut self, cx: &mut Context) -> bool {
         let Some(stream) = &mut self.stream else { return false };
         if cx.now >= stream.review_at {
             let is_borrowed =
                 |peer| self.borrowed == Some(stream.segment.id) && !cx.peers.watched().any(|it| it == peer);
             let peers = &stream.segment.peers;
             stream.is_second_best = peers.iter().any(|peer| !cx.peers.is_member(*peer) || is_borrowed(*peer))
-                || cx.peers.are_too_near(cx.now, peers);
+                || cx.peers.are_too_near(cx.now, peers)
+                || cx.peers.are_too_full(cx.now, peers, self.log.size().bytes() as u64)
+                    && cx.random.below(LEAVE_FULL_TICKS) == 0;
             stream.review_at = cx.now + TICK;
         }
         stream.is_second_best

@@ -118,3 +118,19 @@ fn a_host_hurries_its_destage_for_a_takeover_that_needs_the_room() {
     rig.run(10);
     assert_eq!(rig.records[&large].record.writer.map(|writer| writer.epoch.0), Some(2));
 }
+
+#[test]
+fn writes_go_on_while_the_only_peer_holds_a_copy_beyond_its_limit() {
+    let mut rig = Rig { cut_off: vec![2], ..Rig::with_memory(&[256 << 20, 256 << 20, 64 << 20]) };
+    let disk = rig.create("desktop");
+    fill(&mut rig, 0, disk, 10_000);
+    rig.cut_off = vec![1];
+    let client = rig.connect(0, disk);
+    rig.run(5);
+    rig.array_is_stopped = false;
+    (0..1500).for_each(|n| rig.request(0, client, write(n * 100 + 50)));
+    while rig.replies.len() < 1500 {
+        rig.run_millis(100);
+        assert!(rig.logs[2].stats().mirrored_bytes > 32 << 20, "{} writes were answered", rig.replies.len());
+    }
+}
