@@ -150,8 +150,10 @@ impl Log {
 
     /// Every record passes through here, wherever it came from.
     fn observe(&mut self, known: &Revised) {
+        let bytes_before = self.cx.own.size().bytes();
         let stopped = self.touch(known.record.id).and_then(|(disk, cx)| disk.observe(cx, known));
         self.holder.observe(&mut self.cx, known, stopped);
+        self.cx.throttle.handed_on(bytes_before.saturating_sub(self.cx.own.size().bytes()));
     }
 
     /// Like `touch`, for a disk that may be new to this host.

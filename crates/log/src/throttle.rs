@@ -46,14 +46,18 @@ impl Throttle {
         self.inherited_bytes += bytes;
     }
 
+    /// A log has gone to another host. An excuse that outlived it for a moment would let writers fill its room at once.
+    pub fn handed_on(&mut self, bytes: usize) {
+        self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes);
+    }
+
     /// Half of what drains pays off what was inherited, and half makes room.
     pub fn destaged(&mut self, bytes: usize) {
         self.bytes_this_tick += bytes;
         self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes / 2);
     }
 
-    /// `inherited_bytes` is the most that can still be excused: a disk that has moved on takes its excuse along.
-    pub fn tick(&mut self, destaging: bool, inherited_bytes: usize, writers: usize, heavy_writers: usize) {
+    pub fn tick(&mut self, destaging: bool, host_bytes: usize, writers: usize, heavy_writers: usize) {
         let rate = std::mem::take(&mut self.bytes_this_tick) as f64 / TICK.as_secs_f64();
         if destaging {
             self.busy_ticks += 1;
@@ -63,7 +67,7 @@ impl Throttle {
         if heavy_writers == 0 {
             self.busy_ticks = self.busy_ticks.min(MEMORY_TICKS);
         }
-        self.inherited_bytes = self.inherited_bytes.min(inherited_bytes);
+        self.inherited_bytes = self.inherited_bytes.min(host_bytes);
         (self.writers, self.heavy_writers) = (writers, heavy_writers);
     }
 

@@ -58,8 +58,7 @@ impl Log {
         let host_bytes = cx.memory_of(cx.own.size());
         // A lull is too short for writers to need to feel it.
         let is_at_full_pace = self.schedule.is_busy() && !cx.pacer.idle.is_lull(cx.now);
-        let inherited_bytes = self.disks.values().map(Disk::inherited_bytes).sum();
-        cx.throttle.tick(is_at_full_pace, host_bytes.min(inherited_bytes), writers, heavy_writers);
+        cx.throttle.tick(is_at_full_pace, host_bytes, writers, heavy_writers);
 
         let is_awaited = |disk: &Disk| disk.owner().is_some_and(|owner| owner.is_awaited(cx, disk.demand()));
         let is_awaited = self.disks.values().any(is_awaited);

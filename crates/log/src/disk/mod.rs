@@ -92,14 +92,6 @@ impl Disk {
         if let Role::Owner(owner) = &mut self.role { Some(owner) } else { None }
     }
 
-    pub fn inherited_bytes(&self) -> usize {
-        match &self.role {
-            Role::None => 0,
-            Role::Recovering(takeover) => takeover.gathered_bytes(),
-            Role::Owner(owner) => owner.inherited_bytes(),
-        }
-    }
-
     fn epoch_owned(&self) -> Option<Epoch> {
         match &self.role {
             Role::None => None,

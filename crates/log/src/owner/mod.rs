@@ -181,10 +181,6 @@ impl Owner {
         (self.maps.own.bytes(), self.maps.diverged.bytes())
     }
 
-    pub fn inherited_bytes(&self) -> usize {
-        self.inheritance.bytes().min(self.log.size().bytes())
-    }
-
     pub fn dirty_bytes(&self) -> u64 {
         (self.dirty.blocks() * BLOCK_BYTES) as u64
     }

@@ -220,12 +220,8 @@ impl Takeover {
         )
     }
 
-    pub fn gathered_bytes(&self) -> usize {
-        self.sealing.entries.size().bytes()
-    }
-
     pub fn report(&self, cx: &Context, status: &mut DiskStatus) {
-        status.dirty_bytes = self.gathered_bytes() as u64;
+        status.dirty_bytes = self.sealing.entries.size().bytes() as u64;
         if cx.now.since(self.stage_began) >= STUCK {
             status.waits_to_fence = self.unfenced.clone();
             if matches!(self.stage, Stage::Seal) {

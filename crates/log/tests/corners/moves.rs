@@ -134,3 +134,21 @@ fn writes_go_on_while_the_only_peer_holds_a_copy_beyond_its_limit() {
         assert!(rig.logs[2].stats().mirrored_bytes > 32 << 20, "{} writes were answered", rig.replies.len());
     }
 }
+
+#[test]
+fn a_log_that_passes_through_a_host_is_no_chance_for_its_slowed_writers() {
+    let mut rig = Rig::with_memory(&[256 << 20, 64 << 20, 256 << 20, 256 << 20]);
+    let (passing, resident) = (rig.create("passing"), rig.create("resident"));
+    fill(&mut rig, 0, passing, 2000);
+    let writer = rig.connect(1, resident);
+    (0..10_000).for_each(|n| rig.request(1, writer, write(n * 100 + 7)));
+    rig.run(1);
+    let before = rig.replies.len();
+    for host in [1, 2] {
+        let client = rig.connect(host, passing);
+        rig.request(host, client, write(50));
+        rig.run(1);
+        assert!(!rig.records[&passing].record.is_recovering());
+    }
+    assert!(rig.replies.len() < before + 400, "{} more writes were answered", rig.replies.len() - before);
+}
