@@ -30,6 +30,8 @@ pub(crate) struct Link {
     /// When the newest heartbeat that it answered was sent.
     pub answered: Time,
     full_until: Time,
+    /// As it last said, less the logs that it has been chosen for since.
+    pub room_bytes: Option<u64>,
     /// Both count up for ever, so that a lost or repeated message can't put them out of step.
     pub spent: u64,
     pub credit: u64,
@@ -152,8 +154,23 @@ impl Peers {
         far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
     }
 
-    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible.
-    pub fn choose(&mut self, now: Time) -> Option<Vec<Incarnation>> {
+    /// With as much again to spare, since other owners may be choosing it too.
+    fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
+        self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
+    }
+
+    /// Whether one of these has reached its limit, while N others, no nearer, have room for the log.
+    pub fn are_too_full(&self, now: Time, peers: &[Incarnation], log_bytes: u64) -> bool {
+        let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
+        let is_better =
+            |host: &Incarnation| self.has_room_for(*host, log_bytes) && (is_far(host) || !peers.iter().any(is_far));
+        peers.iter().any(|peer| !self.has_room_for(*peer, 0))
+            && self.usable(now).take(self.replicas + SPARES).filter(is_better).count() >= self.replicas
+    }
+
+    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible. One
+    /// that the log would leave with little room comes last, since a full peer holds up every disk that it mirrors.
+    pub fn choose(&mut self, now: Time, log_bytes: u64) -> Option<Vec<Incarnation>> {
         let mut set: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
         if set.len() < self.replicas {
             return None;
@@ -165,8 +182,13 @@ impl Peers {
         while chosen.len() < self.replicas {
             let clashes =
                 |host| (self.same_domain(host, self.me), chosen.iter().any(|other| self.same_domain(host, *other)));
-            let best = (0..set.len()).min_by_key(|index| clashes(set[*index]))?;
-            chosen.push(set.remove(best));
+            let best = (0..set.len())
+                .min_by_key(|index| (clashes(set[*index]), !self.has_room_for(set[*index], log_bytes)))?;
+            let peer = set.remove(best);
+            if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
+                *room_bytes = room_bytes.saturating_sub(log_bytes);
+            }
+            chosen.push(peer);
         }
         Some(chosen)
     }
@@ -194,7 +216,7 @@ mod tests {
         for member in &members {
             let mut peers = Peers::new(member.id, 2);
             peers.set_members(&members);
-            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default()).unwrap()).collect();
+            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default(), 0).unwrap()).collect();
             for chosen in &segments {
                 assert!(!peers.same_domain(chosen[0], chosen[1]));
                 assert!(chosen.iter().all(|peer| !peers.same_domain(*peer, member.id)));
@@ -225,9 +247,9 @@ mod tests {
         let members = racks(3, 2);
         let mut peers = Peers::new(members[0].id, 1);
         peers.set_members(&members);
-        assert!((0..4).all(|_| peers.choose(Time::default()) == Some(vec![members[2].id])));
+        assert!((0..4).all(|_| peers.choose(Time::default(), 0) == Some(vec![members[2].id])));
         (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
-        assert_eq!(peers.choose(Time::default()), Some(vec![members[1].id]));
+        assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
         assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
         peers.heartbeat_answered(members[2].id, Time::default());
         assert!(peers.are_too_near(Time::default(), &[members[1].id]));
