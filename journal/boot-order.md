@@ -6,8 +6,7 @@ after a round trip. On separate machines, with a round trip of 1.1 ms, that made
 
 Two boots of one image make 99% the same reads, in nearly the same order. So each host notes each image's reads in the
 order in which it first sees them. For a reader that is seen to follow that order, it fetches the next stretch. It fetches
-no more than the reader has already followed, which bounds the waste under random reads. Orders are not shared or stored:
-a host's first desktop of an image gets [extras](read-ahead.md) instead.
+no more than the reader has already followed, which bounds the waste under random reads. Orders are not stored.
 
 Model figures (`crates/lab/examples/pool_model.rs`), in which a desktop with every block local waits about 0.23 s:
 
@@ -43,5 +42,31 @@ little less so in the second of each pair:
 | **The whole stretch** (4310d1d) | 10.4, 11.8, 10.4 s | 1.09, 1.37, 1.21 s |
 
 It gained nothing, so it went. A lead of 4,096 blocks, three pages at a time, was no better (11.4 s and 1.50 s, one run).
-What is left to try is in the daemon: serving a first desktop's misses ahead of those who are only catching up with it,
-and a second thread for the links.
+What did help was in the daemon: [a thread for prefetch](bulk-lane.md), and [polling](event-loop.md).
+
+## Hearsay
+
+Reads still waited for other hosts long after the cold start. I guessed that the next stretch was fetched too late, and tried
+seven rules for when and how much. None took more than 4% off the model's median. Counting why each read waited, from the 25th to
+the 40th second, showed the cause:
+
+| Why a read of `storm-small` waited | 400 MiB for the cache | 280 MiB |
+|---|---:|---:|
+| Its host had no order for the image yet | 20,255 | 23,976 |
+| It was fetched, and still on its way | 3,333 | 9,077 |
+| It was fetched, and evicted again | 1,127 | 13,009 |
+| Anything else | 1,042 | 1,948 |
+
+So the order has to travel. I considered a home for each image's order, to which all hosts report. It would be a hot spot,
+and would collect every host's random reads. Instead a reader whose reads are new to its host tells the last four to a host
+drawn at random, which answers with what came next if they lie together in its own order (34ef7e5).
+
+| 34ef7e5, three runs in turn on 32 quiet cores | MiB that reads waited for from other hosts | Pool requests | Median wait, s |
+|---|---|---|---|
+| Without | 6,939, 6,943, 6,994 | 531, 503, 512 thousand | 0.94, 0.90, 0.90 |
+| **With** | 2,445, 2,301, 2,544 | 454, 431, 438 thousand | 0.92, 0.88, 0.89 |
+
+Over loopback the median hardly notices, since only a fifth of the desktops are their host's first. It is for real networks.
+
+Two things were tried beside it, and dropped for gaining only 2% in the model: one more turn before eviction for a prefetched
+block (not committed), and a lead of four times what the reader has followed (34ef7e5).

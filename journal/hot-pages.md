@@ -1,7 +1,9 @@
 # Hot pages
 
 When every host wants the same page at once, its home serves them all. The target is that no host serves more than twice
-the mean of pool requests. A busy home therefore names *deputies*: askers to whom it sends the next few askers.
+the mean of pool requests. So hosts ask through *deputies*, who ask the home once for several of them.
+
+## Appointed by the home: removed
 
 The first version (6b374c3) passed a test in which 120 hosts read 3,000 blocks in lockstep. On real processes
 (`hot-blocks`, 6b3a7dd) the busiest host served 6.65 times the mean. I first suspected prefetch of sending a page's asks
@@ -30,3 +32,30 @@ a deputy that it is one, and the deputy fetches whole windows for its own reads 
 On real processes, one run each on a busy machine: `hot-blocks` fell from 6.65 to 1.78, and doubling the desktops added
 1.7% to the requests. `storm-wide` was at 1.19 before this change, and 1.20 after.
 Three later runs (a3a7ab6, overloaded machine) gave 1.82, 2.08 and 2.14, so the target is not reliably met.
+
+## Computed by the asker: kept
+
+That scheme passed only while hosts asked block by block, 3,000 times each. Once [boot orders were shared](boot-order.md),
+hosts prefetched and asked a tenth as often, and `hot-blocks` showed **6.4** times the mean (34ef7e5). A host must ask a
+page's home to hear of its deputy, and with a few asks for each page, those first contacts are most of the load. I could
+have kept hearsay from small reads and kept the figure. That would have slowed desktops for the sake of a ratio.
+
+Now a busy home tells all hosts that the *image* is hot, and for four seconds they compute each deputy themselves. Busiest
+host against the mean in the model, with 4 KiB reads on 120 hosts, four seeds each, by how far the hosts' starts are spread:
+
+| Deputies | 1 ms | 0.3 s | 3 s | Requests, 0.3 s |
+|---|---|---|---|---:|
+| 15 for each page, taking turns by page number (cf9076c) | 2.0 to 2.3 | 2.2 to 3.2 | 3.2 to 5.3 | 69,000 |
+| Groups of 16 hosts, whose members take turns by window | 1.4 to 1.6 | 1.3 to 1.7 | 1.6 to 2.2 | 225,000 |
+| The same, and a second ask in a window is for the rest of it (e9cb6aa) | 2.3 to 2.6 | 1.4 to 1.6 | 1.5 to 1.8 | 38,000 |
+| **The same, also before the image is hot** (df67b0f) | 1.7 to 2.0 | 1.4 to 1.6 | 1.7 to 2.0 | about the same |
+
+Turns by page number are even only if the hot pages are consecutive, and they aren't: some hosts got six pages where the
+mean was three. The eight windows of one page always are. On real processes e9cb6aa gave 1.52 and 1.69, and the busiest
+host served about 400 requests where it had served 6,000.
+
+**A mistake that a test caught.** With only one host reading, every home is busier than those who ask it, so the image
+became hot and each remote hit took two hops. A page must now also have six askers.
+
+**What is left.** If all hosts start within one round trip, their first asks reach one home before it can warn them. With
+64 KiB reads, which make few requests in all, that is four times the mean in the model: 700 requests against 180.

@@ -46,8 +46,9 @@ would each fetch 512 KiB.
 Favouring crowded images is what scheduling theory suggests. At first it seemed to gain 10%, but I had stopped the model
 at 12 s, which left out the very desktops that it delayed. Run to the end it gains 3%, and the worst desktop loses 10%. It went.
 
-In the model, about 7 s is close to the limit for `storm-small`: the array is full for the whole of that time. Doing much
-better would take knowing the boot order or the images' maps beforehand, which a cold start rules out.
+**The model was wrong about the array** for all these figures. It let an op's 5 ms overlap its time in the queue, where the
+stand-in adds them. I had blamed the hosts' CPU for the gap between 7.5 s and the 9.7 s of real processes. Corrected
+(34ef7e5), the model gives 8.3 to 8.7 s, and the best k is still flat from 1.5 to 4.
 
 **Jitter is not a queue.** On 120 real machines that rule left the array at 1,500 of its 20,000 ops a second: a few slow
 reads in a hundred pin k to its floor. Now the array has a queue only if *every* read of a round is slow (4d607f4).
@@ -80,7 +81,37 @@ carried 106 GB. A credit for each host still let through 58 GB, because the scan
 each reader (4d607f4) they carry 31 GB, for 32 GB read. Over loopback extras gain nothing that I could measure, and add a
 sixth to the bytes.
 
-Single blocks bring no extras, and small reads start no prefetch of a stream, for a second reason besides the bytes.
-`hot-blocks` reads block by block, and with whole pages sent ahead nearly all its requests would be first contacts, which
-go to 24 homes whatever deputies do. There would be far fewer requests, but spread less evenly. So the even spread that
-`hot-blocks` shows holds for small reads; with large ones a home gets a few requests from each host for each hot page.
+## Why `storm-small` stays near 9 s
+
+Six streams of misses share an array that needs 6.6 s for their ops alone. More read-ahead saves misses and adds queue. Three
+ways to a better bargain, none of which is a commit:
+
+- *Spacing the guesses out,* so that other images' misses slip between them. In the model, at 0.5, 1.2 and 2.5 ms apart: 8.63,
+  8.76 and 9.05 s, against 8.66 s.
+- *A richer predictor:* a table over distance, the read's length, whether it continues another, and the windows in use,
+  trained on half of the Windows trace's pages. On the other half it has 0.59 of the misses for 1.26 times the ops, where the
+  rule has 0.58 for 1.29. On Debian it is worse than the rule.
+- *Learning from another image* that has the same content and is further on. It would spare the wrong guesses of images that
+  trail, but none could pass the one in front. I reckoned 7% for a directory look-up on every miss, and did not build it.
+
+## Across pages
+
+On an idle array whole pages are read, and a cold desktop waits about once for each: 10,574 times on the Windows trace. On the
+disks where the traces were recorded, files lie together. Also reading the next page leaves 7,181 of those waits for 1.4 times
+the pages, and the two next and the one before leave 5,359 for 2.1 times. On Debian it is 1,349, 690 and 397.
+
+The scenarios shuffle pages, so they can't show this. The model can, with `--as-recorded`. One desktop on 120 hosts, with 20,000
+ops a second and a round trip of 1 ms:
+
+| Wait, and thousands of ops | Windows | Debian | Windows, shuffled |
+|---|---|---|---|
+| Within the page only | 71.0 s, 93 | 11.4 s, 11 | 71.7 s, 92 |
+| Three neighbours, on each home's credit (54c18a6) | 65.9 s, 141 | 11.3 s, 11 | 71.5 s, 99 |
+| The next page, if the reader's host finds that pages cluster | 62.0 s, 129 | 9.7 s, 13 | |
+| **Three neighbours, the same** (1819681) | 57.8 s, 186 | 8.7 s, 15 | 71.7 s, 92 |
+
+Credit failed because each of 120 homes sees a dozen of Debian's pages, too few to learn from. The reader's host sees them all,
+and can score the guess without making it.
+
+It is done only while the array has no queue. With 40 Debian desktops of six images, the p99 went from 12.3 to 9.1 s at 20,000 ops a
+second, from 12.8 to 11.8 s at 8,000, and from 20.0 to 20.2 s at 2,667. It has not been timed on real processes.
