@@ -27,7 +27,17 @@ The mount is the right channel because a host that can't see the request is also
 
 **What it costs.** A dead host's disks wait the grace (15 s by default; real-use.md says why it is no longer 3) and then the agent, so the 5 s takeover of the
 stand-in array is not promised here. On NFS, a daemon that crashed with dirty disks leaves a session that only a
-power-off, a reboot or the operator's word can end. Session folders are never removed: a folder and three tiny files each.
+power-off, a reboot or the operator's word can end.
+
+**Healthy hosts were fenced while a disk waited.** Each host that tries a takeover becomes a former owner. The next one fenced
+those first, failed at the dead host, and listed all sessions again half a second later, new ones included. So they lost a session
+and all their passes again and again: 174 folders in three minutes of torture. Now hosts that are gone come first, and a second try
+takes only what was left of the first list, since a later session can't write that disk (R12). `status` names only hosts that failed
+or are gone, where it could have had the operator power off one that had merely not been asked yet (2a060cd).
+
+**Old folders.** A host keeps those of its last four fenced sessions. Older ones become a line in `.sessions/retired/HOST`, of 17
+bytes, which counts as the mark (90d8e0f). Removing a folder outright once etcd has forgotten the session was not built: a late
+request or a restored backup can name it again, and a missing folder can't be told from a missing mount.
 
 **What is not tested.** NFS was tried only by hand (real-use.md), and a SCSI target not at all. The tests run on a local file system, with a
 script as the agent. A write that has returned an error is assumed to be over, which is false on a `soft` NFS mount.

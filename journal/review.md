@@ -42,7 +42,7 @@ of reading, and no proof.
   Several such disks on one host can keep long passes from ending.
 - **Reads of a client that has hung up** go on, outside the budget. Only something that reconnects in a loop while the array
   is stopped could make much of that, and a guest can't.
-- **The folders of fenced sessions** are never removed.
+- **The folders of fenced sessions** were never removed. They are now ([fencing-files.md](fencing-files.md)).
 
 ## A second reading
 

@@ -47,10 +47,17 @@ flush; a fault is often followed by another on the same disk; guests give up on 
 on that host and reads whatever has just been acknowledged elsewhere; and partitions have two hosts on the small side.
 A seed went from about 86 answered requests to about 170, and from 3 ms to about 6.
 
-All 43 planted bugs are found. The rarest, `IgnoreMarks` and `SwapAssumedFailed`, fail about one seed in 4,700. Two more
-were never found in 25,000 seeds and were taken out. Keeping a writer's maps across a broken chain of handovers seems
-harmless in this code, since a takeover in between writes only blocks that the writer's log has too. Dropping only some of
-the earlier segments does break R3, and needs three segments at once; the simulator would probably miss that mistake.
+All 44 planted bugs are found. The rarest, such as `SwapAssumedFailed`, fail about one seed in 4,700. One more
+was never found in 25,000 seeds and was taken out. Keeping a writer's maps across a broken chain of handovers seems
+harmless in this code, since a takeover in between writes only blocks that the writer's log has too.
+
+**A blind spot: copies took no time.** `DropSomeSegments` removes the middle one of three segments first, against R3. It too was
+never found, and for a while taken out. To do harm, a block must be written in the first segment, overwritten in the second and
+flushed before an older block, and the owner must die between two swaps. But a simulated log is copied in one round trip, where a real one
+takes seconds, so a second segment hardly lived long enough. Now 4% of seeds lose most copies, have the owner take its peers for dead
+several times a second, and trap it as it shortens the record (8486403). They show the bug as wrong data in 13 of 60,000 seeds, and found
+none in the real code. A check that only a prefix of the segments is ever removed would have caught it at once, but would only
+repeat the rule, and say nothing of what else goes wrong with many segments.
 
 **Coverage showed the next gap.** At 6a6f777, 10,000 seeds ran 99.2% of the log's lines and 97.4% of the pool's. But a
 peer ran out of room only three times. So 4% of seeds now overload the cluster, with six disks on 256 KiB hosts and a slow
