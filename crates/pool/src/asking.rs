@@ -45,7 +45,7 @@ impl Pool {
                 home if home == self.config.me => {
                     self.read_ahead(image, page, mask, 0, self.clustering.is_worth_guessing())
                 }
-                _ if self.deputies.is_hot(now, image.id) => {}
+                home if self.deputies.is_hot(now, image.id, home) => {}
                 home => self.ask_extras(reader, image, page, mask, home),
             }
         }
@@ -99,7 +99,7 @@ impl Pool {
     /// Sends for those blocks of an open page that aren't on their way already.
     pub(crate) fn obtain(&mut self, page: PageId, mask: Mask) {
         let (me, home) = (self.config.me, self.peers.homes.owner(page.key()));
-        if home == me || !self.deputies.is_hot(self.now, page.image) {
+        if home == me || !self.deputies.is_hot(self.now, page.image, home) {
             return self.ask(page, self.widen(page, mask, 0), home, Route::ToHome);
         }
         for (window, mask) in page::by_window(mask) {

@@ -25,7 +25,7 @@ impl Pool {
             return self.send(from, Message::Refuse { page, mask });
         }
         let user = self.user_of(from);
-        self.weigh_ask(from, page, ask);
+        self.weigh_ask(from, ask);
         let waiter = Waiter { is_ahead: ask.is_ahead, ..self.gather(page, mask, client, user) };
         let missing = waiter.missing;
         self.serve(image, page, waiter);

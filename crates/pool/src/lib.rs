@@ -28,6 +28,7 @@ mod stats;
 pub mod testbed;
 mod waiting;
 
+pub use deputies::Hot;
 pub use extras::{AskExtras, Extras};
 pub use hearsay::{AskOrder, Hearsay};
 pub use message::{Answer, Ask, Change, Message, Route};
@@ -142,7 +143,7 @@ impl Pool {
             Message::Ask(ask) => self.handle_ask(from, &ask),
             Message::Answer(answer) => self.handle_answer(from, answer),
             Message::Refuse { page, mask } => self.handle_refuse(from, page, mask),
-            Message::Hot(image) => self.deputies.note_hot(now, image),
+            Message::Hot(hot) => self.deputies.note_hot(now, hot),
             Message::Neighbour { image, page } => self.handle_neighbour(&image, page),
             Message::AskExtras(ask) => self.handle_ask_extras(from, &ask),
             Message::Extras(extras) => self.handle_extras(from, &extras),

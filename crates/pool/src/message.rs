@@ -1,9 +1,10 @@
 //! What pools say to each other. Any of it may be lost, repeated or reordered.
 
+use crate::deputies::Hot;
 use crate::extras::{AskExtras, Extras};
 use crate::hearsay::{AskOrder, Hearsay};
 use crate::page::{Mask, PageId};
-use blockpool_block::{Block, Fingerprint, Image, ImageId, Incarnation};
+use blockpool_block::{Block, Fingerprint, Image, Incarnation};
 use serde::{Deserialize, Serialize};
 
 /// No message carries more blocks, or asks for more.
@@ -18,8 +19,8 @@ pub enum Message {
         page: PageId,
         mask: Mask,
     },
-    /// From a busy home: ask for this image through deputies.
-    Hot(ImageId),
+    /// From a busy home: ask for these pages through deputies.
+    Hot(Hot),
     /// To a page's home: a page beside it has just been used for the first time.
     Neighbour {
         image: Image,

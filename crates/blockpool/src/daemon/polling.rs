@@ -2,9 +2,9 @@
 //!
 //! Waking a thread takes longer than serving a hit. While a desktop boots, most events follow closely on the one
 //! before, and polling shortens its wait by a third. But the cores are the desktops' first: the loop polls only while
-//! that often finds something, and stops for a while as soon as another thread wants its core.
+//! that often finds something and the machine has cores to spare, and offers its core to other threads as it does.
 
-use super::clock;
+use super::{clock, process};
 use blockpool_block::Time;
 use blockpool_cluster::socket::{Poller, Readiness};
 use std::io;
@@ -16,57 +16,63 @@ const WAKING: Duration = Duration::from_micros(50);
 /// The part of recent waits that must have been short enough to poll through.
 const LEAST_ODDS: f64 = 0.3;
 const RECENT_WAITS: f64 = 8.0;
-/// Offering the core takes longer than this only if another thread accepts it.
-const LONGEST_OFFER: Duration = Duration::from_micros(50);
-const SHORTEST_REST: Duration = Duration::from_millis(1);
-const LONGEST_REST: Duration = Duration::from_secs(1);
+
+/// How often the machine's running threads are counted, and over how many counts they are averaged.
+const COUNT_INTERVAL: Duration = Duration::from_millis(25);
+const RECENT_COUNTS: f64 = 8.0;
+/// The part of the cores that they may take, this thread included.
+const MOST_LOAD: f64 = 0.8;
 
 pub struct Polling {
-    enabled: bool,
+    /// Zero if polling is turned off.
+    cores: usize,
+    yields: bool,
     odds: f64,
-    rests_until: Time,
-    rest: Duration,
+    running_threads: f64,
+    next_count: Time,
 }
 
 impl Polling {
     pub fn new(enabled: bool) -> Polling {
-        Polling { enabled, odds: 0.0, rests_until: Time::default(), rest: SHORTEST_REST }
+        let cores = if enabled { std::thread::available_parallelism().map_or(0, usize::from) } else { 0 };
+        Polling {
+            cores,
+            yields: std::env::var_os("TRIAL_NO_YIELD").is_none(),
+            odds: 0.0,
+            running_threads: 0.0,
+            next_count: Time::default(),
+        }
     }
 
     /// Until something is ready or a signal comes.
     pub fn wait(&mut self, poller: &Poller, found: &mut Readiness) -> io::Result<()> {
         let start = clock::now();
-        let (mut now, polls) = (start, self.pays(start));
+        let mut polls = self.pays(start, process::running_threads);
         poller.wait(found, !polls)?;
         while polls && found.is_empty() {
-            std::thread::yield_now();
-            let before = std::mem::replace(&mut now, clock::now());
-            if now.since(before) > LONGEST_OFFER {
-                self.give_way(now);
+            if self.yields {
+                std::thread::yield_now();
             }
-            let gives_up = now.since(start) > LONGEST_POLL || now < self.rests_until;
-            poller.wait(found, gives_up)?;
-            if gives_up {
-                break;
-            }
+            polls = clock::now().since(start) < LONGEST_POLL;
+            poller.wait(found, !polls)?;
         }
-        self.note_wait(clock::now().since(start) < LONGEST_POLL + WAKING);
+        self.note_wait(clock::now().since(start));
         Ok(())
     }
 
-    fn pays(&self, now: Time) -> bool {
-        self.enabled && self.odds >= LEAST_ODDS && now >= self.rests_until
+    fn pays(&mut self, now: Time, running_threads: impl FnOnce() -> usize) -> bool {
+        if self.cores == 0 || self.odds < LEAST_ODDS {
+            return false;
+        }
+        if now >= self.next_count {
+            self.next_count = now + COUNT_INTERVAL;
+            self.running_threads += (running_threads() as f64 - self.running_threads) / RECENT_COUNTS;
+        }
+        self.running_threads <= self.cores as f64 * MOST_LOAD
     }
 
-    fn note_wait(&mut self, was_short: bool) {
-        self.odds += (f64::from(u8::from(was_short)) - self.odds) / RECENT_WAITS;
-    }
-
-    /// The rest doubles while the core is wanted again soon after each, and halves while it isn't.
-    fn give_way(&mut self, now: Time) {
-        let is_soon = now.since(self.rests_until) < 4 * SHORTEST_REST;
-        self.rest = (if is_soon { self.rest * 2 } else { self.rest / 2 }).clamp(SHORTEST_REST, LONGEST_REST);
-        self.rests_until = now + self.rest;
+    fn note_wait(&mut self, time: Duration) {
+        self.odds += (f64::from(u8::from(time < LONGEST_POLL + WAKING)) - self.odds) / RECENT_WAITS;
     }
 }
 
@@ -74,27 +80,22 @@ impl Polling {
 mod tests {
     use super::*;
 
-    /// How many of these waits, one a millisecond, were polled for.
-    fn polls(polling: &mut Polling, now: &mut Time, short_one_in: usize, is_core_wanted: bool) -> usize {
-        let mut wait = |number: usize| {
-            *now = *now + Duration::from_millis(1);
-            let polls = polling.pays(*now);
-            if polls && is_core_wanted {
-                polling.give_way(*now);
-            }
-            polling.note_wait(number.is_multiple_of(short_one_in));
+    /// How many of 10,000 waits, which take turns at these lengths, are polled for on a machine of ten cores.
+    fn polls(micros: &[u64], running_threads: usize) -> usize {
+        let (mut polling, mut now) = (Polling { cores: 10, ..Polling::new(true) }, Time::default());
+        let mut wait = |time: Duration| {
+            let polls = polling.pays(now, || running_threads);
+            now = now + time;
+            polling.note_wait(time);
             polls
         };
-        (0..10_000).filter(|number| wait(*number)).count()
+        micros.iter().cycle().take(10_000).filter(|micros| wait(Duration::from_micros(**micros))).count()
     }
 
     #[test]
-    fn it_polls_only_while_that_finds_something_and_nobody_wants_the_core() {
-        let (polling, now) = (&mut Polling::new(true), &mut Time::default());
-        assert_eq!(polls(polling, now, 10, false), 0);
-        assert!(polls(polling, now, 2, false) > 9900);
-        assert!(polls(polling, now, 1, true) < 30);
-        assert!(polls(polling, now, 1, false) > 8900);
-        assert_eq!(polls(&mut Polling::new(false), now, 1, false), 0);
+    fn it_polls_only_while_that_finds_something_and_cores_are_spare() {
+        assert!(polls(&[50, 1000], 7) > 9900);
+        assert_eq!(polls(&[50, 1000, 1000, 1000, 1000, 1000, 1000], 7), 0);
+        assert!(polls(&[50, 1000], 12) < 500);
     }
 }

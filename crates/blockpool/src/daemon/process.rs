@@ -41,6 +41,12 @@ pub fn resident_bytes() -> usize {
     sizes.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0) * rustix::param::page_size()
 }
 
+/// The whole machine's threads that are running or waiting for a core at this moment. If that is unknown, too many.
+pub fn running_threads() -> usize {
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    load.split([' ', '/']).nth(3).and_then(|threads| threads.parse().ok()).unwrap_or(1 << 16)
+}
+
 pub fn usage() -> Usage {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let bytes = |field: &str| {
