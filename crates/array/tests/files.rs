@@ -223,3 +223,16 @@ async fn folders_of_fenced_sessions_are_removed_and_those_stay_fenced() {
     }
     assert!(b.fence(unfenced).await.is_err() && b.fence(SessionId(1)).await.is_err());
 }
+
+#[tokio::test]
+async fn a_host_gives_its_session_up_while_it_still_searches_for_earlier_ones() {
+    // Reading a pipe never ends. It stands for the folders of a thousand hosts, on an array in a storm.
+    let folder = folder();
+    let slow = folder.path().join(".sessions/0000000000000001");
+    std::fs::create_dir_all(&slow).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, slow.join("holder"), rustix::fs::Mode::RWXU).unwrap();
+    let a = host(&folder, "a", None);
+    let session = a.open_session().await.unwrap();
+    host(&folder, "b", agent(&folder, 0, 20)).fence(session).await.unwrap();
+    assert_eq!(agent_input(&folder), "", "a healthy host was powered off");
+}

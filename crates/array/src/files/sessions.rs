@@ -68,8 +68,10 @@ impl Sessions {
         let sessions =
             Arc::new(Sessions { directory, agent, me: host.map(Holder::here), own, ended, write_ended, running_agent });
         if host.is_some() {
-            let sessions = Arc::downgrade(&sessions);
-            std::thread::spawn(move || watch(&sessions));
+            for task in [watch, tidy] {
+                let sessions = Arc::downgrade(&sessions);
+                std::thread::spawn(move || task(&sessions));
+            }
         }
         sessions
     }
@@ -196,8 +198,7 @@ impl Sessions {
         mine
     }
 
-    /// Removes a few folders at a time, since a request to give a session up must not wait long. One that can't be
-    /// removed is left to the next incarnation.
+    /// Removes a few folders at a time, to spare the array. One that can't be removed is left to the next incarnation.
     fn retire_old(&self) {
         let old: Vec<SessionId> = {
             let mut ended = self.ended();
@@ -243,9 +244,21 @@ impl Sessions {
     }
 }
 
-/// Gives up this host's sessions when asked to, settles those of its earlier incarnations, and removes old folders.
-/// What fails is tried again in the next round.
+/// Gives up this host's sessions when asked to. It does nothing else, since a late answer gets the host powered off.
 fn watch(sessions: &Weak<Sessions>) {
+    while let Some(sessions) = sessions.upgrade() {
+        let own: Vec<SessionId> = sessions.own().keys().copied().collect();
+        for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
+            _ = sessions.fence_own(session);
+        }
+        drop(sessions);
+        std::thread::sleep(WATCH_EVERY);
+    }
+}
+
+/// Settles the sessions of this host's earlier incarnations, and removes old folders. What fails is tried again in the
+/// next round.
+fn tidy(sessions: &Weak<Sessions>) {
     let (mut searched, mut earlier) = (None, Vec::new());
     while let Some(sessions) = sessions.upgrade() {
         // The array may be mounted only after the daemon has started.
@@ -253,13 +266,9 @@ fn watch(sessions: &Weak<Sessions>) {
         if std::mem::replace(&mut searched, directory) != directory {
             earlier = sessions.mine();
         }
-        let own: Vec<SessionId> = sessions.own().keys().copied().collect();
-        earlier.retain(|session| !own.contains(session));
+        earlier.retain(|session| !sessions.own().contains_key(session));
         let settled: Vec<_> = earlier.extract_if(.., |session| sessions.settle(*session).unwrap_or(false)).collect();
         sessions.ended().extend(settled);
-        for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
-            _ = sessions.fence_own(session);
-        }
         sessions.retire_old();
         drop(sessions);
         std::thread::sleep(WATCH_EVERY);
