@@ -57,12 +57,18 @@ impl Pool {
     /// The first host to claim a block keeps it.
     pub(crate) fn handle_update(&mut self, from: Incarnation, changes: Vec<(u64, Change)>, room: u32) {
         let (mut duplicates, mut overwritten) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
+        let mut displaced = BTreeMap::<_, Vec<u64>>::new();
         for (key, change) in changes {
             let holder = self.directory.holder(key);
             let has_rival = holder.is_some_and(|holder| holder != from && !self.peers.is_absent(holder));
             match change {
                 Change::Claim if has_rival => duplicates.push(key),
                 Change::Inherit { giver } if has_rival && holder != Some(giver) => duplicates.push(key),
+                // The giver may have read the block again since, and be keeping it too.
+                Change::Inherit { giver } if has_rival => {
+                    displaced.entry(giver).or_default().push(key);
+                    self.directory.insert(key, from);
+                }
                 Change::Claim | Change::Inherit { .. } => self.directory.insert(key, from),
                 Change::Withdraw if holder == Some(from) => self.directory.remove(key),
                 Change::Withdraw => {}
@@ -74,6 +80,9 @@ impl Pool {
         overwritten.into_iter().for_each(|(holder, keys)| self.send(holder, Message::Overwritten { keys }));
         self.charge_overhead();
         self.note_room(from, room);
+        for (giver, duplicates) in displaced {
+            self.send(giver, Message::Updated { duplicates, room: self.room() });
+        }
         if !duplicates.is_empty() || (self.is_short_of_room(room) && self.room() > 0) {
             self.send(from, Message::Updated { duplicates, room: self.room() });
         }

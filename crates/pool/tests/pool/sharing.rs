@@ -1,6 +1,9 @@
 //! What the pool saves when nothing fails.
 
 use super::*;
+use blockpool_block::Set;
+use std::cell::RefCell;
+use std::rc::Rc;
 
 #[test]
 fn hosts_that_read_at_once_share_one_array_read() {
@@ -26,13 +29,20 @@ fn without_sharing_each_host_reads_for_itself_once() {
 #[test]
 fn blocks_in_two_images_are_kept_once_and_found_for_both() {
     let mut cluster = Cluster::new(8, 1024);
+    // Read-ahead goes beyond what was asked for, so the distinct blocks are counted at the array.
+    let given = Rc::new(RefCell::new(Set::default()));
+    let noted = given.clone();
+    cluster.bed.array.content = Box::new(move |volume, addr| {
+        content(volume.parse().unwrap(), addr).inspect(|block| _ = noted.borrow_mut().insert(block.fingerprint()))
+    });
     cluster.read(0, 0, 0..4096);
     cluster.bed.run_for(SECOND);
     cluster.read(0, 1, 0..3072);
     cluster.bed.run_for(SECOND);
     // A block that is passed on while its double is being demoted ends as a copy, where the directory still finds it.
-    // Up to three pages are read beyond the last that was used.
-    assert!((4064..=4096 + 3 * 128).contains(&(cluster.sum(|stats| stats.kept_bytes) / BLOCK_BYTES as u64)));
+    let (distinct, kept) = (given.borrow().len(), cluster.sum(|stats| stats.kept_bytes) as usize / BLOCK_BYTES);
+    assert!((distinct - 32..=distinct).contains(&kept), "{kept} of {distinct}");
+    assert!(distinct <= 4096 + 3 * 128, "{distinct}");
     assert_eq!(cluster.array_blocks(|cluster| (cluster.read(1, 0, 0..4096), cluster.read(2, 1, 0..3072))), 0);
 }
 
