@@ -3,9 +3,10 @@
 use blockpool_sim::scale::{Trouble, measure};
 use blockpool_sim::{run, search};
 
+/// A few more, so that the seeds with special plans leave 9,400 ordinary ones.
 #[test]
 fn ten_thousand_seeds_keep_the_promises() {
-    let findings = search(0..10_000, None, 3, || ());
+    let findings = search(0..11_200, None, 3, || ());
     assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     assert!(findings.requests_answered > 50 * findings.seeds, "the guests got too little done to prove anything");
 }

@@ -1,6 +1,7 @@
 //! Whole pools on the testbed. Every block that comes back is checked.
 
 mod faults;
+mod hints;
 mod memory;
 mod sharing;
 mod speed;
