@@ -74,3 +74,27 @@ read-ahead was blamed for using that up. Array read ops, on busy cores:
 So the cause is real: an array that looks idle gets whole pages read, which is as many ops as no cache, and two runs of three
 then fail the old test. But the new one allowed twice as many ops, and neither showed that a host's desktops share blocks.
 It now also requires fewer than 4 reads of each image block by three hosts. That was 2.7 to 3.2, and is up to 6 with no sharing.
+
+## A fourth reading
+
+Of all product code and fault tests that changed from 695fdb3 to d536819: the log's credit and inheritance, cells, the bulk
+thread, and the pool's hints. No way was found to lose a write or to serve a stale one. Both of these have a test that failed first:
+
+- **A host that was searching for its earlier sessions didn't answer a request to give one up** (d80bde0). One thread did both, and
+  the search opens every host's folders, so on a slow array the grace could run out and a healthy host be powered off. The test
+  stands a pipe in for the slow array. Answering now has a thread of its own.
+- **A block could stay kept on two hosts** (4189583). If a host passed a block on and then read it again, the heir's claim replaced
+  its own in the directory, and it was never told. That only wasted memory. It is now told.
+
+**A limit that was raised hid the second.** The test that two images share their blocks had allowed 384 more, for the pages that are
+now read beyond the last one used. But only 256 more were read, and 121 were kept twice. It now counts the distinct blocks that the
+array gave, and allows none beyond them.
+
+**The simulator's new plans** took a tenth of all seeds from the ordinary plan. Those seeds still pass under the ordinary plan, and the
+test now runs 11,200, so as to have as many ordinary ones as before. All 44 planted bugs are found within 3,300 seeds. At 879b5b6,
+10,000 seeds sent 3,157 asks to deputies (1,296 at 695fdb3), but only 12 hints of a neighbour. So the pool has a new test of deputies
+and absurd hints under faults (454af78).
+
+**Not fixed.** That test at first never came to rest: while every message is doubled, full hosts can pass evicted blocks round for
+ever, since a pass may be larger than the room that it is sent to. Every read was right, and it ends when the doubling does. No link
+repeats a message, so the test now stops doubling before it waits for rest.
