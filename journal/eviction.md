@@ -49,7 +49,27 @@ absent, and reading each other's pages from an array that is already full. That 
 
 A floor of half gains 4%, and would halve the pool. So kept blocks come first, down to an eighth.
 
-**What that costs.** Desktops' own destaged blocks are kept too, because `morning` needs them, and they squeeze the copies.
-On real processes `storm-small` sent 34 GB between hosts and the second storm of `morning` 61 GB, where half of the own
-blocks are yesterday's, overwritten and dead. Telling the pool when a disk overwrites a block would win that back. It
-isn't built: the keeper is another host, and other disks may share the content.
+## Overwritten blocks
+
+Desktops' own destaged blocks are kept too, because `morning` needs them, and they squeeze the copies. By the end of its second
+storm half of them were yesterday's, overwritten and dead, and hosts had begun to evict live ones. Now a disk that overwrites a
+block of its own map tells the directory, which tells the keeper (34ef7e5). Other disks may share the content, so the keeper
+spares a block that has had two users. A shared block that nobody has read yet can be lost this way, for one array read.
+
+## On real processes
+
+The same choices again, all in 3389be9 behind switches. One run each with the same seed, on 24 cores of a Xeon that had other
+work, so the waits are good to about a fifth and the counts far better. `storm-small` is the first half of `morning`.
+
+| | `storm-small`: median | `morning`: p99 | GiB between hosts | Array reads | Debian: median | GiB | `scan`: fall |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| **S3-FIFO; what is free, at least an eighth** | 0.37 s | 0.59 s | 42 | 61 | 0.29 s | 22 | 0.7 |
+| LRU | 0.37 s | 0.56 s | 47 | 33 | 0.27 s | 25 | 6.3 |
+| Admission by aged frequency | 0.37 s | 0.79 s | 54 | 1,970 | 0.27 s | 23 | 1.1 |
+| Copies may take only an eighth | 0.44 s | 0.69 s | 68 | 109 | 0.31 s | 57 | |
+| Copies are sure of half | 0.40 s | 0.86 s | 45 | 22,464 | 0.25 s | 22 | SCANHALF |
+| Overwritten blocks are kept | 0.39 s | 0.78 s | 55 | 176 | | | |
+
+The cold p99 was 8.7 to 9.1 s with all of them, and 4.0 to 4.1 s on Debian. LRU does as well in a boot, since prefetch hides what
+it gets wrong, and fails the scan. Frequency, which had won in the model, lost here. I take it that new blocks, which are
+today's writes, can't get past yesterday's, but I rebuilt that policy in a shorter form and did not tune it.

@@ -95,6 +95,7 @@ test now runs 11,200, so as to have as many ordinary ones as before. All 44 plan
 10,000 seeds sent 3,157 asks to deputies (1,296 at 695fdb3), but only 12 hints of a neighbour. So the pool has a new test of deputies
 and absurd hints under faults (454af78).
 
-**Not fixed.** That test at first never came to rest: while every message is doubled, full hosts can pass evicted blocks round for
-ever, since a pass may be larger than the room that it is sent to. Every read was right, and it ends when the doubling does. No link
-repeats a message, so the test now stops doubling before it waits for rest.
+That test at first never came to rest: while every message was doubled, full hosts passed evicted blocks round for ever, since a
+pass may be larger than the room that it is sent to. The test was changed to stop doubling first, as no link repeats a message.
+A second reader refused that, because the pool's messages are meant to bear repetition. The test is as it was, and a host now
+takes each pass once.

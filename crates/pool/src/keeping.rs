@@ -4,13 +4,14 @@ use crate::message::{Change, MAX_BLOCKS};
 use crate::placement::Placement;
 use crate::{Message, Pool};
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Incarnation, Role, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 const UPDATE_CHANGES: usize = 512;
 /// The directory's owners take turns, so that a larger pool has later updates and not more of them.
 const UPDATES_PER_TICK: usize = 16;
 const PASS_BLOCKS: usize = 64;
+const REMEMBERED_PASSES: usize = 256;
 const REBUILD_SLOTS_PER_TICK: usize = 1 << 16;
 /// After more changes of membership than this in one rebuild, every block is claimed again.
 const MAX_FORMER_PLACEMENTS: usize = 4;
@@ -22,6 +23,8 @@ pub struct Keeping {
     last_updated: Option<Incarnation>,
     /// Evicted, and waiting to be passed on together.
     spilled: Vec<Block>,
+    /// The latest that came here. Taken twice, their blocks would multiply as full hosts passed them round.
+    passes: VecDeque<(Incarnation, u64)>,
     /// The hosts that last said they had room, and for how many blocks.
     room: BTreeMap<Incarnation, u32>,
     rebuild: Option<Rebuild>,
@@ -142,11 +145,17 @@ impl Pool {
         }
         self.note_room(host, room.saturating_sub(blocks.len() as u32));
         self.stats.blocks_passed += blocks.len() as u64;
-        self.send(host, Message::Pass { blocks });
+        let id = self.next_id();
+        self.send(host, Message::Pass { id, blocks });
     }
 
     /// What doesn't fit is passed on in turn. That ends, since the answer tells the giver that there is no room.
-    pub(crate) fn handle_pass(&mut self, from: Incarnation, blocks: &[Block]) {
+    pub(crate) fn handle_pass(&mut self, from: Incarnation, id: u64, blocks: &[Block]) {
+        if self.keeping.passes.contains(&(from, id)) {
+            return;
+        }
+        self.keeping.passes.truncate(REMEMBERED_PASSES);
+        self.keeping.passes.push_front((from, id));
         blocks.iter().take(MAX_BLOCKS).for_each(|block| self.keep_block(block, Change::Inherit { giver: from }));
         self.send(from, Message::Updated { duplicates: Vec::new(), room: self.room() });
     }

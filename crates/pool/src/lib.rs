@@ -158,7 +158,7 @@ impl Pool {
             Message::Update { changes, room } => self.handle_update(from, changes, room),
             Message::Updated { duplicates, room } => self.handle_updated(from, &duplicates, room),
             Message::Overwritten { keys } => self.handle_overwritten(&keys),
-            Message::Pass { blocks } => self.handle_pass(from, &blocks),
+            Message::Pass { id, blocks } => self.handle_pass(from, id, &blocks),
             Message::Ping => self.send(from, Message::Pong),
             Message::Pong => self.handle_pong(from),
         }

@@ -68,6 +68,7 @@ pub enum Message {
     },
     /// Kept blocks that the sender has no room for.
     Pass {
+        id: u64,
         blocks: Vec<Block>,
     },
 

@@ -55,8 +55,6 @@ fn every_read_of_a_hot_image_ends_right_through_wrong_hints_loss_and_changes_of_
         for ((_, blocks), (id, range)) in found.into_iter().zip(ranges) {
             assert_eq!(blocks, range.map(|addr| content(id, addr)).collect::<Vec<_>>(), "seed {seed}");
         }
-        // Full hosts can pass blocks round for as long as every message is doubled, which no link does.
-        cluster.bed.disorder = None;
         cluster.bed.run_for(30 * SECOND);
         assert!(cluster.bed.hosts.iter().all(|host| host.pool.poll_timeout().is_none()), "seed {seed}");
     }
