@@ -17,7 +17,7 @@ const GREATEST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
 const AT_EASE: f64 = 32.0;
 /// The array has a queue if every read of a round takes this many times the least latency. Jitter slows only some.
 const ROUND_READS: usize = 6;
-const QUEUED: f64 = 1.3;
+const QUEUED: f64 = 1.5;
 const SHRINK: f64 = 0.2;
 const GROW: f64 = 1.05;
 /// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.

@@ -105,7 +105,9 @@ impl Pool {
         let (now, deputies) = (self.now, &mut self.deputies);
         deputies.keep_time(now);
         let Some(hot) = deputies.count_ask(now, self.config.me, from, ask) else { return };
-        if !deputies.has_heard(now + HOT_FOR / 2, hot) {
+        // Among few hosts, deputies would take little off one home, and add a hop to its misses.
+        let pays = matches!(hot, Hot::Image(_)) || self.peers.homes.hosts().len() > 2 * ASKERS_PER_DEPUTY;
+        if pays && !deputies.has_heard(now + HOT_FOR / 2, hot) {
             deputies.note_hot(now, hot);
             self.peers.homes.hosts().to_vec().into_iter().for_each(|host| self.send(host, Message::Hot(hot)));
         }

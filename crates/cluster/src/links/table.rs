@@ -111,6 +111,10 @@ impl Links {
     pub fn send(&mut self, to: Incarnation, message: Message) {
         let lane = Lane::of(&message);
         let bytes = postcard::experimental::serialized_size(&message).expect("measuring can't fail");
+        // A home that answers a hundred hosts at once has a full queue for a moment, though no link is blocked.
+        if self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES {
+            self.flush();
+        }
         let route = self.routes.entry((to, lane)).or_default();
         let full = match lane {
             Lane::Log => route.queued_bytes > LOG_QUEUE_BYTES,
