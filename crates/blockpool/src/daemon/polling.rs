@@ -16,6 +16,8 @@ const WAKING: Duration = Duration::from_micros(50);
 /// The part of recent waits that must have been short enough to poll through.
 const LEAST_ODDS: f64 = 0.3;
 const RECENT_WAITS: f64 = 8.0;
+/// After this long the host is idle, and the answers to its heartbeats are no reason to poll.
+const IDLE: Duration = Duration::from_millis(20);
 
 /// How often the machine's running threads are counted, and over how many counts they are averaged.
 const COUNT_INTERVAL: Duration = Duration::from_millis(25);
@@ -26,7 +28,6 @@ const MOST_LOAD: f64 = 0.8;
 pub struct Polling {
     /// Zero if polling is turned off.
     cores: usize,
-    yields: bool,
     odds: f64,
     running_threads: f64,
     next_count: Time,
@@ -35,13 +36,7 @@ pub struct Polling {
 impl Polling {
     pub fn new(enabled: bool) -> Polling {
         let cores = if enabled { std::thread::available_parallelism().map_or(0, usize::from) } else { 0 };
-        Polling {
-            cores,
-            yields: std::env::var_os("TRIAL_NO_YIELD").is_none(),
-            odds: 0.0,
-            running_threads: 0.0,
-            next_count: Time::default(),
-        }
+        Polling { cores, odds: 0.0, running_threads: 0.0, next_count: Time::default() }
     }
 
     /// Until something is ready or a signal comes.
@@ -50,9 +45,7 @@ impl Polling {
         let mut polls = self.pays(start, process::running_threads);
         poller.wait(found, !polls)?;
         while polls && found.is_empty() {
-            if self.yields {
-                std::thread::yield_now();
-            }
+            std::thread::yield_now();
             polls = clock::now().since(start) < LONGEST_POLL;
             poller.wait(found, !polls)?;
         }
@@ -73,6 +66,9 @@ impl Polling {
 
     fn note_wait(&mut self, time: Duration) {
         self.odds += (f64::from(u8::from(time < LONGEST_POLL + WAKING)) - self.odds) / RECENT_WAITS;
+        if time > IDLE {
+            self.odds = 0.0;
+        }
     }
 }
 
@@ -96,6 +92,7 @@ mod tests {
     fn it_polls_only_while_that_finds_something_and_cores_are_spare() {
         assert!(polls(&[50, 1000], 7) > 9900);
         assert_eq!(polls(&[50, 1000, 1000, 1000, 1000, 1000, 1000], 7), 0);
+        assert_eq!(polls(&[50, 50, 100_000], 7), 0);
         assert!(polls(&[50, 1000], 12) < 500);
     }
 }

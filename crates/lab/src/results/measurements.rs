@@ -24,8 +24,9 @@ pub const MEASUREMENTS: &[Measurement] = &[
     // Half of the 167 MiB/s that the array's ops could otherwise carry.
     run("harsh-array", "storm-small --array-write-cost 2 --array-bandwidth 83MiB"),
     run("storm-wide", "storm-wide"),
-    // The load of each host, and the array's ops for each host, are those of storm-wide.
-    run("storm-narrow", "storm-wide --hosts 16 --desktops 533 --array-iops 667"),
+    // These two compare CPU at the same load for each host. Polling would add spare cores' time to the narrow one's.
+    run("wide-asleep", "storm-wide --set host.polling=false"),
+    run("narrow-asleep", "storm-wide --set host.polling=false --hosts 16 --desktops 533 --array-iops 667"),
     run("hot-blocks", "hot-blocks"),
     run("one-pool", "one-pool"),
     run("leave-and-join", "leave-and-join"),
