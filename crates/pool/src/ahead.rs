@@ -5,7 +5,7 @@
 
 use crate::credit::Credit;
 use crate::maps::MapPage;
-use crate::page::{Mask, PAGE_BLOCKS, span, windows};
+use crate::page::{Mask, PAGE_BLOCKS, WINDOW_BLOCKS, span, windows};
 use blockpool_block::Time;
 use std::time::Duration;
 
@@ -17,7 +17,9 @@ const GREATEST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
 const AT_EASE: f64 = 32.0;
 /// The array has a queue if every read of a round takes this many times the least latency. Jitter slows only some.
 const ROUND_READS: usize = 6;
-const QUEUED: f64 = 1.5;
+const QUEUED: f64 = 1.4;
+/// A long read takes longer with no queue at all: by about half for a whole page, on the networks that we measured.
+const SLOWER_BY_BLOCK: f64 = 0.5 / PAGE_BLOCKS as f64;
 const SHRINK: f64 = 0.2;
 const GROW: f64 = 1.05;
 /// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.
@@ -47,11 +49,12 @@ impl Default for Ahead {
 }
 
 impl Ahead {
-    pub fn note_latency(&mut self, now: Time, latency: Duration) {
+    pub fn note_latency(&mut self, now: Time, latency: Duration, blocks: u32) {
         if now.since(self.period_start) > PERIOD {
             (self.period_start, self.least_latency) = (now, [Duration::MAX, self.least_latency[0]]);
         }
         self.least_latency[0] = self.least_latency[0].min(latency);
+        let latency = latency.div_f64(1.0 + SLOWER_BY_BLOCK * f64::from(blocks.saturating_sub(WINDOW_BLOCKS)));
         self.round = (self.round.0 + 1, self.round.1.min(latency));
         if self.round.0 < ROUND_READS {
             return;

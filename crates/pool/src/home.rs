@@ -110,7 +110,7 @@ impl Pool {
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.set_time(now);
         let Some((page, mask, began)) = self.array_reads.remove(&tag) else { return };
-        self.ahead.note_latency(now, now.since(began));
+        self.ahead.note_latency(now, now.since(began), mask.count_ones());
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
         let blocks = match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => blocks,

@@ -8,7 +8,7 @@ use std::ops::Range;
 pub const PAGE_BLOCKS: u32 = Mask::BITS;
 
 /// The array charges as much for one block as for this many.
-const WINDOW_BLOCKS: u32 = 16;
+pub const WINDOW_BLOCKS: u32 = 16;
 
 /// Some of a page's blocks, one bit each.
 pub type Mask = u128;
