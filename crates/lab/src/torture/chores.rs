@@ -29,11 +29,17 @@ pub fn renew(rig: &Rig, guest: &mut Guest, images: &[usize], random: &mut Random
 fn replace(rig: &Rig, disk: usize, image: usize) -> Result<usize> {
     let name = rig.name(disk);
     rig.recorder.note(format!("deleting {name}, and cloning it anew"));
+    delete(rig, disk)?;
+    rig.clone_disk(&name, image)
+}
+
+/// Reads its volume one last time first.
+pub fn delete(rig: &Rig, disk: usize) -> Result<()> {
+    let name = rig.name(disk);
     rig.recorder.history().exports[disk].is_deleted = true;
     rig.drain(&[disk])?;
     rig.read_whole(&[disk], |_| Via::DrainedArray)?;
-    rig.eventually(|| rig.operate(&["disk", "delete", &name]))?;
-    rig.clone_disk(&name, image)
+    rig.eventually(|| rig.operate(&["disk", "delete", &name]))
 }
 
 /// A released volume is the disk, and may be written directly. Once it is adopted again, no host may remember it.

@@ -25,6 +25,10 @@ pub struct Torture {
     /// What holds the volumes. With files there is no fault of the array, and the operator's word fences
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
+    /// Use 15 hosts, and add desktops that boot together, cells that split and merge, longer trouble with etcd, and
+    /// with files a fence agent
+    #[arg(long)]
+    crowd: bool,
     /// Make the lab's folder in this one. It is kept if a promise is broken [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -39,8 +43,8 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let plan =
-            Plan { seed, duration, faults: self.faults, replicas, backend: self.backend, programs: self.programs };
+        let Torture { faults, backend, crowd, programs, .. } = self;
+        let plan = Plan { seed, duration, faults, replicas, backend, crowd, programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

@@ -15,6 +15,8 @@ use blockpool_block::Random;
 use std::thread::sleep;
 use std::time::Duration;
 
+const PAST_THE_REPRIEVE: Duration = Duration::from_secs(38);
+
 pub struct Episode<'a> {
     rig: &'a Rig<'a>,
     random: &'a mut Random,
@@ -66,7 +68,7 @@ impl<'a> Episode<'a> {
                 break;
             }
         }
-        sleep(episode.hold());
+        sleep(if faults.contains(&Fault::LongCutFromEtcd) { PAST_THE_REPRIEVE } else { episode.hold() });
         episode.undo()?;
         Ok((faults, episode.await_recovery(guests)?))
     }
@@ -95,6 +97,7 @@ impl<'a> Episode<'a> {
             Fault::TerminateAll => self.rig.hosts().into_iter().filter(|host| self.is_up(*host)).collect(),
             Fault::PauseOthers | Fault::CutFromPeers => self.all_but_too_few(host),
             Fault::PauseEtcd | Fault::RestartEtcd => self.some_of_etcd(),
+            Fault::StallEtcd => self.etcd(),
             Fault::PauseArray | Fault::RestartArray => vec![Node::Array],
             _ => vec![host],
         };
@@ -107,13 +110,20 @@ impl<'a> Episode<'a> {
             Fault::Evacuate => self.evacuate(host)?,
             Fault::Pause | Fault::PauseEtcd | Fault::PauseArray => victims.iter().for_each(|node| lab.pause(*node)),
             Fault::PauseOthers => victims.iter().for_each(|node| lab.pause(*node)),
+            Fault::StallEtcd => {
+                victims.iter().for_each(|member| lab.pause(*member));
+                sleep(self.random.millis(3000, 7000));
+                victims.iter().for_each(|member| lab.resume(*member));
+            }
             Fault::Isolate => self.cut(&victims, &others(lab.nodes(), &victims))?,
             Fault::CutFromPeers => self.cut(&[host], &victims)?,
-            Fault::CutFromEtcd => self.cut(&victims, &self.etcd())?,
+            Fault::CutFromEtcd | Fault::LongCutFromEtcd => self.cut(&victims, &self.etcd())?,
             Fault::CutFromArray => self.cut(&victims, &[Node::Array])?,
             Fault::CutLink => return self.cut_link(host),
             Fault::Partition => return self.partition(),
-            Fault::GhostWrite | Fault::StaleOwner | Fault::LateArrayWrite => unreachable!("ambushes are not dealt"),
+            Fault::GhostWrite | Fault::StaleOwner | Fault::LateArrayWrite | Fault::HangUntilFenced => {
+                unreachable!("scripts are not dealt")
+            }
         }
         if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate, Node::Host(index)) = (fault, host) {
             // A signal takes a moment to stop every thread.

@@ -27,6 +27,10 @@ pub enum Fault {
     RestartEtcd,
     /// Loses what was not flushed.
     RestartArray,
+    /// Pauses etcd until every lease has lapsed. The episode's next fault comes as the hosts join again.
+    StallEtcd,
+    /// With files. Its script is in `fence_agent`.
+    HangUntilFenced,
     /// This and the last two have a script, in `ambush`.
     GhostWrite,
     /// From every other process.
@@ -34,6 +38,8 @@ pub enum Fault {
     /// Leaves the host with too few peers.
     CutFromPeers,
     CutFromEtcd,
+    /// For longer than other hosts bear with one that answers them but has no lease.
+    LongCutFromEtcd,
     CutFromArray,
     /// Between two hosts only.
     CutLink,
@@ -64,6 +70,8 @@ const WEIGHTS: [(Fault, u64); 18] = [
     (Fault::Partition, 1),
 ];
 
+const CROWD_WEIGHTS: [(Fault, u64); 2] = [(Fault::StallEtcd, 4), (Fault::LongCutFromEtcd, 2)];
+
 impl Fault {
     pub fn crashes_a_host(self) -> bool {
         matches!(self, Fault::Kill | Fault::KillAndRestart | Fault::KillCopies)
@@ -85,8 +93,9 @@ pub struct Deck {
 }
 
 impl Deck {
-    pub fn new(spec: &LabSpec) -> Deck {
-        let possible = WEIGHTS.into_iter().filter(|(fault, _)| fault.is_possible(spec));
+    pub fn new(spec: &LabSpec, crowd: bool) -> Deck {
+        let weights = WEIGHTS.into_iter().chain(CROWD_WEIGHTS.into_iter().filter(|_| crowd));
+        let possible = weights.filter(|(fault, _)| fault.is_possible(spec));
         Deck { full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(), cards: Vec::new() }
     }
 

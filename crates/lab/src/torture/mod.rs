@@ -3,14 +3,18 @@
 //! Guests (`guest`, `workload`) use their disks through connections (`line`) that record all they send and get
 //! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
+//! A run with a `crowd` adds booting desktops, `cells` that split and merge, and with files a `fence_agent`.
 
 mod ambush;
 mod backlog;
+mod cells;
 pub mod check;
 mod chores;
 pub mod cli;
+mod crowd;
 mod episode;
 mod fault;
+mod fence_agent;
 mod file_server;
 mod finale;
 mod fleet;

@@ -1,12 +1,13 @@
 //! One torture run, from a new lab to the verdict.
 
+use super::cells::{self, Extras};
 use super::episode::Episode;
-use super::fault::Deck;
+use super::fault::{Deck, Fault};
 use super::guest::{Guest, Habits};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
-use super::{Draw, ambush, chores, finale, watcher};
+use super::{Draw, ambush, chores, crowd, fence_agent, finale, watcher};
 use crate::cluster::{ArraySpec, Backend, LabSpec, Node, check_namespaces};
 use anyhow::Result;
 use blockpool_block::Random;
@@ -39,8 +40,15 @@ pub struct Plan {
     pub faults: u64,
     pub replicas: usize,
     pub backend: Backend,
+    pub crowd: bool,
     /// As in `LabSpec`.
     pub programs: Option<PathBuf>,
+}
+
+impl Plan {
+    fn has_fence_agent(&self) -> bool {
+        self.crowd && self.backend == Backend::Files
+    }
 }
 
 pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
@@ -54,7 +62,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
     };
     let spec = LabSpec {
         // Three hosts may go, and leave the N + 1 that writes need.
-        hosts: plan.replicas + 4,
+        hosts: if plan.crowd { crowd::HOSTS } else { plan.replicas + 4 },
         replicas: plan.replicas,
         array,
         backend: plan.backend,
@@ -62,11 +70,12 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         failure_domains: random.one_in(2).then_some(3),
         memory_bytes: MEMORY_BYTES[random.index(MEMORY_BYTES.len())],
         namespaces,
+        settings: if plan.has_fence_agent() { fence_agent::settings(dir) } else { Vec::new() },
         programs: plan.programs.clone(),
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
-        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
+        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
         torture(rig, plan, &mut random, report)
     })
 }
@@ -88,16 +97,23 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     let (has_stand_in, seed) = (plan.backend == Backend::StandIn, random.next_u64());
     let array_watcher = has_stand_in.then(|| tokio::spawn(watcher::watch_array(rig.dialler.clone(), seed)));
     let (is_over, seed) = (AtomicBool::new(false), random.next_u64());
+    // Once the cells have split, a rack may be missing from one.
+    rig.await_guests(&guests, 1, Guest::working_since)?;
+    chores::check_domains(rig)?;
+    let extras = plan.crowd.then(|| Extras::register(rig)).transpose()?;
     let outcome = std::thread::scope(|scope| {
+        let splitter = extras.as_ref().map(|extras| scope.spawn(|| extras.come_and_go(rig, !seed, &is_over)));
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
         let outcome = play_episodes(rig, plan, &mut guests, &images, random, report);
         is_over.store(true, Ordering::Relaxed);
+        report.figures["cell_splits"] = json!(splitter.and_then(|splitter| splitter.join().ok()));
         outcome
     });
     report.count_moves(&guests);
     report.measure(&rig.recorder.history());
     outcome?;
 
+    cells::await_merge(rig)?;
     finale::outlast_etcd(rig, &guests)?;
     rig.stop_guests(&guests).and_then(|()| rig.stop_guests(&readers))?;
     array_watcher.inspect(|watcher| watcher.abort());
@@ -111,22 +127,23 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
 fn play_episodes(
     rig: &Rig,
     plan: &Plan,
-    guests: &mut [Guest],
+    guests: &mut Vec<Guest>,
     images: &[usize],
     random: &mut Random,
     report: &mut Report,
 ) -> Result<()> {
-    rig.await_guests(guests, 1, Guest::working_since)?;
-    chores::check_domains(rig)?;
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
-    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec()));
+    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
     let mut recoveries = Vec::new();
     while began.elapsed() < plan.duration || report.faults < plan.faults {
         let is_flood = random.one_in(4);
-        guests.iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
+        guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
         if is_flood {
             report.episodes_with_full_buffers += u64::from(await_full_buffers(rig));
+        }
+        if plan.crowd {
+            crowd::boot(rig, guests, DISKS, random)?;
         }
         std::thread::sleep(random.millis(0, 700));
         let (faults, recovery) = Episode::play(rig, guests, &mut deck, random)?;
@@ -135,6 +152,10 @@ fn play_episodes(
         if let Some(fault) = (report.faults < 10 || random.one_in(3)).then(|| ambushes.next()).flatten() {
             ambush::play(rig, fault, bait, random)?;
             report.count_fault(fault);
+        }
+        if plan.has_fence_agent() && random.one_in(3) {
+            fence_agent::hang(rig, guests[random.index(guests.len())].export, random)?;
+            report.count_fault(Fault::HangUntilFenced);
         }
         if random.one_in(5) {
             // The first disk is the one whose write-through is switched.

@@ -25,6 +25,11 @@ pub enum Mix {
     /// Three reads to a write.
     Quiet,
     ReadOnly,
+    /// The order of requests that this seed gives to every guest. So all write the same content too, and some of them
+    /// overwrite it.
+    Boot(u64),
+    /// Block after block, as every other guest does at that moment.
+    Stampede,
 }
 
 /// What to do, from which sector, and for how many.
@@ -38,6 +43,7 @@ pub struct Workload {
     fresh: Stamp,
     written: Vec<(u32, u32)>,
     burst_blocks: u32,
+    steps: u32,
 }
 
 impl Workload {
@@ -46,7 +52,7 @@ impl Workload {
         let mut random = Random::new(seed);
         let spots = [(); SPOTS].map(|()| random.below((export.sectors / SPOT_SECTORS).into()) as u32 * SPOT_SECTORS);
         let fresh = Stamp::series(index + 1);
-        Workload { random, sectors: export.sectors, spots, fresh, written: Vec::new(), burst_blocks: 0 }
+        Workload { random, sectors: export.sectors, spots, fresh, written: Vec::new(), burst_blocks: 0, steps: 0 }
     }
 
     pub fn next(&mut self, mix: Mix) -> Order {
@@ -65,6 +71,12 @@ impl Workload {
                 let sector = (u64::from(self.burst_blocks) * 7919 % u64::from(self.sectors / (2 * BLOCK))) as u32;
                 (Action::Write(self.new_content(0, BLOCK)), sector * 2 * BLOCK, BLOCK)
             }
+            (Mix::Boot(_) | Mix::Stampede, 0..3) => self.revisit(mix, true),
+            (Mix::Boot(_) | Mix::Stampede, 3..12) => self.revisit(mix, false),
+            (Mix::Boot(_) | Mix::Stampede, _) => {
+                self.steps += 1;
+                self.step(mix, self.steps)
+            }
             (Mix::Quiet, 0..25) => {
                 let (sector, sectors) = self.hot_place(BLOCK);
                 (Action::Write(self.new_content(sector, sectors)), sector, sectors)
@@ -74,6 +86,27 @@ impl Workload {
                 (Action::Read, place.0, place.1)
             }
         }
+    }
+
+    /// Depends on nothing that differs between guests. Steps come in runs, of which a few are long streams.
+    fn step(&self, mix: Mix, step: u32) -> Order {
+        let blocks = self.sectors / BLOCK;
+        let Mix::Boot(seed) = mix else { return (Action::Read, step % blocks * BLOCK, BLOCK) };
+        let is_stream = Random::new(seed ^ u64::from(step / 64) << 32).one_in(6);
+        let run_steps = if is_stream { 64 } else { 4 };
+        let mut run = Random::new(seed ^ u64::from(step - step % run_steps));
+        let length = if is_stream { 16 } else { [1, 1, 2, 4, 8][run.index(5)] };
+        let first = run.below((blocks - run_steps * length).into()) as u32 + step % run_steps * length;
+        let content = Stamp::series(u32::MAX / 16).after(step % (1 << 20) * 16 * BLOCK);
+        let action = if !is_stream && run.one_in(12) { Action::Write(content) } else { Action::Read };
+        (action, first * BLOCK, length * BLOCK)
+    }
+
+    /// Reads or overwrites the place of a recent step, or of a coming one that its host may have fetched already.
+    fn revisit(&mut self, mix: Mix, overwrites: bool) -> Order {
+        let step = (self.steps + self.below(96)).saturating_sub(64);
+        let (_, sector, sectors) = self.step(mix, step);
+        (if overwrites { Action::Write(self.new_content(sector, sectors)) } else { Action::Read }, sector, sectors)
     }
 
     /// A read of what the guest is most likely to overwrite next.
