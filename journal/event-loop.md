@@ -9,7 +9,7 @@ for that.
 The instrument is `blockpool-lab yardsticks`. *Quiet* is 32 idle cores of an AMD EPYC (AVX2). *Busy* is 32 cores of a
 Xeon (AVX-512) at a load average of 30 to 80, where only runs in turn mean anything, and those not much.
 
-## Polling: kept (c2a52c6)
+## Polling, first for chains of hits (c2a52c6)
 
 The surprise of the first quiet run was a local hit 1.4 times slower than nbdkit, with less CPU. All of the time is the
 two wake-ups, and ours out of `epoll_wait` are slower than nbdkit's out of `recv`. I don't know why.
@@ -25,6 +25,30 @@ A fixed poll doubles the CPU of whatever it just fails to catch, so a poll that 
 **It does nothing for the storm.** One quiet `storm-small` each way at 2c84cd8 gave a median wait of 1.10 s with polling
 and 1.08 s without, a p99 of 10.5 and 9.8 s, and 123 and 112 µs of CPU a request. So it costs a tenth more CPU there, and
 pays only for one guest's chain of dependent reads. `host.polling = false` turns it off.
+
+## Polling, then for the storm (d536819)
+
+That conclusion was wrong. It did nothing for the storm because it hardly ever ran there: any long gap ended the streak, and a boot
+is full of them. Now the loop polls whenever three in ten of its recent waits were short. `storm-small`, three runs of each in turn
+on the quiet EPYC, in three sittings:
+
+| | Median wait, s | Median read, µs | CPU a request, µs |
+|---|---|---|---|
+| After a streak, for 100 µs (34ef7e5) | 0.92, 0.88, 0.89 | 131 to 138 | 113 to 132 |
+| At odds of one in two, for 100 µs | 0.74, 0.74, 0.68 | 100 to 109 | 143 to 155 |
+| At three in ten, for 250 µs | 0.66, 0.59, 0.60 | 79 to 91 | 181 to 201 |
+| The same, with a rest whenever another thread takes the offered core (3389be9) | 1.04, 0.85, 0.84 | | |
+| **The same, while fewer threads run than 80% of the cores** (d536819) | 0.65, 0.71, 0.62 | 83 to 97 | 186 to 200 |
+| That, without offering the core | 0.67, 0.64, 0.61 | 81 to 89 | 188 to 198 |
+
+The p99 doesn't change, since it is the array's. **The price is 60% more CPU in a storm,** about 0.6 of a core for each host in
+place of 0.35, and desktops that boot want cores too. So it must take only idle ones. My first test for that, resting after a
+slow `sched_yield`, worked on the Xeon (0.37 s) and switched polling off on the EPYC with twenty cores idle. I think its kernel
+wakes the guest on the waker's core. The count of running threads means the same everywhere. With 120 hosts on 32 cores, CPU for a
+request is within a tenth of what it is with polling off.
+
+It also showed in an idle host's CPU, which rose from 0.4% to 0.8% of a core, as it polled after each heartbeat. A wait of 20 ms
+now clears the odds.
 
 ## Hashing sixteen blocks at once: kept (b310c5c)
 
@@ -82,4 +106,6 @@ another thread. The B-trees are slow here only because fio overwrites 128 MiB tw
 
 **A remote 128 KiB read: 4.7 round trips' time, for a target of 3.** It makes one round trip between hosts, and the client's
 own is a second. The rest is 128 KiB being encrypted, decrypted, hashed and copied, mostly in sequence, which takes longer
-than a round trip on loopback. Against a remote read of one block it is 2.65.
+than a round trip on loopback. Polling brought it to about 4 (d536819), and a remote read of one block to about 1. Answering in
+pieces of eight blocks, so that the asker hashes one while the home encrypts the next, took 261, 281 and 309 µs against 305, 222
+and 226 in turn, and was not committed. The rest is about 9 µs a block, which a network with a real round trip would hide.

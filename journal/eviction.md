@@ -67,7 +67,7 @@ work, so the waits are good to about a fifth and the counts far better. `storm-s
 | LRU | 0.37 s | 0.56 s | 47 | 33 | 0.27 s | 25 | 6.3 |
 | Admission by aged frequency | 0.37 s | 0.79 s | 54 | 1,970 | 0.27 s | 23 | 1.1 |
 | Copies may take only an eighth | 0.44 s | 0.69 s | 68 | 109 | 0.31 s | 57 | |
-| Copies are sure of half | 0.40 s | 0.86 s | 45 | 22,464 | 0.25 s | 22 | SCANHALF |
+| Copies are sure of half | 0.40 s | 0.86 s | 45 | 22,464 | 0.25 s | 22 | 0.4 |
 | Overwritten blocks are kept | 0.39 s | 0.78 s | 55 | 176 | | | |
 
 The cold p99 was 8.7 to 9.1 s with all of them, and 4.0 to 4.1 s on Debian. LRU does as well in a boot, since prefetch hides what

@@ -57,5 +57,10 @@ host served about 400 requests where it had served 6,000.
 **A mistake that a test caught.** With only one host reading, every home is busier than those who ask it, so the image
 became hot and each remote hit took two hops. A page must now also have six askers.
 
+**Homes with more than their share.** That left `storm-wide`, where no page is hot and some homes just have more of the popular
+image's 184 pages, at 1.83, 1.83 and 1.92 (3389be9). So a home at 1.4 times its askers' load turns its own pages over to deputies:
+1.28, 1.24 and 1.34, for a fifth more requests (d536819). Among 16 hosts that only added a hop to cold misses, and 1.5% to the
+model's p99, so it needs more than 32.
+
 **What is left.** If all hosts start within one round trip, their first asks reach one home before it can warn them. With
 64 KiB reads, which make few requests in all, that is four times the mean in the model: 700 requests against 180.

@@ -59,9 +59,23 @@ reads in a hundred pin k to its floor. Now the array has a queue only if *every*
 | Rounds of 8; k falls to 30%, or grows by 15% | 8.00 s | 6.28 s |
 | **Rounds of 6; k falls to 20%, or grows by 5%** (58becff) | 7.41, 7.00 s | 6.63, 6.48 s |
 
+**Nor is a long read.** On 120 machines the array was still only 17% busy. A whole page took 9.4 ms there and one window 7, so
+bold read-ahead made itself look like a queue. A read is now allowed up to half as long again by its length, and the threshold
+is 1.4 (07abbf4). Counting only short reads did as well on twelve machines (p99 31.3 s, from 33.2 and 34.4), but a host that
+serves only streams would never have backed off. In the model `storm-small` pays 0.5% for it.
+
 On real processes sharing a very busy machine, the floor hardly matters. For the first 14 s of `storm-small` (a3a7ab6), p99
 was 13.3, 12.2 and 12.4 s with a floor of 1.5; 12.7, 14.1 and 12.9 s with 4; and 11.8 and 12.6 s with 10. There the hosts'
 [CPU](boot-order.md) is the limit.
+
+With the hosts no longer the limit (3389be9, one run each with one seed, on 24 cores of a Xeon that had other work):
+
+| k | `storm-small`: p99 | array reads | Debian: p99 | array reads |
+|---|---:|---:|---:|---:|
+| 0 | 11.9 s | 18,350 | 7.5 s | 12,738 |
+| 2 | 9.3 s | 23,817 | 4.4 s | 15,003 |
+| 128 | 10.7 s | 35,495 | 3.6 s | 17,615 |
+| **By the array's queue** | 9.1 s | about 25,000 | 4.1 s | 15,715 |
 
 ## Extras
 
