@@ -1,6 +1,6 @@
 //! `blockpool-lab torture`, and the two scenarios of `run` that are judged by the same checker.
 
-use super::{Plan, backlog, moves};
+use super::{Plan, backlog, crowd, moves};
 use crate::cluster::Backend;
 use crate::scenario::{self, Rival, Scenario, Setup};
 use anyhow::{Result, ensure};
@@ -25,10 +25,13 @@ pub struct Torture {
     /// What holds the volumes. With files there is no fault of the array, and the operator's word fences
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
-    /// Use 15 hosts, and add desktops that boot together, cells that split and merge, longer trouble with etcd, and
-    /// with files a fence agent
+    /// Add desktops that boot together, cells that split and merge, longer trouble with etcd, and with files a fence
+    /// agent
     #[arg(long)]
     crowd: bool,
+    /// The hosts of a crowd. Only above 32 does a busy home turn its pages over to deputies
+    #[arg(long, default_value_t = crowd::HOSTS, requires = "crowd")]
+    hosts: usize,
     /// Make the lab's folder in this one. It is kept if a promise is broken [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -43,8 +46,10 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let Torture { faults, backend, crowd, programs, .. } = self;
-        let plan = Plan { seed, duration, faults, replicas, backend, crowd, programs };
+        let Torture { faults, backend, crowd, hosts, programs, .. } = self;
+        // Three hosts may go, and leave the N + 1 that writes need.
+        let hosts = if crowd { hosts } else { replicas + 4 };
+        let plan = Plan { seed, duration, faults, hosts, replicas, backend, crowd, programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 /// Enough for a page to be hot, and for each of two cells to spare three hosts.
 pub const HOSTS: usize = 15;
-const DESKTOPS: usize = 16;
 const IMAGE_BYTES: u64 = 24 << 20;
 const IMAGE: &str = "morning";
 
@@ -25,7 +24,8 @@ pub fn boot(rig: &Rig, guests: &mut Vec<Guest>, first: usize, random: &mut Rando
     }
     let image = rig.import_image(IMAGE, IMAGE_BYTES, (1 + random.below(1 << 24) as u32) * 8)?;
     let clone = |index| move || rig.clone_disk(&format!("desktop-{index}"), image);
-    let disks = side_by_side((0..DESKTOPS).map(clone))?;
+    let hosts = rig.lab.spec().hosts;
+    let disks = side_by_side((0..=hosts).map(clone))?;
 
     let mix = if random.one_in(3) { Mix::Stampede } else { Mix::Boot(random.next_u64()) };
     rig.recorder.note(format!("desktops start: {mix:x?}"));
@@ -39,7 +39,7 @@ pub fn boot(rig: &Rig, guests: &mut Vec<Guest>, first: usize, random: &mut Rando
             patience: random.one_in(2).then(|| random.millis(500, 4000)),
             linger: Duration::from_secs(3),
         };
-        guests.push(Guest::start(&rig.dialler, disk, index % HOSTS, habits, random.next_u64()));
+        guests.push(Guest::start(&rig.dialler, disk, index % hosts, habits, random.next_u64()));
     }
     std::thread::sleep(random.millis(100, 1500));
     Ok(())

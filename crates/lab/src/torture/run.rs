@@ -38,6 +38,7 @@ pub struct Plan {
     /// Faults go on for at least this long, and until there have been at least `faults`.
     pub duration: Duration,
     pub faults: u64,
+    pub hosts: usize,
     pub replicas: usize,
     pub backend: Backend,
     pub crowd: bool,
@@ -61,8 +62,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         ..ArraySpec::default()
     };
     let spec = LabSpec {
-        // Three hosts may go, and leave the N + 1 that writes need.
-        hosts: if plan.crowd { crowd::HOSTS } else { plan.replicas + 4 },
+        hosts: plan.hosts,
         replicas: plan.replicas,
         array,
         backend: plan.backend,
@@ -75,7 +75,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
-        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
+        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
         torture(rig, plan, &mut random, report)
     })
 }
