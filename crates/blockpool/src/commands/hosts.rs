@@ -12,7 +12,13 @@ impl Operator {
     pub async fn fence(&self, name: &str) -> Result<usize> {
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
-        let running = self.running(&self.host(name).await?).await?;
+        let entry = self.host(name).await?;
+        let running = self.running(&entry).await?;
+        // Its session must stay, since it may be alive. To succeed now would say that its disks no longer wait.
+        ensure!(
+            running.is_empty() || self.contacts.status_now(entry.address).await.is_ok_and(|it| running == [it.id]),
+            "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
+        );
         sessions.retain(|(host, _)| !running.contains(host));
         ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
         for (host, session) in &sessions {
@@ -66,6 +72,7 @@ impl Operator {
         let mut running: Vec<Incarnation> = self.contacts.members_now().await?.keys().copied().collect();
         running.extend(self.contacts.status_now(entry.address).await.map(|status| status.id));
         running.retain(|id| id.host == entry.id.host);
+        running.dedup();
         Ok(running)
     }
 }

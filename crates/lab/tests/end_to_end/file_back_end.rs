@@ -96,3 +96,19 @@ fn with_no_fence_command_a_dead_owners_disk_waits_for_the_operator() {
     assert_same("the disk", &fs::read(cluster.path("copy")).unwrap(), &content);
     assert_file_holds(&cluster, "vm", &content);
 }
+
+#[test]
+fn the_operators_word_on_a_host_that_has_only_just_died_covers_its_last_run_or_is_refused() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.ok("disk create old --size 1MiB");
+    cluster.connect(0, "old").write(0, &[1; 4096]);
+    cluster.ok("drain");
+    cluster.restart(Node::Host(0)).unwrap();
+    let content = dirty_disk(&cluster);
+    cluster.kill(Node::Host(0)).unwrap();
+
+    let fence = || cluster.command(&["fence", "host-0", "--powered-off"]).start().finish().status.success();
+    wait_until("the fence is accepted", fence);
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+    assert_file_holds(&cluster, "vm", &content);
+}
