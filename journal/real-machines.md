@@ -26,6 +26,56 @@ the mean was 115. They took their distance from the array for its queue. A host 
 block ages (`906ee79`, [pacing.md](pacing.md)). Peak dirty data fell from 59 to 35 GiB and the drain from 193 s to 98 s, though
 a cheaper timer in the stand-in array came in between as well.
 
+## Where a cold miss goes
+
+The bulk lane, hearsay and computed deputies took the full storm's median from 17.6 to 13.5 s, and its p99 only from 151 to 150 s
+(`e9c5a19`). They make warm reads faster, and the tail is cold ones. So I sampled every machine during the first 160 s, and timed
+the array with a probe.
+
+| | |
+|---|---|
+| The array's queue | 0 ms in nearly every sample, at 1,800 to 3,500 reads a second |
+| The array's machine | 0.9 to 2.5 of its 8 cores |
+| A read of 64 KiB, on the array's own machine | 5.3 to 5.5 ms |
+| The same from a host | median 6.9 to 7.9 ms; p90 7.6 ms at first, and 9 to 15 ms once destage had begun |
+| Eight of them at once, a whole page | 9.4 ms, where the quickest single read took 6.1 |
+| A round trip between hosts | median 1.4 ms, p90 3.7 ms |
+| A host's machine | 0.5 to 1.3 of its 3 cores; yet the driver waited for a core up to half as long as it ran |
+
+Nothing was full. But the ops in each request to the array fell from 2.6 in the first 10 s to between 1.5 and 2.1 for most of the next 130: read-ahead was
+backing off from an idle array.
+
+## A long read is not a queue either
+
+Read-ahead saw a queue when six reads in a row took 1.3 times the least latency, which here is 8.1 ms. A whole page takes 9.4.
+So being bold looked like a queue, and since boldness falls to a fifth and grows by a twentieth, it is enough for 3% of rounds to look so.
+
+I tried rules on twelve machines, with `storm --hosts 12 --desktops 36 --spread 8s --sample 4`. The builds were `e9c5a19` with
+those lines changed, and are not commits. Two runs each; 1.96 ops for a window is every page read whole.
+
+| Rule | Slowest desktop, s | Ops for a window | Median boldness |
+|---|---|---|---|
+| As it was | 33.2, 34.4 | 1.68, 1.65 | 17, 14 |
+| Never back off | 31.8, 31.5 | 1.96, 1.97 | 128 |
+| A queue is twice the least latency | 30.7, 31.2 | 1.94, 1.95 | 128 |
+| Time only reads of one window or less | 31.3, 31.5 | 1.92, 1.95 | 128 |
+| That, at 1.5 times, falling only by half | 30.7, 30.7 | 1.96, 1.96 | 128 |
+
+Any of them takes about 8% off. The rule that went in [allows a read for its length](read-ahead.md) (`07abbf4`). In the full storm,
+where machines are busier, the p99 fell from 150 to 127 s and the ops for a window rose from 1.72 to 1.89: one run each, on
+the same machines, with a few other changes in between.
+
+What is left is 10,574 new pages for each image, at about 13 ms each. The array's own latency is 5 of those, and the network to it 2 to 4.
+No boldness within a page can help further. Only [guessing across pages](read-ahead.md#across-pages) can, which the scenarios' shuffle
+hides, or a boot order that outlives the hosts, which a cold run forbids.
+
+## Seen and not followed up
+
+- With the fleet powering on in 4 s, the array is 40% busy for 7 s while every buffer is full. Destage has backed off for the
+  reads, I suppose, and comes back slowly. The p99 is 18 s, so perhaps a fifth of it is there.
+- In a full storm with no fault, disks changed their peers 161 and 205 times. I don't know why. Nothing stalled for over 1.05 s.
+- RSS is level from 200 s on, but for a creep of 23 and 32 MiB in the next twelve minutes. No run was long enough to see it stop.
+
 ## Wrong guesses
 
 - I blamed the pacer for an array that stayed at 12,000 ops a second. Much of that queue was real: the stand-in's machine was
@@ -34,3 +84,6 @@ a cheaper timer in the stand-in array came in between as well.
   boot set, so most of it is blocks that were evicted and wanted again. A host with room for all six images would save it.
 - The rehearsal had one etcd member. With three, each machine made up its own cluster token, and 120 hosts waited for an etcd
   that never formed (`312b95b`). A rehearsal should be small in numbers, and not in kinds.
+- I suspected the machines' congestion control, BBR, of pacing a page out over links that are mostly idle. With CUBIC, and no slow
+  start after idleness, the twelve machines gave 31.4 and 30.6 s, against 30.7 to 31.2 s. Polling made no difference
+  there either: 30.4 s without it, in one run.
