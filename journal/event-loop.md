@@ -44,8 +44,9 @@ on the quiet EPYC, in three sittings:
 The p99 doesn't change, since it is the array's. **The price is 60% more CPU in a storm,** about 0.6 of a core for each host in
 place of 0.35, and desktops that boot want cores too. So it must take only idle ones. My first test for that, resting after a
 slow `sched_yield`, worked on the Xeon (0.37 s) and switched polling off on the EPYC with twenty cores idle. I think its kernel
-wakes the guest on the waker's core. The count of running threads means the same everywhere. With 120 hosts on 32 cores, CPU for a
-request is within a tenth of what it is with polling off.
+wakes the guest on the waker's core. The count of running threads means the same everywhere. With 120 hosts on 32 cores a request
+took 161 to 184 µs of CPU, and 171 to 179 in a later sitting with polling off. A lone desktop on the EPYC seems to lose by it:
+0.32, 0.35 and 0.36 s, against 0.32, 0.34 and 0.24 for the old rule. On the Xeon it gains: 0.38 and 0.37 s, against 0.50 and 0.57.
 
 It also showed in an idle host's CPU, which rose from 0.4% to 0.8% of a core, as it polled after each heartbeat. A wait of 20 ms
 now clears the odds.
