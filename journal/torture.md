@@ -45,6 +45,38 @@ Of the 43 planted bugs, over both rounds:
 So a minute of torture finds about half. Most of the others need a crash within a few milliseconds, or two rare events
 together. Those are the simulator's to find, and torture is no substitute for it.
 
+## Reaching the newer paths
+
+For the second audit the daemon had gained shared boot orders, deputies, cells and a reprieve for lapsed leases. Torture's guests
+read at random from two images that soon were warm, on six hosts at most, and no fault lasted as long as a reprieve. So `--crowd`
+(1d422ff) adds to a run, and leaves the plain run's faults and seeds as they were.
+
+A host knows a step of an order by its address, so a new order on an old image would teach it little. Each episode therefore gets
+a new image and new clones. 129 real hosts don't fit on a machine, so the cells are split by members with no daemon.
+
+A copy of the daemon that counts showed what is reached, in one run each:
+
+| Times that | 15 hosts, before 4f5fc9c, 120 s | 15 hosts, 07abbf4, 150 s | 36 hosts, 07abbf4, 100 s |
+|---|---:|---:|---:|
+| blocks fetched ahead arrived | 24,219 | 27,069 | 38,987 |
+| an order was learned by hearsay | 385 | 348 | 706 |
+| a deputy answered | 36,294 | 1,574 | 49,290 |
+| asks were sent elsewhere because their host was gone | 56 | 92 | 274 |
+| a page was read for being a neighbour | 122 | 216 | 152 |
+| an overwritten block was dropped | 75,844 | 221,774 | 346,093 |
+
+All three runs had reprieves, and the first two had one that ran out. Since 4f5fc9c a busy home uses deputies only among more than
+32 hosts, which is why `--hosts` was added (e40514d): homes then turned their pages over 95 times. With 36 hosts, the final merge
+of the cells takes up to 70 to 75 s of the 90 that torture allows for anything.
+
+To see that a wrong answer on these paths shows, that copy reversed the blocks in deputies' answers, and in another run those in
+answers to what was fetched ahead. Runs of 30 s with seed 1005 then found 1.1 million and 0.8 million wrong sectors. Of the
+planted bugs, NoLease, NoFence, CommitWithoutPeers, GhostsMayWrite, NoFlush and NoBitmap were tried again (1d422ff, seed 1031, 35 s), and
+all were noticed.
+
+The crowd found no bug. The audit's one finding came from the plain run on files, once in about 1,000 faults of that kind: it was
+the number of runs that found it, and not the new load.
+
 ## When may the next host crash?
 
 After N crashes, the test must wait until copies are restored. It could read the records in etcd, but it asks
