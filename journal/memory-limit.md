@@ -15,5 +15,8 @@ slowed uses them. Together that would account for the 90 MiB, but I did not repr
   cache gives up twice the excess, so that later growth finds freed blocks' places. The heap never shrinks, so the cache
   never gets that back, and it is capped at a sixteenth.
 
-This stops a creep. It can't stop a jump of more than 16 MiB within a tenth of a second on a small host. No test drives a real
+Two full storms since ended 5 MiB under the limit and 3 over. But one of three `one-pool` runs on 512 MiB hosts was 53 MiB over
+(07abbf4), where the worst before the bulk thread had been 45. I have not found out why.
+
+The rule stops a creep. It can't stop a jump of more than 16 MiB within a tenth of a second on a small host. No test drives a real
 process into it: the rule has a unit test, and every scenario reports RSS.

@@ -42,9 +42,8 @@ pub fn draw(runs: &Runs, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A measurement whose reports were kept without their series is drawn from `NAME-charted`.
 fn with_series<'a>(runs: &'a Runs, name: &str) -> Option<&'a Report> {
-    runs.reports(name).chain(runs.reports(&format!("{name}-charted"))).find(|report| !report.findings.series.is_empty())
+    runs.reports(name).find(|report| !report.findings.series.is_empty())
 }
 
 fn series(report: &Report, name: &str) -> Vec<f64> {
