@@ -99,3 +99,11 @@ That test at first never came to rest: while every message was doubled, full hos
 pass may be larger than the room that it is sent to. The test was changed to stop doubling first, as no link repeats a message.
 A second reader refused that, because the pool's messages are meant to bear repetition. The test is as it was, and a host now
 takes each pass once.
+
+## A command that gave up during an election
+
+`requests_get_past_any_one_silent_or_dead_member_of_etcd` failed once in a full run, where it kills one member just after starting
+another. A command is meant to wait 20 s for etcd, but also stopped after 40 rounds, so that a dead etcd is reported in 4 s. A member
+with no leader refuses at once, so an election used those rounds up just as fast. Now, once a member has said that, only the time
+counts. Hosts are not affected. The failed run's logs were gone, so the cause is inferred: a new test that keeps etcd without a
+leader for nine seconds failed in the same way, and passes now. The old test is unchanged.

@@ -15,9 +15,9 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 /// A host has better things to do than wait: the state machines try again by themselves.
-const HOST_PATIENCE: Patience = Patience { time: Duration::from_secs(4), rounds: 2 };
+const HOST_PATIENCE: Patience = Patience { time: Duration::from_secs(4), rounds: 2, awaits_leader: false };
 /// A command outlasts an election.
-const COMMAND_PATIENCE: Patience = Patience { time: Duration::from_secs(20), rounds: 40 };
+const COMMAND_PATIENCE: Patience = Patience { time: Duration::from_secs(20), rounds: 40, awaits_leader: true };
 /// etcd allows 128 operations in a transaction.
 pub(super) const GETS_PER_TXN: usize = 100;
 /// Listings come whole.

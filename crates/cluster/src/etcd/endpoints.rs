@@ -16,6 +16,8 @@ pub(super) struct Patience {
     pub time: Duration,
     /// How often each endpoint may fail.
     pub rounds: usize,
+    /// Once a member has said that it has no leader, only the time counts. Such rounds fail at once.
+    pub awaits_leader: bool,
 }
 
 pub(super) struct Endpoints {
@@ -49,7 +51,7 @@ impl Endpoints {
     {
         let deadline = Instant::now() + patience.time;
         let mut allowed = if self.has_spare() { FIRST_ATTEMPT } else { patience.time };
-        let mut failures = 0;
+        let (mut failures, mut is_electing) = (0, false);
         loop {
             let (turn, client) = self.client().await?;
             let why = match timeout(allowed.min(deadline - Instant::now()), request(client)).await {
@@ -62,7 +64,9 @@ impl Endpoints {
             };
             self.move_on(turn);
             failures += 1;
-            if failures / self.urls.len() >= patience.rounds || Instant::now() + PAUSE_AFTER_ROUND >= deadline {
+            is_electing |= patience.awaits_leader && why.contains("no leader");
+            let is_hopeless = !is_electing && failures / self.urls.len() >= patience.rounds;
+            if is_hopeless || Instant::now() + PAUSE_AFTER_ROUND >= deadline {
                 return Err(EtcdError::Unreachable(format!("{}: {why}", self.url(turn))));
             }
             if failures % self.urls.len() == 0 {

@@ -16,7 +16,7 @@ const RENEW_EVERY: Duration = Duration::from_millis(700);
 /// Leaves time to try another of etcd's members before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_millis(700);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1 };
+const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1, awaits_leader: false };
 
 type Renewals = (LeaseKeeper, LeaseKeepAliveStream);
 

@@ -24,7 +24,7 @@ const COALESCE_PER_HOST: Duration = Duration::from_micros(300);
 const GRACE: Duration = Duration::from_secs(1);
 const GRACE_PER_HOST: Duration = Duration::from_millis(8);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
-const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1 };
+const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1, awaits_leader: false };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveHost {

@@ -162,3 +162,19 @@ async fn hosts_that_start_at_once_get_numbers_of_their_own_and_must_agree_on_n()
     etcd.register("odd", "rack", address, 2).await.unwrap();
     assert_eq!(etcd.replicas().await.unwrap(), Some(2));
 }
+
+#[tokio::test]
+async fn a_command_waits_for_an_etcd_that_is_up_and_has_no_leader() {
+    let cluster = Cluster::with(|spec| spec.etcd_members = 3);
+    cluster.ok("disk create vm --size 1MiB");
+    let etcd = cluster.connect_etcd().await;
+    let disk = open(&etcd, "vm").await;
+    (0..2).for_each(|member| cluster.kill(Node::Etcd(member)).unwrap());
+    // By then the last member knows that it has no leader, and so every request fails at once.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let come_back = async {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        cluster.start(Node::Etcd(0)).unwrap();
+    };
+    assert_eq!(tokio::join!(swap(&etcd, &disk, 7), come_back).0.record.epoch, Epoch(7));
+}
