@@ -1,4 +1,4 @@
-//! [`ArrayOp`] and its result in forms that can cross threads, which blocks can't.
+//! [`ArrayOp`] and its result as plain bytes, so that the array's threads never make or drop a block.
 
 use crate::{Array, Error};
 use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, VolumeName};

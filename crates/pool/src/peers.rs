@@ -116,6 +116,7 @@ impl Pool {
             let drawn = self.random.below(self.peers.to_greet.len() as u64) as usize;
             let peer = self.peers.to_greet.swap_remove(drawn);
             self.send(peer, Message::Update { changes: Vec::new(), room: self.room() });
+            // The update makes only the bulk lane's link.
             self.send(peer, Message::Pong);
         }
         self.peers.probes.values_mut().for_each(|ticks| *ticks += 1);

@@ -20,6 +20,9 @@ pub(super) struct Patience {
     pub awaits_leader: bool,
 }
 
+/// For leases and watches, whose own loops try again.
+pub(super) const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1, awaits_leader: false };
+
 pub(super) struct Endpoints {
     urls: Vec<String>,
     tls: TlsOptions,

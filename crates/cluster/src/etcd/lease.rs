@@ -1,7 +1,7 @@
 //! Keeps one host's entry among the members, and puts it back whenever it has expired.
 
 use super::client::{Stamped, decode, encode, get, unchanged};
-use super::endpoints::Patience;
+use super::endpoints::ONE_ROUND;
 use super::{Etcd, EtcdError, HostEntry, LiveHost, keys};
 use etcd_client::{Client, Compare, CompareOp, LeaseKeepAliveStream, LeaseKeeper, PutOptions, TxnOp};
 use std::sync::Arc;
@@ -16,7 +16,6 @@ const RENEW_EVERY: Duration = Duration::from_millis(700);
 /// Leaves time to try another of etcd's members before the lease ends.
 const RENEW_WITHIN: Duration = Duration::from_millis(700);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1, awaits_leader: false };
 
 type Renewals = (LeaseKeeper, LeaseKeepAliveStream);
 

@@ -2,7 +2,7 @@
 
 use super::cells::Merger;
 use super::client::{Stamped, decode, get};
-use super::endpoints::Patience;
+use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{Cell, Incarnation, Member};
@@ -24,7 +24,6 @@ const COALESCE_PER_HOST: Duration = Duration::from_micros(300);
 const GRACE: Duration = Duration::from_secs(1);
 const GRACE_PER_HOST: Duration = Duration::from_millis(8);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
-const ONE_ROUND: Patience = Patience { time: Duration::from_secs(3), rounds: 1, awaits_leader: false };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveHost {
