@@ -15,6 +15,10 @@ pub enum Error {
     BadName(String),
     #[error("the session has been fenced")]
     Fenced,
+    #[error("{}", ArrayError::StillWriting)]
+    StillWriting,
+    #[error("{}", ArrayError::Silent)]
+    Silent,
     /// Worth trying again, unless it was a write.
     #[error("can't reach the array: {0}")]
     Unreachable(String),
@@ -26,6 +30,8 @@ impl From<Error> for ArrayError {
     fn from(error: Error) -> ArrayError {
         match error {
             Error::Fenced => ArrayError::Fenced,
+            Error::StillWriting => ArrayError::StillWriting,
+            Error::Silent => ArrayError::Silent,
             other => ArrayError::Failed(other.to_string()),
         }
     }

@@ -133,6 +133,18 @@ impl Array {
         shared.get_or_init(fence).await.clone()
     }
 
+    /// Only for a session whose host has been powered off.
+    pub async fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
+        match &self.backend {
+            Backend::StandIn(_) => self.fence(session).await,
+            Backend::Files(files) => {
+                let files = files.clone();
+                let work = tokio::task::spawn_blocking(move || files.mark_fenced(session));
+                work.await.unwrap_or_else(|error| Err(Error::Failed(error.to_string())))
+            }
+        }
+    }
+
     /// The new volume reads as zeros.
     pub async fn create(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
         backend!(self, create(volume; size_bytes))

@@ -13,6 +13,7 @@ pub enum Operation {
     Flush { session: SessionId, volume: VolumeName },
     OpenSession,
     Fence { session: SessionId },
+    MarkFenced { session: SessionId },
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +43,7 @@ impl From<ArrayOp> for Operation {
             ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
             ArrayOp::OpenSession => Operation::OpenSession,
             ArrayOp::Fence { session } => Operation::Fence { session },
+            ArrayOp::MarkFenced { session } => Operation::MarkFenced { session },
         }
     }
 }
@@ -74,6 +76,7 @@ impl Array {
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),
+            Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),
         }
         .unwrap_or_else(Outcome::Failed)
     }

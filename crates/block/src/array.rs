@@ -28,8 +28,11 @@ pub enum ArrayOp {
     Flush { session: SessionId, volume: VolumeName },
     /// Gives `Session`.
     OpenSession,
-    /// Succeeds once none of the session's writes can land any more, also if it was fenced before.
+    /// Succeeds once none of the session's writes can land any more, also if it was fenced before. Where the array
+    /// can't fence, it may fail with [`ArrayError::StillWriting`] or [`ArrayError::Silent`].
     Fence { session: SessionId },
+    /// Records that the session's host has been powered off, after which `Fence` succeeds for everyone.
+    MarkFenced { session: SessionId },
 }
 
 #[derive(Clone, Debug)]
@@ -43,6 +46,12 @@ pub enum ArrayReply {
 pub enum ArrayError {
     #[error("the session has been fenced")]
     Fenced,
+    /// The session's holder has just answered through the array, so it is alive.
+    #[error("the session's holder answers, but its writes have not ended")]
+    StillWriting,
+    /// The session's holder has not answered for a whole grace period, throughout which this host could use the array.
+    #[error("the session's holder doesn't answer")]
+    Silent,
     #[error("{0}")]
     Failed(String),
 }

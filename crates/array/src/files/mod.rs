@@ -62,7 +62,14 @@ impl Files {
     }
 
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
-        self.sessions.fence(session)
+        match self.sessions.fence(session) {
+            Err(Error::Silent) => self.sessions.power_off_holder(session),
+            result => result,
+        }
+    }
+
+    pub fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
+        self.sessions.mark_fenced(session)
     }
 
     pub fn create(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// With no agent the caller asks again, so this only has to let a live holder answer.
-const GRACE_WITHOUT_AGENT: Duration = Duration::from_secs(1);
+const GRACE_WITHOUT_AGENT: Duration = Duration::from_secs(2);
 
 /// A host leaves the folders of its latest fenced sessions, which others may still be looking at.
 const FOLDERS_KEPT: usize = 4;
@@ -96,6 +96,7 @@ impl Sessions {
         holder.sync_all()?;
         File::create_new(folder.join("revoked"))?;
         File::create_new(folder.join("fenced"))?;
+        File::create_new(folder.join("answer"))?;
         File::open(&folder)?.sync_all()?;
         File::open(&self.directory)?.sync_all()?;
         Ok(holder)
@@ -113,12 +114,20 @@ impl Sessions {
 
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
         let is_own = self.own().contains_key(&session);
-        let fenced = if is_own { self.fence_own(session) } else { self.fence_other(session) };
+        let fenced = if is_own { self.fence_own(session).map(Ok) } else { self.fence_other(session) };
+        self.unless_retired(session, fenced)
+    }
+
+    pub fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
+        self.unless_retired(session, self.set(session, "fenced").map(Ok))
+    }
+
+    fn unless_retired(&self, session: SessionId, fenced: io::Result<Result<(), Error>>) -> Result<(), Error> {
         match fenced {
             Err(_) if !self.folder(session).join("fenced").exists() && retired::contains(&self.directory, session) => {
                 Ok(())
             }
-            fenced => fenced.map_err(|error| self.failure(session, &error)),
+            fenced => fenced.map_err(|error| self.failure(session, &error))?,
         }
     }
 
@@ -133,10 +142,12 @@ impl Sessions {
         }
     }
 
-    fn fence_other(&self, session: SessionId) -> io::Result<()> {
+    fn fence_other(&self, session: SessionId) -> io::Result<Result<(), Error>> {
         if self.settle(session)? {
-            return Ok(());
+            return Ok(Ok(()));
         }
+        let answer = || fs::read(self.folder(session).join("answer"));
+        let earlier_answer = answer()?;
         self.set(session, "revoked")?;
         let grace = self.agent.as_ref().map_or(GRACE_WITHOUT_AGENT, |agent| Duration::from_secs(agent.grace_seconds));
         // Counted in looks, not by the clock: while the array hangs the holder can't answer, and hosts that powered
@@ -144,13 +155,36 @@ impl Sessions {
         for _ in 0..grace.as_millis() / POLL_EVERY.as_millis() {
             std::thread::sleep(POLL_EVERY);
             if self.is_set(session, "fenced")? {
-                return Ok(());
+                return Ok(Ok(()));
+            }
+            if answer()? != earlier_answer {
+                return Ok(Err(Error::StillWriting));
             }
         }
-        self.power_off_holder(session)
+        Ok(Err(Error::Silent))
     }
 
-    fn power_off_holder(&self, session: SessionId) -> io::Result<()> {
+    /// Marks the session as fenced if its writes have returned, and otherwise shows that this host is alive.
+    fn answer(&self, session: SessionId) -> io::Result<()> {
+        self.close(session);
+        let writing = |own: &mut HashMap<SessionId, Own>| own.get(&session).is_some_and(|own| own.writes > 0);
+        if self
+            .write_ended
+            .wait_timeout_while(self.own(), WATCH_EVERY, writing)
+            .is_ok_and(|(_, wait)| !wait.timed_out())
+        {
+            return self.fence_own(session);
+        }
+        let mut file = File::options().write(true).open(self.folder(session).join("answer"))?;
+        file.write_all(&random().to_le_bytes())?;
+        file.sync_all()
+    }
+
+    pub fn power_off_holder(&self, session: SessionId) -> Result<(), Error> {
+        self.run_agent(session).map_err(|error| self.failure(session, &error))
+    }
+
+    fn run_agent(&self, session: SessionId) -> io::Result<()> {
         let host = Holder::read(&self.folder(session))?.host;
         let is_me = self.me.as_ref().is_some_and(|me| me.host == host);
         let Some(agent) = self.agent.as_ref().filter(|_| !is_me) else {
@@ -249,7 +283,7 @@ fn watch(sessions: &Weak<Sessions>) {
     while let Some(sessions) = sessions.upgrade() {
         let own: Vec<SessionId> = sessions.own().keys().copied().collect();
         for session in own.into_iter().filter(|session| sessions.must_give_up(*session)) {
-            _ = sessions.fence_own(session);
+            _ = sessions.answer(session);
         }
         drop(sessions);
         std::thread::sleep(WATCH_EVERY);

@@ -78,7 +78,7 @@ fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
     match op {
         ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((volume, range.clone())),
         ArrayOp::Write { volume, start, blocks, .. } => Some((volume, *start..start + blocks.len() as u64)),
-        ArrayOp::Flush { .. } | ArrayOp::OpenSession | ArrayOp::Fence { .. } => None,
+        ArrayOp::Flush { .. } | ArrayOp::OpenSession | ArrayOp::Fence { .. } | ArrayOp::MarkFenced { .. } => None,
     }
 }
 
@@ -195,7 +195,7 @@ impl Cluster {
                 array.open_sessions.insert(SessionId(array.sessions_opened));
                 return Ok(ArrayReply::Session(SessionId(array.sessions_opened)));
             }
-            ArrayOp::Fence { session } => {
+            ArrayOp::Fence { session } | ArrayOp::MarkFenced { session } => {
                 array.open_sessions.remove(session);
             }
         }
