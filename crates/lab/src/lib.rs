@@ -1,5 +1,6 @@
 //! The stand-ins and the instruments: everything needed to run, measure and test a cluster without real hardware.
 
+pub mod abilities;
 pub mod array;
 pub mod cluster;
 pub mod content;

@@ -1,6 +1,7 @@
 //! Starting, cutting and ending labs, which every other test relies on.
 
-use blockpool_lab::cluster::{Lab, LabSpec, Node, check_namespaces};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::cluster::{Lab, LabSpec, Node};
 use std::process::{Command, Stdio};
 
 fn small() -> LabSpec {
@@ -59,8 +60,8 @@ fn files_that_are_not_a_labs_are_never_deleted() {
 
 #[test]
 fn a_cut_loses_packets_one_way_until_it_is_healed() {
-    if let Err(why) = check_namespaces() {
-        return eprintln!("skipped: {why:#}");
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
     }
     let dir = tempfile::tempdir().unwrap();
     let lab = Lab::up(dir.path(), &LabSpec { namespaces: true, ..small() }).unwrap();

@@ -1,6 +1,7 @@
 //! A few minutes of faults under load. The seeds are fixed, but the machine interleaves them anew each time: a failure
 //! here is a bug even if the next run passes. Its logs and its record are kept, in the folder that it names.
 
+use blockpool_lab::abilities::Ability;
 use serde_json::Value;
 use std::process::Command;
 use std::sync::Mutex;
@@ -14,6 +15,10 @@ fn passes(arguments: &str) -> Value {
     assert!(output.status.success(), "{errors}\n{out}");
     let report: Value = serde_json::from_str(out.lines().next_back().unwrap()).unwrap();
     assert_eq!(report["passed"], true);
+    if report["scenario"] == "torture" {
+        let can_cut = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off").unwrap();
+        assert_eq!(report["cuts"], can_cut, "whether hosts could be cut off");
+    }
     report
 }
 

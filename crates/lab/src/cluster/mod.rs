@@ -18,7 +18,7 @@ mod spec;
 
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
-pub use network::check_namespaces;
+pub(crate) use network::check_namespaces;
 pub use operator::DiskStatus;
 pub use placement::Placement;
 pub use spec::{ArraySpec, Backend, LabSpec};

@@ -8,7 +8,8 @@ use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
 use super::{Draw, ambush, chores, crowd, fence_agent, finale, watcher};
-use crate::cluster::{ArraySpec, Backend, LabSpec, Node, check_namespaces};
+use crate::abilities::Ability;
+use crate::cluster::{ArraySpec, Backend, LabSpec, Node};
 use anyhow::Result;
 use blockpool_block::Random;
 use serde_json::json;
@@ -53,7 +54,7 @@ impl Plan {
 }
 
 pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
-    let namespaces = check_namespaces().inspect_err(|why| eprintln!("No host will be cut off: {why:#}")).is_ok();
+    let namespaces = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off")?;
     let mut random = Random::new(plan.seed);
     let array = ArraySpec {
         iops: 4_000,

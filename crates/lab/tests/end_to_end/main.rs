@@ -20,6 +20,5 @@ mod records;
 mod restoring_etcd;
 mod security;
 mod status;
-#[cfg(target_arch = "x86_64")]
 mod virtual_machines;
 mod write_buffers;

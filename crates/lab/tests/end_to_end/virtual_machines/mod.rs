@@ -3,6 +3,7 @@
 mod qemu;
 
 use crate::harness::{Cluster, Run, tool, wait_until};
+use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::Node;
 use qemu::{Layout, Vm, guest_file};
 use std::collections::BTreeMap;
@@ -71,6 +72,9 @@ fn assert_clean_on_the_array(cluster: &Cluster, layout: Layout) {
 }
 
 fn life_of_a_vm(layout: Layout) {
+    if !Ability::Qemu.is_here_or_skip() {
+        return;
+    }
     let cluster = Cluster::start();
     create_disk(&cluster, layout);
     let mut vm = Vm::boot(&cluster, 0, layout);
