@@ -37,6 +37,9 @@ pub struct Up {
     /// What holds the volumes
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
+    /// With files: use the mounts DIR/host-N, DIR/operator and DIR/server, as `scripts/nfs-machine` makes in /nfs
+    #[arg(long, value_name = "DIR")]
+    mounts: Option<PathBuf>,
     /// 1, 3 or 5
     #[arg(long, default_value_t = 1)]
     etcd_members: usize,
@@ -71,6 +74,7 @@ impl Up {
                 extra_args: self.array_option,
             },
             backend: self.backend,
+            mounts: self.mounts,
             etcd_members: self.etcd_members,
             failure_domains: self.failure_domains,
             sharing: !self.no_sharing,

@@ -45,7 +45,7 @@ impl Layout {
             [tls]
             dir = (text(&credentials))
         };
-        config.insert("array".to_owned(), self.array_section().into());
+        config.insert("array".to_owned(), self.array_section(host.map(Node::Host)).into());
         config.extend(host.map(|index| ("host".to_owned(), self.host_section(index).into())));
         for setting in &self.spec.settings {
             let parsed = setting.parse().ok();
@@ -57,7 +57,7 @@ impl Layout {
         Ok(config)
     }
 
-    fn array_section(&self) -> Table {
+    fn array_section(&self, host: Option<Node>) -> Table {
         match self.spec.backend {
             Backend::StandIn => toml! {
                 kind = "stand-in"
@@ -65,7 +65,7 @@ impl Layout {
             },
             Backend::Files => toml! {
                 kind = "files"
-                directory = (text(&self.volumes()))
+                directory = (text(&self.mount_of(host)))
             },
         }
     }

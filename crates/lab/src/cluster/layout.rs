@@ -108,7 +108,13 @@ impl Layout {
     }
 
     pub fn volumes(&self) -> PathBuf {
-        self.dir.join("volumes")
+        self.spec.mounts.as_ref().map_or_else(|| self.dir.join("volumes"), |mounts| mounts.join("server"))
+    }
+
+    /// Where a host, or else the operator, finds the array's files.
+    pub fn mount_of(&self, host: Option<Node>) -> PathBuf {
+        let name = host.map_or_else(|| "operator".to_owned(), |host| host.to_string());
+        self.spec.mounts.as_ref().map_or_else(|| self.volumes(), |mounts| mounts.join(name))
     }
 
     pub fn log(&self, node: Node) -> PathBuf {

@@ -1,6 +1,6 @@
 //! What a lab is made of.
 
-use super::Placement;
+use super::{Node, Placement};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -14,6 +14,9 @@ pub struct LabSpec {
     pub replicas: usize,
     pub array: ArraySpec,
     pub backend: Backend,
+    /// With files: a folder of mounts that all show the same empty storage. Each host has one, named as it is. The
+    /// operator's commands use `operator`, and the lab's own checks `server`. Without it, all share `DIR/volumes`.
+    pub mounts: Option<PathBuf>,
     pub etcd_members: usize,
     /// Hosts are dealt to this many racks in turn. Without it, each host is its own failure domain.
     pub failure_domains: Option<usize>,
@@ -57,6 +60,7 @@ impl Default for LabSpec {
             replicas: 1,
             array: ArraySpec::default(),
             backend: Backend::StandIn,
+            mounts: None,
             etcd_members: 1,
             failure_domains: None,
             sharing: true,
@@ -82,6 +86,12 @@ impl LabSpec {
             hosts > 0 || self.backend == Backend::StandIn,
             "with no hosts and no stand-in array, nothing would run"
         );
+        if let Some(mounts) = &self.mounts {
+            ensure!(self.backend == Backend::Files, "--mounts needs --backend files");
+            let last = mounts.join(Node::Host(hosts - 1).to_string());
+            ensure!(last.is_absolute(), "--mounts must be an absolute path");
+            ensure!(last.is_dir(), "{} is missing: each host needs a mount of its own", last.display());
+        }
         ensure!(replicas > 0, "--replicas must be at least 1, or one crash would lose acknowledged writes");
         ensure!(
             hosts == 0 || replicas < hosts,

@@ -25,6 +25,9 @@ pub struct Torture {
     /// What holds the volumes. With files there is no fault of the array, and the operator's word fences
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
+    /// With files: use the mounts DIR/host-N, DIR/operator and DIR/server, as `scripts/nfs-machine` makes in /nfs
+    #[arg(long, value_name = "DIR")]
+    mounts: Option<PathBuf>,
     /// Add desktops that boot together, cells that split and merge, longer trouble with etcd, and with files a fence
     /// agent
     #[arg(long)]
@@ -46,10 +49,10 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let Torture { faults, backend, crowd, hosts, programs, .. } = self;
+        let Torture { faults, backend, mounts, crowd, hosts, programs, .. } = self;
         // Three hosts may go, and leave the N + 1 that writes need.
         let hosts = if crowd { hosts } else { replicas + 4 };
-        let plan = Plan { seed, duration, faults, hosts, replicas, backend, crowd, programs };
+        let plan = Plan { seed, duration, faults, hosts, replicas, backend, mounts, crowd, programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

@@ -43,7 +43,8 @@ pub struct Plan {
     pub replicas: usize,
     pub backend: Backend,
     pub crowd: bool,
-    /// As in `LabSpec`.
+    /// This and the next are as in `LabSpec`.
+    pub mounts: Option<PathBuf>,
     pub programs: Option<PathBuf>,
 }
 
@@ -67,6 +68,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         replicas: plan.replicas,
         array,
         backend: plan.backend,
+        mounts: plan.mounts.clone(),
         etcd_members: if random.one_in(2) { 3 } else { 1 },
         failure_domains: random.one_in(2).then_some(3),
         memory_bytes: MEMORY_BYTES[random.index(MEMORY_BYTES.len())],
