@@ -122,3 +122,23 @@ operator who declares hosts lost that are only cut off.
 fbf5054 lets the check for N copies pass a write that is already flushed on the array. The check counts the hosts that were
 sent the content, and so can't see a peer that was sent a fingerprint for a block that it had read from the array. The log's
 author reviewed this later: it excuses only writes that are safer than N copies would make them.
+
+## Two checks that could hardly fail
+
+An outside reader found both.
+
+**Failed replies.** Once any read of the array had failed, the checker accepted `Failed` for every request on every disk,
+writes included. Now an error excuses only the requests that are open when a host is given it, and that need one of those
+blocks from that volume. A write needs only the blocks that it covers in part. The hosts passed 40,000 seeds of the
+stricter check unchanged.
+
+That proved little. `UnreadableBaseFailsAll`, planted to fail innocent writes, was not found in 20,000 seeds: a guest is told
+only if the wide read and the exact one after it both fail, and at most 3% of reads did. So 3% of seeds now fail 30% or
+70% of reads. They find that bug at seed 342, and the real code passed 80,000 seeds with them.
+
+**Planted bugs.** Any failure counted as finding the bug. `CommitOutOfOrder` was "found" by a panic in 19 of its first 25
+failing seeds, which says nothing about the checks. Failures now have a typed symptom, and `sim/src/planted.rs` names the harm
+that each bug must be seen to do. All of them do it, the rarest within 3,300 seeds.
+
+The pool had no planted bug, since it can only be slow. That isn't so: its map of an image is trusted. Four bugs are planted
+there now, and each gives a wrong read within 120 seeds.

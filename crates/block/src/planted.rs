@@ -14,7 +14,7 @@ macro_rules! bugs {
 }
 
 bugs! {
-    1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted;
+    1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted, UnreadableBaseFailsAll;
     2: PeerKeepsLastArrived, MarkBeforeDestage, MarkPastOverwritten;
     3: DropWithoutCopy, DropSomeSegments, OldPeersCount;
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
@@ -25,7 +25,8 @@ bugs! {
     8: SealLastSegmentOnly, GiveUpSealing;
     9: NoLease, LeaseFromOnePeer, LeaseFromAnswer, DrainWithoutRead;
     10: GhostsMayWrite, FirstWriteNotCounted, HungUpWritesStay;
-    11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty;
+    11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty, PoolTrustsFetchedBlocks,
+        PoolMapsWrongAddress, PoolServesZerosOnError, PoolSharesMapsOfImages;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
 }
 

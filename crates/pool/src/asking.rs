@@ -34,6 +34,7 @@ impl Pool {
     /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
     pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
         self.set_time(now);
+        let image = if planted!(PoolSharesMapsOfImages) { &Image { id: ImageId(0), ..image.clone() } } else { image };
         self.start_read(tag, reader, image, range.clone());
         for (page, mask) in page::split(image.id, range.clone()) {
             let mask = mask & page.extent(image);

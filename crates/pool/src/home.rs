@@ -99,6 +99,9 @@ impl Pool {
 
     /// The bad block may be one that nobody wants, or that only some do. So each wanted block is tried alone.
     fn handle_array_error(&mut self, page: PageId, mask: Mask) {
+        if planted!(PoolServesZerosOnError) {
+            return self.deliver(page, mask, &vec![Block::ZERO; mask.count_ones() as usize], mask);
+        }
         if mask.count_ones() == 1 {
             return self.fail(page, mask);
         }

@@ -6,6 +6,10 @@
 //!
 //! The rest is only for speed: read-`ahead` at the home and its `neighbours`, `extras` from it, `prefetch` along a boot `order`, which spreads by `hearsay`, and `deputies` for hot pages.
 
+// In a release build every `planted!` is plain `false`.
+#[macro_use(planted)]
+extern crate blockpool_block;
+
 mod ahead;
 mod asking;
 mod credit;

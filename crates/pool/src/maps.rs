@@ -103,6 +103,7 @@ impl Maps {
     }
 
     pub fn learn(&mut self, id: PageId, origin: Origin, mask: Mask, blocks: &[Block]) {
+        let mask = if planted!(PoolMapsWrongAddress) { mask.rotate_left(1) } else { mask };
         let page = self.open(id, origin);
         let before = page.bytes();
         page.fingerprints.reserve_exact((mask & !page.known).count_ones() as usize);

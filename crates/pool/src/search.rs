@@ -141,6 +141,9 @@ impl Pool {
         let Some(request) = self.take_request(from, request) else { return };
         let search = self.searches.open.get_mut(&request.search).expect("a request ends with its search");
         let mut blocks = blocks.into_iter().peekable();
+        if planted!(PoolTrustsFetchedBlocks) {
+            request.places.iter().zip(&mut blocks).for_each(|(place, block)| search.blocks[*place] = Some(block));
+        }
         for &place in &request.places {
             // A block's fingerprint is computed on arrival, so this is the check of its content.
             let Some(block) = blocks.next_if(|block| block.fingerprint() == search.fingerprints[place]) else {

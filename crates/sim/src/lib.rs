@@ -9,8 +9,10 @@ mod cluster;
 mod content;
 mod dice;
 mod history;
+#[cfg(debug_assertions)]
+pub mod planted;
 mod queue;
 pub mod scale;
 mod trial;
 
-pub use trial::{Failure, Findings, Outcome, run, run_tampered, search};
+pub use trial::{Failure, Findings, Outcome, Symptom, Violation, run, run_tampered, search};

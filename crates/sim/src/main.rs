@@ -70,7 +70,7 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
     let began = Instant::now();
     let findings = blockpool_sim::search(seeds, threads, enough, || ());
     for failure in &findings.failures {
-        println!("seed {}: {}", failure.seed, failure.why.lines().next().unwrap_or_default());
+        println!("seed {}: {}", failure.seed, failure.why.to_string().lines().next().unwrap_or_default());
     }
     println!(
         "{} of {} seeds failed; {} requests answered, {} events, {:.1?}",
@@ -85,13 +85,14 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
 
 #[cfg(debug_assertions)]
 fn planted(names: &[String], seeds: u64, threads: Option<usize>, enough: usize) -> bool {
-    use blockpool_block::planted::{BUGS, plant};
+    use blockpool_block::planted::BUGS;
     println!("| Rule | Bug | Seeds that fail | First | What it shows |\n|---|---|--:|--:|---|");
     let is_found = |&&(rule, bug): &&(u32, _)| {
-        let findings = blockpool_sim::search(0..seeds, threads, enough, || plant(bug));
-        let (seed, why) = findings.failures.first().map_or((0, "NOT FOUND"), |first| (first.seed, &first.why));
-        let kind = why.split(':').next().unwrap_or_default();
-        println!("| R{rule} | {bug:?} | {} of {} | {seed} | {kind} |", findings.failures.len(), findings.seeds);
+        let findings = blockpool_sim::planted::hunt(bug, 0..seeds, threads, enough);
+        let mut counts = std::collections::BTreeMap::new();
+        findings.failures.iter().for_each(|failure| *counts.entry(failure.why.symptom).or_insert(0) += 1);
+        let first = findings.failures.first().map_or("NOT FOUND".into(), |first| first.seed.to_string());
+        println!("| R{rule} | {bug:?} | {} of {} | {first} | {counts:?} |", findings.failures.len(), findings.seeds);
         !findings.failures.is_empty()
     };
     let named = BUGS.iter().filter(|(_, bug)| names.is_empty() || names.contains(&format!("{bug:?}")));
@@ -100,7 +101,7 @@ fn planted(names: &[String], seeds: u64, threads: Option<usize>, enough: usize) 
 
 fn replay(seed: u64) -> bool {
     let outcome = blockpool_sim::run(seed, true);
-    let verdict = outcome.verdict.as_ref().map_or_else(String::as_str, |()| "passed");
+    let verdict = outcome.verdict.as_ref().map_or_else(ToString::to_string, |()| "passed".into());
     // A pager may close the pipe early.
     let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", outcome.trace.unwrap_or_default());
     outcome.verdict.is_ok()

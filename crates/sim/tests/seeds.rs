@@ -6,7 +6,7 @@ use blockpool_sim::{run, search};
 /// A few more, so that the seeds with special plans leave 9,400 ordinary ones.
 #[test]
 fn ten_thousand_seeds_keep_the_promises() {
-    let findings = search(0..11_200, None, 3, || ());
+    let findings = search(0..11_650, None, 3, || ());
     assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     assert!(findings.requests_answered > 50 * findings.seeds, "the guests got too little done to prove anything");
 }
@@ -30,12 +30,12 @@ fn a_fleet_boots_and_drains_while_hosts_fail() {
 #[cfg(debug_assertions)]
 #[test]
 fn every_planted_bug_is_found() {
-    use blockpool_block::planted::{BUGS, plant};
+    use blockpool_block::planted::BUGS;
     for rule in 1..=12 {
         assert!(BUGS.iter().any(|(broken, _)| *broken == rule), "no bug is planted against R{rule}");
     }
     for &(rule, bug) in BUGS {
-        let findings = search(0..100_000, None, 1, || plant(bug));
+        let findings = blockpool_sim::planted::hunt(bug, 0..100_000, None, 1);
         let failure = findings.failures.first().unwrap_or_else(|| panic!("{bug:?}, against R{rule}, was not found"));
         assert_eq!(run(failure.seed, false).verdict, Ok(()), "seed {} fails without {bug:?} too", failure.seed);
     }

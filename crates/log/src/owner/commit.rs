@@ -194,6 +194,11 @@ impl Owner {
                 }
                 Base::Unreadable => {
                     writes.part_done(&mut cx.calls, write, false);
+                    if planted!(UnreadableBaseFailsAll) {
+                        for next in std::mem::take(&mut writes.queue) {
+                            writes.part_done(&mut cx.calls, next.write, false);
+                        }
+                    }
                     return None;
                 }
             },

@@ -3,8 +3,8 @@
 use super::{Cluster, Event, Notice, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, Incarnation, Map, SessionId, Set,
-    VolumeName,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map,
+    SessionId, Set, VolumeName,
 };
 use blockpool_host::Input;
 use std::rc::Rc;
@@ -45,7 +45,8 @@ impl Volume {
 #[derive(Default)]
 pub struct Array {
     pub volumes: Map<VolumeName, Volume>,
-    pub read_errors: u64,
+    /// Reads whose error is on its way, by caller and tag.
+    failed_reads: Map<(Incarnation, u64), (VolumeName, BlockRange)>,
     /// Every op takes exactly the latency, apart from queueing.
     pub is_steady: bool,
     /// Hosts are up to this much farther from the array than the nearest, and the farther, the noisier their path.
@@ -128,7 +129,9 @@ impl Cluster {
             self.dice.percent(if cut_until > self.now { 50 } else { self.weather.array_errors })
         };
         if fails {
-            self.array.read_errors += u64::from(matches!(op, ArrayOp::Read { .. }));
+            if let ArrayOp::Read { volume, range } = &op {
+                self.array.failed_reads.insert((from, tag), (volume.clone(), range.clone()));
+            }
             let result = Err(ArrayError::Failed("the connection broke".into()));
             let gives_up = self.now + self.dice.span(MILLISECOND, SECOND / 2);
             self.events.push(gives_up, Event::Input(from, Input::Array { tag, result }));
@@ -141,6 +144,13 @@ impl Cluster {
         }
         self.array.writes_on_their_way += u64::from(is_write(&op));
         self.events.push(at, Event::Array(Call { op, reply_to, from }));
+    }
+
+    /// Call as a host is given the result of one of its ops.
+    pub(super) fn note_array_result(&mut self, host: Incarnation, tag: u64) {
+        if let Some((volume, blocks)) = self.array.failed_reads.remove(&(host, tag)) {
+            self.notices.push_back(Notice::ReadFailed { volume, blocks });
+        }
     }
 
     pub fn release_stragglers(&mut self) {

@@ -80,6 +80,11 @@ pub enum Notice {
         volume: VolumeName,
         blocks: BlockRange,
     },
+    /// A host has just been given the error.
+    ReadFailed {
+        volume: VolumeName,
+        blocks: BlockRange,
+    },
     /// Only while `is_tapped`.
     Received {
         machine: usize,

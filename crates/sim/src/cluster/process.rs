@@ -205,6 +205,9 @@ impl Cluster {
             message.encode(&mut wire);
             self.notices.push_back(Notice::Received { machine: machine_of(to), wire });
         }
+        if let Input::Array { tag, .. } = &input {
+            self.note_array_result(to, *tag);
+        }
         let now = self.machines[machine_of(to)].clock.read(self.now);
         if let Some(process) = self.process(to) {
             process.spins += u32::from(matches!(input, Input::Timeout));

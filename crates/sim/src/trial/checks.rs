@@ -1,7 +1,7 @@
 //! The promises, checked on what can be seen from outside: replies, the wire, and the array's bytes.
 
 use super::guest::{Open, OpenWrite};
-use super::{Checked, Trial};
+use super::{Checked, Symptom, Trial};
 use crate::cluster::machine_of;
 use crate::content::{self, CELLS_PER_BLOCK, Value};
 use crate::history::Moment;
@@ -14,32 +14,44 @@ impl Trial {
         let checked = match (&open.write, &reply) {
             (None, Reply::Blocks(blocks)) => self.check_read(&open, blocks),
             (Some(write), Reply::Written) => self.check_acknowledgement(&open, write),
-            (_, Reply::Failed) if self.cluster.array.read_errors > 0 => {
+            (_, Reply::Failed) if open.may_fail => {
                 self.guests[open.disk].errands.extend(open.errand.clone());
                 Ok(())
             }
-            _ => Err(format!("wrong reply: {reply:?}")),
+            _ => Err(Symptom::WrongReply.because(format!("{reply:?}"))),
         };
         self.answered += 1;
         if open.write.is_some() {
             self.read_after_write(open.disk, open.cells.clone());
         }
         self.try_switch(open.disk);
-        checked.map_err(|why| format!("{why} (request #{} of disk {})", open.sent, open.disk))
+        checked
+            .map_err(|it| it.symptom.because(format!("{} (request #{} of disk {})", it.details, open.sent, open.disk)))
+    }
+
+    /// A host has just been told that the array can't read these blocks. That excuses the failure of the requests that
+    /// are open now and need one of them. A clone that can't read its image has its own volume to fall back on.
+    pub(super) fn excuse_readers(&mut self, volume: &VolumeName, blocks: &BlockRange) {
+        for open in self.open.values_mut() {
+            let disk = &self.disks[open.disk];
+            let image = disk.image.as_ref().filter(|_| open.socket.is_to_image);
+            let source = image.map_or(&disk.volume, |image| &image.volume);
+            open.may_fail |= source == volume && open.blocks_to_read().any(|addr| blocks.contains(&addr));
+        }
     }
 
     fn check_read(&mut self, open: &Open, blocks: &[Block]) -> Checked {
         let (now, addrs) = (self.next_moment(), content::blocks_of(&open.cells));
         if blocks.len() as u64 != addrs.end - addrs.start {
-            return Err(format!("wrong reply: {} blocks for {addrs:?}", blocks.len()));
+            return Err(Symptom::WrongReply.because(format!("{} blocks for {addrs:?}", blocks.len())));
         }
         let disk = &mut self.disks[open.disk];
         for cell in open.cells.clone() {
             let value = Value::of(&blocks[(cell / CELLS_PER_BLOCK - addrs.start) as usize], cell);
             if !open.socket.is_to_image {
-                disk.history.read(cell, value, open.sent, now).map_err(|why| format!("wrong read: {why}"))?;
+                disk.history.read(cell, value, open.sent, now).map_err(|why| Symptom::WrongRead.because(why))?;
             } else if value != disk.first_value(cell) {
-                return Err(format!("wrong read: cell {cell} of the image holds {value:?}"));
+                return Err(Symptom::WrongRead.because(format!("cell {cell} of the image holds {value:?}")));
             }
         }
         Ok(())
@@ -55,12 +67,16 @@ impl Trial {
             let on_array = || Value::of(&volume.read_flushed(cell / CELLS_PER_BLOCK), cell);
             let is_flushed = || disk.history.is_as_new_as(cell, on_array(), open.sent);
             if is_write_through && !is_flushed() {
-                return Err(format!("acknowledged early: with write-through, cell {cell} is not flushed"));
+                return Err(
+                    Symptom::EarlyAcknowledgement.because(format!("with write-through, cell {cell} is not flushed"))
+                );
             }
             let peers = write.witnesses.get(index).map(|machines| machines & !(1 << machine_of(open.socket.host)));
             // A peer may also have the block from the array, if a takeover has put it there.
             if peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas) && !is_flushed() {
-                return Err(format!("acknowledged early: cell {cell} has reached fewer than N peers"));
+                return Err(
+                    Symptom::EarlyAcknowledgement.because(format!("cell {cell} has reached fewer than N peers"))
+                );
             }
         }
         Ok(())
@@ -82,12 +98,18 @@ impl Trial {
     pub(super) fn check_array_change(&mut self, name: &VolumeName, blocks: BlockRange) -> Checked {
         let now = self.next_moment();
         let Some(disk) = self.disks.iter().find(|disk| disk.volume == *name) else {
-            return if **name == *METADATA_VOLUME { Ok(()) } else { Err(format!("wrong array: {name} was written")) };
+            return if **name == *METADATA_VOLUME {
+                Ok(())
+            } else {
+                Err(Symptom::WrongArray.because(format!("{name} was written")))
+            };
         };
         let volume = &self.cluster.array.volumes[name];
         content::cells_of(blocks).try_for_each(|cell| {
             let value = Value::of(&volume.read(cell / CELLS_PER_BLOCK), cell);
-            disk.history.check(cell, value, disk.drained, now).map_err(|why| format!("wrong array: on {name}, {why}"))
+            disk.history
+                .check(cell, value, disk.drained, now)
+                .map_err(|why| Symptom::WrongArray.because(format!("on {name}, {why}")))
         })
     }
 
@@ -102,7 +124,7 @@ impl Trial {
             [volume.read_flushed(addr), volume.read(addr)]
                 .iter()
                 .try_for_each(|block| disk.history.check(cell, Value::of(block, cell), since, now))
-                .map_err(|why| format!("not drained: on {}, {why}", disk.volume))
+                .map_err(|why| Symptom::NotDrained.because(format!("on {}, {why}", disk.volume)))
         })
     }
 
@@ -114,7 +136,7 @@ impl Trial {
             let blocks = status.log.pinned_bytes + pool.kept_bytes + pool.local_copy_bytes;
             let used = blocks + pool.map_bytes + pool.directory_bytes;
             if used > self.plan.setup.memory_bytes as u64 {
-                return Err(format!("too much memory: machine {index} uses {used} bytes: {status:?}"));
+                return Err(Symptom::TooMuchMemory.because(format!("machine {index} uses {used} bytes: {status:?}")));
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use super::faults::LONGEST_FAULT;
 use super::guest::Errand;
-use super::{Checked, Trial};
+use super::{Checked, Symptom, Trial};
 use crate::cluster::Weather;
 use crate::queue::{Nanos, SECOND};
 
@@ -41,7 +41,7 @@ impl Trial {
         match self.unfinished() {
             None => self.begin_next_phase(),
             Some(_) if self.cluster.now < self.phase_began.0 + PATIENCE => Ok(()),
-            Some(what) => Err(format!("stuck in {:?}: {what}{}", self.phase, self.describe_state())),
+            Some(what) => Err(Symptom::Stuck.because(format!("in {:?}, {what}{}", self.phase, self.describe_state()))),
         }
     }
 

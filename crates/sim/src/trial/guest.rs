@@ -5,7 +5,7 @@ use super::{Step, Trial};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::history::{Life, Moment};
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
-use blockpool_block::Incarnation;
+use blockpool_block::{BlockAddr, Incarnation};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Request, RequestId};
 use std::ops::Range;
@@ -51,6 +51,19 @@ pub struct Open {
     pub sent_at: Nanos,
     pub write: Option<OpenWrite>,
     pub errand: Option<Errand>,
+    /// Since it was sent, the array has failed to read a block that it needs.
+    pub may_fail: bool,
+}
+
+impl Open {
+    /// A write reads only the blocks that it covers in part.
+    pub fn blocks_to_read(&self) -> impl Iterator<Item = BlockAddr> {
+        content::blocks_of(&self.cells).filter(|addr| {
+            let cells = content::cells_of(*addr..addr + 1);
+            let is_covered = self.cells.start <= cells.start && cells.end <= self.cells.end;
+            self.write.is_none() || !is_covered
+        })
+    }
 }
 
 pub struct OpenWrite {
@@ -126,8 +139,8 @@ impl Trial {
 
     fn read(&mut self, disk: usize, socket: Socket, cells: Range<Cell>, errand: Option<Errand>) {
         let (offset, length) = byte_range(&cells);
-        let open =
-            Open { disk, socket, cells, sent: self.next_moment(), sent_at: self.cluster.now, write: None, errand };
+        let (sent, sent_at) = (self.next_moment(), self.cluster.now);
+        let open = Open { disk, socket, cells, sent, sent_at, write: None, errand, may_fail: false };
         self.submit(open, Request::Read { offset, length }, "reads");
     }
 
@@ -161,7 +174,7 @@ impl Trial {
             _ => Request::Write { offset, data: content::bytes(cells.start, &values).into() },
         };
         let write = Some(OpenWrite { life, witnesses });
-        let open = Open { disk, socket, cells, sent, sent_at: self.cluster.now, write, errand };
+        let open = Open { disk, socket, cells, sent, sent_at: self.cluster.now, write, errand, may_fail: false };
         self.submit(open, request, &format!("writes {:?}.. to", values[0]));
     }
 

@@ -8,8 +8,10 @@ mod guest;
 mod operator;
 mod plan;
 mod search;
+mod violation;
 
-pub use search::{Failure, Findings, search};
+pub use search::{Failure, Findings, search, search_for};
+pub use violation::{Symptom, Violation};
 
 use crate::cluster::{Cluster, Notice, Tamperer, abridge};
 use crate::dice::Dice;
@@ -19,15 +21,13 @@ use ending::Phase;
 use faults::Fault;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use violation::Checked;
 
 const TICK: Nanos = 200 * MILLISECOND;
 
 /// Far more than any run needs, so it ends only storms of messages.
 const MOST_EVENTS: u64 = 2_000_000;
 const MOST_TAMPERED_EVENTS: u64 = 20_000;
-
-/// An error says which promise was broken, and how.
-type Checked = Result<(), String>;
 
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
@@ -83,9 +83,9 @@ pub fn run(seed: u64, is_traced: bool) -> Outcome {
     let mut trial = Trial::new(seed, is_traced);
     let verdict = catch_unwind(AssertUnwindSafe(|| trial.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(format!("panic: {}", text.unwrap_or_default()))
+        Err(Symptom::Panic.because(text.unwrap_or_default()))
     });
-    let verdict = verdict.map_err(|why| abridge(&why));
+    let verdict = verdict.map_err(|it| it.symptom.because(abridge(&it.details)));
     Outcome { verdict, events: trial.cluster.events_run, requests_answered: trial.answered, trace: trial.cluster.trace }
 }
 
@@ -141,7 +141,9 @@ impl Trial {
         while self.phase != Phase::Done {
             self.step()?;
             if self.cluster.events_run > MOST_EVENTS {
-                return Err(format!("storm: {MOST_EVENTS} events, and still in {:?}", self.phase));
+                return Err(
+                    Symptom::MessageStorm.because(format!("{MOST_EVENTS} events, and still in {:?}", self.phase))
+                );
             }
         }
         Ok(())
@@ -155,8 +157,9 @@ impl Trial {
             Notice::Left(machine) => self.after(TICK, Step::Start { machine }),
             Notice::ArrayChanged { volume, blocks } => self.check_array_change(&volume, blocks)?,
             Notice::Received { machine, wire } => self.witness(machine, &wire),
+            Notice::ReadFailed { volume, blocks } => self.excuse_readers(&volume, &blocks),
             Notice::Trapped(machine) => self.handle_trapped(machine),
-            Notice::Misuse(what) => return Err(format!("misuse: {what}")),
+            Notice::Misuse(what) => return Err(Symptom::Misuse.because(what)),
         }
         Ok(())
     }

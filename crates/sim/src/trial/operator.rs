@@ -1,6 +1,6 @@
 //! What an operator's commands do: drain, switch write-through, and accept a loss.
 
-use super::{Checked, Trial};
+use super::{Checked, Symptom, Trial};
 use crate::history::Moment;
 use blockpool_block::Incarnation;
 use blockpool_host::Input;
@@ -28,7 +28,7 @@ impl Trial {
 
     pub(super) fn handle_drained(&mut self, asked: Moment, result: Result<(), DrainError>) -> Checked {
         let Some(OpenDrain { disk, .. }) = self.drains.remove(&asked) else {
-            return Err(format!("wrong reply: nobody waits for drain #{asked}"));
+            return Err(Symptom::WrongReply.because(format!("nobody waits for drain #{asked}")));
         };
         match result {
             Ok(()) => {
@@ -39,7 +39,7 @@ impl Trial {
                 self.check_drained(disk, asked)
             }
             Err(DrainError::OwnedBy(_)) => Ok(()),
-            Err(error) => Err(format!("wrong reply: drain #{asked} failed: {error}")),
+            Err(error) => Err(Symptom::WrongReply.because(format!("drain #{asked} failed: {error}"))),
         }
     }
 

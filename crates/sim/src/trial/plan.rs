@@ -67,6 +67,7 @@ impl Plan {
             4..6 => plan.crowded(),
             6..12 => plan.in_cells(dice),
             12..16 => plan.churning(dice),
+            16..19 => plan.unreadable(dice),
             _ => plan,
         }
     }
@@ -75,6 +76,11 @@ impl Plan {
     fn crowded(self) -> Plan {
         let setup = Setup { hosts: 12, ..self.setup };
         Plan { setup, disks: 4, extent_blocks: 140, longest_request_blocks: 32, write_percent: 5, ..self }
+    }
+
+    /// So many reads of the array fail that a second try often fails too, and the guest is told.
+    fn unreadable(self, dice: &mut Dice) -> Plan {
+        Plan { weather: Weather { array_read_errors: dice.pick(&[30, 70]), ..self.weather }, ..self }
     }
 
     /// Two cells, for disks to move between. With the larger size, they merge while any host is away.

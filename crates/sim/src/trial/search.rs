@@ -1,5 +1,6 @@
 //! Runs many seeds on many threads.
 
+use super::Violation;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 #[derive(Debug)]
 pub struct Failure {
     pub seed: u64,
-    pub why: String,
+    pub why: Violation,
 }
 
 #[derive(Debug, Default)]
@@ -21,6 +22,17 @@ pub struct Findings {
 
 /// Stops early after `enough` failures. There is a thread for each core, unless told. Each calls `prepare` first.
 pub fn search(seeds: Range<u64>, threads: Option<usize>, enough: usize, prepare: impl Fn() + Sync) -> Findings {
+    search_for(|_| true, seeds, threads, enough, prepare)
+}
+
+/// Like [`search`], and passes over the failures that are not `wanted`.
+pub fn search_for(
+    wanted: impl Fn(&Violation) -> bool + Sync,
+    seeds: Range<u64>,
+    threads: Option<usize>,
+    enough: usize,
+    prepare: impl Fn() + Sync,
+) -> Findings {
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (next, findings) = (AtomicU64::new(seeds.start), Mutex::new(Findings::default()));
     let work = || {
@@ -31,7 +43,7 @@ pub fn search(seeds: Range<u64>, threads: Option<usize>, enough: usize, prepare:
             findings.seeds += 1;
             findings.events += outcome.events;
             findings.requests_answered += outcome.requests_answered;
-            findings.failures.extend(outcome.verdict.err().map(|why| Failure { seed, why }));
+            findings.failures.extend(outcome.verdict.err().filter(&wanted).map(|why| Failure { seed, why }));
             if findings.failures.len() >= enough {
                 break;
             }

@@ -1,0 +1,46 @@
+//! The ways in which a trial can fail.
+
+use std::fmt;
+
+/// What a check saw, in terms that a client or an operator would notice too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Symptom {
+    /// A read returned stale content, or another block's.
+    WrongRead,
+    /// A request failed without cause, or its reply had the wrong shape.
+    WrongReply,
+    /// A write was acknowledged before it was safe.
+    EarlyAcknowledgement,
+    /// The array holds what was never written there, or has gone back to before a drain.
+    WrongArray,
+    /// An acknowledged write is missing from the array after a drain.
+    NotDrained,
+    TooMuchMemory,
+    /// The faults are over, and the cluster doesn't recover.
+    Stuck,
+    /// The hosts exchange messages without end.
+    MessageStorm,
+    /// A host did what the interfaces forbid.
+    Misuse,
+    Panic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub symptom: Symptom,
+    pub details: String,
+}
+
+pub(super) type Checked = Result<(), Violation>;
+
+impl Symptom {
+    pub(super) fn because(self, details: impl Into<String>) -> Violation {
+        Violation { symptom: self, details: details.into() }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.symptom, self.details)
+    }
+}
