@@ -12,17 +12,13 @@ pub use error::{Error, check_name};
 pub use operation::{Operation, Outcome};
 pub use stand_in::command;
 
-use blockpool_block::{BLOCK_BYTES, METADATA_VOLUME, SessionId};
+use blockpool_block::{BLOCK_BYTES, METADATA_VOLUME, SessionId, Volume};
 use bytes::Bytes;
 use files::Files;
 use stand_in::StandIn;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-
-/// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.
-pub const METADATA_SLOTS: u64 = 1 << 18;
-const METADATA_SLOT_BYTES: u64 = 64 << 10;
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
@@ -188,7 +184,7 @@ impl Array {
             Err(Error::NotFound(_)) if volume == METADATA_VOLUME => {}
             result => return result,
         }
-        match until_reachable(|| self.create(METADATA_VOLUME, METADATA_SLOTS * METADATA_SLOT_BYTES)).await {
+        match until_reachable(|| self.create(METADATA_VOLUME, Volume::metadata().size_bytes)).await {
             Ok(()) | Err(Error::Exists(_)) => attempt().await,
             Err(error) => Err(error),
         }

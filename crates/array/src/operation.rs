@@ -1,16 +1,16 @@
 //! [`ArrayOp`] and its result as plain bytes, so that the array's threads never make or drop a block.
 
 use crate::{Array, Error};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, VolumeName};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Volume};
 use bytes::Bytes;
 use std::ops::Range;
 
 #[derive(Clone, Debug)]
 pub enum Operation {
-    Read { volume: VolumeName, bytes: Range<u64> },
-    Write { session: SessionId, volume: VolumeName, offset: u64, bytes: Bytes },
-    Discard { session: SessionId, volume: VolumeName, bytes: Range<u64> },
-    Flush { session: SessionId, volume: VolumeName },
+    Read { volume: Volume, bytes: Range<u64> },
+    Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
+    Discard { session: SessionId, volume: Volume, bytes: Range<u64> },
+    Flush { session: SessionId, volume: Volume },
     OpenSession,
     Fence { session: SessionId },
     MarkFenced { session: SessionId },
@@ -65,15 +65,15 @@ impl Array {
         let length = |bytes: &Range<u64>| bytes.end.saturating_sub(bytes.start);
         match operation {
             Operation::Read { volume, bytes } => {
-                self.read(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
+                self.read(&volume.name, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
             }
             Operation::Write { session, volume, offset, bytes } => {
-                self.write(session, &volume, offset, bytes).await.map(done)
+                self.write(session, &volume.name, offset, bytes).await.map(done)
             }
             Operation::Discard { session, volume, bytes } => {
-                self.discard(session, &volume, bytes.start, length(&bytes)).await.map(done)
+                self.discard(session, &volume.name, bytes.start, length(&bytes)).await.map(done)
             }
-            Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
+            Operation::Flush { session, volume } => self.flush(session, &volume.name).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),
             Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),

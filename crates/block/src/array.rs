@@ -1,14 +1,7 @@
 //! What the state machines ask of the array.
 
-use crate::{Block, BlockAddr, BlockRange};
+use crate::{Block, BlockAddr, BlockRange, Volume};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-
-/// An image's or a disk's volume has the image's or the disk's name.
-pub type VolumeName = Arc<str>;
-
-/// The volume that holds every clone's diverged bitmap.
-pub const METADATA_VOLUME: &str = "_blockpool-metadata";
 
 /// The unit of fencing (R12). Chosen by the array's back end, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,13 +12,13 @@ pub struct SessionId(pub u64);
 #[derive(Clone, Debug)]
 pub enum ArrayOp {
     /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
-    Read { volume: VolumeName, range: BlockRange },
+    Read { volume: Volume, range: BlockRange },
     /// Never retried by the driver: after an error the outcome is unknown until the session is fenced (R6).
-    Write { session: SessionId, volume: VolumeName, start: BlockAddr, blocks: Vec<Block> },
+    Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
     /// A write after which the range reads as zeros, and may take no space.
-    Discard { session: SessionId, volume: VolumeName, range: BlockRange },
+    Discard { session: SessionId, volume: Volume, range: BlockRange },
     /// Fails if the session was fenced, or may have lost a completed write.
-    Flush { session: SessionId, volume: VolumeName },
+    Flush { session: SessionId, volume: Volume },
     /// Gives `Session`.
     OpenSession,
     /// Succeeds once none of the session's writes can land any more, also if it was fenced before. Where the array

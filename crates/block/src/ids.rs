@@ -1,6 +1,6 @@
 //! The names of hosts, images and disks.
 
-use crate::VolumeName;
+use crate::Volume;
 use serde::{Deserialize, Serialize};
 
 /// A host's number, given once to its name and kept across restarts.
@@ -38,6 +38,5 @@ pub struct DiskId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Image {
     pub id: ImageId,
-    pub volume: VolumeName,
-    pub size_bytes: u64,
+    pub volume: Volume,
 }

@@ -13,8 +13,9 @@ mod spares;
 mod store;
 mod table;
 mod time;
+mod volume;
 
-pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, METADATA_VOLUME, SessionId, VolumeName};
+pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
 pub use cell::{CELL_HOSTS, Cell, Members};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
 pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
@@ -22,6 +23,7 @@ pub use random::{Random, mix};
 pub use spares::stock_spares;
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};
 pub use time::Time;
+pub use volume::{METADATA_SLOTS, METADATA_VOLUME, Volume, VolumeId, VolumeName};
 
 /// A hash map whose order is the same in every run, so that a simulation replays exactly.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

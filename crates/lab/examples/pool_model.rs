@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p blockpool-lab --example pool_model -- --help`
 
-use blockpool_block::{BLOCK_BYTES, Block, Image, ImageId, Map, Random, Time};
+use blockpool_block::{BLOCK_BYTES, Block, Image, ImageId, Map, Random, Time, Volume, VolumeId};
 use blockpool_lab::content::{self, IMAGE_BYTES, Pattern};
 use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Kind, Playhead, Script, Step};
@@ -209,8 +209,9 @@ impl Storm {
         }
         self.last_id += 1;
         self.reads.insert(self.last_id, (number, step));
-        let (id, volume) = (ImageId(image.index.into()), image.index.to_string().into());
-        let image = Image { id, volume, size_bytes: if self.as_recorded { u64::MAX } else { IMAGE_BYTES } };
+        let size_bytes = if self.as_recorded { u64::MAX } else { IMAGE_BYTES };
+        let volume = Volume::new(image.index.to_string(), VolumeId(image.index.into()), size_bytes);
+        let image = Image { id: ImageId(image.index.into()), volume };
         self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, number as u64, &image, range));
     }
 

@@ -1,6 +1,6 @@
 //! A disk's record in etcd, which changes only by compare-and-swap.
 
-use blockpool_block::{DiskId, Image, Incarnation, VolumeName};
+use blockpool_block::{DiskId, Image, Incarnation, Volume};
 use serde::{Deserialize, Serialize};
 
 /// Counts a disk's changes of owner. A disk that never had one is in epoch 0.
@@ -68,8 +68,7 @@ impl FirstWrites {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub id: DiskId,
-    pub volume: VolumeName,
-    pub size_bytes: u64,
+    pub volume: Volume,
     pub origin: Option<Origin>,
     /// Set by the operator: acknowledge a write only once it is flushed on the array.
     pub write_through: bool,
@@ -94,11 +93,10 @@ pub struct Revised {
 }
 
 impl Record {
-    pub fn new(id: DiskId, volume: VolumeName, size_bytes: u64, origin: Option<Origin>) -> Record {
+    pub fn new(id: DiskId, volume: Volume, origin: Option<Origin>) -> Record {
         Record {
             id,
             volume,
-            size_bytes,
             origin,
             write_through: false,
             deleted: false,
@@ -112,7 +110,7 @@ impl Record {
     }
 
     pub fn blocks(&self) -> u64 {
-        crate::blocks_of(0, self.size_bytes).end
+        crate::blocks_of(0, self.volume.size_bytes).end
     }
 
     /// Whether a takeover has begun and not ended.

@@ -37,7 +37,7 @@ impl PageId {
     /// The blocks of this page that lie inside the image.
     pub fn extent(self, image: &Image) -> Mask {
         let first = self.number.saturating_mul(PAGE_BLOCKS.into());
-        let rest = image.size_bytes.div_ceil(BLOCK_BYTES as u64).saturating_sub(first);
+        let rest = image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64).saturating_sub(first);
         span(0..rest.min(PAGE_BLOCKS.into()) as u32)
     }
 }

@@ -188,7 +188,7 @@ impl Testbed {
         array.free_at = array.free_at.max(self.now) + array.op_time * count.div_ceil(OP_BLOCKS) as u32;
         let jitter = array.jitter.mul_f64(-(1.0 - self.random.fraction()).ln());
         let done = array.free_at + (array.latency - array.op_time) + jitter;
-        let blocks = range.map(|addr| (array.content)(&volume, addr)).collect::<Option<_>>();
+        let blocks = range.map(|addr| (array.content)(&volume.name, addr)).collect::<Option<_>>();
         let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
         self.schedule(done, Event::Array { host, tag, result });
     }

@@ -151,8 +151,8 @@ impl Run<'_> {
 
     fn add_disk(&mut self, machine: usize) {
         let (id, volume) = (DiskId(self.disks.len() as u64), format!("desktop-{}", self.disks.len()));
-        self.cluster.array.create(volume.as_str().into(), DISK_BYTES, Default::default());
-        self.cluster.etcd.put(Record::new(id, volume.into(), DISK_BYTES, None));
+        let volume = self.cluster.array.create(&volume, DISK_BYTES, Default::default());
+        self.cluster.etcd.put(Record::new(id, volume, None));
         self.disks.push(Disk { machine, socket: None, requests: 0, writes_measured: 0 });
     }
 

@@ -7,7 +7,8 @@ use crate::content;
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
 use blockpool_block::{
-    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, mix,
+    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, Volume,
+    VolumeId, mix,
 };
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Origin, Record, Reply, Request, RequestId, bitmap};
@@ -142,15 +143,16 @@ impl Fleet {
         for number in 0..count {
             let (id, volume) = (DiskId(number), format!("desktop-{number}"));
             let image = ImageId(number % IMAGES);
-            let image = Image { id: image, volume: format!("image-{}", image.0).into(), size_bytes: IMAGE_BYTES };
+            let image =
+                Image { id: image, volume: Volume::new(format!("image-{}", image.0), VolumeId(image.0), IMAGE_BYTES) };
             let base = &self.images[image.id.0 as usize];
-            array.create(image.volume.clone(), IMAGE_BYTES, base.clone());
-            array.create(volume.as_str().into(), IMAGE_BYTES, base.clone());
+            array.create(&image.volume.name, IMAGE_BYTES, base.clone());
+            let volume = array.create(&volume, IMAGE_BYTES, base.clone());
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(Block::split(&bitmap::encode(id, std::iter::empty()))));
             let origin = Origin { image, bitmap_slot: number as u32 };
-            self.cluster.etcd.put(Record::new(id, volume.into(), IMAGE_BYTES, Some(origin)));
+            self.cluster.etcd.put(Record::new(id, volume, Some(origin)));
         }
-        array.create(METADATA_VOLUME.into(), count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
+        array.create(METADATA_VOLUME, count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
     }
 
     fn run(&mut self) -> Result<(), String> {

@@ -2,7 +2,7 @@
 
 use super::{Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME};
+use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_SLOTS, METADATA_VOLUME};
 use blockpool_cluster::etcd::{Claimed, Named};
 use blockpool_log::{Origin, Record, bitmap};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -52,7 +52,7 @@ impl Operator {
         self.ensure_unused(name).await?;
         let claimed = self.claim(name, true).await?;
         self.or_undo(&claimed, async { Ok(self.array.create(name, size_bytes).await?) }).await?;
-        self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), name.into(), size_bytes, None)).await
+        self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), claimed.volume(size_bytes), None)).await
     }
 
     /// Nothing else may be using the volume. With an image, gives how many of the disk's bytes it shares with it.
@@ -62,7 +62,7 @@ impl Operator {
         let Some(image) = scan_against else {
             let claimed = self.claim(name, false).await?;
             let size_bytes = self.or_undo(&claimed, self.adopt_volume(name)).await?;
-            self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), name.into(), size_bytes, None)).await?;
+            self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), claimed.volume(size_bytes), None)).await?;
             return Ok(0);
         };
         let image = self.image(image).await?;
@@ -76,7 +76,7 @@ impl Operator {
             Ok((size_bytes, size_bytes.saturating_sub(diverged_blocks * BLOCK_BYTES as u64)))
         };
         let (size_bytes, shared_bytes) = self.or_undo(&claimed, scan).await?;
-        self.publish_disk(&claimed, Record::new(id, name.into(), size_bytes, Some(origin))).await?;
+        self.publish_disk(&claimed, Record::new(id, claimed.volume(size_bytes), Some(origin))).await?;
         Ok(shared_bytes)
     }
 
@@ -105,11 +105,11 @@ impl Operator {
         let (claimed, origin) = self.claim_with_slot(name, true, image, slots).await?;
         let id = claimed.new_disk_id();
         let prepare = async {
-            self.array.clone_volume(name, &image.volume).await?;
+            self.array.clone_volume(name, &image.volume.name).await?;
             self.write_bitmap(id, origin.bitmap_slot, &[]).await
         };
         self.or_undo(&claimed, prepare).await?;
-        self.publish_disk(&claimed, Record::new(id, name.into(), image.size_bytes, Some(origin))).await
+        self.publish_disk(&claimed, Record::new(id, claimed.volume(image.volume.size_bytes), Some(origin))).await
     }
 
     /// Gives its size.
@@ -195,7 +195,7 @@ impl Operator {
 
     async fn free_slots(&self) -> Result<FreeSlots> {
         let used = self.etcd.slots().await?.used;
-        let free = (0..blockpool_array::METADATA_SLOTS as u32).filter(move |slot| !used.contains_key(slot));
+        let free = (0..METADATA_SLOTS as u32).filter(move |slot| !used.contains_key(slot));
         Ok(FreeSlots(Mutex::new(Box::new(free))))
     }
 
@@ -213,7 +213,7 @@ impl Operator {
                 return Ok((claimed, Origin { image: image.clone(), bitmap_slot: slot }));
             }
             self.ensure_name_is_free(name).await?;
-            ensure!(self.image(&image.volume).await? == *image, "image {} has just been replaced", image.volume);
+            ensure!(self.image(&image.volume.name).await? == *image, "image {} has just been replaced", image.volume);
         }
     }
 
@@ -230,7 +230,7 @@ impl Operator {
     }
 
     async fn publish_image(&self, claimed: &Claimed, size_bytes: u64) -> Result<()> {
-        let image = Image { id: claimed.new_image_id(), volume: claimed.name.as_str().into(), size_bytes };
+        let image = Image { id: claimed.new_image_id(), volume: claimed.volume(size_bytes) };
         self.etcd.publish_image(claimed, image).await?.then_some(()).ok_or_else(|| lost(claimed))
     }
 

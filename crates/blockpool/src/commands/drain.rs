@@ -77,7 +77,7 @@ impl Operator {
     pub(super) async fn drain_disk(&self, mut disk: Revised) -> Result<()> {
         let (mut waiting, mut unreachable) = (Since::default(), Since::default());
         let (mut hint, mut pause) = (None, FIRST_RETRY);
-        let name = disk.record.volume.clone();
+        let name = disk.record.volume.name.clone();
         loop {
             let members = self.contacts.members().await?;
             if disk.record.is_clean() && disk.record.owner.is_none_or(|owner| !members.contains_key(&owner)) {

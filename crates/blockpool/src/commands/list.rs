@@ -139,7 +139,7 @@ impl Operator {
         let rows = names.into_iter().filter_map(|name| {
             let Named::Image(image) = name.named else { return None };
             Some(ImageRow {
-                size_bytes: image.size_bytes,
+                size_bytes: image.volume.size_bytes,
                 clones: slots.used.values().filter(|origin| **origin == image.id).count(),
                 clients: clients.get(name.name.as_str()).copied().unwrap_or(0),
                 name: name.name,
@@ -164,10 +164,10 @@ pub(super) fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRo
             epoch: record.epoch.0,
             dirty_bytes: by_owner.map_or(0, |disk| disk.dirty_bytes),
             oldest_dirty_seconds: by_owner.map_or(0.0, |disk| disk.oldest_dirty.as_secs_f64()),
-            size_bytes: record.size_bytes,
+            size_bytes: record.volume.size_bytes,
             image: record.origin.as_ref().map(|origin| origin.image.volume.to_string()),
             write_through: record.write_through,
-            clients: clients.get(&*record.volume).copied().unwrap_or(0),
+            clients: clients.get(&*record.volume.name).copied().unwrap_or(0),
             short_of_copies: lacks_a_holder(record, survey) || by_owner.is_some_and(|disk| disk.short_of_copies),
             throttled: by_owner.and_then(|disk| disk.throttled),
             waits_for: wait.as_ref().map_or_else(Vec::new, |wait| survey.names(wait.hosts())),

@@ -66,7 +66,7 @@ impl Operator {
                 return Ok(self.etcd.claim_disk(&stored.revised, true).await?);
             }
             let disk = stored.trusted()?;
-            let name = disk.record.volume.clone();
+            let name = disk.record.volume.name.clone();
             self.ensure_no_clients(Kind::Disk, &name).await?;
             if disk.record.deleted {
                 return Ok(None);

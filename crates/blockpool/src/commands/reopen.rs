@@ -42,7 +42,7 @@ impl Operator {
         loop {
             let survey = fresh_survey.as_ref().unwrap_or(survey);
             let mut record = disk.revised.record.clone();
-            let name = record.volume.clone();
+            let name = record.volume.name.clone();
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
             match Wait::of(&disk, by_owner, survey) {
                 None => bail!("disk {name} is not waiting, so there is nothing to reopen"),
@@ -50,7 +50,7 @@ impl Operator {
                     bail!("disk {name} has lost nothing: it is {}", wait.explain(&name, survey))
                 }
                 Some(Wait::FromBackup) => {
-                    record.size_bytes = self.size_since_backup(&name).await?;
+                    record.volume.size_bytes = self.size_since_backup(&name).await?;
                     record.accept_data_loss(|_| false);
                 }
                 Some(Wait::ToSeal(lost)) => {

@@ -13,7 +13,7 @@ impl Operator {
         let bar = self.byte_bar("scanning", size_bytes);
         let read_both = |offset| async move {
             let ours = self.read_chunk(volume, size_bytes, offset);
-            let theirs = self.read_chunk(&image.volume, image.size_bytes, offset);
+            let theirs = self.read_chunk(&image.volume.name, image.volume.size_bytes, offset);
             tokio::try_join!(ours, theirs).map(|(ours, theirs)| (offset, ours, theirs))
         };
         let mut chunks = stream::iter((0..size_bytes).step_by(CHUNK_BYTES)).map(read_both).buffered(CHUNKS_IN_FLIGHT);

@@ -79,8 +79,8 @@ impl Exports for Catalog {
         let opening = Opening { catalog: self.clone(), name: name.into() };
         let export = self.find(name).await?;
         let info = match &export {
-            Export::Image(image) => ExportInfo { size_bytes: image.size_bytes, read_only: true },
-            Export::Disk(disk) => ExportInfo { size_bytes: disk.record.size_bytes, read_only: false },
+            Export::Image(image) => ExportInfo { size_bytes: image.volume.size_bytes, read_only: true },
+            Export::Disk(disk) => ExportInfo { size_bytes: disk.record.volume.size_bytes, read_only: false },
         };
         Ok((info, Opened { export, _opening: opening }))
     }

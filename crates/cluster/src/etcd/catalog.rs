@@ -6,7 +6,7 @@
 use super::client::{decode, delete, encode, get, get_all, put, unchanged};
 use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, StoredRecord, keys};
-use blockpool_block::{DiskId, Image, ImageId};
+use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
 use blockpool_host::Export;
 use blockpool_log::{Record, Revised};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, SortOrder, SortTarget, TxnOp};
@@ -61,6 +61,10 @@ pub struct Slots {
 impl Claimed {
     pub fn new_disk_id(&self) -> DiskId {
         keys::disk_id(&self.name, rand::random())
+    }
+
+    pub fn volume(&self, size_bytes: u64) -> Volume {
+        Volume::new(self.name.as_str(), VolumeId(rand::random()), size_bytes)
     }
 
     pub fn new_image_id(&self) -> ImageId {
@@ -135,7 +139,7 @@ impl Etcd {
         image: &Image,
     ) -> Result<Option<Claimed>, EtcdError> {
         let image_exists =
-            Compare::value(keys::name(&image.volume), CompareOp::Equal, encode(&Named::Image(image.clone())));
+            Compare::value(keys::name(&image.volume.name), CompareOp::Equal, encode(&Named::Image(image.clone())));
         let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), image_exists];
         let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
         self.claim_when(name, Claim::new(delete_volume, Some(slot)), when, vec![take_slot]).await
@@ -165,7 +169,7 @@ impl Etcd {
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let claim = Claim::new(delete_volume, disk.record.origin.as_ref().map(|origin| origin.bitmap_slot));
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
-        self.claim_when(&disk.record.volume, claim, when, vec![tombstone, date]).await
+        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }
 
     /// Whether the claim still stood.

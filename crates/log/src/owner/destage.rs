@@ -9,9 +9,7 @@ use crate::context::Context;
 use crate::disk::view::View;
 use crate::limits::{HUNG, backoff};
 use crate::{Record, Throttled, Version};
-use blockpool_block::{
-    ArrayOp, BLOCK_BYTES, Block, BlockAddr, METADATA_VOLUME, Role, SessionId, Set, Time, VolumeName,
-};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, Role, SessionId, Set, Time, Volume};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -85,7 +83,7 @@ impl Pass {
         self.awaited.insert(cx.calls.array(Caller::Destage { disk: record.id, session: self.session, kind }, op));
     }
 
-    fn flush(&mut self, cx: &mut Context, record: &Record, volume: VolumeName) {
+    fn flush(&mut self, cx: &mut Context, record: &Record, volume: Volume) {
         self.send(cx, record, DestageOp::Flush, ArrayOp::Flush { session: self.session, volume });
     }
 }
@@ -159,7 +157,7 @@ impl Owner {
             let slot = self.maps.diverged.encode(record.id);
             pass.stage = Stage::WriteBitmap(bitmap::decode(record.id, &slot, record.blocks()).expect("just encoded"));
             let start = u64::from(origin.bitmap_slot) * SLOT_BLOCKS;
-            let op = ArrayOp::Write { session, volume: METADATA_VOLUME.into(), start, blocks: Block::split(&slot) };
+            let op = ArrayOp::Write { session, volume: Volume::metadata(), start, blocks: Block::split(&slot) };
             pass.send(cx, record, DestageOp::Bitmap, op);
         }
         self.destage.pass = Some(pass);
@@ -208,7 +206,7 @@ impl Owner {
                 pass.flush(
                     cx,
                     record,
-                    if planted!(BitmapNotFlushed) { record.volume.clone() } else { METADATA_VOLUME.into() },
+                    if planted!(BitmapNotFlushed) { record.volume.clone() } else { Volume::metadata() },
                 );
                 Stage::FlushBitmap(marked)
             }

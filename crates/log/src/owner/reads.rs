@@ -81,7 +81,7 @@ impl Owner {
     /// Whether the block is still the image's.
     pub(super) fn is_inherited(&self, record: &Record, addr: BlockAddr) -> bool {
         let in_image =
-            record.origin.as_ref().is_some_and(|origin| addr * (BLOCK_BYTES as u64) < origin.image.size_bytes);
+            record.origin.as_ref().is_some_and(|origin| addr * (BLOCK_BYTES as u64) < origin.image.volume.size_bytes);
         in_image && !self.maps.diverged.contains(addr)
     }
 

@@ -12,9 +12,7 @@ use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
 use crate::roll::Standing;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
-use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, METADATA_VOLUME, SessionId, Time,
-};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, SessionId, Time, Volume};
 use seal::Sealing;
 use std::time::Duration;
 
@@ -131,7 +129,7 @@ impl Takeover {
             (None, None) => self.maps = Some(Maps::default()),
             (None, Some(origin)) => {
                 let start = u64::from(origin.bitmap_slot) * SLOT_BLOCKS;
-                let op = ArrayOp::Read { volume: METADATA_VOLUME.into(), range: start..start + SLOT_BLOCKS };
+                let op = ArrayOp::Read { volume: Volume::metadata(), range: start..start + SLOT_BLOCKS };
                 self.bitmap_call = Some(cx.calls.array(Caller::Takeover(record.id), op));
             }
         }

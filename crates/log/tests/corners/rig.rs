@@ -2,7 +2,7 @@
 
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map,
-    Member, Members, SessionId, Store, Time,
+    Member, Members, SessionId, Store, Time, Volume, VolumeId,
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
@@ -90,7 +90,7 @@ impl Rig {
 
     pub fn create(&mut self, volume: &str) -> DiskId {
         let disk = DiskId(self.number());
-        self.store(Record::new(disk, volume.into(), 1 << 44, None));
+        self.store(Record::new(disk, Volume::new(volume, VolumeId(disk.0), 1 << 44), None));
         disk
     }
 
@@ -125,7 +125,7 @@ impl Rig {
             self.logs.iter_mut().for_each(|log| log.set_time(self.now));
             self.logs.iter_mut().for_each(Log::handle_timeout);
             let is_held = |op: &ArrayOp| {
-                matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume == Some(volume))
+                matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume == Some(&volume.name))
                     || self.array_is_stopped
                         && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
             };
@@ -167,7 +167,7 @@ impl Rig {
     fn answer_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
         let result = match op {
             ArrayOp::Read { volume, .. } | ArrayOp::Write { volume, .. } | ArrayOp::Flush { volume, .. }
-                if self.missing_volume == Some(&volume) =>
+                if self.missing_volume == Some(&volume.name) =>
             {
                 Err(ArrayError::Failed("no such volume".into()))
             }

@@ -6,7 +6,9 @@ mod memory;
 mod sharing;
 mod speed;
 
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, STORED_BLOCK_BYTES};
+use blockpool_block::{
+    BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, STORED_BLOCK_BYTES, Volume, VolumeId,
+};
 use blockpool_pool::Stats;
 use blockpool_pool::testbed::Testbed;
 use std::time::Duration;
@@ -39,12 +41,16 @@ fn content(image: u64, addr: BlockAddr) -> Option<Block> {
 }
 
 fn image(id: u64) -> Image {
-    Image { id: ImageId(id), volume: id.to_string().into(), size_bytes: 1 << 36 }
+    image_of_size(id, 1 << 36)
+}
+
+fn image_of_size(id: u64, size_bytes: u64) -> Image {
+    Image { id: ImageId(id), volume: Volume::new(id.to_string(), VolumeId(id), size_bytes) }
 }
 
 /// For counting array reads: a stream is read on past its end, but not past the image's.
 fn small_image() -> Image {
-    Image { size_bytes: 1024 * BLOCK_BYTES as u64, ..image(0) }
+    image_of_size(0, 1024 * BLOCK_BYTES as u64)
 }
 
 struct Cluster {

@@ -67,7 +67,7 @@ fn blocks_on_several_hosts_and_unknown_ones_come_in_one_fetch() {
 #[test]
 fn zeros_take_no_memory_and_a_short_image_is_not_read_past_its_end() {
     let mut cluster = Cluster::new(2, 1024);
-    let short = Image { size_bytes: 5 * BLOCK_BYTES as u64 + 1, ..image(8) };
+    let short = image_of_size(8, 5 * BLOCK_BYTES as u64 + 1);
     for host in 0..2 {
         cluster.start_read(host, &short, 0..6);
         assert_eq!(cluster.next_found().1, (0..6).map(|addr| content(8, addr)).collect::<Vec<_>>());

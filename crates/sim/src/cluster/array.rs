@@ -4,7 +4,7 @@ use super::{Cluster, Event, Notice, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map,
-    SessionId, Set, VolumeName,
+    SessionId, Set, Volume, VolumeId, VolumeName,
 };
 use blockpool_host::Input;
 use std::rc::Rc;
@@ -14,14 +14,14 @@ const BLOCKS_PER_OP: u64 = 16;
 /// Blocks that are absent are zeros.
 pub type Blocks = Map<BlockAddr, Block>;
 
-pub struct Volume {
+pub struct StoredVolume {
     size_bytes: u64,
     base: Rc<Blocks>,
     flushed: Blocks,
     unflushed: Blocks,
 }
 
-impl Volume {
+impl StoredVolume {
     pub fn read(&self, addr: BlockAddr) -> Block {
         self.unflushed.get(&addr).cloned().unwrap_or_else(|| self.read_flushed(addr))
     }
@@ -44,7 +44,7 @@ impl Volume {
 
 #[derive(Default)]
 pub struct Array {
-    pub volumes: Map<VolumeName, Volume>,
+    pub volumes: Map<VolumeName, StoredVolume>,
     /// Reads whose error is on its way, by caller and tag.
     failed_reads: Map<(Incarnation, u64), (VolumeName, BlockRange)>,
     /// Every op takes exactly the latency, apart from queueing.
@@ -57,6 +57,7 @@ pub struct Array {
     stragglers: Vec<Call>,
     open_sessions: Set<SessionId>,
     sessions_opened: u64,
+    volumes_created: u64,
     busy_until: Nanos,
 }
 
@@ -68,17 +69,21 @@ pub(super) struct Call {
 }
 
 impl Array {
-    pub fn create(&mut self, name: VolumeName, size_bytes: u64, base: Rc<Blocks>) {
-        self.volumes
-            .insert(name, Volume { size_bytes, base, flushed: Blocks::default(), unflushed: Blocks::default() });
+    pub fn create(&mut self, name: &str, size_bytes: u64, base: Rc<Blocks>) -> Volume {
+        self.volumes_created += 1;
+        self.volumes.insert(
+            name.into(),
+            StoredVolume { size_bytes, base, flushed: Blocks::default(), unflushed: Blocks::default() },
+        );
+        Volume::new(name, VolumeId(self.volumes_created), size_bytes)
     }
 }
 
 /// Where an op reads or writes.
 fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
     match op {
-        ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((volume, range.clone())),
-        ArrayOp::Write { volume, start, blocks, .. } => Some((volume, *start..start + blocks.len() as u64)),
+        ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((&volume.name, range.clone())),
+        ArrayOp::Write { volume, start, blocks, .. } => Some((&volume.name, *start..start + blocks.len() as u64)),
         ArrayOp::Flush { .. } | ArrayOp::OpenSession | ArrayOp::Fence { .. } | ArrayOp::MarkFenced { .. } => None,
     }
 }
@@ -130,7 +135,7 @@ impl Cluster {
         };
         if fails {
             if let ArrayOp::Read { volume, range } = &op {
-                self.array.failed_reads.insert((from, tag), (volume.clone(), range.clone()));
+                self.array.failed_reads.insert((from, tag), (volume.name.clone(), range.clone()));
             }
             let result = Err(ArrayError::Failed("the connection broke".into()));
             let gives_up = self.now + self.dice.span(MILLISECOND, SECOND / 2);
@@ -189,15 +194,17 @@ impl Cluster {
                 return Err(ArrayError::Fenced);
             }
             ArrayOp::Read { volume, range } => {
-                let volume = &array.volumes[volume];
+                let volume = &array.volumes[&volume.name];
                 return Ok(ArrayReply::Blocks(range.clone().map(|addr| volume.read(addr)).collect()));
             }
-            ArrayOp::Write { volume, start, blocks, .. } => self.land(volume, *start, blocks.iter().cloned(), is_torn),
+            ArrayOp::Write { volume, start, blocks, .. } => {
+                self.land(&volume.name, *start, blocks.iter().cloned(), is_torn)
+            }
             ArrayOp::Discard { volume, range, .. } => {
-                self.land(volume, range.start, range.clone().map(|_| Block::ZERO), is_torn);
+                self.land(&volume.name, range.start, range.clone().map(|_| Block::ZERO), is_torn);
             }
             ArrayOp::Flush { volume, .. } => {
-                let volume = array.volumes.get_mut(volume).ok_or(ArrayError::Failed("no such volume".into()))?;
+                let volume = array.volumes.get_mut(&volume.name).ok_or(ArrayError::Failed("no such volume".into()))?;
                 volume.flushed.extend(volume.unflushed.drain());
             }
             ArrayOp::OpenSession => {

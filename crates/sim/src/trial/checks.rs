@@ -35,7 +35,7 @@ impl Trial {
         for open in self.open.values_mut() {
             let disk = &self.disks[open.disk];
             let image = disk.image.as_ref().filter(|_| open.socket.is_to_image);
-            let source = image.map_or(&disk.volume, |image| &image.volume);
+            let source = image.map_or(&disk.volume, |image| &image.volume.name);
             open.may_fail |= source == volume && open.blocks_to_read().any(|addr| blocks.contains(&addr));
         }
     }

@@ -75,32 +75,31 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             }
         };
         last_image = image.clone().map(|image| (image, layout.clone()));
-        let (id, volume): (_, VolumeName) = (DiskId(number), format!("disk-{number}").into());
+        let id = DiskId(number);
         if is_clone && cluster.dice.percent(95) {
             let bitmap = Block::split(&bitmap::encode(id, std::iter::empty()));
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
         }
         let origin = image.map(|image| Origin { image, bitmap_slot: number as u32 });
-        cluster.array.create(volume.clone(), layout.size_bytes, layout.blocks.clone());
-        cluster.etcd.put(Record::new(id, volume, layout.size_bytes, origin));
+        let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
+        cluster.etcd.put(Record::new(id, volume, origin));
         disks.push(Disk::new(cluster.etcd.get(id), layout));
     }
     let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
-    cluster.array.create(METADATA_VOLUME.into(), metadata_bytes, Rc::new(bitmaps));
+    cluster.array.create(METADATA_VOLUME, metadata_bytes, Rc::new(bitmaps));
     disks
 }
 
 fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
-    let image = Image { id: ImageId(number), volume: format!("image-{number}").into(), size_bytes: layout.size_bytes };
-    cluster.array.create(image.volume.clone(), image.size_bytes, layout.blocks.clone());
-    image
+    let volume = cluster.array.create(&format!("image-{number}"), layout.size_bytes, layout.blocks.clone());
+    Image { id: ImageId(number), volume }
 }
 
 impl Disk {
     fn new(revised: Box<Revised>, layout: Layout) -> Disk {
         let mut disk = Disk {
             id: revised.record.id,
-            volume: revised.record.volume.clone(),
+            volume: revised.record.volume.name.clone(),
             image: revised.record.origin.clone().map(|origin| origin.image),
             extents: layout.extents.clone(),
             first_content: layout.blocks,

@@ -65,8 +65,8 @@ impl Clients {
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
         let (name, disk) = match &client.export {
-            Export::Image(image) => (image.volume.clone(), None),
-            Export::Disk(disk) => (disk.record.volume.clone(), Some(disk.record.id)),
+            Export::Image(image) => (image.volume.name.clone(), None),
+            Export::Disk(disk) => (disk.record.volume.name.clone(), Some(disk.record.id)),
         };
         let socket = Socket::new(stream, &self.poller, id.0)?;
         let conversation = Conversation::new(id, client.info, client.style);

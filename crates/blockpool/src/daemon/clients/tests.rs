@@ -3,7 +3,7 @@
 use super::budget::PIECE_BYTES;
 use super::*;
 use crate::daemon::mailbox::Event;
-use blockpool_block::{BLOCK_BYTES, Block};
+use blockpool_block::{BLOCK_BYTES, Block, Volume, VolumeId};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
 use std::io::{Read, Write};
@@ -40,7 +40,7 @@ impl Bench {
     fn connect(&mut self, disk: u64) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
-        let record = Record::new(DiskId(disk), "vm".into(), DISK_BYTES, None);
+        let record = Record::new(DiskId(disk), Volume::new("vm", VolumeId(disk), DISK_BYTES), None);
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false };
         self.clients

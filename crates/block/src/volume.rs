@@ -1,0 +1,50 @@
+//! How a volume on the array is addressed (R19).
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+
+/// An image's or a disk's volume has the image's or the disk's name.
+pub type VolumeName = Arc<str>;
+
+/// The name of the volume that holds every clone's diverged bitmap.
+pub const METADATA_VOLUME: &str = "_blockpool-metadata";
+/// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.
+pub const METADATA_SLOTS: u64 = 1 << 18;
+const METADATA_SLOT_BYTES: u64 = 64 << 10;
+
+/// Drawn at random when a volume is created or adopted, and never used again. A volume that is released and adopted
+/// again gets a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeId(pub u64);
+
+/// One volume, and no other that has or had its name. It is displayed as its name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Volume {
+    pub name: VolumeName,
+    pub id: VolumeId,
+    pub size_bytes: u64,
+}
+
+impl Volume {
+    pub fn new(name: impl Into<VolumeName>, id: VolumeId, size_bytes: u64) -> Volume {
+        Volume { name: name.into(), id, size_bytes }
+    }
+
+    /// An array has one, for as long as it has its marker, so its identity is fixed.
+    pub fn metadata() -> Volume {
+        Volume::new(METADATA_VOLUME, VolumeId(u64::MAX), METADATA_SLOTS * METADATA_SLOT_BYTES)
+    }
+}
+
+impl fmt::Display for Volume {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.name.fmt(formatter)
+    }
+}
+
+impl fmt::Display for VolumeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
