@@ -19,6 +19,10 @@ enum Command {
     Up(cluster::cli::Up),
     /// Start a host again, ending it first if it runs
     Restart(cluster::cli::Restart),
+    /// Make the mounts of a lab hang, fail, fill up or vanish
+    MountFault(cluster::cli::MountFault),
+    /// End the mounts' faults
+    MountHeal(cluster::cli::MountHeal),
     /// End every process of a lab
     Down(cluster::cli::Down),
     /// Faults under load, then a check of the record against each promise
@@ -45,6 +49,8 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(up) => up.run(),
         Command::Restart(restart) => restart.run(),
+        Command::MountFault(fault) => fault.run(),
+        Command::MountHeal(heal) => heal.run(),
         Command::Down(down) => down.run(),
         Command::Torture(torture) => torture.run(),
         Command::Array(array) => array.run(),

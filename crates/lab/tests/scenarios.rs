@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{Control, Options};
 use blockpool_lab::content::{BLOCK_BYTES, Image};
 use blockpool_lab::desktops::trace::Trace;
@@ -45,6 +46,16 @@ fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
     assert_eq!(run("morning --desktops 18").figure("desktops/errors"), Some(0.0));
 }
 
+#[test]
+fn a_storm_runs_on_the_mount_and_is_counted_by_the_array() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let report = run("storm-small --desktops 18 --backend mount");
+    assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert!(report.figure("array/read_ops") > Some(0.0) && report.figure("array/write_ops") > Some(0.0));
+}
+
 /// One desktop's disk on a bare array, which the test can reach behind the desktop's back.
 struct Disk {
     dir: tempfile::TempDir,
@@ -64,7 +75,7 @@ impl Disk {
         let desktop =
             Assignment { desktop: 0, image: 0, host: 0, power_on: Duration::ZERO, load, group: Group::Ordinary };
         let plan = Plan { seed: 1, desktops: vec![desktop], outages: Vec::new() };
-        let volumes = Volumes::connect(array, None).unwrap();
+        let volumes = Volumes::of_array(array).unwrap();
         volumes.create_images(plan.seed).unwrap();
         volumes.create_disks(&plan.desktops).unwrap();
         Disk { dir, plan, array, volumes, runtime }

@@ -19,8 +19,16 @@ pub struct Work {
 }
 
 impl Work {
-    /// Opening or fencing a session.
+    /// Opening or fencing a session; on a mount, whatever is not about a file's content.
     pub const OTHER: Work = Work { command: Command::Unknown(u16::MAX), length: 0 };
+
+    pub fn changes_content(self) -> bool {
+        matches!(self.command, Command::Write | Command::Trim | Command::WriteZeroes)
+    }
+
+    pub fn is_about_content(self) -> bool {
+        self.changes_content() || matches!(self.command, Command::Read | Command::Flush)
+    }
 
     pub fn bytes(self) -> u32 {
         if matches!(self.command, Command::Read | Command::Write) { self.length } else { 0 }

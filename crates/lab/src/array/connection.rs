@@ -78,10 +78,10 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{Clone, Create, Delete, Fence, Join, OpenSession};
-        let Array { volumes, sessions, budget, meter } = &*self.array;
+        let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
             budget.spend(Work::OTHER).await;
-            meter.count(Work::OTHER, &[]);
+            meter.count(Work::OTHER);
         }
         match command {
             OpenSession => return Ok(sessions.open().0),
@@ -144,7 +144,8 @@ impl Connection {
             array.sessions.unless_fenced(*session, || export.change(|volume| change(volume, request, payload)))
         };
         if *metered {
-            array.meter.count(work, &image_blocks);
+            array.meter.count(work);
+            array.meter.count_image_blocks(&image_blocks);
         }
         match result {
             Some(Ok(())) => reply,

@@ -1,8 +1,9 @@
 //! The lab's own way into the array, to set a run up and to check it. Nothing here uses the budget or is counted.
 
 use super::layer::Base;
+use super::mount::Mounts;
 use super::volumes::failed;
-use super::{Array, Counters};
+use super::{Array, Counters, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
 use blockpool_array::Error;
@@ -40,6 +41,8 @@ pub(super) enum Order {
     },
     /// Takes this connection's requests off the budget and the counters.
     Unmetered,
+    BreakMount(MountFault, Scope),
+    HealMounts(Option<String>),
 }
 
 /// A block's content.
@@ -62,13 +65,22 @@ impl Control {
         Ok(Control { negotiation: Arc::new(Mutex::new(negotiate(&address).await?)), address })
     }
 
-    /// A volume whose content is generated when it is read.
+    /// A volume whose content is generated when it is read. It is also a file of the mounts, if there are any.
     pub async fn create_image(&self, volume: &str, Image { seed, index }: Image) -> anyhow::Result<()> {
         self.order(Order::CreateImage { volume: volume.into(), seed, index }).await
     }
 
+    /// On the mounts, a file that already has this name gets the clone's content.
     pub async fn clone_volume(&self, volume: &str, from: &str) -> anyhow::Result<()> {
         self.order(Order::Clone { volume: volume.into(), from: from.into() }).await
+    }
+
+    pub async fn break_mount(&self, fault: MountFault, scope: Scope) -> anyhow::Result<()> {
+        self.order(Order::BreakMount(fault, scope)).await
+    }
+
+    pub async fn heal_mounts(&self, mount: Option<&str>) -> anyhow::Result<()> {
+        self.order(Order::HealMounts(mount.map(str::to_owned))).await
     }
 
     pub async fn counters(&self) -> anyhow::Result<Counters> {
@@ -131,13 +143,29 @@ impl Array {
         use postcard::to_stdvec as encode;
         match order {
             Order::CreateImage { volume, seed, index } => {
-                encode(&self.volumes.create(&volume, IMAGE_BYTES, Base::Generated { seed, index }))
+                let created = self.volumes.create(&volume, IMAGE_BYTES, Base::Generated { seed, index });
+                encode(&created.and_then(|()| self.export(&volume)))
             }
-            Order::Clone { volume, from } => encode(&self.volumes.clone_volume(&volume, &from)),
+            Order::Clone { volume, from } => {
+                encode(&self.volumes.clone_volume(&volume, &from).and_then(|()| self.export(&volume)))
+            }
+            Order::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
+            Order::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
             Order::Counters => encode(&Ok::<_, Error>(self.counters())),
             Order::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
             Order::Unmetered => encode(&Ok::<_, Error>(())),
         }
+    }
+
+    /// Shows the volume as a file on the mounts, if there are any.
+    pub(super) fn export(&self, name: &str) -> Result<(), Error> {
+        let Some(mounts) = &self.mounts else { return Ok(()) };
+        mounts.show(name, self.volumes.get(name)?).map_err(failed)
+    }
+
+    fn with_mounts(&self, order: impl FnOnce(&Mounts) -> std::io::Result<()>) -> Result<(), Error> {
+        let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
+        order(mounts).map_err(|error| Error::Failed(error.to_string()))
     }
 
     fn written(&self, volume: &str, from_block: u64) -> Result<Page, Error> {

@@ -28,7 +28,7 @@ pub struct Counters {
     pub write: Count,
     pub discard: Count,
     pub flush: Count,
-    /// Opening and fencing sessions.
+    /// Opening and fencing sessions; on a mount, names, attributes and locks.
     pub other: Count,
     /// Blocks of generated images that were read, directly or through a clone.
     pub image_blocks_read: u64,
@@ -43,8 +43,8 @@ pub struct Counters {
 pub(super) struct Meter(Mutex<(Counters, RoaringTreemap)>);
 
 impl Meter {
-    pub fn count(&self, work: Work, image_blocks: &[(Image, u64)]) {
-        let (counters, seen) = &mut *self.0.lock().expect("not poisoned");
+    pub fn count(&self, work: Work) {
+        let (counters, _) = &mut *self.0.lock().expect("not poisoned");
         let count = match work.command {
             Command::Read => &mut counters.read,
             Command::Write => &mut counters.write,
@@ -55,7 +55,11 @@ impl Meter {
         count.requests += 1;
         count.ops += u64::from(work.ops());
         count.bytes += u64::from(work.bytes());
-        for (image, block) in image_blocks {
+    }
+
+    pub fn count_image_blocks(&self, blocks: &[(Image, u64)]) {
+        let (counters, seen) = &mut *self.0.lock().expect("not poisoned");
+        for (image, block) in blocks {
             counters.image_blocks_read += 1;
             counters.distinct_image_blocks_read += u64::from(seen.insert(u64::from(image.index) << 32 | block));
         }

@@ -9,17 +9,20 @@ mod connection;
 mod control;
 mod counters;
 mod layer;
+mod mount;
 mod sessions;
 mod volume;
 mod volumes;
 
 pub use control::{Control, Written};
 pub use counters::{Count, Counters};
+pub use mount::{MountFault, Scope, unmount};
 
 use anyhow::{Context, ensure};
 use budget::Budget;
 use bytesize::ByteSize;
 use counters::Meter;
+use mount::Mounts;
 use sessions::Sessions;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -61,14 +64,21 @@ pub struct Options {
     /// Store a block of the lab's generated content as its pattern, after checking all its bytes
     #[arg(long)]
     pub store_patterns: bool,
+    /// Also be a file server for this folder, on the same budget
+    #[arg(long, value_name = "DIR")]
+    pub export: Option<PathBuf>,
+    /// Mount the exported folder here, as one more client (needs root)
+    #[arg(long = "mount", value_name = "DIR", requires = "export")]
+    pub mount_points: Vec<PathBuf>,
 }
 
 /// What all connections share.
 struct Array {
     volumes: Volumes,
     sessions: Sessions,
-    budget: Budget,
-    meter: Meter,
+    budget: Arc<Budget>,
+    meter: Arc<Meter>,
+    mounts: Option<Mounts>,
 }
 
 impl Options {
@@ -89,8 +99,14 @@ impl Options {
         ensure!((1.0..=1000.0).contains(&self.write_cost), "--write-cost must be between 1 and 1000");
         ensure!(self.bandwidth != Some(ByteSize(0)), "--bandwidth must be more than 0");
         let volumes = Volumes::load(self).with_context(|| format!("can't use {}", self.dir.display()))?;
-        let (sessions, budget, meter) = (Sessions::default(), Budget::new(self), Meter::default());
-        let array = Arc::new(Array { volumes, sessions, budget, meter });
+        let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
+        let export = |folder| Mounts::new(folder, &self.mount_points, budget.clone(), meter.clone());
+        let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
+        let array = Arc::new(Array { volumes, sessions, budget, meter, mounts });
+        if let Some(mounts) = &array.mounts {
+            array.volumes.names().iter().try_for_each(|name| array.export(name))?;
+            mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;
+        }
         let address = serve(self.listen, array.clone(), connection::serve)?;
         self.metrics.map(|address| serve(address, array, counters::serve)).transpose()?;
         Ok(address)

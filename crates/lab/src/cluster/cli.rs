@@ -1,6 +1,7 @@
-//! `blockpool-lab up`, `restart` and `down`.
+//! `blockpool-lab up`, `restart`, `mount-fault`, `mount-heal` and `down`.
 
 use super::{ArraySpec, Backend, Lab, LabSpec};
+use crate::array::{self, Scope};
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::path::PathBuf;
@@ -117,6 +118,41 @@ impl Restart {
             eprintln!("killing it, because {error:#}");
         }
         lab.restart(node)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MountFault {
+    /// The lab's folder
+    dir: PathBuf,
+    #[arg(value_enum)]
+    fault: array::MountFault,
+    /// Only this host's mount, such as host-0, or the operator's [default: all]
+    #[arg(long)]
+    host: Option<String>,
+    /// Only the content of this file in DIR/volumes [default: the whole mount]
+    #[arg(long)]
+    volume: Option<String>,
+}
+
+impl MountFault {
+    pub fn run(self) -> Result<()> {
+        Lab::open(&self.dir)?.break_mount(self.fault, Scope { mount: self.host, volume: self.volume })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MountHeal {
+    /// The lab's folder
+    dir: PathBuf,
+    /// Only the faults that were given for this host [default: all faults]
+    #[arg(long)]
+    host: Option<String>,
+}
+
+impl MountHeal {
+    pub fn run(self) -> Result<()> {
+        Lab::open(&self.dir)?.heal_mounts(self.host.as_deref())
     }
 }
 

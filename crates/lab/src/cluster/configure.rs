@@ -63,7 +63,7 @@ impl Layout {
                 kind = "stand-in"
                 address = (self.address(Node::Array).to_string())
             },
-            Backend::Files => toml! {
+            Backend::Files | Backend::Mount => toml! {
                 kind = "files"
                 directory = (text(&self.mount_of(host)))
             },
@@ -100,7 +100,13 @@ impl Layout {
     fn array_command(&self) -> Command {
         let array = &self.spec.array;
         let mut command = Command::new(self.programs.join("blockpool-lab"));
-        command.args(["array", "--dir"]).arg(self.volumes());
+        command.args(["array", "--dir"]);
+        if self.spec.backend == Backend::Mount {
+            command.arg(self.dir.join("generated")).arg("--export").arg(self.volumes());
+            command.args(self.mount_points().into_iter().flat_map(|path| ["--mount".into(), path]));
+        } else {
+            command.arg(self.volumes());
+        }
         command.arg(format!("--listen={}", self.address(Node::Array)));
         command.arg(format!("--metrics={}", self.second_address(Node::Array)));
         command.arg(format!("--iops={}", array.iops));

@@ -49,7 +49,7 @@ impl Layout {
     }
 
     pub fn array(&self) -> Option<Node> {
-        (self.spec.backend == Backend::StandIn).then_some(Node::Array)
+        (self.spec.backend != Backend::Files).then_some(Node::Array)
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -109,12 +109,6 @@ impl Layout {
 
     pub fn volumes(&self) -> PathBuf {
         self.spec.mounts.as_ref().map_or_else(|| self.dir.join("volumes"), |mounts| mounts.join("server"))
-    }
-
-    /// Where a host, or else the operator, finds the array's files.
-    pub fn mount_of(&self, host: Option<Node>) -> PathBuf {
-        let name = host.map_or_else(|| "operator".to_owned(), |host| host.to_string());
-        self.spec.mounts.as_ref().map_or_else(|| self.volumes(), |mounts| mounts.join(name))
     }
 
     pub fn log(&self, node: Node) -> PathBuf {

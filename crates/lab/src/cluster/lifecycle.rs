@@ -20,7 +20,7 @@ use std::time::{Duration, Instant, SystemTime};
 const READY_LIMIT: Duration = Duration::from_secs(120);
 
 /// The folders that a lab makes in its own, and that a new lab there replaces.
-const FOLDERS: [&str; 6] = ["config", "etcd", "logs", "run", "tls", "volumes"];
+const FOLDERS: [&str; 8] = ["config", "etcd", "generated", "logs", "mounts", "run", "tls", "volumes"];
 
 impl Lab {
     /// Starts a new cluster in `dir`, and returns when every host serves and sees all the others.
@@ -59,6 +59,7 @@ impl Lab {
         nodes.reverse();
         nodes.iter().for_each(|node| self.signal(*node, libc::SIGKILL));
         nodes.iter().try_for_each(|node| self.kill(*node))?;
+        self.layout.mount_points().iter().for_each(|path| crate::array::unmount(path));
         let _ = fs::remove_dir_all(self.layout.socket_dir());
         self.layout.network().map_or(Ok(()), |network| network.remove(&nodes))
     }

@@ -9,6 +9,7 @@ mod layout;
 mod lifecycle;
 mod manifest;
 mod metrics;
+mod mounts;
 mod network;
 mod operator;
 mod placement;
@@ -18,6 +19,7 @@ mod spec;
 
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
+pub use mounts::OPERATORS_MOUNT;
 pub(crate) use network::check_namespaces;
 pub use operator::DiskStatus;
 pub use placement::Placement;

@@ -44,12 +44,15 @@ pub struct ArraySpec {
     pub extra_args: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Backend {
     /// The stand-in array, as a process.
+    #[default]
     StandIn,
     /// Raw files in `DIR/volumes`, as on a shared mount.
     Files,
+    /// The same files, through a mount for each host that is as slow as the stand-in array and can be broken. Needs root.
+    Mount,
 }
 
 impl Default for LabSpec {
@@ -82,10 +85,7 @@ impl Default for ArraySpec {
 impl LabSpec {
     pub(super) fn check(&self) -> Result<()> {
         let LabSpec { hosts, replicas, .. } = *self;
-        ensure!(
-            hosts > 0 || self.backend == Backend::StandIn,
-            "with no hosts and no stand-in array, nothing would run"
-        );
+        ensure!(hosts > 0 || self.backend != Backend::Files, "with no hosts and no stand-in array, nothing would run");
         if let Some(mounts) = &self.mounts {
             ensure!(self.backend == Backend::Files, "--mounts needs --backend files");
             let last = mounts.join(Node::Host(hosts - 1).to_string());

@@ -52,8 +52,7 @@ impl Machine {
     }
 
     fn volumes(&self, with_operator: bool) -> Result<Volumes> {
-        let config = with_operator.then(|| self.lab.config_path());
-        Volumes::connect(self.lab.array().context("the lab has no array")?.address, config.as_deref())
+        Volumes::of_lab(&self.lab, with_operator)
     }
 
     fn carbon_address(&self) -> Option<SocketAddr> {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use super::{Overrides, Rival, Scenario, Setup};
+use crate::cluster::Backend;
 use crate::torture;
 
 #[derive(clap::Args)]
@@ -12,6 +13,9 @@ pub struct Run {
     /// What serves the disks
     #[arg(long, value_enum, default_value_t = Rival::Blockpool)]
     against: Rival,
+    /// What holds the volumes: the stand-in array, or a mount that is as slow
+    #[arg(long, value_enum, default_value_t = Backend::StandIn)]
+    backend: Backend,
     /// Decides the content, the images' layouts and the order of power-on [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -36,9 +40,14 @@ pub struct Run {
 
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.backend != Backend::Files,
+            "bare files have no speed to measure against; use --backend mount"
+        );
         let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
         let setup = Setup {
             seed: self.seed.unwrap_or(usual.seed),
+            backend: self.backend,
             dir: self.dir,
             programs: self.programs,
             settings: self.settings,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::{Rival, Scale, Scenario, Setup};
+use crate::cluster::Backend;
 use crate::json_file;
 
 /// What a scenario has to say.
@@ -31,6 +32,8 @@ impl Findings {
 pub struct Report {
     pub scenario: Scenario,
     pub against: Rival,
+    #[serde(default)]
+    pub backend: Backend,
     pub seed: u64,
     /// Whether the scenario was run at other sizes than its own.
     pub scaled: bool,
@@ -41,9 +44,9 @@ pub struct Report {
 
 impl Report {
     pub fn new(setup: &Setup, findings: Findings) -> Report {
-        let Setup { scenario, against, seed, .. } = *setup;
+        let Setup { scenario, against, backend, seed, .. } = *setup;
         let scaled = setup.scale != Scale::of(scenario) || !setup.settings.is_empty();
-        Report { scenario, against, seed, scaled, scale: setup.scale.clone(), findings }
+        Report { scenario, against, backend, seed, scaled, scale: setup.scale.clone(), findings }
     }
 
     /// The figure at a path such as `wait_s/p99`.

@@ -12,7 +12,7 @@ use super::report::Findings;
 use super::volumes::Volumes;
 use super::watch::{Readings, Watch};
 use super::{Report, Rival, Scale, Scenario, name};
-use crate::cluster::{Lab, LabSpec};
+use crate::cluster::{Backend, Lab, LabSpec};
 use crate::desktops::{Assignment, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
@@ -23,6 +23,7 @@ const LEAD: Duration = Duration::from_millis(300);
 pub struct Setup {
     pub scenario: Scenario,
     pub against: Rival,
+    pub backend: Backend,
     pub scale: Scale,
     pub seed: u64,
     pub dir: Option<PathBuf>,
@@ -35,7 +36,17 @@ impl Setup {
     pub fn new(scenario: Scenario, against: Rival, scale: Scale) -> Setup {
         let generators = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let seed = rand::random::<u32>().into();
-        Setup { scenario, against, scale, seed, dir: None, programs: None, settings: Vec::new(), generators }
+        Setup {
+            scenario,
+            against,
+            backend: Backend::StandIn,
+            scale,
+            seed,
+            dir: None,
+            programs: None,
+            settings: Vec::new(),
+            generators,
+        }
     }
 
     pub fn lab_spec(&self) -> LabSpec {
@@ -46,6 +57,7 @@ impl Setup {
             memory_bytes: scale.memory_bytes,
             replicas: scale.replicas,
             array,
+            backend: self.backend,
             sharing: self.against != Rival::PerHost,
             namespaces: self.scenario == Scenario::StormCut,
             settings: self.settings.clone(),
@@ -87,8 +99,7 @@ impl Rig<'_> {
         let bar = spinner("starting the cluster");
         let lab = Lab::up(setup.dir.as_deref().unwrap_or(scratch.path()), &setup.lab_spec())?;
         let findings = lab.within_network(|| {
-            let config = (setup.against != Rival::Array).then(|| lab.config_path());
-            let volumes = Volumes::connect(lab.array().context("the lab has no array")?.address, config.as_deref())?;
+            let volumes = Volumes::of_lab(&lab, setup.against != Rival::Array)?;
             volumes.create_images(setup.seed)?;
             bar.finish_and_clear();
             play(&Rig { setup, lab: &lab, volumes, work: tempfile::tempdir_in(scratch.path())? })

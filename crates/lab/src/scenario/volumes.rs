@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use blockpool::commands::{DiskRow, DiskState, Operator};
 use blockpool::config::Config;
+use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
 use crate::array::{Control, Written};
+use crate::cluster::{Backend, Lab};
 use crate::content::{BLOCK_BYTES, IMAGES, Image};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
 
@@ -21,17 +23,25 @@ pub struct Volumes {
     array: Control,
     /// Absent when the desktops use the bare array.
     operator: Option<Operator>,
+    backend: Backend,
     runtime: Runtime,
 }
 
 impl Volumes {
-    /// `config` is the operator's.
-    pub fn connect(array_address: SocketAddr, config: Option<&Path>) -> Result<Volumes> {
+    /// Disks are made and drained by the operator's commands if the lab `has_hosts`.
+    pub fn of_lab(lab: &Lab, has_hosts: bool) -> Result<Volumes> {
+        let mut volumes = Volumes::of_array(lab.array().context("the lab has no array")?.address)?;
+        if has_hosts {
+            volumes.operator = Some(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?);
+            volumes.backend = lab.spec().backend;
+        }
+        Ok(volumes)
+    }
+
+    pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        let connect = |path| runtime.block_on(Operator::connect(&Config::load(path)?));
-        let operator = config.map(connect).transpose()?;
-        Ok(Volumes { array_address, array, operator, runtime })
+        Ok(Volumes { array_address, array, operator: None, backend: Backend::StandIn, runtime })
     }
 
     pub fn create_images(&self, seed: u64) -> Result<()> {
@@ -51,7 +61,10 @@ impl Volumes {
         let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
         self.runtime.block_on(async {
             if let Some(operator) = &self.operator {
-                return operator.clone_disks(&clones).await;
+                operator.clone_disks(&clones).await?;
+                if self.backend == Backend::StandIn {
+                    return Ok(());
+                }
             }
             for (disk, image) in &clones {
                 self.array.clone_volume(disk, image).await?;
@@ -98,6 +111,16 @@ impl Volumes {
         });
         self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
     }
+}
+
+/// With mounts, disks are set up behind them. There an image's file is all holes, so its copies cost nothing, and the
+/// array then gives them their content, as a file server with thin clones would have.
+fn operators_config(lab: &Lab) -> Result<Config> {
+    let mut config = Config::load(&lab.config_path())?;
+    if let ArrayConfig::Files { directory, .. } = &mut config.array {
+        *directory = lab.volumes_dir();
+    }
+    Ok(config)
 }
 
 /// Blocks that the array was never sent still hold the image, so only those that either side wrote can differ.

@@ -1,0 +1,147 @@
+//! One mount. A request that a client of NFS would send to its server waits for its turn in the budget, then meets the
+//! faults in force, and takes effect at the end of its time. Nothing here holds up another request.
+
+use super::file::OpenFile;
+use super::inodes::{Inode, Inodes};
+use super::{MountFault, Server};
+use crate::array::budget::Work;
+use crate::content::Image;
+use fuser::{Errno, FileHandle};
+use slab::Slab;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// How often a hung request looks whether its process has been killed.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+pub(super) struct Client {
+    name: String,
+    server: Arc<Server>,
+    pub inodes: Inodes,
+    files: Mutex<Slab<Arc<OpenFile>>>,
+    is_severed: AtomicBool,
+}
+
+/// One request to the server.
+pub(super) struct Call {
+    /// The thread that waits for it.
+    pub thread: u32,
+    /// The file or folder that it is addressed to.
+    pub inode: Arc<Inode>,
+    pub work: Work,
+}
+
+impl Client {
+    pub fn new(name: &str, server: Arc<Server>) -> io::Result<Client> {
+        let (inodes, is_severed) = (Inodes::new(&server.folder)?, AtomicBool::new(false));
+        Ok(Client { name: name.to_owned(), server, inodes, files: Mutex::default(), is_severed })
+    }
+
+    /// Makes every request fail from now on.
+    pub fn sever(&self) {
+        self.is_severed.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the kernel of an NFS client would know this file's attributes without asking.
+    pub fn has_cached(&self, inode: &Inode) -> bool {
+        inode.is_cached() && !self.is_severed.load(Ordering::Relaxed)
+    }
+
+    /// Returns at once. `answer` gets the outcome of `perform`, or the reason why it wasn't run.
+    pub fn submit<T>(
+        self: &Arc<Self>,
+        call: Call,
+        perform: impl FnOnce(&Client, &Inode) -> Result<T, Errno> + Send + 'static,
+        answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
+    ) {
+        let (client, turn) = (self.clone(), self.server.budget.spend(call.work));
+        self.server.runtime.spawn(async move {
+            turn.await;
+            let mut answer = Some(answer);
+            while client.is_hung(&call) {
+                // The kernel won't let a process end while a request that it made is unanswered.
+                if let Some(answer) = answer.take_if(|_| is_killed(call.thread)) {
+                    answer(Err(Errno::EINTR));
+                    if !(call.work.changes_content() && client.has(MountFault::LateWrites, &call)) {
+                        return;
+                    }
+                }
+                client.server.faults.change(LOOK_EVERY).await;
+            }
+            client.server.meter.count(call.work);
+            let outcome = client.check(&call).and_then(|()| perform(&client, &call.inode));
+            answer.into_iter().zip([outcome]).for_each(|(answer, outcome)| answer(outcome));
+        });
+    }
+
+    /// Runs `then` after a pause, without holding up other requests.
+    pub fn later(&self, then: impl FnOnce() + Send + 'static) {
+        self.server.runtime.spawn(async move {
+            tokio::time::sleep(LOOK_EVERY).await;
+            then();
+        });
+    }
+
+    /// Tells the server that a file was closed. Nobody waits for that.
+    pub fn close(&self, handle: FileHandle) {
+        if let Some(file) = self.files.lock().expect("not poisoned").try_remove(handle.0 as usize) {
+            file.unlock_all();
+            if file.is_regular() {
+                drop(self.server.budget.spend(Work::OTHER));
+                self.server.meter.count(Work::OTHER);
+            }
+        }
+    }
+
+    pub fn open(&self, inode: Arc<Inode>, flags: i32) -> Result<FileHandle, Errno> {
+        let generated = self.server.generated.read().expect("not poisoned");
+        let volume = generated.get(&inode.number).map(|(_, volume)| volume.clone());
+        let file = Arc::new(OpenFile::new(inode, flags, volume)?);
+        Ok(FileHandle(self.files.lock().expect("not poisoned").insert(file) as u64))
+    }
+
+    pub fn file(&self, handle: FileHandle) -> Result<Arc<OpenFile>, Errno> {
+        self.files.lock().expect("not poisoned").get(handle.0 as usize).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub fn count_image_blocks(&self, blocks: &[(Image, u64)]) {
+        self.server.meter.count_image_blocks(blocks);
+    }
+
+    /// Fails if there is no space for this file, or for a new one.
+    pub fn check_space(&self, inode: Option<u64>) -> Result<(), Errno> {
+        if self.server.faults.has(MountFault::Full, &self.name, inode) { Err(Errno::ENOSPC) } else { Ok(()) }
+    }
+
+    pub fn has_vanished(&self, inode: u64) -> bool {
+        self.is_severed.load(Ordering::Relaxed) || self.server.faults.has(MountFault::Vanish, &self.name, Some(inode))
+    }
+
+    fn check(&self, call: &Call) -> Result<(), Errno> {
+        if self.has_vanished(call.inode.number) {
+            return Err(Errno::ESTALE);
+        }
+        if self.has(MountFault::Fail, call) { Err(Errno::EIO) } else { call.inode.confirm() }
+    }
+
+    fn is_hung(&self, call: &Call) -> bool {
+        let hangs = self.has(MountFault::Hang, call) || self.has(MountFault::LateWrites, call);
+        hangs && !self.is_severed.load(Ordering::Relaxed)
+    }
+
+    /// A volume's fault strikes its content. Its name and its attributes are the file server's.
+    fn has(&self, fault: MountFault, call: &Call) -> bool {
+        self.server.faults.has(fault, &self.name, call.work.is_about_content().then_some(call.inode.number))
+    }
+}
+
+/// As on NFS, only SIGKILL ends a wait. It stays pending for as long as the thread is in the kernel.
+pub(super) fn is_killed(thread: u32) -> bool {
+    let Ok(status) = std::fs::read_to_string(format!("/proc/{thread}/status")) else { return thread != 0 };
+    let pending = status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
+    pending
+        .filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok())
+        .any(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
+}

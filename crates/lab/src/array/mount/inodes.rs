@@ -1,0 +1,108 @@
+//! The files that one mount's kernel knows of. Each goes by the number that it has in the exported folder.
+
+use fuser::{Errno, FileAttr, INodeNo};
+use rustix::fs::OFlags;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// For how long a client of NFS answers `stat` without asking, at least (`acregmin`).
+const ATTRIBUTES_KEPT: Duration = Duration::from_secs(3);
+
+pub(super) struct Inode {
+    pub number: u64,
+    /// Opened only as a path.
+    file: File,
+    /// When the server last told this mount about the file.
+    confirmed: Mutex<Instant>,
+    /// NFS keeps a file alive for the client that removed it, and for no other.
+    removed_here: AtomicBool,
+}
+
+pub(super) struct Inodes {
+    root: Arc<Inode>,
+    /// Each with how many of its lookups the kernel has yet to forget.
+    known: Mutex<HashMap<u64, (Arc<Inode>, u64)>>,
+}
+
+impl Inode {
+    /// Doesn't follow a symbolic link.
+    pub fn open(path: &Path) -> io::Result<Inode> {
+        let flags = (OFlags::PATH | OFlags::NOFOLLOW).bits().cast_signed();
+        let file = File::options().read(true).custom_flags(flags).open(path)?;
+        let number = file.metadata()?.ino();
+        Ok(Inode { number, file, confirmed: Mutex::new(Instant::now()), removed_here: AtomicBool::new(false) })
+    }
+
+    /// Leads to the file whatever has happened to its names.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
+    }
+
+    pub fn link_target(&self) -> io::Result<Vec<u8>> {
+        Ok(rustix::fs::readlinkat(&self.file, "", Vec::new())?.into_bytes())
+    }
+
+    pub fn is_cached(&self) -> bool {
+        self.confirmed.lock().expect("not poisoned").elapsed() < ATTRIBUTES_KEPT
+    }
+
+    /// Every answer of the server carries the file's attributes, unless the file is gone.
+    pub fn confirm(&self) -> Result<(), Errno> {
+        if self.file.metadata()?.nlink() == 0 && !self.removed_here.load(Ordering::Relaxed) {
+            return Err(Errno::ESTALE);
+        }
+        *self.confirmed.lock().expect("not poisoned") = Instant::now();
+        Ok(())
+    }
+}
+
+impl Inodes {
+    pub fn new(folder: &Path) -> io::Result<Inodes> {
+        Ok(Inodes { root: Arc::new(Inode::open(folder)?), known: Mutex::default() })
+    }
+
+    pub fn get(&self, id: INodeNo) -> Result<Arc<Inode>, Errno> {
+        if id == INodeNo::ROOT {
+            return Ok(self.root.clone());
+        }
+        self.known.lock().expect("not poisoned").get(&id.0).map(|(inode, _)| inode.clone()).ok_or(Errno::ESTALE)
+    }
+
+    /// Counts a lookup, of which the kernel must then be told.
+    pub fn remember(&self, found: Inode) -> Arc<Inode> {
+        let mut known = self.known.lock().expect("not poisoned");
+        let (inode, lookups) = known.entry(found.number).or_insert_with(|| (Arc::new(found), 0));
+        *lookups += 1;
+        *inode.confirmed.lock().expect("not poisoned") = Instant::now();
+        inode.clone()
+    }
+
+    pub fn forget(&self, id: INodeNo, count: u64) {
+        let mut known = self.known.lock().expect("not poisoned");
+        let Some((_, lookups)) = known.get_mut(&id.0) else { return };
+        *lookups = lookups.saturating_sub(count);
+        if *lookups == 0 {
+            known.remove(&id.0);
+        }
+    }
+
+    /// This mount is about to take the name away from whichever file has it.
+    pub fn note_removal(&self, path: &Path) {
+        let last_name = path.symlink_metadata().ok().filter(|metadata| metadata.is_file() && metadata.nlink() == 1);
+        if let Some(inode) = last_name.and_then(|metadata| self.get(INodeNo(metadata.ino())).ok()) {
+            inode.removed_here.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub fn attributes(&self, inode: &Inode) -> Result<FileAttr, Errno> {
+        let attributes = FileAttr::try_from(&inode.file.metadata()?)?;
+        Ok(if inode.number == self.root.number { FileAttr { ino: INodeNo::ROOT, ..attributes } } else { attributes })
+    }
+}

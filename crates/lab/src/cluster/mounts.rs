@@ -1,0 +1,53 @@
+//! The mounts of a lab with [`Backend::Mount`], and doing harm to them.
+
+use super::layout::Layout;
+use super::{Backend, Lab, Node};
+use crate::array::{Control, MountFault, Scope};
+use anyhow::{Result, ensure};
+use std::path::PathBuf;
+
+/// The name of the mount that the operator's commands use. The others are named as their hosts.
+pub const OPERATORS_MOUNT: &str = "operator";
+
+impl Layout {
+    /// Where a host, or else the operator, finds the array's files.
+    pub fn mount_of(&self, host: Option<Node>) -> PathBuf {
+        let name = host.map_or_else(|| OPERATORS_MOUNT.to_owned(), |host| host.to_string());
+        let own_mounts = (self.spec.backend == Backend::Mount).then(|| self.dir.join("mounts"));
+        own_mounts.or(self.spec.mounts.clone()).map_or_else(|| self.volumes(), |mounts| mounts.join(name))
+    }
+
+    /// Those that the lab's array mounts.
+    pub fn mount_points(&self) -> Vec<PathBuf> {
+        let users = self.hosts().map(Some).chain([None]).filter(|_| self.spec.backend == Backend::Mount);
+        users.map(|host| self.mount_of(host)).collect()
+    }
+}
+
+impl Lab {
+    /// Where a host, or the operator, finds the volumes. [`Lab::volumes_dir`] has them with no delay and no faults.
+    pub fn mount_point(&self, host: Option<Node>) -> PathBuf {
+        self.layout.mount_of(host)
+    }
+
+    /// In force when this returns, on top of any others, until it is healed.
+    pub fn break_mount(&self, fault: MountFault, scope: Scope) -> Result<()> {
+        self.control_mounts(async |array| array.break_mount(fault, scope).await)
+    }
+
+    /// Ends the faults whose scope names this mount, or all faults, and mounts again what is missing.
+    pub fn heal_mounts(&self, mount: Option<&str>) -> Result<()> {
+        self.control_mounts(async |array| array.heal_mounts(mount).await)
+    }
+
+    fn control_mounts(&self, order: impl AsyncFnOnce(Control) -> Result<()> + Send) -> Result<()> {
+        ensure!(self.spec().backend == Backend::Mount, "this needs a lab that was started with --backend mount");
+        let address = self.layout.address(Node::Array);
+        let run = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async { order(Control::connect(address).await?).await })
+        };
+        // On a thread of its own, since the caller may be inside a runtime.
+        std::thread::scope(|scope| scope.spawn(|| self.within_network(run)).join().expect("an order doesn't panic"))
+    }
+}

@@ -1,0 +1,168 @@
+//! The lab's mount does what the file back end and the tests of its faults rely on. Needs root.
+
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
+use rustix::fs::{FallocateFlags, SeekFrom};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+struct Mounted {
+    lab: Lab,
+    /// Two hosts' mounts.
+    first: PathBuf,
+    second: PathBuf,
+    _dir: tempfile::TempDir,
+}
+
+fn mounted(latency: Duration) -> Mounted {
+    let dir = tempfile::tempdir().unwrap();
+    let array = ArraySpec { latency, ..ArraySpec::default() };
+    let lab = Lab::up(dir.path(), &LabSpec { hosts: 2, backend: Backend::Mount, array, ..LabSpec::default() }).unwrap();
+    // Only the test is to use the mounts.
+    (0..2).for_each(|host| lab.kill(Node::Host(host)).unwrap());
+    let [first, second] = [0, 1].map(|host| lab.mount_point(Some(Node::Host(host))));
+    Mounted { lab, first, second, _dir: dir }
+}
+
+fn open_direct(path: &Path) -> File {
+    File::options().read(true).write(true).create(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
+}
+
+fn errno<T>(outcome: io::Result<T>) -> Option<i32> {
+    outcome.err()?.raw_os_error()
+}
+
+fn eventually(is_so: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !is_so() {
+        assert!(Instant::now() < deadline, "it never came about");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn hosts_share_files_links_holes_and_locks() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { first, second, .. } = &mounted(Duration::from_millis(1));
+    let file = open_direct(&first.join("new"));
+    file.set_len(1 << 20).unwrap();
+    file.write_all_at(&[7; 8192], 65536).unwrap();
+    file.sync_all().unwrap();
+    fs::hard_link(first.join("new"), first.join("linked")).unwrap();
+    fs::rename(first.join("new"), first.join("renamed")).unwrap();
+    std::os::unix::fs::symlink("linked", first.join("pointer")).unwrap();
+
+    let other = open_direct(&second.join("pointer"));
+    assert_eq!(other.metadata().unwrap().ino(), first.join("renamed").metadata().unwrap().ino());
+    assert_eq!(rustix::fs::seek(&other, SeekFrom::Data(0)), Ok(65536));
+    rustix::fs::fallocate(&other, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 65536, 4096).unwrap();
+    let mut bytes = [1; 8192];
+    file.read_exact_at(&mut bytes, 65536).unwrap();
+    assert_eq!(bytes[..], [[0; 4096], [7; 4096]].concat());
+
+    file.lock().unwrap();
+    assert!(other.try_lock_shared().is_err());
+    drop(file);
+    other.lock().unwrap();
+
+    let kept = open_direct(&first.join("linked"));
+    ["linked", "renamed"].iter().for_each(|name| fs::remove_file(second.join(name)).unwrap());
+    assert_eq!(errno(kept.read_at(&mut bytes, 0)), Some(libc::ESTALE));
+    assert!(fs::read_dir(first).unwrap().any(|entry| entry.unwrap().file_name() == "pointer"));
+}
+
+#[test]
+fn requests_take_the_arrays_time_and_ops_but_do_not_wait_for_each_other() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let latency = Duration::from_millis(10);
+    let Mounted { lab, first, .. } = &mounted(latency);
+    let file = open_direct(&first.join("volume"));
+    file.set_len(16 << 20).unwrap();
+    let written = || lab.metrics(Node::Array).unwrap().get("array_ops_total", "write");
+    let (before, began) = (written(), Instant::now());
+    file.write_all_at(&vec![1; 68 << 10], 0).unwrap();
+    assert!(began.elapsed() >= latency);
+    assert_eq!(written() - before, 2.0);
+
+    // All sixteen reach the server while it holds the first.
+    lab.break_mount(MountFault::Hang, Scope::volume("volume")).unwrap();
+    let arrived = || lab.metrics(Node::Array).unwrap().sum("array_busy_seconds_total") * 20_000.0;
+    let (before, file) = (arrived(), &file);
+    std::thread::scope(|scope| {
+        for offset in (0..8).map(|index| index << 20) {
+            scope.spawn(move || file.write_all_at(&[2; 4096], offset).unwrap());
+            scope.spawn(move || file.read_exact_at(&mut [0; 4096], offset + 4096).unwrap());
+        }
+        let all_arrive =
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| eventually(|| arrived() - before > 15.5)));
+        lab.heal_mounts(None).unwrap();
+        assert!(all_arrive.is_ok());
+    });
+}
+
+#[test]
+fn a_fault_strikes_only_its_mount_and_its_volume() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, second, .. } = &mounted(Duration::from_millis(1));
+    let [file, neighbour, elsewhere] = [first.join("a"), first.join("b"), second.join("a")].map(|it| open_direct(&it));
+    let write = |file: &File, offset| errno(file.write_at(&[1; 4096], offset));
+    lab.break_mount(MountFault::Fail, Scope { volume: Some("a".into()), ..Scope::mount("host-0") }).unwrap();
+    assert_eq!([&file, &neighbour, &elsewhere].map(|file| write(file, 0)), [Some(libc::EIO), None, None]);
+    lab.heal_mounts(Some("host-0")).unwrap();
+
+    lab.break_mount(MountFault::Full, Scope::default()).unwrap();
+    assert_eq!([write(&file, 0), write(&file, 4096)], [None, Some(libc::ENOSPC)]);
+    assert_eq!(errno(fs::create_dir(second.join("folder"))), Some(libc::ENOSPC));
+    assert_eq!(rustix::fs::statvfs(first).unwrap().f_bavail, 0);
+    lab.heal_mounts(None).unwrap();
+
+    lab.break_mount(MountFault::Vanish, Scope::mount("host-0")).unwrap();
+    lab.break_mount(MountFault::Detach, Scope::mount("host-1")).unwrap();
+    assert_eq!([first, second].map(|path| fs::read_dir(path).unwrap().count()), [0, 0]);
+    lab.heal_mounts(None).unwrap();
+    assert_eq!([write(&file, 0), write(&elsewhere, 0)], [Some(libc::ESTALE), None]);
+    assert_eq!(write(&open_direct(&first.join("a")), 0), None);
+}
+
+#[test]
+fn a_killed_process_ends_while_its_write_hangs_and_the_write_lands_only_if_so_ordered() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, .. } = &mounted(Duration::from_millis(1));
+    let stored = lab.volumes_dir().join("volume");
+    for (fault, lands) in [(MountFault::Hang, false), (MountFault::LateWrites, true)] {
+        fs::write(&stored, [9; 4096]).unwrap();
+        lab.break_mount(fault, Scope::volume("volume")).unwrap();
+        let mut dd = Command::new("dd");
+        dd.args(["if=/dev/zero", "bs=4096", "count=1", "oflag=direct", "conv=notrunc"]);
+        let mut dd = dd.arg(format!("of={}", first.join("volume").display())).spawn().unwrap();
+        let call = || fs::read_to_string(format!("/proc/{}/syscall", dd.id())).unwrap();
+        eventually(|| call().starts_with(&format!("{} ", libc::SYS_write)));
+        // Requests are taken in order, so the server has the write once it has answered this one.
+        rustix::fs::statvfs(first).unwrap();
+        dd.kill().unwrap();
+        dd.wait().unwrap();
+        assert_eq!(fs::read(&stored).unwrap(), [9; 4096]);
+        let written = || lab.metrics(Node::Array).unwrap().get("array_requests_total", "write");
+        let before = written();
+        lab.heal_mounts(None).unwrap();
+        if lands {
+            eventually(|| fs::read(&stored).unwrap() == [0; 4096]);
+        } else {
+            std::thread::sleep(Duration::from_millis(200));
+            assert_eq!((written(), fs::read(&stored).unwrap()), (before, vec![9; 4096]));
+        }
+    }
+}
