@@ -7,8 +7,8 @@ mod message;
 pub use event::{Export, Input, Output};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION};
 
-use blockpool_block::{ArrayOp, Block, BlockAddr, Image, ImageId, Incarnation, Map, Store, Time, mix};
-use blockpool_log::{ConnectionId, DiskStatus, ImageCache, Log, Reply, Request, RequestId, blocks_of};
+use blockpool_block::{ArrayOp, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Map, Store, Time, mix};
+use blockpool_log::{ConnectionId, DiskStatus, ImageCache, Log, Reply, Request, RequestId, SegmentId, blocks_of};
 use blockpool_pool::Pool;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ pub struct Status {
     pub log: blockpool_log::Stats,
     /// The disks that this host owns.
     pub disks: Vec<DiskStatus>,
+    /// The segments that it holds as a peer.
+    #[serde(default)]
+    pub mirrored_segments: Vec<(DiskId, SegmentId)>,
 }
 
 pub struct Host {
@@ -190,6 +193,11 @@ impl Host {
     }
 
     pub fn status(&self) -> Status {
-        Status { pool: self.pool.stats(), log: self.log.stats(), disks: self.log.disks() }
+        Status {
+            pool: self.pool.stats(),
+            log: self.log.stats(),
+            disks: self.log.disks(),
+            mirrored_segments: self.log.mirrored_segments(),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! What clients and operators ask of a disk, and what they are told.
 
-use crate::Epoch;
+use crate::{Epoch, SegmentId};
 use blockpool_block::{Block, DiskId, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,11 +65,32 @@ pub struct DiskStatus {
     pub oldest_dirty: Duration,
     /// Some dirty data is on fewer than N peers that answer.
     pub short_of_copies: bool,
+    /// The one segment whose peers have acknowledged the whole log. None while peers are being replaced.
+    pub whole_segment: Option<SegmentId>,
     /// A takeover has been stuck for a while on sealing one of these (R8).
     pub waits_to_seal: Vec<Incarnation>,
     /// A takeover has been stuck for a while on fencing these (R12).
     pub waits_to_fence: Vec<Incarnation>,
     pub throttled: Option<Throttled>,
+}
+
+impl DiskStatus {
+    /// Of a disk that is not yet served, and has nothing else to report.
+    pub fn new(id: DiskId, epoch: Epoch) -> DiskStatus {
+        DiskStatus {
+            id,
+            epoch,
+            serving: false,
+            clients: 0,
+            dirty_bytes: 0,
+            oldest_dirty: Duration::ZERO,
+            short_of_copies: false,
+            whole_segment: None,
+            waits_to_seal: Vec::new(),
+            waits_to_fence: Vec::new(),
+            throttled: None,
+        }
+    }
 }
 
 /// Why a disk's writes are waiting.

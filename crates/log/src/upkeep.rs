@@ -5,8 +5,8 @@ use crate::limits::TICK;
 use crate::message::SegmentHead;
 use crate::owner::Owner;
 use crate::pacer::Need;
-use crate::{DiskStatus, Log, Message, Output, Stats};
-use blockpool_block::{BLOCK_BYTES, Incarnation};
+use crate::{DiskStatus, Log, Message, Output, SegmentId, Stats};
+use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -115,6 +115,11 @@ impl Log {
     /// The disks that this host owns.
     pub fn disks(&self) -> Vec<DiskStatus> {
         self.disks.values().filter_map(|disk| disk.status(&self.cx)).collect()
+    }
+
+    /// The segments that this host holds as a peer.
+    pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
+        self.holder.mirrored_segments()
     }
 
     /// Destage that is only biding its time has shown little of its pace, but would write at least a block an op.

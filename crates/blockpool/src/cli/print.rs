@@ -74,6 +74,7 @@ fn disk_cells(row: &DiskRow) -> [String; 11] {
     let notes = [
         row.write_through.then(|| "write-through".to_owned()),
         row.short_of_copies.then(|| "short of copies".to_owned()),
+        (!row.unconfirmed.is_empty()).then(|| format!("not confirmed by {}", row.unconfirmed.join(", "))),
         row.throttled.map(|reason| format!("throttled: {}", throttle_words(reason))),
         (!row.waits_for.is_empty()).then(|| format!("waits for {}", row.waits_for.join(", "))),
     ];

@@ -1,7 +1,7 @@
 //! `blockpool status`, once or live.
 
 use super::print::{self, bytes, seconds};
-use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
+use crate::commands::{DiskState, HostRow, HostState, Operator, Severity, Status, Totals};
 use crate::config::Config;
 use anyhow::Result;
 use std::io::IsTerminal;
@@ -96,7 +96,7 @@ fn describe(status: &Status, period: &str) -> String {
             bytes(totals.cached_bytes),
             bytes(totals.memory_bytes)
         ),
-        format!("Dirty  {}", describe_dirty(totals)),
+        format!("Dirty  {}", describe_dirty(status)),
     ];
     for problem in &status.problems {
         let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
@@ -125,9 +125,15 @@ fn describe_reads(totals: &Totals) -> String {
     format!("{local} from the same host, {remote} from another, {array} from the array,")
 }
 
-fn describe_dirty(totals: &Totals) -> String {
+fn describe_dirty(status: &Status) -> String {
+    let totals = &status.totals;
     if totals.dirty_bytes == 0 {
-        return "nothing: the array has every write".into();
+        // Only a disk's owner knows, and only while it serves the disk.
+        let unserved = [DiskState::Recovering, DiskState::Waiting].map(|state| status.disks[state.word()]);
+        return match unserved.iter().sum::<usize>() {
+            0 => "nothing: the array has every write".into(),
+            disks => format!("unknown for {disks} of the disks, and nothing on the others"),
+        };
     }
     let (oldest, drain) = (seconds(totals.oldest_dirty_seconds), seconds(totals.drain_estimate_seconds));
     format!("{}, the oldest for {oldest}; a drain would take about {drain}", bytes(totals.dirty_bytes))

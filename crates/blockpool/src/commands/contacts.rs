@@ -17,6 +17,8 @@ use tokio::time::timeout;
 
 const FRESH_FOR: Duration = Duration::from_millis(300);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// All hosts are asked at once, so this is what any number of dead ones cost a listing.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Otherwise why the host could not be asked.
 pub type Answer<T> = Result<T, String>;
@@ -58,11 +60,21 @@ impl Contacts {
     }
 
     pub async fn survey(&self) -> Result<Survey> {
+        self.survey_after(None).await
+    }
+
+    /// Doesn't wait again for the hosts that failed to answer the `earlier` one.
+    pub async fn survey_after(&self, earlier: Option<&Survey>) -> Result<Survey> {
         let members = self.members_now().await?;
         let hosts = self.etcd.hosts().await?.into_iter().map(|host| (host.entry.id.host, host.entry)).collect();
-        let ask = async |(id, live): (&Incarnation, &LiveHost)| match self.status_now(live.address).await {
-            Ok(status) if status.id != *id => (*id, Err("another process answers at its address".to_owned())),
-            answer => (*id, answer),
+        let ask = async |(id, live): (&Incarnation, &LiveHost)| {
+            if let Some(Err(why)) = earlier.and_then(|earlier| earlier.statuses.get(id)) {
+                return (*id, Err(why.clone()));
+            }
+            match self.status_within(SURVEY_TIMEOUT, live.address).await {
+                Ok(status) if status.id != *id => (*id, Err("another process answers at its address".to_owned())),
+                answer => (*id, answer),
+            }
         };
         let statuses = join_all(members.iter().map(ask)).await.into_iter().collect();
         Ok(Survey { hosts, members, statuses })
@@ -74,8 +86,12 @@ impl Contacts {
     }
 
     pub async fn status_now(&self, address: SocketAddr) -> Answer<Arc<HostStatus>> {
+        self.status_within(STATUS_TIMEOUT, address).await
+    }
+
+    async fn status_within(&self, limit: Duration, address: SocketAddr) -> Answer<Arc<HostStatus>> {
         let ask = async { self.client(address).await?.status().await.map_err(|error| error.to_string()) };
-        let answer = timeout(STATUS_TIMEOUT, ask).await.unwrap_or_else(|_| Err("timed out".into()));
+        let answer = timeout(limit, ask).await.unwrap_or_else(|_| Err("timed out".into()));
         if answer.is_err() {
             self.hang_up(address).await;
         }
@@ -124,6 +140,14 @@ impl Contacts {
 impl Survey {
     pub fn is_member(&self, host: Incarnation) -> bool {
         self.members.contains_key(&host)
+    }
+
+    pub fn has_answered(&self, host: Incarnation) -> bool {
+        self.statuses.get(&host).is_some_and(Result::is_ok)
+    }
+
+    pub fn silent_hosts(&self) -> usize {
+        self.statuses.values().filter(|answer| answer.is_err()).count()
     }
 
     pub fn name(&self, host: Incarnation) -> String {

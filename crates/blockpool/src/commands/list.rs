@@ -1,6 +1,7 @@
 //! The lists of disks and images, and how a disk's state is told from its record and its owner.
 
 use super::contacts::Survey;
+use super::copies::Holdings;
 use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::Incarnation;
@@ -35,8 +36,12 @@ impl DiskState {
 pub struct DiskRow {
     pub name: String,
     pub state: DiskState,
+    /// None also if it doesn't answer.
     pub owner: Option<String>,
+    /// Those that have just confirmed that they hold its whole log.
     pub peers: Vec<String>,
+    /// The hosts that should hold its log, and have not confirmed that they do.
+    pub unconfirmed: Vec<String>,
     pub epoch: u32,
     pub dirty_bytes: u64,
     pub oldest_dirty_seconds: f64,
@@ -126,9 +131,26 @@ impl Wait {
 impl Operator {
     /// In alphabetical order.
     pub async fn list_disks(&self) -> Result<Vec<DiskRow>> {
-        // Records first: a host that they name has then had time to be in the survey.
-        let records = self.etcd.records().await?;
-        Ok(disk_rows(&records, &self.contacts.survey().await?))
+        Ok(self.look_at_disks().await?.0)
+    }
+
+    /// The disks in alphabetical order, and the survey that confirmed their copies.
+    pub(super) async fn look_at_disks(&self) -> Result<(Vec<DiskRow>, Survey)> {
+        let mut earlier: Option<Survey> = None;
+        loop {
+            // Records first: a host that they name has then had time to be in the survey.
+            let records = self.etcd.records().await?;
+            let survey = self.contacts.survey_after(earlier.as_ref()).await?;
+            let rows = disk_rows(&records, &survey);
+            // While a silent host was waited for, the others' answers grew old.
+            let has_waited = survey.silent_hosts() > earlier.as_ref().map_or(0, Survey::silent_hosts);
+            // A disk also looks short if its record changed between the two steps.
+            let needs_second_look = earlier.is_none() && rows.iter().any(|row| row.short_of_copies);
+            if !has_waited && !needs_second_look {
+                return Ok((rows, survey));
+            }
+            earlier = Some(survey);
+        }
     }
 
     /// In alphabetical order.
@@ -149,18 +171,19 @@ impl Operator {
     }
 }
 
-pub(super) fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRow> {
-    let (by_owners, clients) = (survey.disks(), survey.clients());
+fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRow> {
+    let (holdings, clients) = (Holdings::of(survey), survey.clients());
     let row = |stored: &StoredRecord| {
         let record = &stored.revised.record;
-        let owner = record.owner.filter(|owner| survey.is_member(*owner));
-        let by_owner = owner.and_then(|owner| by_owners.get(&(owner, record.id)).copied());
+        let owner = record.owner.filter(|owner| survey.has_answered(*owner));
+        let (by_owner, copies) = (holdings.by_owner(record), holdings.copies(record));
         let wait = Wait::of(stored, by_owner, survey);
         DiskRow {
             name: record.volume.to_string(),
             state: if wait.is_some() { DiskState::Waiting } else { state(record, owner, by_owner) },
             owner: owner.map(|owner| survey.name(owner)),
-            peers: record.segments.last().map_or_else(Vec::new, |segment| survey.names(&segment.peers)),
+            peers: survey.names(&copies.peers),
+            unconfirmed: survey.names(&copies.unconfirmed),
             epoch: record.epoch.0,
             dirty_bytes: by_owner.map_or(0, |disk| disk.dirty_bytes),
             oldest_dirty_seconds: by_owner.map_or(0.0, |disk| disk.oldest_dirty.as_secs_f64()),
@@ -168,7 +191,7 @@ pub(super) fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRo
             image: record.origin.as_ref().map(|origin| origin.image.volume.to_string()),
             write_through: record.write_through,
             clients: clients.get(&*record.volume.name).copied().unwrap_or(0),
-            short_of_copies: lacks_a_holder(record, survey) || by_owner.is_some_and(|disk| disk.short_of_copies),
+            short_of_copies: copies.is_short || by_owner.is_some_and(|disk| disk.short_of_copies),
             throttled: by_owner.and_then(|disk| disk.throttled),
             waits_for: wait.as_ref().map_or_else(Vec::new, |wait| survey.names(wait.hosts())),
             wait,
@@ -187,18 +210,6 @@ fn state(record: &Record, live_owner: Option<Incarnation>, by_owner: Option<&Dis
         Some(disk) if !disk.serving => DiskState::Recovering,
         // Even with no dirty bytes: if the log's holders were lost, nobody could tell that it had been empty.
         _ => DiskState::Dirty,
-    }
-}
-
-/// Earlier segments stay in the record until the last one's peers hold everything (R3).
-fn lacks_a_holder(record: &Record, survey: &Survey) -> bool {
-    match record.segments.as_slice() {
-        [] => false,
-        [only] => {
-            let mut holders = only.peers.iter().copied().chain(record.writer.map(|writer| writer.host));
-            holders.any(|host| !survey.is_member(host))
-        }
-        _ => true,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
 mod contacts;
+mod copies;
 mod create;
 mod drain;
 mod hosts;

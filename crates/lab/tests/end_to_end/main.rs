@@ -7,6 +7,7 @@ mod harness;
 mod bad_input;
 mod cells;
 mod clients;
+mod copies;
 mod file_back_end;
 mod fleet;
 mod in_and_out;

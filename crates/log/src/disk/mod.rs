@@ -268,16 +268,9 @@ impl Disk {
 
     pub fn status(&self, cx: &Context) -> Option<DiskStatus> {
         let mut status = DiskStatus {
-            id: self.id,
-            epoch: self.epoch_owned()?,
             serving: !self.view.record().is_recovering(),
             clients: self.writes.clients(),
-            dirty_bytes: 0,
-            oldest_dirty: Default::default(),
-            short_of_copies: false,
-            waits_to_seal: Vec::new(),
-            waits_to_fence: Vec::new(),
-            throttled: None,
+            ..DiskStatus::new(self.id, self.epoch_owned()?)
         };
         match &self.role {
             Role::None => {}

@@ -233,6 +233,10 @@ impl Holder {
         })
     }
 
+    pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
+        self.held.iter().flat_map(|(disk, held)| held.mirrors.keys().map(|segment| (*disk, *segment))).collect()
+    }
+
     /// Whether any disk may depend on this host. The writer of a clean record holds only maps.
     pub fn is_needed(&self) -> bool {
         self.held.iter().any(|(disk, held)| !held.mirrors.is_empty() || !self.seen[disk].record.segments.is_empty())

@@ -193,6 +193,10 @@ impl Owner {
         status.dirty_bytes = self.dirty_bytes();
         status.oldest_dirty = self.oldest_dirty(cx.now);
         status.throttled = self.throttled.or(self.is_heavy_writer(cx.now).then_some(Throttled::HeavyWriter));
+        status.whole_segment = match record.segments.as_slice() {
+            [only] if !record.is_recovering() => Some(only.id),
+            _ => None,
+        };
         let has_failing_peer = self.peers().iter().any(|peer| cx.peers.is_failing(*peer));
         status.short_of_copies =
             self.dirty.blocks() > 0 && (record.is_recovering() || record.segments.len() > 1 || has_failing_peer);

@@ -6,7 +6,7 @@ pub use problems::{Problem, Severity};
 
 use super::Operator;
 use super::contacts::Survey;
-use super::list::{DiskRow, DiskState, disk_rows};
+use super::list::{DiskRow, DiskState};
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
 use blockpool_cluster::links::HostStatus;
@@ -109,10 +109,8 @@ impl Totals {
 
 impl Operator {
     pub async fn status(&self) -> Result<Status> {
-        let (replicas, names, records) =
-            (self.agreed_replicas().await?, self.etcd.names().await?, self.etcd.records().await?);
-        let survey = self.contacts.survey().await?;
-        let disks = disk_rows(&records, &survey);
+        let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
+        let (disks, survey) = self.look_at_disks().await?;
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
