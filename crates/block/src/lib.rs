@@ -6,6 +6,7 @@ mod content;
 mod eviction;
 mod hashing;
 mod ids;
+mod lateness;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod random;
@@ -19,6 +20,7 @@ pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
 pub use cell::{CELL_HOSTS, Cell, Members};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
 pub use ids::{DiskId, HostId, Image, ImageId, Incarnation, Member};
+pub use lateness::Lateness;
 pub use random::{Random, mix};
 pub use spares::stock_spares;
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};

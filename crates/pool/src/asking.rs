@@ -10,7 +10,7 @@ use crate::{Message, Output, Pool};
 use blockpool_block::{Block, BlockAddr, BlockRange, Image, ImageId, Incarnation, Role, Time};
 
 const REPEAT_TICKS: u32 = 3;
-/// A home that answers probes but not asks may be cut off from the array. This host then tries for itself.
+/// If a home answers probes but not asks, and nothing shows why, this host tries for itself after this long.
 const PATIENCE_TICKS: u32 = 20;
 
 #[derive(Clone, Copy)]
@@ -190,12 +190,16 @@ impl Pool {
         open.asks.extract_if(.., |ask| which(ask)).fold(0, |all, ask| all | ask.mask)
     }
 
+    /// What a laggard was asked for, this host loads itself. If it is the array that is slow, that soon shows here too,
+    /// whereas asking the next home would make that one a laggard as well.
     pub(crate) fn redirect_asks(&mut self) {
         let mut orphans = Vec::new();
         for (page, open) in &mut self.open_pages {
-            orphans.extend(open.asks.extract_if(.., |ask| self.peers.is_absent(ask.to)).map(|ask| (*page, ask.mask)));
+            orphans.extend(open.asks.extract_if(.., |ask| self.peers.is_avoided(ask.to)).map(|ask| (*page, ask)));
         }
-        orphans.into_iter().for_each(|(page, mask)| self.relay(page, mask));
+        for (page, ask) in orphans {
+            if self.peers.is_absent(ask.to) { self.relay(page, ask.mask) } else { self.load(page, ask.mask) }
+        }
     }
 
     pub(crate) fn tick_asks(&mut self) {

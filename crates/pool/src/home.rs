@@ -11,6 +11,7 @@ use crate::waiting::{Client, Waiter};
 use crate::{Message, Output, Pool};
 use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, Image, Incarnation, Time};
 use std::ops::Range;
+use std::time::Duration;
 
 const MAX_WAITING_HOSTS: usize = 8192;
 
@@ -110,9 +111,21 @@ impl Pool {
         self.settle(page);
     }
 
+    /// How long this host's oldest unanswered read has waited.
+    pub(crate) fn array_wait(&self) -> Duration {
+        self.array_reads.first_key_value().map_or(Duration::ZERO, |(_, (.., began))| self.now.since(*began))
+    }
+
+    /// How long a read of this host's own would probably take. A slow answer says less the longer ago it came.
+    pub(crate) fn expected_array_wait(&self) -> Duration {
+        let (took, at) = self.last_array_read;
+        self.array_wait().max(took.saturating_sub(self.now.since(at) / 2))
+    }
+
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.set_time(now);
         let Some((page, mask, began)) = self.array_reads.remove(&tag) else { return };
+        self.last_array_read = (now.since(began), now);
         self.ahead.note_latency(now, now.since(began), mask.count_ones());
         self.open_pages.get_mut(&page).expect("a page is open while it loads").loading &= !mask;
         let blocks = match result {

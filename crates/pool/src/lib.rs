@@ -19,6 +19,7 @@ mod extras;
 mod hearsay;
 mod home;
 mod keeping;
+mod laggards;
 mod maps;
 mod message;
 mod neighbours;
@@ -40,7 +41,7 @@ pub use page::PageId;
 pub use stats::Stats;
 
 use blockpool_block::{ArrayOp, Block, ImageId, Incarnation, Map, Random, Store, Time};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
@@ -90,7 +91,10 @@ pub struct Pool {
     searches: search::Searches,
     reads: Map<u64, asking::Read>,
     open_pages: Map<PageId, waiting::OpenPage>,
-    array_reads: Map<u64, (PageId, page::Mask, Time)>,
+    /// By tag, and so the oldest first.
+    array_reads: BTreeMap<u64, (PageId, page::Mask, Time)>,
+    /// How long the array's latest answer took, and when it came.
+    last_array_read: (Duration, Time),
     /// How many of the open pages' waiters are other hosts.
     waiting_hosts: usize,
 
@@ -118,7 +122,8 @@ impl Pool {
             searches: search::Searches::default(),
             reads: Map::default(),
             open_pages: Map::default(),
-            array_reads: Map::default(),
+            array_reads: BTreeMap::new(),
+            last_array_read: Default::default(),
             waiting_hosts: 0,
             outputs: VecDeque::new(),
             to_self: VecDeque::new(),
@@ -163,8 +168,8 @@ impl Pool {
             Message::Updated { duplicates, room } => self.handle_updated(from, &duplicates, room),
             Message::Overwritten { keys } => self.handle_overwritten(&keys),
             Message::Pass { id, blocks } => self.handle_pass(from, id, &blocks),
-            Message::Ping => self.send(from, Message::Pong),
-            Message::Pong => self.handle_pong(from),
+            Message::Ping { asked_at } => self.send(from, Message::Pong { asked_at, array_wait: self.array_wait() }),
+            Message::Pong { asked_at, array_wait } => self.handle_pong(from, asked_at, array_wait),
         }
     }
 

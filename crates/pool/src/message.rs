@@ -4,8 +4,9 @@ use crate::deputies::Hot;
 use crate::extras::{AskExtras, Extras};
 use crate::hearsay::{AskOrder, Hearsay};
 use crate::page::{Mask, PageId};
-use blockpool_block::{Block, Fingerprint, Image, Incarnation};
+use blockpool_block::{Block, Fingerprint, Image, Incarnation, Time};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// No message carries more blocks, or asks for more.
 pub const MAX_BLOCKS: usize = 128;
@@ -72,8 +73,14 @@ pub enum Message {
         blocks: Vec<Block>,
     },
 
-    Ping,
-    Pong,
+    Ping {
+        asked_at: Time,
+    },
+    Pong {
+        asked_at: Time,
+        /// How long the sender's oldest unanswered read of the array has waited.
+        array_wait: Duration,
+    },
 }
 
 impl Message {

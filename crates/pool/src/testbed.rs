@@ -23,6 +23,10 @@ pub struct Host {
     pub store: Store,
     /// It takes no notice of anything, as if paused or cut off.
     pub silent: bool,
+    /// Its reads of the array are answered no sooner than this.
+    pub without_array_until: Time,
+    /// Messages to it and from it take this much longer.
+    pub lag: Duration,
     pub messages_sent: u64,
     timer: Option<Time>,
     /// When it has taken in all that was sent to it, on the pool lane and on the bulk lane.
@@ -68,7 +72,8 @@ impl Testbed {
         let host = |index| {
             let (id, store) = (Incarnation { host: HostId(index as u32), run: 1 }, Store::new(memory_bytes));
             let pool = Pool::new(Config { me: id, sharing, seed: index as u64 }, store.clone());
-            Host { id, pool, store, silent: false, messages_sent: 0, timer: None, receiving_until: Default::default() }
+            let (silent, without_array_until, lag, messages_sent, timer, receiving_until) = Default::default();
+            Host { id, pool, store, silent, without_array_until, lag, messages_sent, timer, receiving_until }
         };
         let (latency, op_time) = (Duration::from_millis(5), Duration::from_micros(50));
         let mut testbed = Testbed {
@@ -173,6 +178,7 @@ impl Testbed {
         let lane = &mut self.hosts[to].receiving_until[usize::from(message.is_bulk())];
         let arrival = (*lane).max(self.now + self.round_trip / 2) + BLOCK_DELAY * blocks as u32;
         *lane = arrival;
+        let arrival = arrival + self.hosts[to].lag + self.hosts[host].lag;
         let Some(disorder) = self.disorder else { return self.schedule(arrival, Event::Message { from, to, message }) };
         for message in [message.clone(), message] {
             let delay = disorder.mul_f64(self.random.fraction());
@@ -190,6 +196,6 @@ impl Testbed {
         let done = array.free_at + (array.latency - array.op_time) + jitter;
         let blocks = range.map(|addr| (array.content)(&volume.name, addr)).collect::<Option<_>>();
         let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
-        self.schedule(done, Event::Array { host, tag, result });
+        self.schedule(done.max(self.hosts[host].without_array_until), Event::Array { host, tag, result });
     }
 }

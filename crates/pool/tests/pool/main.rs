@@ -2,6 +2,7 @@
 
 mod faults;
 mod hints;
+mod laggards;
 mod memory;
 mod sharing;
 mod speed;

@@ -1,0 +1,102 @@
+//! Hosts that answer, but not well enough to be asked for blocks: they are slow, or their path to the array is.
+//!
+//! A late request puts its host under watch for a while, in which it is pinged at every tick. It is then judged
+//! against what this host could do instead, so that an array or a cluster that is slow for all moves no pages.
+
+use blockpool_block::{Incarnation, Lateness, Set, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long a late request keeps its host under watch.
+const WATCH_TICKS: u32 = 30;
+/// A ping is late after this long. That is several reads of the array, which is what passing a home by costs.
+const ANSWER_WITHIN: Duration = Duration::from_millis(30);
+/// A home has lost the array if a read of its own has waited this long,
+const STALLED: Duration = Duration::from_millis(250);
+/// and this many times as long as this host's reads wait.
+const TIMES_OWN_WAIT: u32 = 4;
+
+#[derive(Default)]
+pub struct Laggards {
+    watched: BTreeMap<Incarnation, Watch>,
+    /// As of the last review.
+    lagging: Set<Incarnation>,
+}
+
+#[derive(Default)]
+struct Watch {
+    ticks_left: u32,
+    lateness: Lateness,
+    has_lost_array: bool,
+}
+
+impl Watch {
+    fn lags(&self, now: Time) -> bool {
+        self.has_lost_array || self.lateness.is_slow(now)
+    }
+
+    fn goes_on(&self, now: Time) -> bool {
+        self.ticks_left > 0 || self.lags(now)
+    }
+}
+
+impl Laggards {
+    pub fn contains(&self, host: Incarnation) -> bool {
+        self.lagging.contains(&host)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watched.is_empty()
+    }
+
+    pub fn watch(&mut self, host: Incarnation) {
+        self.watched.entry(host).or_default().ticks_left = WATCH_TICKS;
+    }
+
+    pub fn keep_only(&mut self, members: &Set<Incarnation>) {
+        self.watched.retain(|host, _| members.contains(host));
+        self.lagging.retain(|host| members.contains(host));
+    }
+
+    /// `its_wait` and `own_wait` say how long reads of the array take there and here.
+    pub fn answered(&mut self, now: Time, host: Incarnation, asked_at: Time, its_wait: Duration, own_wait: Duration) {
+        if let Some(watch) = self.watched.get_mut(&host) {
+            watch.lateness.answered(now, asked_at);
+            watch.has_lost_array = its_wait >= STALLED.max(own_wait.saturating_mul(TIMES_OWN_WAIT));
+        }
+    }
+
+    /// Begins a round, and returns the hosts to ping in it. `witnesses` are pinged too, to compare with. An absent
+    /// host is not, and its silence is not held against it.
+    pub fn begin_round(
+        &mut self,
+        now: Time,
+        witnesses: &[Incarnation],
+        is_absent: impl Fn(Incarnation) -> bool,
+    ) -> Vec<Incarnation> {
+        self.watched.values_mut().for_each(|watch| watch.ticks_left = watch.ticks_left.saturating_sub(1));
+        let witnesses = if self.watched.values().any(|watch| watch.goes_on(now)) { witnesses } else { &[] };
+        self.watched.retain(|host, watch| watch.goes_on(now) || witnesses.contains(host));
+        witnesses.iter().for_each(|host| _ = self.watched.entry(*host).or_default());
+
+        let mut pinged = Vec::new();
+        for (host, watch) in &mut self.watched {
+            if is_absent(*host) {
+                watch.lateness.excuse();
+            } else {
+                watch.lateness.asked(now, ANSWER_WITHIN);
+                pinged.push(*host);
+            }
+        }
+        let records: Vec<Lateness> = witnesses.iter().map(|host| self.watched[host].lateness).collect();
+        self.watched.values_mut().for_each(|watch| watch.lateness.judge(now, records.iter(), 1));
+        pinged
+    }
+
+    /// Brings `contains` up to date. None if nothing has changed, and otherwise the hosts that have stopped lagging.
+    pub fn review(&mut self, now: Time) -> Option<Vec<Incarnation>> {
+        let lagging = self.watched.iter().filter(|(_, watch)| watch.lags(now)).map(|(host, _)| *host).collect();
+        let before = std::mem::replace(&mut self.lagging, lagging);
+        (before != self.lagging).then(|| before.difference(&self.lagging).copied().collect())
+    }
+}

@@ -1,0 +1,70 @@
+//! A host that is slow, or has lost the array, holds other hosts' reads up only briefly.
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+impl Cluster {
+    /// Reads one block of each of these pages of an image, 50 ms apart, and returns how long each took.
+    fn cold_reads(&mut self, host: usize, id: u64, pages: std::ops::Range<u64>) -> Vec<Duration> {
+        let read = |page: u64| {
+            self.bed.run_for(50 * MILLISECOND);
+            self.read(host, id, page * 1024..page * 1024 + 1)
+        };
+        pages.map(read).collect()
+    }
+
+    /// Whether host 0 takes this host for a home.
+    fn is_asked(&mut self, host: usize, id: u64) -> bool {
+        let served = |cluster: &Cluster| cluster.bed.hosts[host].pool.stats().requests_served;
+        let before = served(self);
+        self.cold_reads(0, id, 0..30);
+        served(self) > before
+    }
+}
+
+#[test]
+fn a_home_without_the_array_costs_one_short_wait_and_is_used_again_when_its_path_is_back() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.bed.hosts[1].without_array_until = cluster.bed.now + 60 * SECOND;
+    let mut waits = cluster.cold_reads(0, 2, 0..600);
+    waits.retain(|wait| *wait > 15 * MILLISECOND);
+    assert!(waits.len() == 1 && waits[0] < SECOND / 2, "{waits:?}");
+
+    cluster.bed.run_for(30 * SECOND);
+    assert!(cluster.is_asked(1, 3));
+}
+
+#[test]
+fn a_slow_home_is_passed_by_until_it_is_quick_again() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.bed.hosts[1].lag = 150 * MILLISECOND;
+    let began = cluster.bed.now;
+    assert!(cluster.cold_reads(0, 2, 0..40).iter().all(|wait| *wait < SECOND / 2));
+    assert!(cluster.bed.now.since(began) < 5 * SECOND);
+    assert!(cluster.cold_reads(0, 2, 40..1000).iter().all(|wait| *wait < 15 * MILLISECOND));
+
+    cluster.bed.hosts[1].lag = Duration::ZERO;
+    cluster.bed.run_for(20 * SECOND);
+    assert!(cluster.is_asked(1, 3));
+}
+
+#[test]
+fn a_host_that_is_slow_itself_passes_no_home_by() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.bed.hosts[0].lag = 150 * MILLISECOND;
+    cluster.cold_reads(0, 2, 0..100);
+    assert!((1..4).all(|host| cluster.is_asked(host, 2 + host as u64)));
+}
+
+#[test]
+fn an_array_that_stops_for_all_is_read_at_most_twice_for_a_block() {
+    let mut cluster = Cluster::new(16, 8192);
+    let until = cluster.bed.now + 19 * SECOND / 10;
+    cluster.bed.hosts.iter_mut().for_each(|host| host.without_array_until = until);
+    let mut one_block = image(0);
+    one_block.volume.size_bytes = BLOCK_BYTES as u64;
+    cluster.start_read(0, &one_block, 0..1);
+    assert_eq!(cluster.next_found().1, [content(0, 0)]);
+    assert_eq!(cluster.bed.array.blocks_read, 2);
+}
