@@ -79,7 +79,7 @@ impl Log {
             }
             Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused } => {
                 let asked_at = if planted!(LeaseFromAnswer) { self.cx.now } else { asked_at.min(self.cx.now) };
-                self.cx.peers.heartbeat_answered(from, asked_at);
+                self.cx.peers.heartbeat_answered(self.cx.now, from, asked_at);
                 self.cx.peers.link(from).room_bytes = Some(room_bytes);
                 self.credit_granted(from, credit);
                 for (disk, segment) in leased {

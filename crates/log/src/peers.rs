@@ -1,7 +1,7 @@
 //! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
 use crate::limits::MISSED_HEARTBEATS;
-use blockpool_block::{Incarnation, Map, Member, Time};
+use blockpool_block::{Incarnation, Lateness, Map, Member, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,6 +9,13 @@ use std::time::Duration;
 const SPARES: usize = 2;
 /// How long a broken link or a refusal for want of room is held against a host.
 const GRUDGE: Duration = Duration::from_secs(1);
+/// The answer to a heartbeat is late after this long, plus the time for what was sent ahead of it.
+const ANSWER_WITHIN: Duration = Duration::from_millis(10);
+/// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
+const LEAST_BYTES_PER_SECOND: f64 = 50e6;
+/// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.
+/// Logs then stay where they are for this long, or until the lateness ends.
+const STAY_FOR: Duration = Duration::from_secs(120);
 
 pub(crate) struct Peers {
     me: Incarnation,
@@ -19,6 +26,8 @@ pub(crate) struct Peers {
     links: BTreeMap<Incarnation, Link>,
     down_at: Map<Incarnation, Time>,
     turn: usize,
+    /// No log leaves a slow peer before this.
+    stay_until: Time,
     /// Send heartbeats without waiting for the tick.
     pub beat_wanted: bool,
 }
@@ -27,6 +36,9 @@ pub(crate) struct Peers {
 #[derive(Default)]
 pub(crate) struct Link {
     unanswered: u32,
+    lateness: Lateness,
+    /// Of logs, since the last tick.
+    pub sent_bytes: usize,
     /// When the newest heartbeat that it answered was sent.
     pub answered: Time,
     full_until: Time,
@@ -39,8 +51,8 @@ pub(crate) struct Link {
 
 impl Peers {
     pub fn new(me: Incarnation, replicas: usize) -> Peers {
-        let (members, ring, links, down_at) = Default::default();
-        Peers { me, replicas, members, ring, links, down_at, turn: 0, beat_wanted: false }
+        let (members, ring, links, down_at, stay_until) = Default::default();
+        Peers { me, replicas, members, ring, links, down_at, turn: 0, stay_until, beat_wanted: false }
     }
 
     /// Deals the hosts into a ring one domain after another, so that each host's successors are in other domains
@@ -91,6 +103,15 @@ impl Peers {
         self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS) || self.is_leaving(host)
     }
 
+    /// It answers, but is late far more often than the other hosts that we send heartbeats to.
+    fn is_slow(&self, now: Time, host: Incarnation) -> bool {
+        self.links.get(&host).is_some_and(|link| link.lateness.is_slow(now))
+    }
+
+    pub fn slow(&self, now: Time) -> Vec<Incarnation> {
+        self.links.keys().copied().filter(|host| self.is_member(*host) && self.is_slow(now, *host)).collect()
+    }
+
     pub fn is_leaving(&self, host: Incarnation) -> bool {
         self.members.get(&host).is_some_and(|member| member.leaving)
     }
@@ -103,10 +124,11 @@ impl Peers {
         self.links.entry(host).or_default()
     }
 
-    pub fn heartbeat_answered(&mut self, host: Incarnation, asked_at: Time) {
+    pub fn heartbeat_answered(&mut self, now: Time, host: Incarnation, asked_at: Time) {
         self.down_at.remove(&host);
         let link = self.link(host);
         link.unanswered = 0;
+        link.lateness.answered(now, asked_at);
         link.answered = link.answered.max(asked_at);
     }
 
@@ -133,6 +155,35 @@ impl Peers {
             let link = self.link(*host);
             link.unanswered = link.unanswered.saturating_add(1);
         }
+        self.time_heartbeats(now, beaten);
+    }
+
+    /// A host is slow if N others do far better, or all others where there are fewer.
+    fn time_heartbeats(&mut self, now: Time, beaten: &[Incarnation]) {
+        let mut answering = Vec::new();
+        for (host, link) in &mut self.links {
+            let queue = Duration::from_secs_f64(std::mem::take(&mut link.sent_bytes) as f64 / LEAST_BYTES_PER_SECOND);
+            if beaten.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
+                link.lateness.asked(now, ANSWER_WITHIN + queue);
+                answering.push((*host, link.lateness));
+            } else {
+                link.lateness.excuse();
+            }
+        }
+        let quorum = self.replicas.min(answering.len().saturating_sub(1));
+        for (host, _) in &answering {
+            let others = answering.iter().filter(|(other, _)| other != host).map(|(_, lateness)| lateness);
+            self.link(*host).lateness.judge(now, others, quorum);
+        }
+
+        let records = || answering.iter().map(|(_, lateness)| lateness);
+        let rest = || records().filter(|lateness| !lateness.is_slow(now));
+        let has_tried_all = rest().count() < answering.len() && rest().count() <= self.replicas;
+        if !records().any(Lateness::is_often_late) {
+            self.stay_until = now;
+        } else if has_tried_all && rest().any(Lateness::is_often_late) && now >= self.stay_until {
+            self.stay_until = now + STAY_FOR;
+        }
     }
 
     fn usable(&self, now: Time) -> impl Iterator<Item = Incarnation> {
@@ -142,7 +193,7 @@ impl Peers {
 
     /// N of these hosts, if they would do as peers for a while, although they may not be in the fixed set.
     pub fn choose_among(&self, now: Time, hosts: &[Incarnation]) -> Option<Vec<Incarnation>> {
-        let fits = |host: &Incarnation| hosts.contains(host) && !self.is_down(now, *host);
+        let fits = |host: &Incarnation| hosts.contains(host) && !self.is_down(now, *host) && !self.is_slow(now, *host);
         let chosen: Vec<_> = self.usable(now).filter(fits).take(self.replicas).collect();
         (chosen.len() == self.replicas && !self.are_too_near(now, &chosen)).then_some(chosen)
     }
@@ -154,22 +205,41 @@ impl Peers {
         far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
     }
 
+    /// Whether `choose` would find fewer slow hosts than are among these. Another failure domain comes before speed.
+    pub fn are_too_slow(&self, now: Time, peers: &[Incarnation]) -> bool {
+        let count_slow = |hosts: &[Incarnation]| hosts.iter().filter(|host| self.is_slow(now, **host)).count();
+        if count_slow(peers) == 0 || now < self.stay_until {
+            return false;
+        }
+        let mut best: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
+        best.sort_by_key(|host| self.drawbacks(now, *host));
+        best.get(..self.replicas).is_some_and(|best| count_slow(best) < count_slow(peers))
+    }
+
+    /// What speaks against a host as a peer, the weightier first.
+    fn drawbacks(&self, now: Time, host: Incarnation) -> (bool, bool) {
+        (self.same_domain(host, self.me), self.is_slow(now, host))
+    }
+
     /// With as much again to spare, since other owners may be choosing it too.
     fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
         self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
     }
 
-    /// Whether one of these has reached its limit, while N others, no nearer, have room for the log.
+    /// Whether one of these has reached its limit, while N others, neither nearer nor slow, have room for the log.
     pub fn are_too_full(&self, now: Time, peers: &[Incarnation], log_bytes: u64) -> bool {
         let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
-        let is_better =
-            |host: &Incarnation| self.has_room_for(*host, log_bytes) && (is_far(host) || !peers.iter().any(is_far));
+        let is_better = |host: &Incarnation| {
+            let is_no_nearer = is_far(host) || !peers.iter().any(is_far);
+            self.has_room_for(*host, log_bytes) && is_no_nearer && !self.is_slow(now, *host)
+        };
         peers.iter().any(|peer| !self.has_room_for(*peer, 0))
             && self.usable(now).take(self.replicas + SPARES).filter(is_better).count() >= self.replicas
     }
 
-    /// N peers for a new segment: from the fixed set in turn, and in different domains where that is possible. One
-    /// that the log would leave with little room comes last, since a full peer holds up every disk that it mirrors.
+    /// N peers for a new segment: from the fixed set in turn, not slow, and in different domains where that is
+    /// possible. One that the log would leave with little room comes last, since a full peer holds up every disk that
+    /// it mirrors.
     pub fn choose(&mut self, now: Time, log_bytes: u64) -> Option<Vec<Incarnation>> {
         let mut set: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
         if set.len() < self.replicas {
@@ -180,10 +250,11 @@ impl Peers {
         set.rotate_left(first);
         let mut chosen = Vec::new();
         while chosen.len() < self.replicas {
-            let clashes =
-                |host| (self.same_domain(host, self.me), chosen.iter().any(|other| self.same_domain(host, *other)));
-            let best = (0..set.len())
-                .min_by_key(|index| (clashes(set[*index]), !self.has_room_for(set[*index], log_bytes)))?;
+            let rank = |host| {
+                let shares_domain = chosen.iter().any(|other| self.same_domain(host, *other));
+                (self.drawbacks(now, host), shares_domain, !self.has_room_for(host, log_bytes))
+            };
+            let best = (0..set.len()).min_by_key(|index| rank(set[*index]))?;
             let peer = set.remove(best);
             if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
                 *room_bytes = room_bytes.saturating_sub(log_bytes);
@@ -251,7 +322,7 @@ mod tests {
         (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
         assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
         assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
-        peers.heartbeat_answered(members[2].id, Time::default());
+        peers.heartbeat_answered(Time::default(), members[2].id, Time::default());
         assert!(peers.are_too_near(Time::default(), &[members[1].id]));
     }
 }

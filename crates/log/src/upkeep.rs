@@ -133,6 +133,7 @@ impl Log {
         let dirty_bytes = disks.iter().map(|disk| disk.dirty_bytes).sum();
         Stats {
             etcd_ops: cx.calls.etcd_ops,
+            slow_peers: cx.peers.slow(cx.now),
             dirty_bytes,
             mirrored_bytes: (cx.mirrored.entries * BLOCK_BYTES) as u64,
             pinned_bytes: cx.store.pinned_bytes() as u64,

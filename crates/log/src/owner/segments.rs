@@ -209,6 +209,7 @@ impl Owner {
             let peers = &stream.segment.peers;
             stream.is_second_best = peers.iter().any(|peer| !cx.peers.is_member(*peer) || is_borrowed(*peer))
                 || cx.peers.are_too_near(cx.now, peers)
+                || cx.peers.are_too_slow(cx.now, peers)
                 || cx.peers.are_too_full(cx.now, peers, self.log.size().bytes() as u64)
                     && cx.random.below(LEAVE_FULL_TICKS) == 0;
             stream.review_at = cx.now + TICK;

@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::entries::Entry;
 use crate::limits::{LEASE_HELD, TICK};
 use crate::message::{Content, Outcome, SegmentHead};
+use crate::tally::Size;
 use crate::{Message, Segment, Version};
 use blockpool_block::{Incarnation, Time};
 
@@ -146,6 +147,7 @@ fn send_to(
     is_known: impl Fn(usize) -> bool,
 ) {
     batch.sent_at = cx.now;
+    cx.peers.link(peer).sent_bytes += batch.entries.iter().map(|entry| Size::of(&entry.block).bytes()).sum::<usize>();
     let entries = batch.entries.iter().enumerate().map(|(index, Entry { addr, version, block })| {
         let content = if is_known(index) && !block.is_zero() {
             cx.stats.blocks_mirrored_by_fingerprint += 1;

@@ -1,6 +1,7 @@
 //! Corners that the simulator's small disks and short runs don't reach.
 
 mod fences;
+mod isolation;
 mod membership;
 mod moves;
 mod rig;

@@ -1,13 +1,14 @@
-//! A few logs on a perfect network, with an etcd and an array that do as a test says.
+//! A few logs with a network, an etcd and an array that do as a test says.
 
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map,
     Member, Members, SessionId, Store, Time, Volume, VolumeId,
 };
 use blockpool_log::{
-    Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Output, Record, Reply, Request, RequestId, Revised,
-    Revision,
+    Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Message, Output, Record, Reply, Request, RequestId,
+    Revised, Revision,
 };
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -19,6 +20,9 @@ impl ImageCache for NoImages {
         None
     }
 }
+
+/// When a message that one host sends another now arrives, unless an earlier one holds it up.
+pub type Network = Box<dyn FnMut(usize, usize, Time) -> Time>;
 
 #[derive(Default)]
 pub struct Rig {
@@ -36,6 +40,12 @@ pub struct Rig {
     pub array_queue: Vec<(usize, u64, Time, ArrayOp)>,
     /// These hosts hear nothing, and nothing is heard of them.
     pub cut_off: Vec<usize>,
+    /// Without one, messages arrive at once.
+    pub network: Option<Network>,
+    /// By sender and receiver.
+    pub on_the_wire: BTreeMap<(usize, usize), VecDeque<(Time, Message)>>,
+    /// How many replies each connection has had.
+    pub answered: Map<ConnectionId, usize>,
     pub look_ups: usize,
     pub members: Vec<Member>,
     /// Those that etcd knows.
@@ -133,6 +143,11 @@ impl Rig {
             for (host, tag, _, op) in self.array_queue.extract_if(.., is_done).collect::<Vec<_>>() {
                 self.answer_array(host, tag, op);
             }
+            for (&(from, to), wire) in &mut self.on_the_wire {
+                while let Some((_, message)) = wire.pop_front_if(|(arrival, _)| *arrival <= self.now) {
+                    self.logs[to].handle_message(incarnation(from), message);
+                }
+            }
             while (0..self.logs.len()).filter(|host| self.carry_out(*host)).count() > 0 {}
         }
     }
@@ -147,11 +162,12 @@ impl Rig {
         let has_spoken = !outputs.is_empty();
         for output in outputs {
             match output {
-                Output::Reply { reply, .. } => self.replies.push(reply),
-                Output::Send { to, .. } if self.cut_off.contains(&(to.host.0 as usize)) => {}
-                Output::Send { to, message } => {
-                    self.logs[to.host.0 as usize].handle_message(incarnation(host), message)
+                Output::Reply { id, reply } => {
+                    *self.answered.entry(id.connection).or_default() += 1;
+                    self.replies.push(reply);
                 }
+                Output::Send { to, .. } if self.cut_off.contains(&(to.host.0 as usize)) => {}
+                Output::Send { to, message } => self.send(host, to.host.0 as usize, message),
                 Output::Array { tag, op } => self.array_queue.push((host, tag, self.now + self.array_latency, op)),
                 Output::Etcd { tag, op } => {
                     let reply = self.answer_etcd(op);
@@ -162,6 +178,16 @@ impl Rig {
             }
         }
         has_spoken
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: Message) {
+        let arrival = self.network.as_mut().map_or(self.now, |network| network(from, to, self.now));
+        let wire = self.on_the_wire.entry((from, to)).or_default();
+        if arrival <= self.now && wire.is_empty() {
+            self.logs[to].handle_message(incarnation(from), message);
+        } else {
+            wire.push_back((arrival, message));
+        }
     }
 
     fn answer_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
