@@ -1,14 +1,22 @@
 //! Doing harm to a lab's processes and their network, and undoing it.
+//!
+//! With volumes as files, a host is its daemon and the daemon's writer process. A fault hits both, as it would if it
+//! hit the machine, unless its name says otherwise.
 
 use super::network::Network;
 use super::process::Process;
-use super::{ArraySpec, Lab, Node};
+use super::{ArraySpec, Backend, Lab, Node};
+use crate::json_file;
 use anyhow::{Context, Result};
 use std::process::ExitStatus;
 use std::time::Duration;
 
 /// A host that was asked to end may have a full buffer to destage first.
 const EXIT_LIMIT: Duration = Duration::from_secs(180);
+/// A writer that ends normally needs far less, so one that is still there after this has a hung write.
+const WRITER_EXIT_LIMIT: Duration = Duration::from_secs(5);
+/// As the kernel shows it, cut to 15 bytes.
+const WRITER_NAME: &str = "blockpool-write";
 
 impl Lab {
     /// Of the node's latest process, even if that has ended.
@@ -21,21 +29,48 @@ impl Lab {
         self.process(node).is_some_and(|process| process.is_running())
     }
 
-    /// A crash. Returns when the process is gone.
+    /// A crash of the machine, or a power-off. Returns when its processes are gone.
     pub fn kill(&self, node: Node) -> Result<()> {
         self.signal(node, libc::SIGKILL);
-        self.wait_for_exit(node).map(drop)
+        self.wait_for_exit(node)?;
+        self.kill_writers(node)
+    }
+
+    /// A crash of a host's daemon alone. [`Lab::start`] starts another, and leaves the old writer to finish.
+    pub fn kill_daemon(&self, host: Node) -> Result<()> {
+        self.signal_daemon(host, libc::SIGKILL);
+        self.wait_for_exit(host).map(drop)
+    }
+
+    /// A crash of a host's writer processes alone.
+    pub fn kill_writers(&self, host: Node) -> Result<()> {
+        let writers = self.writers(host);
+        writers.iter().for_each(|writer| writer.signal(libc::SIGKILL));
+        let ended = writers.iter().try_for_each(|writer| writer.wait(EXIT_LIMIT).map(drop));
+        ended.with_context(|| format!("the writer of {host} won't end"))
+    }
+
+    /// Also those of its earlier daemons that are still waiting for a write.
+    pub fn writer_pids(&self, host: Node) -> Vec<u32> {
+        self.writers(host).iter().map(|writer| writer.pid.cast_unsigned()).collect()
     }
 
     /// Asks the node to end, and waits until it has. The status is known only to the program that started it.
     pub fn terminate(&self, node: Node) -> Result<Option<ExitStatus>> {
         self.signal(node, libc::SIGTERM);
         self.resume(node);
-        self.wait_for_exit(node)
+        let status = self.wait_for_exit(node)?;
+        self.writers(node).iter().for_each(|writer| _ = writer.wait(WRITER_EXIT_LIMIT));
+        Ok(status)
     }
 
     pub fn pause(&self, node: Node) {
         self.signal(node, libc::SIGSTOP);
+    }
+
+    /// Its writer goes on, and answers through the mount. [`Lab::resume`] ends this too.
+    pub fn pause_daemon(&self, host: Node) {
+        self.signal_daemon(host, libc::SIGSTOP);
     }
 
     pub fn resume(&self, node: Node) {
@@ -58,6 +93,7 @@ impl Lab {
 
     /// Starts a node that has ended, without waiting. A host can't serve until it has reached etcd.
     pub fn start(&self, node: Node) -> Result<()> {
+        self.remember_daemons_with_writers(node)?;
         self.spawn(node)?;
         self.layout.write_manifest()
     }
@@ -86,6 +122,15 @@ impl Lab {
 
     /// Does nothing if the node has ended.
     pub fn signal(&self, node: Node, signal: i32) {
+        match self.process(node) {
+            Some(daemon) if self.has_writers(node) => daemon.signal_group(signal),
+            _ => self.signal_daemon(node, signal),
+        }
+        let ended_daemons = self.daemons(node).into_iter().filter(|daemon| !daemon.is_running());
+        ended_daemons.flat_map(|daemon| daemon.group_members(WRITER_NAME)).for_each(|writer| writer.signal(signal));
+    }
+
+    pub fn signal_daemon(&self, node: Node, signal: i32) {
         if let Some(process) = self.process(node) {
             process.signal(signal);
         }
@@ -98,6 +143,35 @@ impl Lab {
 
     fn process(&self, node: Node) -> Option<Process> {
         Process::load(&self.layout.process_file(node))
+    }
+
+    fn has_writers(&self, node: Node) -> bool {
+        matches!(node, Node::Host(_)) && self.spec().backend != Backend::StandIn
+    }
+
+    fn writers(&self, node: Node) -> Vec<Process> {
+        self.daemons(node).iter().flat_map(|daemon| daemon.group_members(WRITER_NAME)).collect()
+    }
+
+    /// Those whose writers may be running. A writer is in its daemon's process group.
+    fn daemons(&self, node: Node) -> Vec<Process> {
+        if !self.has_writers(node) {
+            return Vec::new();
+        }
+        let earlier = std::fs::read(self.layout.earlier_daemons_file(node)).unwrap_or_default();
+        let mut daemons: Vec<Process> = serde_json::from_slice(&earlier).unwrap_or_default();
+        daemons.extend(self.process(node));
+        daemons.dedup();
+        daemons
+    }
+
+    fn remember_daemons_with_writers(&self, node: Node) -> Result<()> {
+        let mut daemons = self.daemons(node);
+        if daemons.is_empty() {
+            return Ok(());
+        }
+        daemons.retain(|daemon| !daemon.group_members(WRITER_NAME).is_empty());
+        json_file::replace(&self.layout.earlier_daemons_file(node), &daemons)
     }
 
     fn network(&self) -> Result<Network> {

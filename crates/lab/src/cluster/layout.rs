@@ -115,6 +115,10 @@ impl Layout {
         self.dir.join(format!("logs/{node}.log"))
     }
 
+    pub fn earlier_daemons_file(&self, host: Node) -> PathBuf {
+        self.dir.join(format!("run/{host}.earlier"))
+    }
+
     pub fn process_file(&self, node: Node) -> PathBuf {
         self.dir.join(format!("run/{node}.json"))
     }

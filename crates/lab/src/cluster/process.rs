@@ -48,6 +48,29 @@ impl Process {
         }
     }
 
+    /// Signals all that it has started too, at once. Does nothing if the process has ended.
+    pub fn signal_group(&self, signal: i32) {
+        if self.is_running() {
+            // SAFETY: `killpg` takes no pointers.
+            unsafe { libc::killpg(self.pid, signal) };
+        }
+    }
+
+    /// The running processes of this name in its group, which may have outlived it.
+    pub fn group_members(&self, name: &str) -> Vec<Process> {
+        let pid_is_reused = Stat::of(self.pid).is_some_and(|stat| stat.started_ticks != self.started_ticks);
+        if pid_is_reused || self.boot != boot_id() {
+            return Vec::new();
+        }
+        let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let member = |pid| {
+            let stat = Stat::of(pid).filter(|stat| stat.group == self.pid && stat.name == name && !stat.ended)?;
+            Some(Process { pid, boot: self.boot.clone(), started_ticks: stat.started_ticks })
+        };
+        pids.filter_map(member).collect()
+    }
+
     /// Waits for the end. Only the process's parent learns the status.
     pub fn wait(&self, limit: Duration) -> Result<Option<ExitStatus>> {
         let deadline = Instant::now() + limit;
@@ -69,6 +92,8 @@ impl Process {
 }
 
 struct Stat {
+    name: String,
+    group: i32,
     ended: bool,
     started_ticks: u64,
 }
@@ -76,11 +101,17 @@ struct Stat {
 impl Stat {
     fn of(pid: i32) -> Option<Stat> {
         let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
+        let (name, fields) = text.split_once('(')?.1.rsplit_once(')')?;
+        let fields: Vec<&str> = fields.split_whitespace().collect();
         let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
         // The main thread turns zombie while the others still hold the process's sockets.
         let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
-        Some(Stat { ended, started_ticks: started.parse().ok()? })
+        Some(Stat {
+            name: name.into(),
+            group: fields.get(2)?.parse().ok()?,
+            ended,
+            started_ticks: started.parse().ok()?,
+        })
     }
 }
 
