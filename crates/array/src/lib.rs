@@ -108,6 +108,11 @@ impl Array {
         self.change(None, volume, Change::Write { offset, bytes }).await
     }
 
+    /// A discard outside any session, as [`Array::store`] is a write.
+    pub async fn erase(&self, volume: &str, offset: u64, length: u64) -> Result<(), Error> {
+        self.change(None, volume, Change::Discard { offset, length }).await
+    }
+
     /// The flush for [`Array::store`].
     pub async fn sync(&self, volume: &str) -> Result<(), Error> {
         self.change(None, volume, Change::Flush).await

@@ -2,7 +2,7 @@
 
 use crate::Message;
 use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Members};
-use blockpool_log::{ConnectionId, DrainError, EtcdOp, EtcdReply, Reply, Request, RequestId, Revised};
+use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised};
 
 #[derive(Clone, Debug)]
 pub enum Export {
@@ -52,6 +52,12 @@ pub enum Input {
         tag: u64,
         disk: Box<Revised>,
     },
+    /// Stop all writing to a disk that is to be deleted, and keep it so for some seconds (R22). The operator has found
+    /// no client of it since reading this record.
+    Quiesce {
+        tag: u64,
+        disk: Box<Revised>,
+    },
     /// Hand over or destage all that this host holds. The driver has disconnected every client, and accepts no more.
     Leave,
     /// The time that `poll_timeout` gave has come.
@@ -84,6 +90,11 @@ pub enum Output {
     Drained {
         tag: u64,
         result: Result<(), DrainError>,
+    },
+    /// For as long as the record has this epoch, its tombstone may replace it.
+    Quiesced {
+        tag: u64,
+        result: Result<Epoch, QuiesceError>,
     },
     /// After `Leave`: nothing depends on this host any more.
     Left,

@@ -100,6 +100,7 @@ impl Host {
             Input::Array { tag, result } => self.pool.handle_array(now, tag ^ NOT_THE_LOGS, result),
             Input::Etcd { tag, reply } => self.log.handle_etcd(tag, reply),
             Input::Drain { tag, disk } => self.log.handle_drain(tag, &disk),
+            Input::Quiesce { tag, disk } => self.log.handle_quiesce(tag, &disk),
             Input::Leave => self.log.handle_leave(),
             Input::Timeout => {
                 self.pool.handle_timeout(now);
@@ -154,6 +155,7 @@ impl Host {
             FromLog::Array { tag, op } => return Some(Output::Array { tag, op }),
             FromLog::Etcd { tag, op } => return Some(Output::Etcd { tag, op }),
             FromLog::Drained { tag, result } => return Some(Output::Drained { tag, result }),
+            FromLog::Quiesced { tag, result } => return Some(Output::Quiesced { tag, result }),
             FromLog::Left => return Some(Output::Left),
             FromLog::ReadImage { tag, disk, image, range } => {
                 self.pool.read_image(self.now, tag, disk.0, &image, range)

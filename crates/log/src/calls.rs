@@ -1,6 +1,6 @@
 //! The log's outputs, and who is waiting for each answer.
 
-use crate::{ConnectionId, DrainError, EtcdOp, Message, Reply, RequestId};
+use crate::{ConnectionId, DrainError, Epoch, EtcdOp, Message, QuiesceError, Reply, RequestId};
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation, Map, SessionId, Time};
 use std::collections::VecDeque;
 
@@ -44,6 +44,10 @@ pub enum Output {
     Drained {
         tag: u64,
         result: Result<(), DrainError>,
+    },
+    Quiesced {
+        tag: u64,
+        result: Result<Epoch, QuiesceError>,
     },
     Left,
 }

@@ -53,6 +53,15 @@ pub enum DrainError {
     Deleted,
 }
 
+/// Why a disk that is to be deleted doesn't stand still (R22).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuiesceError {
+    /// Sealing or fencing goes on, for as long as the request is repeated.
+    NotYet,
+    /// The disk has a client, has been taken over, or is deleted already.
+    Interrupted,
+}
+
 /// A disk as its owner sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskStatus {

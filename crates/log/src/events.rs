@@ -29,6 +29,11 @@ impl Log {
         self.open(known).0.drain(tag);
     }
 
+    pub fn handle_quiesce(&mut self, tag: u64, known: &Revised) {
+        let (disk, cx) = self.open(known);
+        disk.quiesce(cx, tag, known.record.epoch);
+    }
+
     pub fn handle_leave(&mut self) {
         self.cx.leaving = true;
         self.cx.destage_wanted = true;

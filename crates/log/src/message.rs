@@ -120,6 +120,11 @@ pub enum Cursor {
     Fingerprints(BlockAddr),
 }
 
+impl Cursor {
+    /// Past all that a holder has, for a seal that wants none of it.
+    pub const END: Cursor = Cursor::Entries(BlockAddr::MAX);
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealReply {
     Page(Box<Page>),

@@ -72,7 +72,7 @@ pub struct Record {
     pub origin: Option<Origin>,
     /// Set by the operator: acknowledge a write only once it is flushed on the array.
     pub write_through: bool,
-    /// Set by the operator, on a clean record only. The record stays, so that stragglers learn to let go (R4).
+    /// Set by [`Record::tombstone`]. The record stays, so that stragglers learn to let go (R4).
     pub deleted: bool,
 
     pub epoch: Epoch,
@@ -149,6 +149,19 @@ impl Record {
         self.segments.drain(..last_lost.map_or(0, |index| index + 1));
         self.writer = None;
         self.raise_epoch(None);
+    }
+
+    /// Whether no host can write to the disk or its volume without changing this record first (R22). `quiesced` is the
+    /// epoch at which a host has quiesced it, if any.
+    pub fn may_be_retired(&self, quiesced: Option<Epoch>) -> bool {
+        let is_quiesced = quiesced.is_some_and(|epoch| epoch == self.epoch || planted!(DeleteAtAnyEpoch));
+        self.is_clean() || is_quiesced
+    }
+
+    /// What replaces the record of a disk that is deleted or released. It names no holder, so each drops its log.
+    pub fn tombstone(&self) -> Record {
+        let segments = if planted!(TombstoneKeepsSegments) { self.segments.clone() } else { Vec::new() };
+        Record { deleted: true, owner: None, writer: None, segments, former_owners: Vec::new(), ..self.clone() }
     }
 
     /// Step 1 of a takeover (R7).

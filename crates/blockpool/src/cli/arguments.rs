@@ -169,12 +169,14 @@ pub enum DiskCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete a disk and its volume; refused while it has clients
+    /// Delete disks and their volumes; refused for one that has clients
     ///
-    /// This also clears a name that an interrupted command has left half made.
+    /// Writes that have not reached the array are discarded. After an interruption, run the same command again. This
+    /// also clears a name that another interrupted command has left half made.
     Delete {
-        /// The disk's name
-        name: String,
+        /// The disks' names
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
     },
     /// Drain a disk, forget it, and leave its plain volume; refused while it has clients
     Release {

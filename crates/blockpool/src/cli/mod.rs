@@ -5,7 +5,7 @@ mod manual;
 mod print;
 mod status;
 
-use crate::commands::{Kind, Operator, Removal};
+use crate::commands::{Operator, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
 use arguments::{CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
@@ -69,8 +69,8 @@ async fn image(operator: &Operator, command: ImageCommand) -> Result<()> {
         ImageCommand::Import { name, file } => operator.import_image(&name, &file).await,
         ImageCommand::Adopt { name } => operator.adopt_image(&name).await,
         ImageCommand::List { json } => operator.list_images().await.map(|rows| print::images(&rows, json)),
-        ImageCommand::Delete { name } => operator.remove(Kind::Image, &name, Removal::Delete).await,
-        ImageCommand::Release { name } => operator.remove(Kind::Image, &name, Removal::Release).await,
+        ImageCommand::Delete { name } => operator.remove_image(&name, Removal::Delete).await,
+        ImageCommand::Release { name } => operator.remove_image(&name, Removal::Release).await,
     }
 }
 
@@ -88,8 +88,8 @@ async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
             Ok(())
         }
         DiskCommand::List { json } => operator.list_disks().await.map(|rows| print::disks(&rows, json)),
-        DiskCommand::Delete { name } => operator.remove(Kind::Disk, &name, Removal::Delete).await,
-        DiskCommand::Release { name } => operator.remove(Kind::Disk, &name, Removal::Release).await,
+        DiskCommand::Delete { names } => operator.delete_disks(&names).await,
+        DiskCommand::Release { name } => operator.release_disk(&name).await,
         DiskCommand::WriteThrough { name, switch } => operator.set_write_through(&name, switch == Switch::On).await,
         DiskCommand::Reopen { names, all: _, accept_data_loss } => {
             ensure!(

@@ -98,11 +98,11 @@ impl Contacts {
         answer.map(Arc::new)
     }
 
-    /// Gives how many clients the export has there. A host whose port is closed has none.
-    pub async fn withdraw(&self, address: SocketAddr, export: &str) -> Answer<usize> {
-        let ask = async { HostClient::connect(address, &self.credentials).await?.withdraw(export).await };
+    /// Gives how many clients each export has there. A host whose port is closed has none.
+    pub async fn withdraw(&self, address: SocketAddr, exports: &[String]) -> Answer<BTreeMap<String, usize>> {
+        let ask = async { HostClient::connect(address, &self.credentials).await?.withdraw(exports).await };
         match timeout(STATUS_TIMEOUT, ask).await.map_err(|_| "timed out")? {
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(0),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(BTreeMap::new()),
             answer => answer.map_err(|error| error.to_string()),
         }
     }

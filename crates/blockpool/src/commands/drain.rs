@@ -30,10 +30,10 @@ enum Setback {
 
 /// Since when something has held without a break.
 #[derive(Default)]
-struct Since(Option<Instant>);
+pub(super) struct Since(Option<Instant>);
 
 impl Since {
-    fn note(&mut self, holds: bool) -> Duration {
+    pub fn note(&mut self, holds: bool) -> Duration {
         self.0 = holds.then(|| self.0.unwrap_or_else(Instant::now));
         self.0.map_or(Duration::ZERO, |since| since.elapsed())
     }
@@ -166,7 +166,7 @@ fn silent(host: &LiveHost, why: &str) -> Setback {
 }
 
 /// The owner; or one that holds the log already; or any, spread by the disk's id.
-fn choose_host<'a>(record: &Record, hint: Option<Incarnation>, members: &'a Members) -> Option<&'a LiveHost> {
+pub(super) fn choose_host<'a>(record: &Record, hint: Option<Incarnation>, members: &'a Members) -> Option<&'a LiveHost> {
     let peers = record.segments.iter().rev().flat_map(|segment| segment.peers.iter().copied());
     let holders = record.writer.map(|writer| writer.host).into_iter().chain(peers);
     let staying: Vec<&LiveHost> = members.values().filter(|live| !live.member.leaving).collect();

@@ -1,8 +1,10 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
+mod clients;
 mod contacts;
 mod copies;
 mod create;
+mod delete;
 mod drain;
 mod hosts;
 mod list;
@@ -12,7 +14,7 @@ mod scan;
 mod status;
 
 pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
-pub use remove::{Kind, Removal};
+pub use remove::Removal;
 pub use status::{HostRow, HostState, Problem, Severity, Status, Totals};
 
 use crate::config::Config;
@@ -22,6 +24,7 @@ use blockpool_block::Image;
 use blockpool_cluster::etcd::{Etcd, Named, StoredRecord};
 use contacts::Contacts;
 use indicatif::{ProgressBar, ProgressStyle};
+use remove::Kind;
 
 pub struct Operator {
     etcd: Etcd,

@@ -37,9 +37,9 @@ impl Catalog {
 
     /// Clients in their handshakes, by export. In the same instant it forgets an export that is being deleted: an old
     /// reading of an image would show whatever volume has its name next.
-    pub fn opening(&self, withdrawn: Option<&str>) -> BTreeMap<String, usize> {
+    pub fn opening(&self, withdrawn: &[String]) -> BTreeMap<String, usize> {
         let mut state = self.state();
-        withdrawn.and_then(|name| state.seen.remove(name));
+        withdrawn.iter().for_each(|name| drop(state.seen.remove(name)));
         state.opening.clone()
     }
 

@@ -15,7 +15,7 @@ use blockpool_block::{ArrayResult, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Lane, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_host::{Host, Input, Output};
-use blockpool_log::{DrainError, EtcdReply};
+use blockpool_log::{DrainError, Epoch, EtcdReply, QuiesceError};
 use blockpool_nbd::Negotiated;
 use std::io;
 use std::time::Duration;
@@ -48,7 +48,8 @@ pub struct Driver {
     buffers: Buffers,
     phase: Phase,
     drains: Map<u64, oneshot::Sender<Result<(), DrainError>>>,
-    next_drain_tag: u64,
+    quiesces: Map<u64, oneshot::Sender<Result<Epoch, QuiesceError>>>,
+    last_operator_tag: u64,
     next_tidy: Time,
     overrun: Overrun,
     about: About,
@@ -84,7 +85,8 @@ impl Driver {
             buffers: Buffers::default(),
             phase: Phase::Serving,
             drains: Map::default(),
-            next_drain_tag: 0,
+            quiesces: Map::default(),
+            last_operator_tag: 0,
             next_tidy: now + TIDY_INTERVAL,
             overrun: Overrun::new(memory_bytes),
             about: About {
@@ -194,6 +196,11 @@ impl Driver {
                     let _ = operator.send(result);
                 }
             }
+            Output::Quiesced { tag, result } => {
+                if let Some(operator) = self.quiesces.remove(&tag) {
+                    let _ = operator.send(result);
+                }
+            }
             Output::Left => {
                 if let Phase::Leaving(waiting) = &mut self.phase {
                     waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or(()));
@@ -240,9 +247,14 @@ impl Driver {
             }
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
             Event::Drain(disk, operator) => {
-                self.next_drain_tag += 1;
-                self.drains.insert(self.next_drain_tag, operator);
-                self.tell_host(Input::Drain { tag: self.next_drain_tag, disk });
+                self.last_operator_tag += 1;
+                self.drains.insert(self.last_operator_tag, operator);
+                self.tell_host(Input::Drain { tag: self.last_operator_tag, disk });
+            }
+            Event::Quiesce(disk, operator) => {
+                self.last_operator_tag += 1;
+                self.quiesces.insert(self.last_operator_tag, operator);
+                self.tell_host(Input::Quiesce { tag: self.last_operator_tag, disk });
             }
             Event::Leave(waiter) => self.leave(waiter),
             Event::Sent { connection, bytes } => self.clients.handle_sent(connection, bytes),

@@ -7,7 +7,7 @@ use blockpool_array::Outcome;
 use blockpool_block::Members;
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
-use blockpool_log::{ConnectionId, DrainError, EtcdReply, Revised};
+use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, QuiesceError, Revised};
 use blockpool_nbd::Negotiated;
 use rustix::event::{EventfdFlags, eventfd};
 use std::io;
@@ -31,6 +31,7 @@ pub enum Event {
     },
     Snapshot(oneshot::Sender<Snapshot>),
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
+    Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
     /// From the courier.

@@ -55,10 +55,13 @@ impl Reception {
 
     async fn answer(self, question: Question) -> Option<Answer> {
         match question {
-            Question::Status => self.status(None).await,
-            Question::Withdraw(export) => self.status(Some(&export)).await,
+            Question::Status => self.status(&[]).await,
+            Question::Withdraw(exports) => self.status(&exports).await,
             Question::Drain(disk) => {
                 self.mailbox.ask(|operator| Event::Drain(disk, operator)).await.map(Answer::Drained)
+            }
+            Question::Quiesce(disk) => {
+                self.mailbox.ask(|operator| Event::Quiesce(disk, operator)).await.map(Answer::Quiesced)
             }
             Question::Leave => {
                 self.evacuation.notify_one();
@@ -67,7 +70,7 @@ impl Reception {
         }
     }
 
-    async fn status(&self, withdrawn: Option<&str>) -> Option<Answer> {
+    async fn status(&self, withdrawn: &[String]) -> Option<Answer> {
         let opening = self.catalog.opening(withdrawn);
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);

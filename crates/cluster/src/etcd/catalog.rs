@@ -105,6 +105,13 @@ impl Etcd {
         Ok(live.map(StoredRecord::trusted).transpose()?.map(Export::Disk))
     }
 
+    /// Whether a disk of this name has been deleted or released lately, so that its tombstone is still there.
+    pub async fn has_tombstone(&self, name: &str) -> Result<bool, EtcdError> {
+        let stored = self.list(&keys::records_named(name)).await?;
+        let mut records = stored.iter().flat_map(|stored| self.decode_record(stored)).map(|it| it.revised.record);
+        Ok(records.any(|record| record.deleted && *record.volume == *name))
+    }
+
     pub async fn export_names(&self) -> Result<Vec<String>, EtcdError> {
         let names = self.names().await?.into_iter();
         Ok(names.filter(|name| !matches!(name.named, Named::Claimed(_))).map(|name| name.name).collect())
@@ -165,7 +172,7 @@ impl Etcd {
     /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
     pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let key = keys::record(disk.record.id);
-        let tombstone = put(&key, self.stamp(Record { deleted: true, ..disk.record.clone() }));
+        let tombstone = put(&key, self.stamp(disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let claim = Claim::new(delete_volume, disk.record.origin.as_ref().map(|origin| origin.bitmap_slot));
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];

@@ -4,7 +4,7 @@ use super::frame::{read_json, write_json};
 use super::hello::{Purpose, greet};
 use crate::tls::Credentials;
 use blockpool_block::Incarnation;
-use blockpool_log::{DrainError, Revised};
+use blockpool_log::{DrainError, Epoch, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -41,9 +41,10 @@ pub struct HostStatus {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
-    /// Forget any earlier reading of this export, which may be about to be deleted. Gives `Status`.
-    Withdraw(String),
+    /// Forget any earlier reading of these exports, which may be about to be deleted. Gives `Status`.
+    Withdraw(Vec<String>),
     Drain(Box<Revised>),
+    Quiesce(Box<Revised>),
     Leave,
 }
 
@@ -51,6 +52,7 @@ pub enum Question {
 pub enum Answer {
     Status(Box<HostStatus>),
     Drained(Result<(), DrainError>),
+    Quiesced(Result<Epoch, QuiesceError>),
     Left,
 }
 
@@ -75,18 +77,25 @@ impl HostClient {
         Ok(*status)
     }
 
-    /// Gives how many clients the export has. From now on, another can open it only by asking etcd.
-    pub async fn withdraw(&self, export: &str) -> io::Result<usize> {
-        let Answer::Status(status) = self.ask(Question::Withdraw(export.into())).await? else {
+    /// Gives how many clients each export has. From now on, another can open one of these only by asking etcd.
+    pub async fn withdraw(&self, exports: &[String]) -> io::Result<BTreeMap<String, usize>> {
+        let Answer::Status(status) = self.ask(Question::Withdraw(exports.into())).await? else {
             return Err(wrong_answer());
         };
-        Ok(status.clients.get(export).copied().unwrap_or(0))
+        Ok(status.clients)
     }
 
     /// Returns once all that the disk had acknowledged is flushed on the array.
     pub async fn drain(&self, disk: Revised) -> io::Result<Result<(), DrainError>> {
         let question = Question::Drain(Box::new(disk));
         let Answer::Drained(result) = self.ask(question).await? else { return Err(wrong_answer()) };
+        Ok(result)
+    }
+
+    /// Gives the epoch at which the disk may be deleted (R22). The host answers within about a second.
+    pub async fn quiesce(&self, disk: Revised) -> io::Result<Result<Epoch, QuiesceError>> {
+        let question = Question::Quiesce(Box::new(disk));
+        let Answer::Quiesced(result) = self.ask(question).await? else { return Err(wrong_answer()) };
         Ok(result)
     }
 

@@ -3,6 +3,7 @@
 mod claim;
 mod drain;
 mod forward;
+mod quiesce;
 pub(crate) mod view;
 pub(crate) mod writes;
 
@@ -12,12 +13,13 @@ use crate::holder::Stopped;
 use crate::limits::MESSAGE_BLOCKS;
 use crate::message::Forwarded;
 use crate::owner::{Demand, Owner};
-use crate::takeover::Takeover;
+use crate::takeover::{Purpose, Takeover};
 use crate::{ConnectionId, DiskStatus, Epoch, Message, Record, Reply, Request, RequestId, Revised, blocks_of};
 use blockpool_block::{BlockRange, DiskId, Incarnation};
 use claim::Claim;
 use drain::Drain;
 use forward::Forwards;
+use quiesce::Quiesce;
 use std::collections::VecDeque;
 use view::{Ticket, View};
 use writes::Writes;
@@ -35,6 +37,7 @@ pub(crate) struct Disk {
     forwards: Forwards,
     drains: Vec<Drain>,
     claim: Claim,
+    quiesce: Option<Quiesce>,
     /// It is on the list of disks to step.
     pub touched: bool,
 }
@@ -81,7 +84,7 @@ impl Disk {
     pub fn new(known: Revised) -> Disk {
         let (writes, reads, forwards, drains, claim) = Default::default();
         let (id, view) = (known.record.id, View::new(known));
-        Disk { id, view, role: Role::None, writes, reads, forwards, drains, claim, touched: false }
+        Disk { id, view, role: Role::None, writes, reads, forwards, drains, claim, quiesce: None, touched: false }
     }
 
     pub fn owner(&self) -> Option<&Owner> {
@@ -110,7 +113,7 @@ impl Disk {
             stopped = self.resign(cx);
         }
         if record.owner == Some(cx.me) && record.epoch > before.epoch && !record.deleted {
-            self.role = Role::Recovering(Box::new(Takeover::new(cx, later, 0)));
+            self.role = Role::Recovering(Box::new(Takeover::new(cx, later, 0, self.purpose_of(record.epoch))));
             self.reads.extend(self.forwards.take_all().map(|read| (read, None)));
         } else if self.owner().is_some() {
             tell_those_dropped(cx, &before, later);
@@ -195,7 +198,7 @@ impl Disk {
         let record = self.view.record();
         self.writes.close_ghosts(&mut cx.calls, cx.me, (!record.deleted).then_some(&record.first_writes));
         if let Some(start) = self.owner().and_then(|owner| owner.next_slice(cx)) {
-            self.role = Role::Recovering(Box::new(Takeover::new(cx, self.view.known(), start)));
+            self.role = Role::Recovering(Box::new(Takeover::new(cx, self.view.known(), start, Purpose::Serve)));
         }
         if let Role::Recovering(takeover) = &mut self.role
             && takeover.step(cx, &mut self.view)
@@ -203,6 +206,7 @@ impl Disk {
         {
             self.role = Role::Owner(Box::new(takeover.finish(cx, self.view.record())));
         }
+        self.step_quiesce(cx);
         self.step_drains(cx);
         let demand = self.demand();
         match &mut self.role {
@@ -257,7 +261,7 @@ impl Disk {
     /// Nothing would be lost by forgetting it.
     pub fn is_idle(&self) -> bool {
         let is_invited = self.claim.invited == Some(self.view.record().epoch) && !self.view.record().deleted;
-        let is_wanted = is_invited || self.writes.clients() > 0 || !self.drains.is_empty();
+        let is_wanted = is_invited || self.writes.clients() > 0 || !self.drains.is_empty() || self.quiesce.is_some();
         self.epoch_owned().is_none() && self.view.is_settled() && !is_wanted
     }
 

@@ -10,7 +10,8 @@ const PAGE_FINGERPRINTS: usize = 8_192;
 
 /// A small disk's log and maps fit in one page, so that its handover takes one round trip.
 pub(super) fn page(entries: &Entries, maps: Option<&Maps>, cursor: Cursor) -> Page {
-    let mut page = Page { watermark: entries.watermark(), next: Some(cursor), ..Page::default() };
+    let next = Some(cursor).filter(|cursor| *cursor != Cursor::END);
+    let mut page = Page { watermark: entries.watermark(), next, ..Page::default() };
     if let Some(Cursor::Entries(start)) = page.next {
         page.next = maps.map(|_| Cursor::Diverged(0));
         let mut blocks = 0;

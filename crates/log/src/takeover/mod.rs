@@ -21,8 +21,16 @@ const STUCK: Duration = Duration::from_secs(2);
 /// A fence that fails needs the operator, or a fence agent that should not be run in a tight loop.
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Serve,
+    /// The disk is to be deleted (R22). The takeover gathers no log, and stops after the fences.
+    Quiesce,
+}
+
 pub(crate) struct Takeover {
     pub epoch: Epoch,
+    purpose: Purpose,
     stage: Stage,
     stage_began: Time,
     sealing: Sealing,
@@ -46,16 +54,18 @@ enum Stage {
     Fence(Vec<(Incarnation, SessionId)>),
     Flush(Option<SessionId>),
     Flushed,
+    Quiesced,
 }
 
 impl Takeover {
     /// `start` is 0, or the end of the slice that has just been destaged.
-    pub fn new(cx: &Context, known: &Revised, start: BlockAddr) -> Takeover {
+    pub fn new(cx: &Context, known: &Revised, start: BlockAddr, purpose: Purpose) -> Takeover {
         Takeover {
             epoch: known.record.epoch,
+            purpose,
             stage: Stage::Seal,
             stage_began: cx.now,
-            sealing: Sealing::new(cx, known, start),
+            sealing: Sealing::new(cx, known, start, purpose),
             maps: None,
             call: None,
             retry_at: cx.now,
@@ -65,6 +75,16 @@ impl Takeover {
             left_to_fence: None,
             unfenced: Vec::new(),
         }
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Whether every holder that answers is sealed, and no write can reach the array any more.
+    pub fn has_quiesced(&self) -> bool {
+        let is_sealed = !matches!(self.stage, Stage::Seal);
+        matches!(self.stage, Stage::Quiesced) || is_sealed && planted!(DeleteWithoutFence)
     }
 
     /// True once the log is gathered, no former owner's write can land, and the array is flushed.
@@ -106,8 +126,13 @@ impl Takeover {
                     }
                     None if cx.session.is_quiet(record.id) || planted!(OwnWritesOutstanding) => {
                         self.unfenced.clear();
-                        self.load_maps(cx, record);
-                        self.stage = Stage::Flush(None);
+                        self.stage = match self.purpose {
+                            Purpose::Quiesce => Stage::Quiesced,
+                            Purpose::Serve => {
+                                self.load_maps(cx, record);
+                                Stage::Flush(None)
+                            }
+                        };
                     }
                     None => break,
                 },
@@ -117,6 +142,7 @@ impl Takeover {
                     self.call = Some(cx.calls.array(caller, ArrayOp::Flush { session, volume: record.volume.clone() }));
                 }
                 Stage::Flushed => return self.maps.is_some(),
+                Stage::Quiesced => break,
             }
         }
         false

@@ -4,11 +4,13 @@
 //! as fit, by address, are gathered and destaged, and the takeover begins again from the next. Otherwise hosts whose
 //! memory is full of each other's logs would wait for ever.
 
+use super::Purpose;
 use crate::context::Context;
 use crate::disk::view::View;
 use crate::entries::{Entries, Entry, FULL_ENTRY_BYTES};
 use crate::map::Maps;
 use crate::message::{Cursor, Page, SealReply, Source};
+use crate::roll::Standing;
 use crate::{Message, Record, Revised};
 use blockpool_block::{BlockAddr, Incarnation, Time};
 use std::time::Duration;
@@ -20,6 +22,7 @@ const RESEND: Duration = Duration::from_millis(300);
 pub(super) struct Sealing {
     /// As step 1 left it.
     record: Revised,
+    purpose: Purpose,
     pub entries: Entries,
     /// The blocks below this have been destaged by earlier slices.
     start: BlockAddr,
@@ -41,16 +44,18 @@ struct Asked {
 }
 
 impl Sealing {
-    pub fn new(cx: &Context, known: &Revised, start: BlockAddr) -> Sealing {
+    pub fn new(cx: &Context, known: &Revised, start: BlockAddr, purpose: Purpose) -> Sealing {
         let record = &known.record;
         let writer = record.writer.map(|writer| (writer.host, Source::Writer));
         let peers = record
             .segments
             .iter()
             .flat_map(|segment| segment.peers.iter().map(|peer| (*peer, Source::Segment(segment.id))));
-        let ask = |(host, source)| Asked { host, source, cursor: Some(Cursor::Entries(start)), ask_at: cx.now };
+        let cursor = if purpose == Purpose::Serve { Cursor::Entries(start) } else { Cursor::END };
+        let ask = |(host, source)| Asked { host, source, cursor: Some(cursor), ask_at: cx.now };
         Sealing {
             record: known.clone(),
+            purpose,
             entries: Entries::new(&cx.own),
             start,
             slice_end: None,
@@ -74,7 +79,7 @@ impl Sealing {
         hosts
     }
 
-    /// True once enough has been sealed. There is no giving up (R8).
+    /// True once enough has been sealed. For a disk that is to be served, there is no giving up (R8).
     pub fn step(&mut self, cx: &mut Context) -> bool {
         let record = &self.record.record;
         if let Some(writer) = record.writer.filter(|_| cx.now < self.head_start_until) {
@@ -89,6 +94,8 @@ impl Sealing {
         let has_every_segment =
             record.segments.iter().rev().take(needed).all(|segment| self.has(Source::Segment(segment.id)));
         if self.has(Source::Writer) || has_every_segment && !has_head_start {
+            return true;
+        } else if self.purpose == Purpose::Quiesce && (self.are_the_rest_gone(cx) || planted!(DeleteWithoutSeal)) {
             return true;
         }
         for index in 0..self.asked.len() {
@@ -105,9 +112,17 @@ impl Sealing {
         false
     }
 
+    /// Whether none of the hosts that could get the takeover further seems to be alive.
+    fn are_the_rest_gone(&self, cx: &mut Context) -> bool {
+        let awaited = self.waits_for();
+        awaited.iter().for_each(|host| cx.roll.look_up(&mut cx.calls, cx.now, *host));
+        awaited.iter().all(|host| *host != cx.me && cx.roll.standing(*host) == Standing::Gone)
+    }
+
     /// Spares the network pages that would only be dropped, and lets logs that have begun to arrive finish first.
     fn is_worth_asking(&self, cx: &Context, from: Incarnation) -> bool {
-        from == cx.me || self.entries.size().entries > 0 || cx.has_reserve() || !cx.has_dirty_blocks
+        let needs_no_room = from == cx.me || self.purpose == Purpose::Quiesce;
+        needs_no_room || self.entries.size().entries > 0 || cx.has_reserve() || !cx.has_dirty_blocks
     }
 
     pub fn handle_sealed(

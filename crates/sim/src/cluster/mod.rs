@@ -19,7 +19,7 @@ use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
 use blockpool_block::{BlockRange, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Reply, RequestId};
+use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Reply, RequestId};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -74,6 +74,10 @@ pub enum Notice {
     Drained {
         tag: u64,
         result: Result<(), DrainError>,
+    },
+    Quiesced {
+        tag: u64,
+        result: Result<Epoch, QuiesceError>,
     },
     Left(usize),
     ArrayChanged {

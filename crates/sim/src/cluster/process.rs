@@ -253,6 +253,7 @@ impl Cluster {
             Output::Array { tag, op } => self.call_array(from, tag, op),
             Output::Etcd { tag, op } => self.call_etcd(from, tag, op),
             Output::Drained { tag, result } => self.notices.push_back(Notice::Drained { tag, result }),
+            Output::Quiesced { tag, result } => self.notices.push_back(Notice::Quiesced { tag, result }),
             Output::Left => {
                 self.crash(machine_of(from));
                 self.notices.push_back(Notice::Left(machine_of(from)));

@@ -1,0 +1,71 @@
+//! Finding out whether any host has a client of an export that is about to go.
+
+use super::contacts::Answer;
+use super::{Kind, Operator, some_of};
+use anyhow::{Result, bail, ensure};
+use blockpool_cluster::etcd::HostEntry;
+use futures::future::join_all;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+/// A host may not have noticed yet that a client has just hung up.
+pub(super) const HANG_UP_WITHIN: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(200);
+
+/// What every host said of its clients.
+pub(super) struct Clients(Vec<HostClients>);
+
+struct HostClients {
+    host: String,
+    is_member: bool,
+    by_export: Answer<BTreeMap<String, usize>>,
+}
+
+impl Clients {
+    /// A disk's record guards it against a host that is cut off, so only members must have answered. An image has no
+    /// such guard, so for one of those every host must have.
+    pub fn ensure_none(&self, kind: Kind, name: &str) -> Result<()> {
+        let has_client = |clients: &BTreeMap<String, usize>| clients.get(name).is_some_and(|count| *count > 0);
+        let users = self.0.iter().filter(|host| host.by_export.as_ref().is_ok_and(has_client));
+        let users: Vec<&String> = users.map(|user| &user.host).collect();
+        ensure!(users.is_empty(), "{name} is in use on {}; disconnect its clients first", some_of(&users));
+        for HostClients { host, by_export, .. } in self.0.iter().filter(|host| host.is_member || kind == Kind::Image) {
+            if let Err(why) = by_export {
+                bail!(
+                    "can't tell whether {name} is in use, since {host} doesn't answer ({why}); \
+                     bring it back, or if it is off run `blockpool forget {host}`"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_silent_member(&self) -> bool {
+        self.0.iter().any(|host| host.is_member && host.by_export.is_err())
+    }
+}
+
+impl Operator {
+    /// Asks every host for its clients. From then on, a new client of these exports gets them only through etcd.
+    pub(super) async fn withdraw(&self, exports: &[String]) -> Result<Clients> {
+        let (hosts, members) = (self.etcd.hosts().await?, self.contacts.members_now().await?);
+        let hosts = hosts.iter().map(|host| &host.entry).filter(|host| members.contains_key(&host.id) || !host.retired);
+        let ask = async |host: &HostEntry| HostClients {
+            host: host.name.clone(),
+            is_member: members.contains_key(&host.id),
+            by_export: self.contacts.withdraw(host.address, exports).await,
+        };
+        Ok(Clients(join_all(hosts.map(ask)).await))
+    }
+
+    pub(super) async fn ensure_no_clients(&self, kind: Kind, name: &str) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            match self.withdraw(&[name.to_owned()]).await?.ensure_none(kind, name) {
+                Err(_) if start.elapsed() < HANG_UP_WITHIN => sleep(POLL).await,
+                verdict => return verdict,
+            }
+        }
+    }
+}

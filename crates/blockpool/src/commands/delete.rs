@@ -1,0 +1,204 @@
+//! Deleting disks (R22): have a host quiesce each, check for clients, and swap its record for a tombstone.
+//!
+//! The command works in rounds over many disks at once, so that each host is asked for its clients once a round.
+//! Nothing is given up before the swap, and after it the name stays claimed until the volume is gone.
+
+use super::clients::HANG_UP_WITHIN;
+use super::contacts::Members;
+use super::drain::{Since, choose_host};
+use super::list::Wait;
+use super::{Kind, Operator, first_failure, no_such_disk};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
+use blockpool_log::{Epoch, Record, Revised};
+use futures::future::join_all;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
+
+const DISKS_AT_ONCE: usize = 256;
+const ROUND_PAUSE: Duration = Duration::from_millis(20);
+const HOST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host that has just died is waited for only until its membership lapses.
+const WAITING_FOR_GOOD: Duration = Duration::from_secs(5);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+
+/// One name's way through the rounds.
+struct Deletion<'a> {
+    name: &'a str,
+    began: Instant,
+    /// The epoch at which a host has quiesced the disk.
+    quiesced: Option<Epoch>,
+    in_use: Since,
+    waiting: Since,
+}
+
+enum Progress {
+    Deleted,
+    NextRound,
+}
+
+impl Operator {
+    /// Discards all that these disks hold. One that is in use is refused, and the others are still deleted. This also
+    /// clears what an interrupted command has left, and passes over names that it has deleted already.
+    pub async fn delete_disks(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect::<BTreeSet<_>>().into_iter().collect();
+        for names in names.chunks(DISKS_AT_ONCE) {
+            first_failure(join_all(names.iter().map(|name| self.ensure_deletable(name))).await)?;
+        }
+        let (bar, mut results) = (self.disk_bar("deleting", names.len()), Vec::new());
+        for names in names.chunks(DISKS_AT_ONCE) {
+            results.extend(self.delete_in_rounds(names).await?);
+            bar.inc(names.len() as u64);
+        }
+        results.push(self.prune_tombstones().await);
+        first_failure(results)
+    }
+
+    async fn ensure_deletable(&self, name: &str) -> Result<()> {
+        match self.etcd.name(name).await?.map(|found| found.named) {
+            Some(Named::Disk(_) | Named::Claimed(_)) => Ok(()),
+            Some(Named::Image(_)) => bail!("{name} is an image, not a disk"),
+            None if !self.etcd.has_tombstone(name).await? => Err(no_such_disk(name)),
+            None if self.array.list().await?.iter().any(|volume| volume == name) => {
+                bail!("{name} is a volume that blockpool doesn't manage; adopt it first, or remove it on the array")
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn delete_in_rounds(&self, names: &[&str]) -> Result<Vec<Result<()>>> {
+        let mut pending: Vec<Deletion> = names.iter().map(|name| Deletion::new(name)).collect();
+        let mut results = Vec::new();
+        loop {
+            // Records first: a client that connects after the check changes the record before it writes (R10).
+            let targets = join_all(pending.iter().map(|deletion| self.target(deletion.name))).await;
+            let names: Vec<String> = pending.iter().map(|deletion| deletion.name.to_owned()).collect();
+            let (clients, members) = (self.withdraw(&names).await?, self.contacts.members_now().await?);
+            let advance = async |(deletion, target): (&mut Deletion<'_>, Result<Option<Target>>)| {
+                let Some(target) = target? else { return Ok(Progress::Deleted) };
+                // A claim may be that of an image whose deletion was interrupted before its last check.
+                let kind = if matches!(target, Target::Claim(..)) { Kind::Image } else { Kind::Disk };
+                let verdict = clients.ensure_none(kind, deletion.name);
+                let patience = if clients.has_silent_member() { WAITING_FOR_GOOD } else { HANG_UP_WITHIN };
+                match (deletion.in_use.note(verdict.is_err()), verdict) {
+                    (_, Ok(())) => self.advance(deletion, target, &members).await,
+                    (lasted, Err(_)) if lasted < patience => Ok(Progress::NextRound),
+                    (_, Err(refusal)) => Err(refusal),
+                }
+            };
+            let outcomes = join_all(pending.iter_mut().zip(targets).map(advance)).await;
+            for (deletion, outcome) in std::mem::take(&mut pending).into_iter().zip(outcomes) {
+                match outcome {
+                    Ok(Progress::NextRound) => pending.push(deletion),
+                    ended => results.push(ended.map(drop)),
+                }
+            }
+            if pending.is_empty() {
+                return Ok(results);
+            }
+            sleep(ROUND_PAUSE).await;
+        }
+    }
+
+    /// None if the name is free.
+    async fn target(&self, name: &str) -> Result<Option<Target>> {
+        let Some(found) = self.etcd.name(name).await? else { return Ok(None) };
+        Ok(Some(match found.named.clone() {
+            Named::Image(_) => bail!("{name} is an image, not a disk"),
+            Named::Claimed(left) => Target::Claim(found, left),
+            Named::Disk(id) => {
+                let stored = self.etcd.record(id).await?.context("etcd has the name but not the record")?;
+                if stored.from_backup { Target::FromBackup(stored.revised) } else { Target::Disk(stored.revised) }
+            }
+        }))
+    }
+
+    /// Takes one step with a name of which no host has had a client since `target` was read.
+    async fn advance(&self, deletion: &mut Deletion<'_>, target: Target, members: &Members) -> Result<Progress> {
+        let name = deletion.name;
+        ensure!(
+            deletion.began.elapsed() < GIVE_UP_AFTER,
+            "can't stop the writes to disk {name}, so it is not deleted; see `blockpool status`"
+        );
+        let claimed = match target {
+            Target::Claim(found, left) => self.etcd.reclaim(&found, Claim::new(left.delete_volume, left.slot)).await?,
+            Target::FromBackup(disk) => {
+                self.ensure_no_host_outlived_etcd().await?;
+                self.etcd.claim_disk(&disk, true).await?
+            }
+            // Another command has just deleted it.
+            Target::Disk(disk) if disk.record.deleted => None,
+            Target::Disk(disk) if disk.record.may_be_retired(deletion.quiesced) => {
+                self.retire(&disk, true, members).await?
+            }
+            Target::Disk(disk) => return self.quiesce(deletion, disk, members).await.map(|()| Progress::NextRound),
+        };
+        let Some(claimed) = claimed else { return Ok(Progress::NextRound) };
+        self.clear(&claimed).await.map(|()| Progress::Deleted)
+    }
+
+    async fn quiesce(&self, deletion: &mut Deletion<'_>, disk: Revised, members: &Members) -> Result<()> {
+        let (name, id) = (deletion.name, disk.record.id);
+        let Some(host) = choose_host(&disk.record, None, members) else {
+            bail!("disk {name} is not clean, so deleting it needs a running host; start one")
+        };
+        let ask = async { self.contacts.client(host.address).await.ok()?.quiesce(disk).await.ok() };
+        match timeout(HOST_TIMEOUT, ask).await.ok().flatten() {
+            Some(Ok(epoch)) => deletion.quiesced = Some(epoch),
+            Some(Err(_)) => {
+                let status = self.contacts.status(host.address).await.ok();
+                let by_owner = status.as_ref().and_then(|status| status.host.disks.iter().find(|disk| disk.id == id));
+                let wait = by_owner.and_then(Wait::reported);
+                let waited = deletion.waiting.note(wait.is_some());
+                if let Some(wait) = wait.filter(|_| waited >= WAITING_FOR_GOOD) {
+                    bail!("disk {name} is not deleted: it is {}", wait.explain(name, &self.contacts.survey().await?));
+                }
+            }
+            None => self.contacts.hang_up(host.address).await,
+        }
+        Ok(())
+    }
+
+    /// The swap of R22, which also claims the name. Gives `None` if the record has changed since it was read.
+    pub(super) async fn retire(&self, disk: &Revised, delete_volume: bool, members: &Members) -> Result<Option<Claimed>> {
+        let claimed = self.etcd.claim_disk(disk, delete_volume).await?;
+        if claimed.is_some() {
+            self.tell_holders(disk, members).await;
+        }
+        Ok(claimed)
+    }
+
+    /// So that they free their memory and close the volume now. One that misses this reads the record later.
+    async fn tell_holders(&self, disk: &Revised, members: &Members) {
+        let tell = async |address| {
+            // A drain makes a host read the record.
+            let drain = async { self.contacts.client(address).await.ok()?.drain(disk.clone()).await.ok() };
+            timeout(HOST_TIMEOUT, drain).await
+        };
+        join_all(hosts_of(&disk.record, members).into_iter().map(tell)).await;
+    }
+}
+
+/// What a name stood for at the start of a round.
+enum Target {
+    Disk(Revised),
+    /// No host will touch this record, and its volume may be gone already.
+    FromBackup(Revised),
+    /// What an interrupted command has left.
+    Claim(Name, Claim),
+}
+
+impl Deletion<'_> {
+    fn new(name: &str) -> Deletion<'_> {
+        Deletion { name, began: Instant::now(), quiesced: None, in_use: Since::default(), waiting: Since::default() }
+    }
+}
+
+/// The addresses of the members that the record names.
+fn hosts_of(record: &Record, members: &Members) -> BTreeSet<SocketAddr> {
+    let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
+    let owners = record.former_owners.iter().copied().chain(record.owner);
+    peers.chain(owners).filter_map(|host| members.get(&host)).map(|host| host.address).collect()
+}
