@@ -2,7 +2,9 @@
 
 use crate::Message;
 use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Members};
-use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised};
+use blockpool_log::{
+    ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
+};
 
 #[derive(Clone, Debug)]
 pub enum Export {

@@ -154,8 +154,10 @@ impl Record {
     /// Whether no host can write to the disk or its volume without changing this record first (R22). `quiesced` is the
     /// epoch at which a host has quiesced it, if any.
     pub fn may_be_retired(&self, quiesced: Option<Epoch>) -> bool {
-        let is_quiesced = quiesced.is_some_and(|epoch| epoch == self.epoch || planted!(DeleteAtAnyEpoch));
-        self.is_clean() || is_quiesced
+        if planted!(DeleteAtAnyEpoch) && quiesced.is_some() {
+            return true;
+        }
+        self.is_clean() || quiesced == Some(self.epoch)
     }
 
     /// What replaces the record of a disk that is deleted or released. It names no holder, so each drops its log.

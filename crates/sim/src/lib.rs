@@ -15,4 +15,4 @@ mod queue;
 pub mod scale;
 mod trial;
 
-pub use trial::{Failure, Findings, Outcome, Symptom, Violation, run, run_tampered, search};
+pub use trial::{DELETING_SEEDS, Failure, Findings, Outcome, Symptom, Violation, run, run_tampered, search};

@@ -3,15 +3,17 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::trial::{Findings, Symptom, search_for};
-use blockpool_block::planted::{Bug, plant};
+use crate::trial::{DELETING_SEEDS, Findings, Symptom, search_for};
+use blockpool_block::planted::{BUGS, Bug, plant};
 use std::ops::Range;
 
 /// A write that is lost shows in a read or in a drain, whichever comes first.
 const LOST_WRITE: &[Symptom] = &[Symptom::WrongRead, Symptom::NotDrained];
 
-/// Searches for seeds in which the bug does its harm.
+/// Searches for seeds in which the bug does its harm. `seeds` counts from the first seed that tests its rule.
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
+    let first = if BUGS.contains(&(22, bug)) { DELETING_SEEDS.start } else { 0 };
+    let seeds = first + seeds.start..first + seeds.end;
     search_for(|violation| harm(bug).contains(&violation.symptom), seeds, threads, enough, || plant(bug))
 }
 
@@ -34,6 +36,12 @@ fn harm(bug: Bug) -> &'static [Symptom] {
         // An old write lands on a newer one.
         RewriteWithoutFence | NoFence | FenceLastOwnerOnly | HandoverNeverFences => &[Symptom::WrongArray],
         OwnWritesOutstanding | NoConfirm | SessionNotRecorded | ForgetBeforeFence => &[Symptom::WrongArray],
+
+        DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
+        DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],
+        QuiesceDropsSegments => LOST_WRITE,
+        // The holders never let go.
+        TombstoneKeepsSegments => &[Symptom::Stuck],
 
         SealSkipsLease | NoLease | LeaseFromOnePeer | LeaseFromAnswer => &[Symptom::WrongRead],
         GhostsMayWrite | FirstWriteNotCounted | HungUpWritesStay => &[Symptom::WrongRead],

@@ -1,7 +1,7 @@
 //! The simulator, as continuous integration runs it.
 
 use blockpool_sim::scale::{Trouble, measure};
-use blockpool_sim::{run, search};
+use blockpool_sim::{DELETING_SEEDS, run, search};
 
 /// A few more, so that the seeds with special plans leave 9,400 ordinary ones.
 #[test]
@@ -9,6 +9,12 @@ fn ten_thousand_seeds_keep_the_promises() {
     let findings = search(0..11_650, None, 3, || ());
     assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     assert!(findings.requests_answered > 50 * findings.seeds, "the guests got too little done to prove anything");
+}
+
+#[test]
+fn deletes_keep_the_promises_amid_writers_moves_and_crashes() {
+    let findings = search(DELETING_SEEDS.start..DELETING_SEEDS.start + 2_000, None, 3, || ());
+    assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
 }
 
 #[test]

@@ -162,7 +162,12 @@ impl Operator {
     }
 
     /// The swap of R22, which also claims the name. Gives `None` if the record has changed since it was read.
-    pub(super) async fn retire(&self, disk: &Revised, delete_volume: bool, members: &Members) -> Result<Option<Claimed>> {
+    pub(super) async fn retire(
+        &self,
+        disk: &Revised,
+        delete_volume: bool,
+        members: &Members,
+    ) -> Result<Option<Claimed>> {
         let claimed = self.etcd.claim_disk(disk, delete_volume).await?;
         if claimed.is_some() {
             self.tell_holders(disk, members).await;

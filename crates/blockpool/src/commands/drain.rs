@@ -166,7 +166,11 @@ fn silent(host: &LiveHost, why: &str) -> Setback {
 }
 
 /// The owner; or one that holds the log already; or any, spread by the disk's id.
-pub(super) fn choose_host<'a>(record: &Record, hint: Option<Incarnation>, members: &'a Members) -> Option<&'a LiveHost> {
+pub(super) fn choose_host<'a>(
+    record: &Record,
+    hint: Option<Incarnation>,
+    members: &'a Members,
+) -> Option<&'a LiveHost> {
     let peers = record.segments.iter().rev().flat_map(|segment| segment.peers.iter().copied());
     let holders = record.writer.map(|writer| writer.host).into_iter().chain(peers);
     let staying: Vec<&LiveHost> = members.values().filter(|live| !live.member.leaving).collect();

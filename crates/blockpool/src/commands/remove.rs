@@ -3,8 +3,8 @@
 use super::Operator;
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{BLOCK_BYTES, DiskId, Image, METADATA_VOLUME};
-use blockpool_log::bitmap;
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
+use blockpool_log::bitmap;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 

@@ -8,6 +8,7 @@ mod bad_input;
 mod cells;
 mod clients;
 mod copies;
+mod deleting;
 mod file_back_end;
 mod fleet;
 mod in_and_out;

@@ -162,11 +162,12 @@ impl Disk {
     pub fn handle_forwarded(&mut self, host: Incarnation, tag: u64, range: BlockRange) -> Option<Forwarded> {
         let record = self.view.record();
         let is_valid = !range.is_empty() && range.end - range.start <= MESSAGE_BLOCKS as u64;
+        let is_about_to_serve = record.is_recovering() && self.quiescing_takeover().is_none();
         if !is_valid || range.end > record.blocks() {
             return Some(Forwarded::Failed);
         } else if self.epoch_owned().is_none() {
             return Some(Forwarded::NotOwner);
-        } else if self.writes.clients() == 0 && !record.is_recovering() {
+        } else if self.writes.clients() == 0 && !is_about_to_serve {
             return Some(Forwarded::NoClient);
         }
         // A read is sent again whenever it is slow, and doing it again would make a slow array slower still.

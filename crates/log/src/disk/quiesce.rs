@@ -41,7 +41,7 @@ impl Disk {
         if is_asked { Purpose::Quiesce } else { Purpose::Serve }
     }
 
-    fn quiescing_takeover(&self) -> Option<&Takeover> {
+    pub(super) fn quiescing_takeover(&self) -> Option<&Takeover> {
         match &self.role {
             Role::Recovering(takeover) if takeover.purpose() == Purpose::Quiesce => Some(takeover),
             _ => None,
@@ -70,16 +70,17 @@ impl Disk {
         } else if needs_new_epoch && self.view.is_settled() {
             self.view.propose(|record| {
                 record.raise_epoch(Some(cx.me));
-                record.segments.retain(|_| !planted!(QuiesceDropsSegments));
+                if planted!(QuiesceDropsSegments) {
+                    record.segments.clear();
+                }
             });
         }
     }
 
     fn progress(&self, epoch: Epoch) -> Result<Epoch, QuiesceError> {
         let record = self.view.record();
-        let is_in_use = self.writes.clients() > 0 || !self.reads.is_empty();
         match self.quiescing_takeover().filter(|takeover| takeover.epoch == epoch) {
-            _ if is_in_use || record.deleted => Err(QuiesceError::Interrupted),
+            _ if self.writes.clients() > 0 || record.deleted => Err(QuiesceError::Interrupted),
             Some(takeover) if takeover.has_quiesced() => Ok(epoch),
             Some(_) => Err(QuiesceError::NotYet),
             None if record.epoch.0 + 1 == epoch.0 => Err(QuiesceError::NotYet),

@@ -83,8 +83,10 @@ impl Takeover {
 
     /// Whether every holder that answers is sealed, and no write can reach the array any more.
     pub fn has_quiesced(&self) -> bool {
-        let is_sealed = !matches!(self.stage, Stage::Seal);
-        matches!(self.stage, Stage::Quiesced) || is_sealed && planted!(DeleteWithoutFence)
+        if planted!(DeleteWithoutFence) {
+            return !matches!(self.stage, Stage::Seal);
+        }
+        matches!(self.stage, Stage::Quiesced)
     }
 
     /// True once the log is gathered, no former owner's write can land, and the array is flushed.

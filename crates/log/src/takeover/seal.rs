@@ -95,7 +95,7 @@ impl Sealing {
             record.segments.iter().rev().take(needed).all(|segment| self.has(Source::Segment(segment.id)));
         if self.has(Source::Writer) || has_every_segment && !has_head_start {
             return true;
-        } else if self.purpose == Purpose::Quiesce && (self.are_the_rest_gone(cx) || planted!(DeleteWithoutSeal)) {
+        } else if self.purpose == Purpose::Quiesce && self.are_the_rest_gone(cx) {
             return true;
         }
         for index in 0..self.asked.len() {
@@ -114,6 +114,9 @@ impl Sealing {
 
     /// Whether none of the hosts that could get the takeover further seems to be alive.
     fn are_the_rest_gone(&self, cx: &mut Context) -> bool {
+        if planted!(DeleteWithoutSeal) {
+            return true;
+        }
         let awaited = self.waits_for();
         awaited.iter().for_each(|host| cx.roll.look_up(&mut cx.calls, cx.now, *host));
         awaited.iter().all(|host| *host != cx.me && cx.roll.standing(*host) == Standing::Gone)

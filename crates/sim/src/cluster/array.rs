@@ -69,6 +69,12 @@ pub(super) struct Call {
 }
 
 impl Array {
+    /// As an operator's command does, outside any session.
+    pub fn flush(&mut self, name: &VolumeName) {
+        let volume = self.volumes.get_mut(name).expect("the trial made it");
+        volume.flushed.extend(volume.unflushed.drain());
+    }
+
     pub fn create(&mut self, name: &str, size_bytes: u64, base: Rc<Blocks>) -> Volume {
         self.volumes_created += 1;
         self.volumes.insert(

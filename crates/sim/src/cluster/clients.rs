@@ -39,6 +39,25 @@ impl Cluster {
         }
     }
 
+    /// Asks every host for its clients of a disk, as `disk delete` does, and gives those that don't answer. None if
+    /// one has a client, or if a member is among them.
+    pub fn hosts_silent_on_clients(&mut self, disk: DiskId) -> Option<Vec<Incarnation>> {
+        let (now, mut silent) = (self.now, Vec::new());
+        for machine in 0..self.machines.len() {
+            let Some(host) = self.machines[machine].incarnation() else { continue };
+            let (is_cut_off, is_member) = (self.machines[machine].etcd_cut_until > now, self.is_member(host));
+            let process = self.process(host)?;
+            if !is_cut_off && process.paused_until <= now {
+                process.connections.values().all(|connection| connection.disk != Some(disk)).then_some(())?;
+            } else if is_member {
+                return None;
+            } else {
+                silent.push(host);
+            }
+        }
+        Some(silent)
+    }
+
     /// Does the daemon's part for an input, and then hands it to the host.
     pub(super) fn admit(&mut self, to: Incarnation, input: Input) {
         let Some(process) = self.process(to) else { return };

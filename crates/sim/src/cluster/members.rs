@@ -2,7 +2,7 @@
 
 use super::{Cluster, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
-use blockpool_block::{Cell, HostId, Incarnation, Member, Members};
+use blockpool_block::{Cell, HostId, Incarnation, Member, Members, Set};
 use blockpool_host::Input;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -16,6 +16,8 @@ const MERGE_AFTER: Nanos = 2 * SECOND;
 #[derive(Default)]
 pub(super) struct Membership {
     list: BTreeMap<HostId, Member>,
+    /// Those that have ever been dropped from the list.
+    expired: Set<Incarnation>,
     version: u64,
     splits: u32,
     /// The cells that have changed since the last publication.
@@ -45,6 +47,14 @@ pub(super) enum Event {
 }
 
 impl Cluster {
+    pub fn is_member(&self, host: Incarnation) -> bool {
+        self.members.has(host)
+    }
+
+    pub fn has_always_been_member(&self, host: Incarnation) -> bool {
+        self.is_member(host) && !self.members.expired.contains(&host)
+    }
+
     /// Takes a live host out of the membership for a while.
     pub fn disown(&mut self, machine: usize, span: Nanos) {
         if let Some(host) = self.machines[machine].incarnation() {
@@ -86,6 +96,7 @@ impl Cluster {
             }
             Event::Expire(id) if self.members.has(id) => {
                 self.members.list.remove(&id.host);
+                self.members.expired.insert(id);
                 self.note_change(id);
             }
             Event::Merge if self.splits_wanted() < self.members.splits => self.redraw_cells(),

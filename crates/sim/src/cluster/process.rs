@@ -56,7 +56,7 @@ pub(super) struct Process {
     pub is_leaving: bool,
     pub connections: BTreeMap<ConnectionId, Connection>,
     pub members_version: u64,
-    paused_until: Nanos,
+    pub paused_until: Nanos,
     /// What arrived during a pause, and what the pause kept from going out.
     inbox: Vec<Input>,
     outbox: VecDeque<Output>,

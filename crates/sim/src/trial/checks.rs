@@ -12,8 +12,12 @@ impl Trial {
     pub(super) fn check_reply(&mut self, id: RequestId, reply: Reply) -> Checked {
         let Some(open) = self.open.remove(&id.cookie) else { return Ok(()) };
         let checked = match (&open.write, &reply) {
-            (None, Reply::Blocks(blocks)) => self.check_read(&open, blocks),
-            (Some(write), Reply::Written) => self.check_acknowledgement(&open, write),
+            (None, Reply::Blocks(blocks)) => {
+                self.check_not_deleted(&open).and_then(|()| self.check_read(&open, blocks))
+            }
+            (Some(write), Reply::Written) => {
+                self.check_not_deleted(&open).and_then(|()| self.check_acknowledgement(&open, write))
+            }
             (_, Reply::Failed) if open.may_fail => {
                 self.guests[open.disk].errands.extend(open.errand.clone());
                 Ok(())
@@ -96,6 +100,7 @@ impl Trial {
 
     /// The array may lag, but it never holds what was not written there, or what a drain had replaced.
     pub(super) fn check_array_change(&mut self, name: &VolumeName, blocks: BlockRange) -> Checked {
+        self.check_write_is_not_late(name, &blocks)?;
         let now = self.next_moment();
         let Some(disk) = self.disks.iter().find(|disk| disk.volume == *name) else {
             return if **name == *METADATA_VOLUME {
@@ -118,6 +123,9 @@ impl Trial {
         let now = self.next_moment();
         let disk = &mut self.disks[disk];
         disk.drained = disk.drained.max(since);
+        if disk.deleted.is_some() {
+            return Ok(());
+        }
         let volume = &self.cluster.array.volumes[&disk.volume];
         disk.extents.iter().cloned().flatten().try_for_each(|cell| {
             let addr = cell / CELLS_PER_BLOCK;

@@ -1,5 +1,6 @@
 //! The images and disks that a trial begins with.
 
+use super::delete::{Deleted, Deletion};
 use super::plan::Plan;
 use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
@@ -28,6 +29,8 @@ pub struct Disk {
     /// Since when the record has asked for write-through, and since when its owner must have known.
     pub write_through_asked: Option<Moment>,
     pub write_through_known: Option<Moment>,
+    pub deletion: Option<Deletion>,
+    pub deleted: Option<Deleted>,
 }
 
 #[derive(Clone)]
@@ -108,6 +111,8 @@ impl Disk {
             drained: 0,
             write_through_asked: None,
             write_through_known: None,
+            deletion: None,
+            deleted: None,
         };
         for cell in layout.extents.iter().cloned().flatten() {
             disk.history.begin_with(cell, disk.first_value(cell));

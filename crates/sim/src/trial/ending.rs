@@ -53,6 +53,8 @@ impl Trial {
             return Some("a request is not answered");
         } else if !self.drains.is_empty() {
             return Some("a drain is not answered");
+        } else if self.disks.iter().any(|disk| disk.deletion.is_some()) {
+            return Some("a delete neither ends nor is refused");
         } else if machines.iter().any(|machine| machine.is_leaving()) {
             return Some("a host has not left");
         }
@@ -107,7 +109,9 @@ impl Trial {
                 Phase::Drain
             }
             Phase::Drain => {
-                if self.cluster.dice.percent(50) && self.cluster.etcd.possible_records().all(|r| r.is_clean()) {
+                if self.cluster.dice.percent(50)
+                    && self.cluster.etcd.possible_records().all(|r| r.is_clean() || r.deleted)
+                {
                     self.restart_site();
                 }
                 disks.for_each(|disk| self.read_everything(disk));

@@ -29,6 +29,7 @@ pub enum Fault {
     Onlooker,
     Drain,
     WriteThrough,
+    Delete,
 }
 
 use Fault::*;
@@ -126,6 +127,7 @@ impl Trial {
             }
             Onlooker => self.add_onlooker(disk, victim),
             Drain => self.drain(disk),
+            Delete => self.begin_delete(disk),
             WriteThrough => self.switch_write_through(disk),
         }
         if self.cluster.dice.percent(self.plan.follow_up_percent) {
@@ -140,6 +142,10 @@ impl Trial {
                 let (patience, fault) =
                     (self.cluster.dice.below(span / 2), self.cluster.dice.pick(&[RestartGuest, Migrate]));
                 self.after(patience, Step::Strike { fault, disk });
+            }
+            if self.plan.faults.contains(&Delete) && self.cluster.dice.percent(30) {
+                let delay = self.cluster.dice.below(span);
+                self.after(delay, Step::Strike { fault: Delete, disk });
             }
             self.after(span - MILLISECOND, Step::Burst { disk, requests: 6 });
         }

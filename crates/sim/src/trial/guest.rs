@@ -112,6 +112,9 @@ impl Trial {
     }
 
     pub(super) fn run_errands(&mut self, disk: usize) {
+        if self.disks[disk].deleted.is_some() {
+            self.guests[disk].errands.clear();
+        }
         while !self.guests[disk].errands.is_empty() && self.ensure_connected(disk) {
             let (socket, errand) = (self.guests[disk].sockets[0], self.guests[disk].errands.pop());
             if let Some(Errand::Read(cells)) = errand.clone() {
@@ -190,6 +193,9 @@ impl Trial {
 
     fn ensure_connected(&mut self, disk: usize) -> bool {
         if self.guests[disk].sockets.is_empty() {
+            if self.disks[disk].deleted.is_some() {
+                return false;
+            }
             let stays =
                 self.cluster.machines[self.guests[disk].machine].takes_clients() && self.cluster.dice.percent(25);
             let Some(machine) = (if stays { Some(self.guests[disk].machine) } else { self.any_machine() }) else {

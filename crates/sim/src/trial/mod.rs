@@ -1,6 +1,7 @@
 //! One seed's run: guests work on a small cluster while faults strike, then all must heal. Every answer is checked.
 
 mod checks;
+mod delete;
 mod disk;
 mod ending;
 mod faults;
@@ -10,6 +11,7 @@ mod plan;
 mod search;
 mod violation;
 
+pub use delete::DELETING_SEEDS;
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
 
@@ -51,6 +53,10 @@ enum Step {
         disk: usize,
     },
     PowerOn {
+        disk: usize,
+    },
+    /// The next move of a `disk delete`.
+    Delete {
         disk: usize,
     },
     PlanFault,
@@ -105,6 +111,7 @@ impl Trial {
     fn new(seed: u64, is_traced: bool) -> Trial {
         let mut dice = Dice::new(seed);
         let plan = plan::Plan::new(&mut dice);
+        let plan = if DELETING_SEEDS.contains(&seed) { plan.deleting(&mut dice) } else { plan };
         let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
         cluster.weather = plan.weather.clone();
         Trial {
@@ -154,6 +161,7 @@ impl Trial {
             Notice::Reply { id, reply } => self.check_reply(id, reply)?,
             Notice::Closed(connection) => self.handle_closed(connection),
             Notice::Drained { tag, result } => self.handle_drained(tag, result)?,
+            Notice::Quiesced { tag, result } => self.handle_quiesced(tag, result),
             Notice::Left(machine) => self.after(TICK, Step::Start { machine }),
             Notice::ArrayChanged { volume, blocks } => self.check_array_change(&volume, blocks)?,
             Notice::Received { machine, wire } => self.witness(machine, &wire),
@@ -172,6 +180,7 @@ impl Trial {
                 self.advance()?;
             }
             Step::Start { machine } => self.cluster.start(machine),
+            Step::Delete { disk } => self.continue_delete(disk)?,
             _ if self.phase != Phase::Faults => {}
             Step::Work { disk } => {
                 self.rouse(disk);

@@ -39,6 +39,7 @@ impl Trial {
                 self.check_drained(disk, asked)
             }
             Err(DrainError::OwnedBy(_)) => Ok(()),
+            Err(DrainError::Deleted) if self.disks[disk].deleted.is_some() => self.check_drained(disk, asked),
             Err(error) => Err(Symptom::WrongReply.because(format!("drain #{asked} failed: {error}"))),
         }
     }
@@ -55,7 +56,8 @@ impl Trial {
     /// Reopens a disk that has lost too many hosts. Until now it had to wait, and any answer had to be right.
     pub(super) fn reopen_if_lost(&mut self, disk: usize) {
         let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
-        if !self.plan.loses_too_many || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
+        let may_reopen = self.plan.loses_too_many && self.disks[disk].deletion.is_none();
+        if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
             return;
         }
         record.accept_data_loss(|host| self.cluster.is_alive(host));

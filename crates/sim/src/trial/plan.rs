@@ -72,6 +72,14 @@ impl Plan {
         }
     }
 
+    /// Disks are deleted amid the other faults. Membership is never late, so that a check can tell who looked dead.
+    pub fn deleting(mut self, dice: &mut Dice) -> Plan {
+        let deletes = self.faults.len().div_ceil(dice.pick(&[2, 4, 8]));
+        self.faults.extend(std::iter::repeat_n(Fault::Delete, deletes));
+        let loses_too_many = self.loses_too_many || dice.percent(10);
+        Plan { weather: Weather { late_members: 0, ..self.weather }, disks: self.disks.max(2), loses_too_many, ..self }
+    }
+
     /// Many hosts and mostly reads, so that the pool has homes, deputies and holders to lose.
     fn crowded(self) -> Plan {
         let setup = Setup { hosts: 12, ..self.setup };

@@ -15,6 +15,8 @@ pub enum Symptom {
     WrongArray,
     /// An acknowledged write is missing from the array after a drain.
     NotDrained,
+    /// A disk was deleted while it served a client, or went on serving one.
+    ServedAfterDelete,
     TooMuchMemory,
     /// The faults are over, and the cluster doesn't recover.
     Stuck,

@@ -1,0 +1,155 @@
+//! `disk delete` (R22): it discards what a disk holds, in any state, and gives up nothing unless it succeeds.
+
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, wait_until};
+use blockpool_cluster::links::HostClient;
+use blockpool_host::Export;
+use blockpool_lab::cluster::{Backend, Node};
+use std::fs;
+
+fn on_files() -> Cluster {
+    Cluster::with(|spec| spec.backend = Backend::Files)
+}
+
+fn bytes_written(cluster: &Cluster) -> usize {
+    cluster.array_metrics().sum_where("array_bytes_total", "op", "write") as usize
+}
+
+#[track_caller]
+fn assert_no_disks(cluster: &Cluster) {
+    assert_eq!(cluster.ok("disk list --json").trim(), "[]");
+}
+
+fn wait_until_no_log_is_held(cluster: &Cluster, hosts: &[usize]) {
+    let held = |host: &usize| cluster.metrics(*host).sum("blockpool_pinned_bytes");
+    wait_until("every host has dropped its log", || hosts.iter().map(held).sum::<f64>() == 0.0);
+}
+
+#[test]
+fn dirty_data_is_discarded_and_never_written_out() {
+    // Writing the 24 MiB out would take this array 77 s.
+    let cluster = Cluster::with(|spec| spec.array.iops = 5);
+    cluster.ok("disk create vm --size 64MiB");
+    cluster.connect(0, "vm").write(0, &random_bytes(1, 24 * MIB));
+    cluster.ok("disk delete vm");
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
+    let written = bytes_written(&cluster);
+    assert!(written < 12 * MIB, "{written} bytes of a deleted disk were written to the array");
+
+    cluster.ok("disk create vm --size 64KiB");
+    assert_same("the new disk", &cluster.connect(1, "vm").read(0, 65536), &[0; 65536]);
+    assert_eq!(bytes_written(&cluster), written, "the deleted disk was still being written");
+}
+
+#[test]
+fn several_names_are_deleted_and_the_command_can_be_repeated() {
+    let cluster = on_files();
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.ok("disk clone a b c busy --from golden");
+    cluster.connect(0, "a").write(0, &[1; 4096]);
+    cluster.connect(1, "b").write(0, &[2; 4096]);
+    let mut client = cluster.connect(2, "busy");
+    client.write(0, &[3; 4096]);
+
+    assert!(cluster.fails("disk delete a typo").contains("no disk named \"typo\""));
+    assert!(cluster.fails("disk delete a golden").contains("image"));
+    assert_eq!(cluster.connect(0, "a").read(0, 4096), [1; 4096]);
+
+    assert!(cluster.fails("disk delete a b busy c").contains("busy is in use on host-2"));
+    assert!(["a", "b", "c"].iter().all(|name| !cluster.volumes_dir().join(name).exists()));
+    assert_eq!(client.read(0, 4096), [3; 4096]);
+    drop(client);
+    cluster.ok("disk delete a b busy c");
+    assert_no_disks(&cluster);
+    cluster.ok("image delete golden");
+
+    cluster.ok("disk create kept --size 1MiB");
+    cluster.ok("disk release kept");
+    assert!(cluster.fails("disk delete kept").contains("doesn't manage"));
+}
+
+#[test]
+fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
+    let cluster = on_files();
+    cluster.import("golden", &random_bytes(1, MIB));
+    for round in 0..12 {
+        cluster.ok("disk clone a b --from golden");
+        let content = random_bytes(round, 64 << 10);
+        cluster.connect(0, "a").write(0, &content);
+        cluster.connect(1, "b").write(0, &content);
+        let command = cluster.command(&["disk", "delete", "a", "b"]).start();
+        std::thread::sleep(std::time::Duration::from_millis(round * 10));
+        drop(command);
+        let listed = cluster.ok("disk list --json");
+        for (host, name) in ["a", "b"].into_iter().enumerate().filter(|(_, it)| listed.contains(&format!("{it:?}"))) {
+            assert_same(name, &cluster.connect(host, name).read(0, content.len()), &content);
+        }
+        cluster.ok("disk delete a b");
+    }
+    cluster.ok("image delete golden");
+}
+
+#[tokio::test]
+async fn a_disk_that_was_quiesced_and_not_deleted_reaches_the_array_unasked() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 4MiB");
+    let content = random_bytes(1, 4 * MIB);
+    cluster.connect(0, "vm").write(0, &content);
+    let etcd = cluster.connect_etcd().await;
+    let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
+    let host = HostClient::connect(owner.address, &cluster.credentials()).await.unwrap();
+    let quiesced = loop {
+        let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
+        if let Ok(epoch) = host.quiesce(*disk).await.unwrap() {
+            break epoch;
+        }
+    };
+    cluster.wait_for_state("vm", "clean");
+    assert!(cluster.disk("vm")["epoch"].as_u64() > Some(quiesced.0.into()), "the command could still delete it");
+    assert_same("the volume", &cluster.content(&cluster.array_uri("vm")), &content);
+}
+
+#[test]
+fn a_disk_whose_volume_is_gone_is_deleted_and_its_host_can_leave() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 8MiB");
+    fs::remove_file(cluster.volumes_dir().join("vm")).unwrap();
+    let mut client = cluster.connect(0, "vm");
+    client.start_write(0, &[7; 4096]);
+    wait_until("host 0 has taken it", || cluster.disk("vm")["owner"] == "host-0");
+    drop(client);
+    cluster.ok("disk delete vm");
+    assert_no_disks(&cluster);
+    cluster.ok("evacuate host-0");
+}
+
+#[test]
+fn a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[7; 4096]);
+    let peer = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap();
+    cluster.pause(Node::Host(0));
+    cluster.kill(peer).unwrap();
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.wait_for_state("vm", "waiting");
+    cluster.ok("disk delete vm");
+    assert_no_disks(&cluster);
+}
+
+#[test]
+fn a_disk_is_not_deleted_until_its_owner_is_fenced_and_a_refusal_loses_nothing() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[7; 4096]);
+    cluster.pause(Node::Host(0));
+    cluster.wait_for_state("vm", "waiting");
+    let refusal = cluster.fails("disk delete vm");
+    assert!(refusal.contains("not deleted") && refusal.contains("host-0"), "{refusal}");
+    cluster.resume(Node::Host(0));
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+    drop(client);
+    cluster.ok("disk delete vm");
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
+}

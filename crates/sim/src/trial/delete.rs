@@ -1,0 +1,152 @@
+//! `disk delete` (R22), in the command's own rounds, while guests come back and hosts fail.
+//!
+//! A delete that is refused or interrupted is checked like any other run: nothing may be lost. After one that
+//! succeeds, no client may be served, and nothing may land on the volume or in the bitmap's slot.
+
+use super::guest::Open;
+use super::{Checked, Phase, Step, Symptom, Trial};
+use crate::cluster::machine_of;
+use crate::history::Moment;
+use crate::queue::{MICROSECOND, MILLISECOND, SECOND};
+use blockpool_block::{BlockRange, Incarnation, METADATA_VOLUME, VolumeName};
+use blockpool_host::Input;
+use blockpool_log::bitmap::SLOT_BLOCKS;
+use blockpool_log::{Epoch, QuiesceError, Revised};
+use std::ops::Range;
+
+/// The seeds in which disks are deleted.
+pub const DELETING_SEEDS: Range<u64> = 1 << 31..1 << 32;
+
+/// In a row, after which the command gives up.
+const MOST_REFUSALS: u32 = 8;
+
+/// A command that is under way.
+pub struct Deletion {
+    next: Next,
+    quiesced: Option<Epoch>,
+    /// The tag of its latest request to a host.
+    asked: Moment,
+    refusals: u32,
+    /// The hosts that didn't answer the latest check for clients.
+    silent: Vec<Incarnation>,
+    /// One that did answer has acknowledged a write since.
+    has_missed_a_client: bool,
+}
+
+enum Next {
+    ReadRecord,
+    CheckClients(Box<Revised>),
+    Act(Box<Revised>),
+}
+
+pub struct Deleted {
+    at: Moment,
+    silent: Vec<Incarnation>,
+    /// Holders that were enough to stop the writer never looked dead, so they must have been sealed.
+    was_sealable: bool,
+}
+
+impl Trial {
+    /// The guest is usually stopped first, and may be started again at any point of the command.
+    pub(super) fn begin_delete(&mut self, disk: usize) {
+        if self.disks[disk].deletion.is_some() || self.disks[disk].deleted.is_some() {
+            return;
+        }
+        if self.cluster.dice.percent(75) {
+            self.close_all(disk);
+            self.guests[disk].is_off = true;
+            let downtime = self.cluster.dice.span(10 * MILLISECOND, 15 * SECOND);
+            self.after(downtime, Step::PowerOn { disk });
+            self.after(downtime + 1, Step::Burst { disk, requests: 4 });
+        }
+        let (next, silent) = (Next::ReadRecord, Vec::new());
+        self.disks[disk].deletion =
+            Some(Deletion { next, quiesced: None, asked: 0, refusals: 0, silent, has_missed_a_client: false });
+        self.after(0, Step::Delete { disk });
+    }
+
+    pub(super) fn continue_delete(&mut self, disk: usize) -> Checked {
+        let Some(mut deletion) = self.disks[disk].deletion.take() else { return Ok(()) };
+        let id = self.disks[disk].id;
+        let is_slow = self.cluster.dice.percent(15);
+        let mut pause = self.cluster.dice.span(100 * MICROSECOND, if is_slow { 4 * SECOND } else { 20 * MILLISECOND });
+        match std::mem::replace(&mut deletion.next, Next::ReadRecord) {
+            Next::ReadRecord => deletion.next = Next::CheckClients(self.cluster.etcd.get(id)),
+            Next::CheckClients(known) => match self.cluster.hosts_silent_on_clients(id) {
+                Some(silent) => {
+                    (deletion.silent, deletion.has_missed_a_client) = (silent, false);
+                    (deletion.next, deletion.refusals) = (Next::Act(known), 0);
+                }
+                None => (deletion.refusals, pause) = (deletion.refusals + 1, pause + 100 * MILLISECOND),
+            },
+            Next::Act(known) if !known.record.may_be_retired(deletion.quiesced) => {
+                deletion.asked = self.next_moment();
+                if let Some(host) = self.choose_host(&known) {
+                    self.cluster.tell(host, Input::Quiesce { tag: deletion.asked, disk: known });
+                }
+                pause += self.cluster.dice.span(10 * MILLISECOND, 1500 * MILLISECOND);
+            }
+            Next::Act(known) if known == self.cluster.etcd.get(id) => return self.retire(disk, deletion, &known),
+            Next::Act(_) => {}
+        }
+        let is_interrupted = self.phase == Phase::Faults && self.cluster.dice.percent(4);
+        if !is_interrupted && deletion.refusals < MOST_REFUSALS {
+            self.disks[disk].deletion = Some(deletion);
+            self.after(pause, Step::Delete { disk });
+        }
+        Ok(())
+    }
+
+    fn choose_host(&mut self, known: &Revised) -> Option<Incarnation> {
+        let owner = known.record.owner.filter(|owner| self.cluster.is_member(*owner));
+        owner.or_else(|| self.any_machine().and_then(|machine| self.cluster.machines[machine].incarnation()))
+    }
+
+    pub(super) fn handle_quiesced(&mut self, tag: Moment, result: Result<Epoch, QuiesceError>) {
+        let mut deletions = self.disks.iter_mut().filter_map(|disk| disk.deletion.as_mut());
+        if let Some(deletion) = deletions.find(|deletion| deletion.asked == tag) {
+            deletion.quiesced = result.ok().or(deletion.quiesced);
+        }
+    }
+
+    fn retire(&mut self, disk: usize, deletion: Deletion, known: &Revised) -> Checked {
+        self.cluster.note(format_args!("the operator deletes {known:?}"));
+        if deletion.has_missed_a_client {
+            return Err(Symptom::ServedAfterDelete.because(format!("disk {disk} was deleted under a writer")));
+        }
+        self.cluster.etcd.put(known.record.tombstone());
+        let never_looked_dead = |host: &Incarnation| self.cluster.has_always_been_member(*host);
+        let was_sealable = known.record.writer.is_some_and(|writer| never_looked_dead(&writer.host))
+            || known.record.segments.iter().all(|segment| segment.peers.iter().any(never_looked_dead));
+        // What has landed by now is settled, so any later change is a write.
+        self.cluster.array.flush(&self.disks[disk].volume);
+        self.cluster.array.flush(&METADATA_VOLUME.into());
+        self.disks[disk].deleted = Some(Deleted { at: self.next_moment(), silent: deletion.silent, was_sealable });
+        Ok(())
+    }
+
+    /// For a request that has just succeeded.
+    pub(super) fn check_not_deleted(&mut self, open: &Open) -> Checked {
+        let (disk, host) = (&mut self.disks[open.disk], open.socket.host);
+        if let Some(deletion) = &mut disk.deletion {
+            deletion.has_missed_a_client |= open.write.is_some() && !deletion.silent.contains(&host);
+        }
+        let Some(deleted) = disk.deleted.as_ref().filter(|_| !open.socket.is_to_image) else { return Ok(()) };
+        let is_missed_writer = open.write.is_some() && !deleted.silent.contains(&host);
+        if is_missed_writer || deleted.was_sealable && open.sent > deleted.at {
+            return Err(Symptom::ServedAfterDelete.because(format!("by machine {}", machine_of(host))));
+        }
+        Ok(())
+    }
+
+    /// The volume's name and the slot may belong to another disk by now.
+    pub(super) fn check_write_is_not_late(&self, volume: &VolumeName, blocks: &BlockRange) -> Checked {
+        for (number, disk) in self.disks.iter().enumerate().filter(|(_, disk)| disk.deleted.is_some()) {
+            let is_in_slot = **volume == *METADATA_VOLUME && blocks.start / SLOT_BLOCKS == number as u64;
+            if is_in_slot || *volume == disk.volume {
+                return Err(Symptom::WrongArray.because(format!("{volume} was written for deleted disk {number}")));
+            }
+        }
+        Ok(())
+    }
+}
