@@ -109,7 +109,7 @@ impl Etcd {
     pub async fn has_tombstone(&self, name: &str) -> Result<bool, EtcdError> {
         let stored = self.list(&keys::records_named(name)).await?;
         let mut records = stored.iter().flat_map(|stored| self.decode_record(stored)).map(|it| it.revised.record);
-        Ok(records.any(|record| record.deleted && *record.volume == *name))
+        Ok(records.any(|record| record.deleted && *record.volume.name == *name))
     }
 
     pub async fn export_names(&self) -> Result<Vec<String>, EtcdError> {

@@ -11,7 +11,7 @@ fn on_files() -> Cluster {
 }
 
 fn bytes_written(cluster: &Cluster) -> usize {
-    cluster.array_metrics().sum_where("array_bytes_total", "op", "write") as usize
+    cluster.array_metrics().get("array_bytes_total", "op=\"write\"") as usize
 }
 
 #[track_caller]
@@ -96,7 +96,7 @@ async fn a_disk_that_was_quiesced_and_not_deleted_reaches_the_array_unasked() {
     cluster.connect(0, "vm").write(0, &content);
     let etcd = cluster.connect_etcd().await;
     let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
-    let host = HostClient::connect(owner.address, &cluster.credentials()).await.unwrap();
+    let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
     let quiesced = loop {
         let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
         if let Ok(epoch) = host.quiesce(*disk).await.unwrap() {
