@@ -93,9 +93,8 @@ impl Sealing {
         let needed = if planted!(SealLastSegmentOnly) { 1 } else { usize::MAX };
         let has_every_segment =
             record.segments.iter().rev().take(needed).all(|segment| self.has(Source::Segment(segment.id)));
-        if self.has(Source::Writer) || has_every_segment && !has_head_start {
-            return true;
-        } else if self.purpose == Purpose::Quiesce && self.are_the_rest_gone(cx) {
+        let has_whole_log = self.has(Source::Writer) || has_every_segment && !has_head_start;
+        if has_whole_log || self.purpose == Purpose::Quiesce && self.are_the_rest_gone(cx) {
             return true;
         }
         for index in 0..self.asked.len() {
