@@ -41,6 +41,8 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostConfig {
+    /// Unique in the cluster. By default the machine's own.
+    #[serde(default = "machine_name")]
     pub name: String,
     /// The failure domain, such as a rack. Without one, the host is its own.
     pub domain: Option<String>,
@@ -148,6 +150,10 @@ impl HostConfig {
         }
         Ok(())
     }
+}
+
+fn machine_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 fn one() -> usize {

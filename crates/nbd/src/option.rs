@@ -32,7 +32,8 @@ pub(crate) const INFO_EXPORT: u16 = 0;
 pub(crate) const INFO_BLOCK_SIZE: u16 = 3;
 
 /// The most data in one option or one reply to it.
-const MAX_DATA_BYTES: usize = 64 << 10;
+/// Room for the longest name, and as much again.
+const MAX_DATA_BYTES: usize = 8 << 10;
 const MAX_STRING_BYTES: usize = 4096;
 
 /// What a client asks during negotiation.

@@ -29,7 +29,7 @@ impl fmt::Display for Errno {
     }
 }
 
-/// The form of reply that a connection has negotiated. Each method appends one whole reply.
+/// The form of reply that a connection has negotiated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplyStyle {
     Simple,
@@ -46,11 +46,32 @@ impl ReplyStyle {
     pub fn data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {
             ReplyStyle::Simple => self.done(request.cookie, out),
-            ReplyStyle::Structured if request.length == 0 => chunk_header(CHUNK_NONE, request.cookie, 0, out),
+            ReplyStyle::Structured if request.length == 0 => {
+                chunk_header(LAST_CHUNK, CHUNK_NONE, request.cookie, 0, out)
+            }
             ReplyStyle::Structured => {
-                chunk_header(CHUNK_DATA, request.cookie, 8 + request.length, out);
+                chunk_header(LAST_CHUNK, CHUNK_DATA, request.cookie, 8 + request.length, out);
                 out.put_u64(request.offset);
             }
+        }
+    }
+
+    /// Begins the reply to a read whose outcome is not known yet. The caller appends exactly `request.length` bytes,
+    /// and then [`end_of_data`](Self::end_of_data) or, only if this style is structured, an [`error`](Self::error).
+    pub fn provisional_data_header(self, request: &Request, out: &mut impl BufMut) {
+        match self {
+            ReplyStyle::Simple => self.done(request.cookie, out),
+            ReplyStyle::Structured => {
+                chunk_header(0, CHUNK_DATA, request.cookie, 8 + request.length, out);
+                out.put_u64(request.offset);
+            }
+        }
+    }
+
+    /// Confirms the bytes that followed a provisional header. A simple reply has nothing to add.
+    pub fn end_of_data(self, cookie: u64, out: &mut impl BufMut) {
+        if self == ReplyStyle::Structured {
+            chunk_header(LAST_CHUNK, CHUNK_NONE, cookie, 0, out);
         }
     }
 
@@ -60,7 +81,7 @@ impl ReplyStyle {
             ReplyStyle::Simple => SimpleReply { cookie, error: Some(errno) }.encode(out),
             ReplyStyle::Structured => {
                 let message = truncate(message);
-                chunk_header(CHUNK_ERROR, cookie, 6 + message.len() as u32, out);
+                chunk_header(LAST_CHUNK, CHUNK_ERROR, cookie, 6 + message.len() as u32, out);
                 out.put_u32(errno.0);
                 out.put_u16(message.len() as u16);
                 out.put_slice(message.as_bytes());
@@ -69,9 +90,9 @@ impl ReplyStyle {
     }
 }
 
-fn chunk_header(kind: u16, cookie: u64, length: u32, out: &mut impl BufMut) {
+fn chunk_header(flags: u16, kind: u16, cookie: u64, length: u32, out: &mut impl BufMut) {
     out.put_u32(STRUCTURED_MAGIC);
-    out.put_u16(LAST_CHUNK);
+    out.put_u16(flags);
     out.put_u16(kind);
     out.put_u64(cookie);
     out.put_u32(length);

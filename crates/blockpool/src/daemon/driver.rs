@@ -157,6 +157,7 @@ impl Driver {
             self.host.withhold_memory(bytes);
         }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
+            self.clients.close_stalled(now);
             self.host.handle(now, Input::Timeout);
             self.settle();
         }
@@ -257,7 +258,7 @@ impl Driver {
                 self.tell_host(Input::Quiesce { tag: self.last_operator_tag, disk });
             }
             Event::Leave(waiter) => self.leave(waiter),
-            Event::Sent { connection, bytes } => self.clients.handle_sent(connection, bytes),
+            Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
             Event::Exit => self.phase = Phase::Exiting,
         }
     }

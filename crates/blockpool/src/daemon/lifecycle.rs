@@ -7,11 +7,11 @@ use super::errands::{ErrandStats, Errands};
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
 use super::reception::Reception;
-use super::{metrics, process};
+use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
 use blockpool_array::Array;
 use blockpool_block::{Incarnation, Member, Members};
-use blockpool_cluster::etcd::{Etcd, EtcdError, LiveHost, Membership, Roster};
+use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster};
 use sd_notify::NotifyState;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ const LAST_WORDS: Duration = Duration::from_millis(50);
 
 /// Returns once the host is a member and accepts clients.
 pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver> {
-    // All that a bad configuration can break comes first, because registering ends the membership of a running twin.
+    // All that a bad configuration can break comes first, so that a daemon that can't serve changes nothing in etcd.
     let credentials = config.credentials()?;
     let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
     let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
@@ -37,7 +37,9 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     process::prepare();
 
     let etcd = until_etcd_answers(async || Etcd::connect(&config.etcd.endpoints, &credentials).await).await?;
-    let register = async || etcd.register(&host.name, host.domain(), host.advertised(), config.replicas).await;
+    let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
+    let register =
+        async || etcd.register_if(&host.name, host.domain(), host.advertised(), config.replicas, &is_free).await;
     let me = until_etcd_answers(register).await?;
     let membership = join(&etcd, me, host).await?;
 
@@ -74,10 +76,12 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     Ok(driver)
 }
 
-async fn until_etcd_answers<T>(attempt: impl AsyncFn() -> Result<T, EtcdError>) -> Result<T, EtcdError> {
+async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {
     loop {
-        match attempt().await {
-            Err(error @ EtcdError::Unreachable(_)) => tracing::warn!("waiting to start: {error}"),
+        match attempt().await.map_err(Into::into) {
+            Err(error) if matches!(error.downcast_ref(), Some(EtcdError::Unreachable(_))) => {
+                tracing::warn!("waiting to start: {error}")
+            }
             outcome => return outcome,
         }
         sleep(RETRY_PAUSE).await;

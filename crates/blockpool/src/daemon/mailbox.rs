@@ -2,6 +2,7 @@
 
 use super::bulk::Delivery;
 use super::catalog::Opened;
+use super::clients::Parcel;
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
 use blockpool_block::Members;
@@ -37,6 +38,7 @@ pub enum Event {
     /// From the courier.
     Sent {
         connection: ConnectionId,
+        parcel: Parcel,
         bytes: usize,
     },
     /// From the bulk thread.

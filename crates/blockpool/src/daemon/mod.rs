@@ -4,6 +4,7 @@
 //! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: handshakes
 //! ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. Both report through the [`mailbox`].
 
+mod acceptor;
 mod addresses;
 mod bulk;
 mod catalog;
@@ -16,6 +17,7 @@ mod lifecycle;
 mod listeners;
 mod mailbox;
 mod metrics;
+mod name;
 mod overrun;
 mod polling;
 mod process;

@@ -1,5 +1,6 @@
 //! Accepts connections and sees them through their handshakes, on the background thread.
 
+use super::acceptor::accept_forever;
 use super::catalog::Catalog;
 use super::mailbox::{Event, Mailbox};
 use blockpool_block::Incarnation;
@@ -12,15 +13,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream, UnixListener};
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
-/// For each listener. Beyond it, connections wait in the kernel's backlog.
-const MAX_HANDSHAKES: usize = 512;
-const NBD_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Accepting fails when descriptors run out, and would fail again at once.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Reception {
@@ -32,15 +28,25 @@ pub struct Reception {
 
 impl Reception {
     pub async fn serve_port(self, listener: TcpListener, tls: Arc<ServerConfig>, me: Incarnation) {
-        accept_forever(|| listener.accept(), |socket| self.clone().greet_caller(socket, tls.clone(), me)).await;
+        accept_forever(
+            HANDSHAKE_TIMEOUT,
+            || listener.accept(),
+            |socket| self.clone().greet_caller(socket, tls.clone(), me),
+        )
+        .await;
     }
 
     pub async fn serve_nbd_unix(self, listener: UnixListener) {
-        accept_forever(|| listener.accept(), |socket| self.clone().greet_client(socket)).await;
+        accept_forever(HANDSHAKE_TIMEOUT, || listener.accept(), |socket| self.clone().greet_client(socket)).await;
     }
 
     pub async fn serve_nbd_tcp(self, listener: TcpListener, tls: Option<Arc<ServerConfig>>) {
-        accept_forever(|| listener.accept(), |socket| self.clone().greet_tcp_client(socket, tls.clone())).await;
+        accept_forever(
+            HANDSHAKE_TIMEOUT,
+            || listener.accept(),
+            |socket| self.clone().greet_tcp_client(socket, tls.clone()),
+        )
+        .await;
     }
 
     async fn greet_caller(self, socket: TcpStream, tls: Arc<ServerConfig>, me: Incarnation) -> io::Result<()> {
@@ -107,29 +113,3 @@ impl Reception {
 trait ClientStream: AsyncRead + AsyncWrite + Unpin + TryInto<Established, Error = io::Error> {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + TryInto<Established, Error = io::Error>> ClientStream for S {}
-
-async fn accept_forever<S, A: std::fmt::Debug + Send + 'static, Accept, Greet>(
-    accept: impl Fn() -> Accept,
-    greet: impl Fn(S) -> Greet,
-) where
-    Accept: Future<Output = io::Result<(S, A)>>,
-    Greet: Future<Output = io::Result<()>> + Send + 'static,
-{
-    let places = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let accepted = accept().await.inspect_err(|error| tracing::warn!(%error, "can't accept a connection"));
-        let Ok((socket, from)) = accepted else {
-            sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
-        let greeting = timeout(NBD_HANDSHAKE_TIMEOUT, greet(socket));
-        tokio::spawn(async move {
-            match greeting.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(?from, %error, "refused"),
-                Err(error) => tracing::debug!(?from, %error, "a handshake failed"),
-                Ok(()) => {}
-            }
-            drop(place);
-        });
-    }
-}

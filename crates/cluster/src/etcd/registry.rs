@@ -35,12 +35,28 @@ impl Etcd {
         address: SocketAddr,
         replicas: usize,
     ) -> Result<Incarnation, EtcdError> {
+        self.register_if(name, domain, address, replicas, async |_| Ok::<_, EtcdError>(())).await
+    }
+
+    /// As [`register`](Etcd::register), unless `may_replace` objects to the name's last entry. It is asked again if
+    /// another daemon registers meanwhile.
+    pub async fn register_if<E: From<EtcdError>>(
+        &self,
+        name: &str,
+        domain: &str,
+        address: SocketAddr,
+        replicas: usize,
+        may_replace: impl AsyncFn(&HostEntry) -> Result<(), E>,
+    ) -> Result<Incarnation, E> {
         let host = self.host_number(name).await?;
-        self.agree_on_replicas(host, replicas).await?;
         let key = keys::host(host);
         loop {
             let outcome = self.read(vec![get(&key)]).await?;
             let before = outcome.first(0).map(decode::<Stamped<HostEntry>>).transpose()?;
+            if let Some(before) = &before {
+                may_replace(&before.inner).await?;
+            }
+            self.agree_on_replicas(host, replicas).await?;
             // The clock keeps runs rising even if etcd was restored and has forgotten some.
             let run = before.map_or(0, |before| before.inner.id.run + 1).max(unix_seconds());
             let id = Incarnation { host, run };

@@ -88,9 +88,10 @@ impl Root {
     }
 }
 
-/// Certificates keep rcgen's validity, which never ends: an expiry would cut hosts off from their peers on a day that
-/// nobody chose, with dirty data in memory.
+/// Certificates are valid whatever a clock says. They begin where an unset clock does, and keep rcgen's end in the year
+/// 4096: an expiry would cut hosts off from their peers on a day that nobody chose, with dirty data in memory.
 fn named(mut params: CertificateParams, name: &str) -> CertificateParams {
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params

@@ -1,8 +1,8 @@
 //! How much memory requests in flight may take.
 //!
 //! Reads and writes each have a budget, so throttled writes never hold up reads. A connection that holds nothing may
-//! always take one small piece, so it waits only for itself: a client that sits on the host's budget slows the others'
-//! largest requests down, and stops none.
+//! always take one piece, so it waits only for itself: a client that sits on the host's budget slows the others'
+//! largest requests down, and stops none. Such pieces overdraw the budget, and shrink to one block once too many do.
 
 use blockpool_block::BLOCK_BYTES;
 
@@ -10,6 +10,8 @@ use blockpool_block::BLOCK_BYTES;
 pub const PIECE_BYTES: u32 = 128 << 10;
 
 const MAX_CONNECTION_BYTES: usize = 4 << 20;
+/// Beyond this, a budget is overdrawn by no more than a block for each connection.
+const OVERDRAFT_BYTES: usize = 6 << 20;
 
 /// The host's reads, or its writes.
 #[derive(Debug)]
@@ -29,11 +31,6 @@ pub fn cost(offset: u64, length: u32) -> usize {
     ((offset % BLOCK_BYTES as u64) as usize + length as usize).next_multiple_of(BLOCK_BYTES)
 }
 
-/// The first piece of a range. It ends on a block's boundary, so that no block is written in two halves.
-pub fn first_piece(offset: u64, length: u32) -> u32 {
-    length.min(PIECE_BYTES - (offset % BLOCK_BYTES as u64) as u32)
-}
-
 impl Budget {
     pub fn new(limit_bytes: usize) -> Budget {
         Budget { limit_bytes, used_bytes: 0 }
@@ -43,10 +40,26 @@ impl Budget {
         self.used_bytes
     }
 
+    /// Whether pieces have shrunk to one block.
+    pub fn is_exhausted(&self) -> bool {
+        self.used_bytes + PIECE_BYTES as usize > self.limit_bytes + OVERDRAFT_BYTES
+    }
+
+    /// The first piece of a range. It ends on a block's boundary, so that no block is written in two halves.
+    pub fn first_piece(&self, offset: u64, length: u32) -> u32 {
+        length.min(self.piece_bytes() - (offset % BLOCK_BYTES as u64) as u32)
+    }
+
+    fn piece_bytes(&self) -> u32 {
+        if self.is_exhausted() { BLOCK_BYTES as u32 } else { PIECE_BYTES }
+    }
+
     pub fn try_take(&mut self, share: &mut Share, bytes: usize) -> bool {
         let connection_limit = MAX_CONNECTION_BYTES.min(self.limit_bytes / 2);
-        let fits = share.bytes + bytes <= connection_limit && self.used_bytes + bytes <= self.limit_bytes;
-        let granted = fits || (share.bytes == 0 && bytes <= PIECE_BYTES as usize);
+        // Half of the overdraft spares a connection's only request from being cut into pieces.
+        let host_limit = self.limit_bytes + if share.bytes == 0 { OVERDRAFT_BYTES / 2 } else { 0 };
+        let fits = share.bytes + bytes <= connection_limit && self.used_bytes + bytes <= host_limit;
+        let granted = fits || (share.bytes == 0 && bytes <= self.piece_bytes() as usize);
         if granted {
             share.bytes += bytes;
             self.used_bytes += bytes;

@@ -1,6 +1,7 @@
 //! One client's socket: reads while its conversation has room, and writes while the client has.
 
 use super::conversation::{Conversation, Pause, Shared};
+use super::overhead::Charge;
 use crate::daemon::clock;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
@@ -8,6 +9,8 @@ use std::io;
 
 /// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
 const RECEIVE_BYTES: usize = 132 << 10;
+/// The same while such memory is short.
+const LEAN_RECEIVE_BYTES: usize = 512;
 
 pub struct Connection {
     pub export: VolumeName,
@@ -22,12 +25,26 @@ pub struct Connection {
     pub pause: Pause,
     /// It is on the list of connections to attend to.
     pub listed: bool,
+    /// How many sweeps for stalled clients have passed since anything happened on it.
+    pub quiet_sweeps: u8,
+    overhead: Charge,
 }
 
 impl Connection {
     pub fn new(export: VolumeName, disk: Option<DiskId>, conversation: Conversation, socket: Socket) -> Connection {
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
-        Connection { export, disk, conversation, socket, deaf: false, unread, pause, listed: false }
+        Connection {
+            export,
+            disk,
+            conversation,
+            socket,
+            deaf: false,
+            unread,
+            pause,
+            listed: false,
+            quiet_sweeps: 0,
+            overhead: Charge::default(),
+        }
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -42,16 +59,35 @@ impl Connection {
         }
     }
 
+    /// It holds memory that only the client can free, by taking its replies or sending the rest of a write.
+    pub fn waits_for_client(&self) -> bool {
+        self.has_unsent_replies() || self.conversation.awaited_payload_bytes() > 0
+    }
+
+    pub fn end(mut self, shared: &mut Shared) {
+        shared.overhead.set(&mut self.overhead, 0);
+        self.conversation.end(shared);
+    }
+
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
         let Some(mut socket) = self.socket.take() else { return Ok(()) };
+        let mut limit_bytes = RECEIVE_BYTES;
+        if shared.overhead.is_excessive() {
+            if self.pause != Pause::NeedsBytes && socket.has_hung_up() {
+                // There is no room for the requests that it left behind, and nobody to answer.
+                return Ok(());
+            }
+            limit_bytes = limit_bytes.min(self.conversation.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
+        }
         let mut understood = Ok(());
-        let received = socket.receive(buffers, RECEIVE_BYTES, |bytes| {
+        let received = socket.receive(buffers, limit_bytes, |bytes| {
             if understood.is_ok() {
                 understood = self.take(bytes, shared);
             }
             Ok(())
         });
         self.socket = received.is_ok().then_some(socket);
+        self.count_overhead(shared);
         understood
     }
 
@@ -66,9 +102,17 @@ impl Connection {
             }
             self.send(shared);
         }
+        self.count_overhead(shared);
         let write = self.has_unsent_replies() && !self.conversation.outbox.is_lent();
         let interest = Interest { read: self.pause == Pause::NeedsBytes, write };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
+    }
+
+    fn count_overhead(&mut self, shared: &mut Shared) {
+        if shared.overhead.is_excessive() {
+            self.conversation.shrink();
+        }
+        shared.overhead.set(&mut self.overhead, self.unread.capacity() + self.conversation.overhead_bytes());
     }
 
     fn take(&mut self, mut bytes: &[u8], shared: &mut Shared) -> io::Result<()> {
@@ -105,7 +149,10 @@ impl Connection {
             self.deaf = true;
             outbox.discard();
         }
-        self.conversation.free_sent_replies(shared);
+        // What TLS has encrypted and could not send is still in memory.
+        if self.deaf || !self.socket.as_ref().is_some_and(Socket::is_holding_back) {
+            self.conversation.free_sent_replies(shared);
+        }
     }
 
     fn has_unsent_replies(&self) -> bool {

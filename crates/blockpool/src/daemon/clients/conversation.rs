@@ -2,20 +2,24 @@
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
-use super::budget::{Budget, PIECE_BYTES, Share, cost, first_piece};
+use super::budget::{Budget, PIECE_BYTES, Share, cost};
 use super::courier::Courier;
+use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
+use super::overhead::Overhead;
 use crate::daemon::metrics::RequestStats;
-use blockpool_block::{BLOCK_BYTES, Block, Time};
+use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_host::Input;
 use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
 use bytes::{Bytes, BytesMut};
 use slab::Slab;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 /// Bounds the replies that no budget counts, such as errors, for a client that doesn't read them.
 const MAX_OUTBOX_PARTS: usize = 4096;
+/// The same for open requests and replies together, while the connections' queues take too much memory.
+const LEAN_QUEUE_LENGTH: usize = 16;
 
 /// What all of a host's conversations share.
 pub struct Shared {
@@ -25,6 +29,7 @@ pub struct Shared {
     pub inputs: VecDeque<Input>,
     pub courier: Courier,
     pub staging: BytesMut,
+    pub overhead: Overhead,
 }
 
 impl Shared {
@@ -69,8 +74,8 @@ struct Open {
 enum Step {
     Header,
     Begin(Request, Time),
-    /// What is left of a read in pieces. Its reply is one run of bytes, so it has the connection to itself.
-    LongRead(Piece),
+    /// With its key among the open requests. Its reply is one run of bytes, so it has the connection to itself.
+    LongRead(usize, Box<LongRead>),
     /// What is left of a write.
     Write(Piece),
     Payload {
@@ -92,8 +97,6 @@ pub struct Conversation {
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
-    /// Pieces of the long read that overtook an earlier one, by offset.
-    early: BTreeMap<u64, (Piece, Vec<Block>)>,
     reads: Share,
     writes: Share,
     pub outbox: Outbox,
@@ -112,7 +115,6 @@ impl Conversation {
             may_write: false,
             open: Slab::new(),
             pieces: Slab::new(),
-            early: BTreeMap::new(),
             reads: Share::default(),
             writes: Share::default(),
             outbox: Outbox::default(),
@@ -131,18 +133,44 @@ impl Conversation {
         self.open.iter().any(|(_, open)| open.request.command.changes_content())
     }
 
+    /// How much of a write's payload the client has yet to send, of what can be taken now.
+    pub fn awaited_payload_bytes(&self) -> usize {
+        match &self.step {
+            Step::Payload { piece, data, .. } => piece.length as usize - data.len(),
+            Step::Skip(length) => *length,
+            _ => 0,
+        }
+    }
+
+    /// What its queues take, besides the data that the budgets count.
+    pub fn overhead_bytes(&self) -> usize {
+        let requests = self.open.capacity() * size_of::<Open>() + self.pieces.capacity() * size_of::<Piece>();
+        requests + self.outbox.overhead_bytes()
+    }
+
+    pub fn shrink(&mut self) {
+        self.open.shrink_to_fit();
+        self.pieces.shrink_to_fit();
+        self.outbox.shrink();
+    }
+
+    fn is_queue_full(&self, shared: &Shared) -> bool {
+        self.outbox.len() >= MAX_OUTBOX_PARTS
+            || shared.overhead.is_excessive() && self.outbox.len() + self.open.len() >= LEAN_QUEUE_LENGTH
+    }
+
     /// Takes what it can from the front of `bytes`.
     pub fn take(&mut self, now: Time, bytes: &mut &[u8], shared: &mut Shared) -> Result<Pause, ProtocolError> {
         loop {
             let progress = match std::mem::replace(&mut self.step, Step::Header) {
-                Step::Header if self.outbox.len() >= MAX_OUTBOX_PARTS => return Ok(Pause::NeedsRoom),
+                Step::Header if self.is_queue_full(shared) => return Ok(Pause::NeedsRoom),
                 Step::Header => {
                     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(Pause::NeedsBytes) };
                     *bytes = rest;
                     Ok(Step::Begin(Request::decode(header)?, now))
                 }
                 Step::Begin(request, arrived) => self.begin(request, arrived, shared),
-                Step::LongRead(rest) => self.continue_read(rest, shared),
+                Step::LongRead(open, read) => self.continue_read(now, open, read, shared)?,
                 Step::Write(rest) => self.continue_write(rest, shared),
                 Step::Payload { piece, rest, data } => self.gather(piece, rest, data, bytes, shared),
                 Step::Skip(length) => match length - cut(bytes, length).len() {
@@ -161,30 +189,39 @@ impl Conversation {
         }
     }
 
-    /// Fails if a read breaks off after its reply has begun, which NBD can only tell by hanging up.
+    /// Fails if only hanging up can tell the client of an error.
     pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
         let Some(piece) = self.pieces.try_remove(cookie as usize) else { return Ok(()) };
-        let request = self.open[piece.open].request;
-        match (request.command, reply) {
-            (Command::Read, Reply::Blocks(blocks)) if blocks.len() * BLOCK_BYTES == piece.cost() => {
-                self.deliver(piece, blocks);
+        let is_written = matches!(reply, Reply::Written);
+        let blocks = match reply {
+            Reply::Blocks(blocks) if blocks.len() * BLOCK_BYTES == piece.cost() => Some(blocks),
+            _ => None,
+        };
+        if let Step::LongRead(_, read) = &mut self.step {
+            let room = read.answer((piece.offset, piece.length), blocks, &mut self.outbox);
+            if room.inspect_err(|_| shared.stats.errors += 1)? == Room::Free {
+                shared.reads.give_back(&mut self.reads, piece.cost());
             }
-            (Command::Read, _) if piece.length < request.length => {
-                shared.stats.errors += 1;
-                return Err(ProtocolError("the array failed in the middle of a long read"));
+            return Ok(());
+        }
+        let open = &mut self.open[piece.open];
+        match (open.request.command, blocks) {
+            (Command::Read, Some(blocks)) => {
+                self.outbox.push_header(|out| self.style.data_header(&open.request, out));
+                self.outbox.push_data(piece.offset, piece.length, blocks);
             }
-            (command, reply) => {
-                match command {
-                    Command::Read => shared.reads.give_back(&mut self.reads, piece.cost()),
-                    Command::Write => shared.writes.give_back(&mut self.writes, piece.cost()),
-                    _ => shared.writes.give_back(&mut self.writes, BLOCK_BYTES),
-                }
-                let open = &mut self.open[piece.open];
-                open.failed |= command == Command::Read || !matches!(reply, Reply::Written);
-                open.unanswered_bytes -= piece.length;
+            (Command::Read, None) => {
+                shared.reads.give_back(&mut self.reads, piece.cost());
+                open.failed = true;
+            }
+            (command, _) => {
+                let taken_bytes = if command == Command::Write { piece.cost() } else { BLOCK_BYTES };
+                shared.writes.give_back(&mut self.writes, taken_bytes);
+                open.failed |= !is_written;
             }
         }
-        if self.open[piece.open].unanswered_bytes == 0 {
+        open.unanswered_bytes -= piece.length;
+        if open.unanswered_bytes == 0 {
             self.finish(now, piece.open, &mut shared.stats);
         }
         Ok(())
@@ -221,7 +258,9 @@ impl Conversation {
                 Ok(Step::Header)
             }
             Command::Read if self.has_open_requests() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
-            Command::Read => Ok(Step::LongRead(self.open(request, arrived))),
+            Command::Read => {
+                Ok(Step::LongRead(self.open(request, arrived).open, Box::new(LongRead::new(request, self.style))))
+            }
             _ if !self.may_write => wait(Pause::FirstWrite),
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
             _ if shared.writes.try_take(&mut self.writes, BLOCK_BYTES) => {
@@ -233,20 +272,38 @@ impl Conversation {
         }
     }
 
-    fn continue_read(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
-        if rest.length == 0 && !self.has_open_requests() {
-            return Ok(Step::Header);
+    fn continue_read(
+        &mut self,
+        now: Time,
+        open: usize,
+        mut read: Box<LongRead>,
+        shared: &mut Shared,
+    ) -> Result<Progress, ProtocolError> {
+        while let Some((offset, left)) = read.unasked() {
+            let piece = Piece { open, offset, length: shared.reads.first_piece(offset, left) };
+            if !shared.reads.try_take(&mut self.reads, piece.cost()) {
+                break;
+            }
+            read.note_asked(piece.length);
+            if read.has_failed() {
+                read.answer((offset, piece.length), None, &mut self.outbox)?;
+            } else {
+                self.submit(piece, log::Request::Read { offset, length: piece.length }, shared);
+            }
         }
-        let (piece, later) = rest.split();
-        if rest.length == 0 || !shared.reads.try_take(&mut self.reads, piece.cost()) {
-            return Err((Step::LongRead(rest), Pause::NeedsRoom));
+        if !read.is_over() {
+            return Ok(Err((Step::LongRead(open, read), Pause::NeedsRoom)));
         }
-        self.submit(piece, log::Request::Read { offset: piece.offset, length: piece.length }, shared);
-        Ok(Step::LongRead(later))
+        self.open[open].failed = read.has_failed();
+        if !read.has_failed() {
+            self.outbox.push_header(|out| self.style.end_of_data(self.open[open].request.cookie, out));
+        }
+        self.finish(now, open, &mut shared.stats);
+        Ok(Ok(Step::Header))
     }
 
     fn continue_write(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
-        let (piece, later) = rest.split();
+        let (piece, later) = rest.split(&shared.writes);
         if !shared.writes.try_take(&mut self.writes, piece.cost()) {
             return Err((Step::Write(rest), Pause::NeedsRoom));
         }
@@ -287,25 +344,6 @@ impl Conversation {
         shared.inputs.push_back(Input::Request { id, request });
     }
 
-    /// Puts a read's pieces into the outbox in order.
-    fn deliver(&mut self, piece: Piece, blocks: Vec<Block>) {
-        let open = &mut self.open[piece.open];
-        let end = open.request.offset + u64::from(open.request.length);
-        if piece.offset != end - u64::from(open.unanswered_bytes) {
-            self.early.insert(piece.offset, (piece, blocks));
-            return;
-        }
-        if piece.offset == open.request.offset {
-            self.outbox.push_header(|out| self.style.data_header(&open.request, out));
-        }
-        let mut next = Some((piece, blocks));
-        while let Some((piece, blocks)) = next {
-            self.outbox.push_data(piece.offset, piece.length, blocks);
-            open.unanswered_bytes -= piece.length;
-            next = self.early.remove(&(piece.offset + u64::from(piece.length)));
-        }
-    }
-
     fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {
         let Open { request, arrived, failed, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
@@ -329,8 +367,8 @@ impl Piece {
         cost(self.offset, self.length)
     }
 
-    fn split(self) -> (Piece, Piece) {
-        let length = first_piece(self.offset, self.length);
+    fn split(self, budget: &Budget) -> (Piece, Piece) {
+        let length = budget.first_piece(self.offset, self.length);
         let rest = Piece { offset: self.offset + u64::from(length), length: self.length - length, ..self };
         (Piece { length, ..self }, rest)
     }

@@ -4,14 +4,18 @@ mod budget;
 mod connection;
 mod conversation;
 mod courier;
+mod long_read;
 mod outbox;
+mod overhead;
 #[cfg(test)]
 mod tests;
+
+pub use outbox::Parcel;
 
 use super::clock;
 use super::mailbox::Mailbox;
 use super::metrics::ClientStats;
-use blockpool_block::{DiskId, Map};
+use blockpool_block::{DiskId, Map, Time};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Reply, RequestId};
@@ -22,10 +26,16 @@ use conversation::{Conversation, Pause, Shared};
 use courier::Courier;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::RangeFrom;
+use std::ops::{RangeFrom, RangeInclusive};
+use std::time::Duration;
 
-/// Each connection may hold a few small pieces beyond the budgets, so their number needs a bound too.
-const MAX_CONNECTIONS: usize = 8192;
+/// Each connection may hold about 10 KiB whatever the others do, so their number is bounded too: one for this much of
+/// the buffers, which is 64 KiB of the host's memory.
+const BUFFER_BYTES_PER_CONNECTION: usize = 2 << 10;
+const MAX_CONNECTIONS: RangeInclusive<usize> = 1024..=8192;
+/// While memory is short, a connection that waits for its client through so many sweeps is closed.
+const STALLED_SWEEPS: u8 = 5;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Clients {
     poller: Poller,
@@ -36,6 +46,8 @@ pub struct Clients {
     /// Their first writes wait for those of a connection that has said goodbye.
     held_back: Vec<ConnectionId>,
     shared: Shared,
+    max_connections: usize,
+    next_sweep: Time,
 }
 
 impl Clients {
@@ -55,13 +67,17 @@ impl Clients {
                 inputs: VecDeque::new(),
                 courier,
                 staging: Default::default(),
+                overhead: Default::default(),
             },
+            max_connections: (buffer_bytes / BUFFER_BYTES_PER_CONNECTION)
+                .clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end()),
+            next_sweep: Time::default(),
         })
     }
 
     pub fn add(&mut self, stream: Established, client: Negotiated<Export>, buffers: &mut Buffers) -> io::Result<()> {
-        if self.connections.len() >= MAX_CONNECTIONS {
-            return Err(io::Error::other(format!("there are {MAX_CONNECTIONS} connections already")));
+        if self.connections.len() >= self.max_connections {
+            self.make_room();
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
         let (name, disk) = match &client.export {
@@ -95,8 +111,7 @@ impl Clients {
         self.shared.courier.driver_is_busy = busy;
     }
 
-    pub fn handle_sent(&mut self, id: ConnectionId, sent: usize) {
-        let parcel = self.shared.courier.take_back(id);
+    pub fn handle_sent(&mut self, id: ConnectionId, parcel: Parcel, sent: usize) {
         self.update(id, |connection, _| {
             connection.conversation.outbox.take_back(parcel, sent);
             Ok(())
@@ -121,8 +136,40 @@ impl Clients {
     /// Hangs up. If the host asked for that, the `Disconnect` that follows does no harm.
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
-            connection.conversation.end(&mut self.shared);
+            connection.end(&mut self.shared);
             self.shared.inputs.push_back(Input::Disconnect { connection: id });
+        }
+    }
+
+    /// While the connections are short of memory, closes those whose clients sit on theirs. Call it often.
+    pub fn close_stalled(&mut self, now: Time) {
+        let Shared { reads, writes, overhead, .. } = &self.shared;
+        let is_short = reads.is_exhausted() || writes.is_exhausted() || overhead.is_excessive();
+        if !is_short || now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_INTERVAL;
+        let mut stalled = Vec::new();
+        for (id, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.waits_for_client()) {
+            connection.quiet_sweeps += 1;
+            stalled.extend((connection.quiet_sweeps > STALLED_SWEEPS).then_some(*id));
+        }
+        if !stalled.is_empty() {
+            tracing::warn!(connections = stalled.len(), "closing stalled clients' connections, to free their memory");
+            stalled.into_iter().for_each(|id| self.close(id));
+        }
+    }
+
+    /// To refuse the newcomer would let one client lock all others out. So the export with the most connections gives
+    /// one up: a stalled one if it has any, and of those the newest.
+    fn make_room(&mut self) {
+        let mut counts: Map<&str, usize> = Map::default();
+        self.connections.values().for_each(|connection| *counts.entry(&connection.export).or_default() += 1);
+        let blame = |(id, connection): (&ConnectionId, &Connection)| {
+            (counts[&*connection.export], connection.waits_for_client(), *id)
+        };
+        if let Some((.., id)) = self.connections.iter().map(|(id, connection)| blame((id, connection))).max() {
+            self.fail(id, &io::Error::other("this host has too many connections, and this export has the most"));
         }
     }
 
@@ -149,6 +196,7 @@ impl Clients {
         if let Err(error) = change(connection, &mut self.shared) {
             return self.fail(id, &error);
         }
+        connection.quiet_sweeps = 0;
         if !std::mem::replace(&mut connection.listed, true) {
             self.to_attend.push_back(id);
         }

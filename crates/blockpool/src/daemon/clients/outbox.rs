@@ -8,6 +8,8 @@ use std::ops::Range;
 
 const SLICES_PER_WRITE: usize = 72;
 const HEADER_BYTES: usize = 28;
+/// About what an error's text takes on the heap.
+const ERROR_BYTES: usize = 96;
 
 enum Content {
     Header([u8; HEADER_BYTES]),
@@ -48,6 +50,15 @@ impl Outbox {
         self.parts.is_empty() && !self.is_lent
     }
 
+    /// At most what it takes besides blocks.
+    pub fn overhead_bytes(&self) -> usize {
+        self.parts.capacity() * size_of::<Part>() + self.parts.len() * ERROR_BYTES
+    }
+
+    pub fn shrink(&mut self) {
+        self.parts.shrink_to(2 * self.parts.len());
+    }
+
     pub fn is_lent(&self) -> bool {
         self.is_lent
     }
@@ -75,7 +86,9 @@ impl Outbox {
         let mut unfilled = &mut header[..];
         fill(&mut unfilled);
         let unsent = 0..HEADER_BYTES - unfilled.len();
-        self.parts.push_back(Part { content: Content::Header(header), unsent });
+        if !unsent.is_empty() {
+            self.parts.push_back(Part { content: Content::Header(header), unsent });
+        }
     }
 
     pub fn push_error(&mut self, reply: Vec<u8>) {

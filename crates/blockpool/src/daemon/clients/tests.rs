@@ -30,11 +30,12 @@ impl Bench {
     /// Says how many parcels came back.
     fn hear_from_courier(&mut self) -> usize {
         let events = self.mailbox.take_all();
-        for event in &events {
-            let Event::Sent { connection, bytes } = *event else { panic!("not the courier's") };
-            self.clients.handle_sent(connection, bytes);
+        let parcels = events.len();
+        for event in events {
+            let Event::Sent { connection, parcel, bytes } = event else { panic!("not the courier's") };
+            self.clients.handle_sent(connection, parcel, bytes);
         }
-        events.len()
+        parcels
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {

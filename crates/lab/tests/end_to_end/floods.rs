@@ -1,0 +1,98 @@
+//! Thousands of abusive connections neither take a host's memory nor lock honest callers out.
+
+use crate::harness::{Cluster, MIB, Workload, assert_same, nbd, random_bytes, wait_until};
+use blockpool::config::Config;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::net::UnixStream;
+
+const MEMORY: usize = 64 * MIB;
+/// What the guide allows on top of the configured memory.
+const ALLOWANCE: usize = 48 * MIB;
+
+fn small_cluster() -> Cluster {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    Cluster::with(|spec| spec.memory_bytes = MEMORY as u64)
+}
+
+#[track_caller]
+fn assert_kept_to_its_memory(cluster: &Cluster) {
+    let peak = cluster.metrics(0).sum("process_resident_memory_max_bytes") as usize;
+    println!("the peak was {} MiB", peak / MIB);
+    assert!(peak <= MEMORY + ALLOWANCE, "the host took {} MiB", peak / MIB);
+}
+
+#[test]
+fn abusive_nbd_clients_are_bounded_and_guests_are_still_served() {
+    let cluster = small_cluster();
+    let image = random_bytes(1, 32 * MIB);
+    cluster.import("golden", &image);
+    for disk in ["abused", "early", "late"] {
+        cluster.ok(&format!("disk clone {disk} --from golden"));
+    }
+    cluster.import("fills-the-cache", &random_bytes(2, 2 * MEMORY));
+    cluster.content(&cluster.uri(0, "fills-the-cache"));
+    let early = Workload::start(cluster.connect(0, "early"), image.clone(), 2);
+    let half_a_write = [nbd::request(nbd::WRITE, 0, 128 << 10), vec![1; 127 << 10]].concat();
+    let abuses = [
+        nbd::request(nbd::READ, 0, 128 << 10).repeat(6000),
+        nbd::request(nbd::READ, 0, 1 << 20).repeat(6000),
+        nbd::request(999, 0, 512).repeat(6000),
+        half_a_write,
+    ];
+    let abuse = |bytes: &Vec<u8>| {
+        let mut client = cluster.connect(0, "abused");
+        client.stream.set_nonblocking(true).unwrap();
+        let _ = client.send(bytes);
+        client
+    };
+    let abusers: Vec<_> = abuses.iter().cycle().take(3000).map(abuse).collect();
+
+    let mut late = cluster.connect(0, "late");
+    late.write(1000, &[7; MIB]);
+    assert_same("a newcomer's read", &late.read(1000, MIB), &[7; MIB]);
+    early.goes_on();
+    assert_kept_to_its_memory(&cluster);
+    wait_until("stalled clients have lost their memory", || {
+        cluster.metrics(0).series("blockpool_buffer_bytes").all(|(_, bytes)| bytes < (7 * MIB) as f64)
+    });
+    drop(abusers);
+    cluster.assert_holds(1, "early", &early.stop());
+}
+
+#[test]
+fn strangers_who_never_finish_are_bounded_on_every_listener() {
+    let cluster = small_cluster();
+    cluster.ok("disk create vm --size 1MiB");
+    let host = Config::load(&cluster.dir().join("config/host-0.toml")).unwrap().host.unwrap();
+    let flood = |address: SocketAddr, bytes: &[u8]| -> Vec<TcpStream> {
+        let connect = |_| {
+            let mut stranger = TcpStream::connect(address).unwrap();
+            stranger.set_nonblocking(true).unwrap();
+            let _ = stranger.write_all(bytes);
+            stranger
+        };
+        (0..1000).map(connect).collect()
+    };
+    let header = |bytes| [&b"GET /metrics HTTP/1.1\r\nX: "[..], &vec![b'a'; bytes]].concat();
+    let most_of_a_tls_record = [&[22, 3, 1, 0x40, 0][..], &[1; 16_000]].concat();
+    let mut strangers = flood(host.metrics_listen.unwrap(), &header(400_000));
+    strangers.extend(flood(host.metrics_listen.unwrap(), &header(8000)));
+    strangers.extend(flood(host.listen, &most_of_a_tls_record));
+    // So many that a newcomer who waited for their time limits would outlast the test's patience.
+    let mute: Vec<_> = (0..2500).map(|_| UnixStream::connect(cluster.socket(0)).unwrap()).collect();
+
+    cluster.connect(0, "vm").write(0, &[1; 4096]);
+    cluster.ok("drain");
+    assert_kept_to_its_memory(&cluster);
+    drop(mute);
+    wait_until("every stranger has been hung up on", || {
+        let is_open = |stranger: &mut TcpStream| {
+            stranger.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        };
+        strangers.retain_mut(is_open);
+        strangers.is_empty()
+    });
+}
