@@ -23,6 +23,8 @@ enum Command {
     MountFault(cluster::cli::MountFault),
     /// End the mounts' faults
     MountHeal(cluster::cli::MountHeal),
+    /// Kill every process of a host, and return when they are gone
+    PowerOff(cluster::cli::PowerOff),
     /// End every process of a lab
     Down(cluster::cli::Down),
     /// Faults under load, then a check of the record against each promise
@@ -51,6 +53,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart(restart) => restart.run(),
         Command::MountFault(fault) => fault.run(),
         Command::MountHeal(heal) => heal.run(),
+        Command::PowerOff(power_off) => power_off.run(),
         Command::Down(down) => down.run(),
         Command::Torture(torture) => torture.run(),
         Command::Array(array) => array.run(),

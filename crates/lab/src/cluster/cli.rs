@@ -1,4 +1,4 @@
-//! `blockpool-lab up`, `restart`, `mount-fault`, `mount-heal` and `down`.
+//! `blockpool-lab up`, `restart`, `power-off`, `mount-fault`, `mount-heal` and `down`.
 
 use super::{ArraySpec, Backend, Lab, LabSpec};
 use crate::array::{self, Scope};
@@ -106,12 +106,18 @@ pub struct Restart {
     /// End it as a crash would, and not by asking it to hand over
     #[arg(long)]
     kill: bool,
+    /// With --kill, spare the host's writer process, as when only the daemon crashes
+    #[arg(long, requires = "kill")]
+    daemon_only: bool,
 }
 
 impl Restart {
     pub fn run(self) -> Result<()> {
         let lab = Lab::open(&self.dir)?;
         let node = lab.node(&self.host)?;
+        if self.daemon_only {
+            return lab.restart_daemon(node);
+        }
         if !self.kill
             && let Err(error) = lab.terminate(node)
         {
@@ -153,6 +159,21 @@ pub struct MountHeal {
 impl MountHeal {
     pub fn run(self) -> Result<()> {
         Lab::open(&self.dir)?.heal_mounts(self.host.as_deref())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PowerOff {
+    /// The lab's folder
+    dir: PathBuf,
+    /// Such as host-0
+    host: String,
+}
+
+impl PowerOff {
+    pub fn run(self) -> Result<()> {
+        let lab = Lab::open(&self.dir)?;
+        lab.kill(lab.node(&self.host)?)
     }
 }
 

@@ -33,10 +33,12 @@ impl Lab {
     pub fn kill(&self, node: Node) -> Result<()> {
         self.signal(node, libc::SIGKILL);
         self.wait_for_exit(node)?;
-        self.kill_writers(node)
+        self.kill_writers(node)?;
+        _ = std::fs::remove_file(self.layout.boot_file(node));
+        Ok(())
     }
 
-    /// A crash of a host's daemon alone. [`Lab::start`] starts another, and leaves the old writer to finish.
+    /// A crash of a host's daemon alone.
     pub fn kill_daemon(&self, host: Node) -> Result<()> {
         self.signal_daemon(host, libc::SIGKILL);
         self.wait_for_exit(host).map(drop)
@@ -82,6 +84,13 @@ impl Lab {
         self.kill(node)?;
         self.start(node)?;
         self.wait_until_serving(node)
+    }
+
+    /// Like [`Lab::restart`], but the machine stays up, and the old writer is left to finish.
+    pub fn restart_daemon(&self, host: Node) -> Result<()> {
+        self.kill_daemon(host)?;
+        self.start(host)?;
+        self.wait_until_serving(host)
     }
 
     /// Restarts the array with other limits, which last until its next restart.

@@ -115,6 +115,11 @@ impl Layout {
         self.dir.join(format!("logs/{node}.log"))
     }
 
+    /// It holds the id of the host's pretended boot, and is removed when the host is powered off.
+    pub fn boot_file(&self, host: Node) -> PathBuf {
+        self.dir.join(format!("run/{host}.boot"))
+    }
+
     pub fn earlier_daemons_file(&self, host: Node) -> PathBuf {
         self.dir.join(format!("run/{host}.earlier"))
     }

@@ -83,6 +83,9 @@ impl Lab {
     pub(super) fn spawn(&self, node: Node) -> Result<()> {
         let mut command = self.layout.command(node);
         command.stdin(Ports::join(self.layout.ports.clone())?.as_stdin()?);
+        if matches!(node, Node::Host(_)) && self.spec().backend == super::Backend::Mount {
+            command.env("BLOCKPOOL_LAB_BOOT", self.boot_id(node)?);
+        }
         if let Some(network) = self.layout.network() {
             network.place(&mut command, Some(node))?;
         }
@@ -90,6 +93,15 @@ impl Lab {
         let process = Process::spawn(&mut command, &self.layout.log(node));
         let process = process.with_context(|| format!("can't start {node} ({advice})"))?;
         json_file::replace(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
+    }
+
+    /// On the slow mount, as on NFS, only a reboot proves that a killed writer's writes are over.
+    fn boot_id(&self, host: Node) -> Result<String> {
+        let file = self.layout.boot_file(host);
+        if !file.exists() {
+            fs::write(&file, format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()))?;
+        }
+        Ok(fs::read_to_string(file)?)
     }
 
     /// Waits until the node serves and, if it is a host, counts at least `members` hosts or is in one cell of several.

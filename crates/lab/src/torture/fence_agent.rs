@@ -9,7 +9,7 @@ use std::fs;
 use std::path::Path;
 
 /// Fails for all hosts but the one whose process id lies beside it, so that it adds no crash beyond N.
-const AGENT: &str = r#"pid=$(cat "$0/$(sed -n "s/^nodename=//p").plug") || exit 1; kill -9 $pid; while [ $(ls /proc/$pid/task | wc -l) -gt 1 ]; do sleep 0.05; done"#;
+const AGENT: &str = r#"pid=$(cat "$0/$(sed -n "s/^nodename=//p").plug") || exit 1; kill -9 -$pid; while [ $(ls /proc/$pid/task | wc -l) -gt 1 ]; do sleep 0.05; done"#;
 
 pub fn settings(dir: &Path) -> Vec<String> {
     vec![format!("array.fence.command = ['sh', '-c', '{AGENT}', {dir:?}]"), "array.fence.grace_seconds = 3".to_owned()]

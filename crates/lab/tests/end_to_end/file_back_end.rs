@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 /// Keeps what it is told. Its power switch works once the test has put the victim's process id beside it.
-const AGENT: &str = r#"cat >>"$0/asked"; pid=$(cat "$0/pid") && { kill -9 "$pid" || true; }"#;
+const AGENT: &str = r#"cat >>"$0/asked"; pid=$(cat "$0/pid") && { kill -9 "-$pid" || true; }"#;
 
 #[track_caller]
 fn assert_file_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
