@@ -11,6 +11,7 @@ use crate::session::Session;
 use crate::split::Split;
 use crate::tally::{Size, Tally};
 use crate::throttle::Throttle;
+use crate::trims;
 use blockpool_block::{Block, DiskId, Incarnation, Random, Store, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub session: Session,
     pub pacer: Pacer,
     pub throttle: Throttle,
+    pub trim_pace: trims::Pace,
     /// The logs of the disks that this host owns, recovers, or has yet to hand over.
     pub own: Tally,
     /// What this host holds for others, as of the last change.
@@ -76,6 +78,7 @@ impl Context {
             session: Session::new(config.me),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day)),
             throttle: Throttle::default(),
+            trim_pace: trims::Pace::for_numbering(),
             own: Tally::default(),
             mirrored: Size::default(),
             alarms: BTreeSet::new(),

@@ -32,6 +32,7 @@ mod split;
 mod takeover;
 mod tally;
 mod throttle;
+mod trims;
 mod upkeep;
 
 pub use calls::Output;
@@ -47,6 +48,7 @@ use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Map, Member, Store, Time}
 use context::Context;
 use disk::Disk;
 use holder::Holder;
+use owner::Owner;
 use schedule::Schedule;
 use std::collections::BTreeMap;
 
@@ -96,6 +98,7 @@ impl Log {
     /// Acts on the events so far. Call before polling.
     pub fn advance(&mut self, images: &dyn ImageCache) {
         loop {
+            self.order_steps();
             while let Some(id) = self.touched.pop() {
                 if let Some(disk) = self.disks.get_mut(&id) {
                     disk.touched = false;
@@ -116,6 +119,13 @@ impl Log {
         }
         self.cx.session.step(&mut self.cx.calls);
         self.cx.store.set_log_overhead_bytes(self.cx.overhead_bytes() + self.map_bytes);
+    }
+
+    /// Disks share their peers' credit, memory and the pace of trims, and each takes what it can in its step. So the
+    /// one that has lately written least goes first: a light writer never queues, and heavy ones take turns.
+    fn order_steps(&mut self) {
+        let recent_bytes = |id| self.disks.get(&id).and_then(Disk::owner).map_or(0.0, Owner::recent_bytes);
+        self.touched.sort_by(|one, other| recent_bytes(*other).total_cmp(&recent_bytes(*one)));
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -18,6 +18,10 @@ impl Size {
         self.blocks * BLOCK_BYTES + self.overhead_bytes()
     }
 
+    pub fn zeros(self) -> usize {
+        self.entries - self.blocks
+    }
+
     pub fn overhead_bytes(self) -> usize {
         self.entries * ENTRY_BYTES
     }

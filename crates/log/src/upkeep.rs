@@ -33,6 +33,7 @@ impl Log {
         self.connections.retain(|id, disk| self.disks.get(disk).is_some_and(|disk| disk.writes.is_connected(*id)));
         self.touch_where(|_| true);
         self.cx.destage_wanted = true;
+        self.disks.values_mut().filter_map(Disk::owner_mut).for_each(Owner::tick);
         self.cx.session.tick();
         self.cx.roll.tick(&mut self.cx.calls, self.cx.now);
         self.follow_roll();

@@ -198,6 +198,9 @@ impl Disk {
     pub fn step(&mut self, cx: &mut Context) {
         let record = self.view.record();
         self.writes.close_ghosts(&mut cx.calls, cx.me, (!record.deleted).then_some(&record.first_writes));
+        if let Some(owner) = self.owner_mut() {
+            owner.step_retirement(cx);
+        }
         if let Some(start) = self.owner().and_then(|owner| owner.next_slice(cx)) {
             self.role = Role::Recovering(Box::new(Takeover::new(cx, self.view.known(), start, Purpose::Serve)));
         }

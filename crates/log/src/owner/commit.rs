@@ -9,7 +9,7 @@ use crate::entries::{ENTRY_BYTES, Entry, FULL_ENTRY_BYTES};
 use crate::limits::LOG_ENTRIES;
 use crate::tally::Size;
 use crate::throttle::{Load, Throttle};
-use crate::{Record, Throttled};
+use crate::{Record, Throttled, trims};
 use blockpool_block::{Block, BlockAddr, Time};
 use std::time::Duration;
 
@@ -45,14 +45,27 @@ impl Owner {
         self.slowed_at.is_some_and(|at| now.since(at) < HEAVY_FOR)
     }
 
+    pub fn recent_bytes(&self) -> f64 {
+        self.recent_bytes
+    }
+
+    pub fn tick(&mut self) {
+        self.recent_bytes /= 2.0;
+    }
+
     pub fn step_writes(&mut self, cx: &mut Context, record: &Record, writes: &mut Writes) {
         self.commit(cx, record, writes);
         if !writes.parked.is_empty() {
             writes.unpark();
         }
         (self.throttled, self.is_stopped_by_own_log) = (None, false);
-        while !writes.queue.is_empty() {
-            match self.admit(cx, record) {
+        while let Some(part) = writes.queue.front() {
+            let is_trim = matches!(part.data, Data::Zeros { .. });
+            if is_trim && cx.now < cx.trim_pace.ready_at() {
+                cx.alarms.insert((cx.trim_pace.ready_at(), self.disk));
+                return;
+            }
+            match self.admit(cx, record, is_trim) {
                 Ok(seconds_per_byte) => self.number_next(cx, record, writes, seconds_per_byte),
                 Err(reason) => {
                     self.throttled = Some(reason);
@@ -109,7 +122,7 @@ impl Owner {
     }
 
     /// Whether there is room for one more piece, here and on every peer.
-    fn admit(&mut self, cx: &mut Context, record: &Record) -> Result<Option<f64>, Throttled> {
+    fn admit(&mut self, cx: &mut Context, record: &Record, is_trim: bool) -> Result<Option<f64>, Throttled> {
         if self.stream.is_none() || self.lacks_peers {
             return Err(Throttled::NoPeers);
         }
@@ -125,6 +138,9 @@ impl Owner {
         self.is_stopped_by_own_log = self.is_at_limit(cx) || is_behind_backlog;
         if self.is_stopped_by_own_log {
             return Err(Throttled::BuffersFull);
+        }
+        if is_trim && size.zeros() >= trims::most_blocks(&cx.limits) {
+            return Err(Throttled::HeavyWriter);
         }
         let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);
         if admitted != Ok(None) {
@@ -160,6 +176,7 @@ impl Owner {
         let entries = entries.collect();
         let mut batch = Batch::new(cx, entries, false);
         self.uncommitted_charge.add(size);
+        self.recent_bytes += size.bytes() as f64;
         if let Some(seconds_per_byte) = seconds_per_byte {
             self.paused_until = Throttle::pause(cx.now, self.paused_until, seconds_per_byte * size.bytes() as f64);
         }
@@ -179,7 +196,8 @@ impl Owner {
                 (piece, (blocks.len() > 0).then_some(Data::Whole(blocks)))
             }
             Data::Zeros { blocks } => {
-                let piece = blocks.min((cx.limits.piece_bytes / ENTRY_BYTES) as u64);
+                let piece = blocks.min(trims::SLICE_BLOCKS.min(cx.limits.piece_bytes / ENTRY_BYTES) as u64);
+                cx.trim_pace.spend(cx.now, piece as usize);
                 (vec![Block::ZERO; piece as usize], (blocks > piece).then_some(Data::Zeros { blocks: blocks - piece }))
             }
             Data::Partial { offset, ref bytes } => match self.base(cx, record, start) {

@@ -2,14 +2,15 @@
 //! extents, a flush (R6), and then the watermark (R2).
 
 use super::extents::Extent;
+use super::retire::Retirement;
 use super::{Demand, ImageCache, Owner};
 use crate::bitmap::{self, Diverged, SLOT_BLOCKS};
-use crate::calls::{Caller, DestageOp, Output};
+use crate::calls::{Caller, DestageOp};
 use crate::context::Context;
 use crate::disk::view::View;
 use crate::limits::{HUNG, backoff};
-use crate::{Record, Throttled, Version};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, Role, SessionId, Set, Time, Volume};
+use crate::{Record, Throttled, Version, trims};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, SessionId, Set, Time, Volume};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -91,8 +92,8 @@ impl Pass {
 impl Owner {
     /// None if a pass is under way, or none is wanted yet.
     pub fn urgency(&self, cx: &Context, record: &Record, demand: Demand) -> Option<Urgency> {
-        let oldest =
-            self.dirty.oldest_time().filter(|_| self.destage.pass.is_none() && cx.now >= self.destage.retry_at)?;
+        let is_between_passes = self.destage.pass.is_none() && self.retirement.is_none();
+        let oldest = self.dirty.oldest_time().filter(|_| is_between_passes && cx.now >= self.destage.retry_at)?;
         let quiet = cx.now.since(self.dirty.newest_time()?);
         if record.is_recovering() && !self.lacks_peers {
             None
@@ -109,6 +110,7 @@ impl Owner {
             let is_due = cx.now.since(oldest) >= GREATEST_AGE
                 || is_convenient && cx.misses_per_second < COLD_MISSES_PER_SECOND
                 || cx.pressure() >= PRESSURE
+                || self.log.size().zeros() >= trims::DUE_BLOCKS
                 || self.throttled.is_some();
             is_due.then_some(Urgency::Due(oldest))
         }
@@ -230,26 +232,7 @@ impl Owner {
     fn end_pass(&mut self, cx: &mut Context, pass: Pass) {
         self.destage.backoff = Duration::ZERO;
         cx.stats.blocks_destaged += pass.sent.len() as u64;
-        for (addr, version) in pass.sent {
-            let is_overwritten =
-                self.log.get(addr).is_some_and(|(newest, _)| newest > version) && !planted!(MarkPastOverwritten);
-            self.dirty.flushed(addr, is_overwritten.then(|| pass.committed.next()));
-        }
-        let (mut clean, bytes_before) = (Vec::new(), self.log.size().bytes());
-        while let Some((version, _)) = self.log.oldest().filter(|(_, addr)| !self.dirty.contains(*addr)) {
-            self.log.raise_watermark(version, |addr, block| {
-                self.maps.own.insert(addr, block.fingerprint());
-                clean.extend((!block.is_zero()).then(|| block.clone()));
-            });
-        }
-        self.inheritance.drained(bytes_before - self.log.size().bytes());
-        if self.is_heavy_writer(cx.now) {
-            // A flood of writes must not wash out what desktops read.
-            clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Copy));
-        } else {
-            cx.calls.output(Output::Keep(clean));
-        }
-        // The peers' memory, and so our credit, waits for the watermark.
-        cx.peers.beat_wanted = true;
+        self.retirement = Some(Retirement::new(cx.now, pass.sent, pass.committed));
+        self.step_retirement(cx);
     }
 }

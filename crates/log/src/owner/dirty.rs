@@ -73,6 +73,11 @@ impl Dirty {
         self.since.range(..addr).next_back().map(|(addr, _)| *addr)
     }
 
+    /// In order of address.
+    pub fn starting_at(&self, start: BlockAddr) -> impl Iterator<Item = BlockAddr> {
+        self.since.range(start..).map(|(addr, _)| *addr)
+    }
+
     pub fn after(&self, addr: BlockAddr) -> Option<BlockAddr> {
         self.since.range(addr + 1..).next().map(|(addr, _)| *addr)
     }

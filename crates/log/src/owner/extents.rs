@@ -2,14 +2,15 @@
 
 use super::Owner;
 use crate::context::Context;
+use crate::trims::PASS_BLOCKS;
 use crate::{Record, Version};
-use blockpool_block::{Block, BlockAddr, ImageId, Set};
+use blockpool_block::{Block, BlockAddr, ImageId};
+use std::collections::BTreeMap;
 
 /// An array charges about the same for any write up to 64 KiB.
 const EXTENT_BLOCKS: u64 = 16;
 /// How far below the oldest block a chain of neighbours is followed.
 const REACH_BLOCKS: u64 = 256;
-const LONGEST_DISCARD_BLOCKS: usize = 32_768;
 
 /// The images' blocks that this host has at hand, for filling gaps between dirty blocks.
 pub trait ImageCache {
@@ -28,6 +29,12 @@ impl Extent {
     fn end(&self) -> BlockAddr {
         self.start + self.blocks.len() as u64
     }
+
+    /// Appends a dirty block.
+    fn push(&mut self, version: Version, block: &Block) {
+        self.versions.push((self.end(), version));
+        self.blocks.push(block.clone());
+    }
 }
 
 struct Planner<'a> {
@@ -35,10 +42,10 @@ struct Planner<'a> {
     cx: &'a Context,
     record: &'a Record,
     images: &'a dyn ImageCache,
-    /// Extents never overlap, which with one pass at a time gives one write in flight per block (R6).
-    taken: Set<BlockAddr>,
-    extents: Vec<Extent>,
+    /// By their starts. They never overlap, which with one pass at a time gives one write in flight per block (R6).
+    extents: BTreeMap<BlockAddr, Extent>,
     most_extents: usize,
+    dirty_blocks: usize,
     content_blocks: usize,
 }
 
@@ -51,17 +58,17 @@ impl Owner {
         most_extents: usize,
     ) -> Vec<Extent> {
         let oldest: Vec<BlockAddr> = self.dirty.oldest_first().take(most_extents * EXTENT_BLOCKS as usize).collect();
-        let (taken, extents) = Default::default();
-        let mut planner = Planner { owner: self, cx, record, images, taken, extents, most_extents, content_blocks: 0 };
+        let (extents, dirty_blocks, content_blocks) = Default::default();
+        let mut planner =
+            Planner { owner: self, cx, record, images, extents, most_extents, dirty_blocks, content_blocks };
         for addr in oldest {
             if planner.is_full() {
                 break;
-            } else if !planner.taken.contains(&addr) {
+            } else if !planner.is_taken(addr) {
                 planner.take_chain(addr);
             }
         }
-        planner.extents.sort_by_key(|extent| extent.start);
-        planner.extents
+        planner.extents.into_values().collect()
     }
 }
 
@@ -69,7 +76,9 @@ impl Planner<'_> {
     /// A pass keeps blocks alive that are overwritten meanwhile, so its memory is bounded too.
     fn is_full(&self) -> bool {
         let most_blocks = (self.cx.limits.dirty_bytes / 4 / blockpool_block::BLOCK_BYTES).clamp(1, 4096);
-        self.extents.len() >= self.most_extents || self.content_blocks >= most_blocks || self.taken.len() > 1 << 17
+        self.extents.len() >= self.most_extents
+            || self.content_blocks >= most_blocks
+            || self.dirty_blocks >= PASS_BLOCKS
     }
 
     /// The present content of a clean block, if it is at hand.
@@ -93,14 +102,14 @@ impl Planner<'_> {
     fn take_chain(&mut self, oldest: BlockAddr) {
         let mut addr = oldest;
         while let Some(before) = self.owner.dirty.before(addr).filter(|before| oldest - before <= REACH_BLOCKS)
-            && !self.taken.contains(&before)
+            && !self.is_taken(before)
             && self.gap(before, addr).is_some()
         {
             addr = before;
         }
         loop {
             let last = self.take_extent(addr);
-            let next = self.owner.dirty.after(last).filter(|next| !self.taken.contains(next));
+            let next = self.owner.dirty.after(last).filter(|next| !self.is_taken(*next));
             match next {
                 Some(next) if last < oldest || !self.is_full() && self.gap(last, next).is_some() => addr = next,
                 _ => return,
@@ -108,30 +117,44 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns its last block. A run of zeros may be of any length, since it becomes a discard.
+    fn is_taken(&self, addr: BlockAddr) -> bool {
+        self.extents.range(..=addr).next_back().is_some_and(|(_, extent)| addr < extent.end())
+    }
+
+    /// Returns its last block.
     fn take_extent(&mut self, start: BlockAddr) -> BlockAddr {
+        let next_taken = self.extents.range(start..).next().map_or(BlockAddr::MAX, |(start, _)| *start);
         let mut extent = Extent { start, blocks: Vec::new(), versions: Vec::new() };
-        let (mut addr, mut all_zeros) = (start, true);
+        let mut all_zeros = true;
         loop {
+            let addr = extent.end();
             let (version, block) = self.owner.log.get(addr).expect("a dirty block is in the log");
             all_zeros &= block.is_zero();
-            extent.blocks.push(block.clone());
-            extent.versions.push((addr, version));
-            self.taken.insert(addr);
-            let Some(next) = self.owner.dirty.after(addr).filter(|next| !self.taken.contains(next)) else { break };
-            let more_zeros = all_zeros
-                && next == extent.end()
-                && extent.blocks.len() < LONGEST_DISCARD_BLOCKS
-                && self.owner.log.get(next).is_some_and(|(_, block)| block.is_zero());
-            if !more_zeros {
-                let Some(gap) = (next - start < EXTENT_BLOCKS).then(|| self.gap(addr, next)).flatten() else { break };
-                all_zeros &= gap.iter().all(Block::is_zero);
-                extent.blocks.extend(gap);
+            extent.push(version, block);
+            if all_zeros {
+                self.take_zeros(&mut extent, next_taken);
             }
-            addr = next;
+            let last = extent.end() - 1;
+            let next = self.owner.dirty.after(last).filter(|next| *next < next_taken && next - start < EXTENT_BLOCKS);
+            let Some(gap) = next.and_then(|next| self.gap(last, next)) else { break };
+            all_zeros &= gap.iter().all(Block::is_zero);
+            extent.blocks.extend(gap);
         }
         self.content_blocks += if all_zeros { 0 } else { extent.blocks.len() };
-        self.extents.push(extent);
-        addr
+        self.dirty_blocks += extent.versions.len();
+        self.extents.entry(start).or_insert(extent).end() - 1
+    }
+
+    /// Adds the dirty zeros that follow an extent of zeros. It may be far longer than a write, as it becomes a discard.
+    fn take_zeros(&self, extent: &mut Extent, next_taken: BlockAddr) {
+        let end = next_taken.min(extent.start + PASS_BLOCKS as u64);
+        let entries = self.owner.log.starting_at(extent.end());
+        for (dirty, (addr, version, block)) in self.owner.dirty.starting_at(extent.end()).zip(entries) {
+            let continues_run = dirty == extent.end() && addr == dirty && addr < end && block.is_zero();
+            if !continues_run {
+                return;
+            }
+            extent.push(version, block);
+        }
     }
 }

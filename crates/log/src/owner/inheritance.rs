@@ -23,6 +23,9 @@ impl Inheritance {
 
     pub fn drained(&mut self, bytes: usize) {
         self.bytes = self.bytes.saturating_sub(bytes / 2);
+    }
+
+    pub fn pass_ended(&mut self) {
         self.next_pass_extents = self.next_pass_extents.saturating_mul(2);
     }
 

@@ -6,6 +6,7 @@ mod dirty;
 mod extents;
 mod inheritance;
 mod reads;
+mod retire;
 mod segments;
 mod stream;
 mod windows;
@@ -27,6 +28,7 @@ use destage::Destage;
 use dirty::Dirty;
 use inheritance::Inheritance;
 use reads::Reads;
+use retire::Retirement;
 use std::collections::VecDeque;
 use stream::Stream;
 
@@ -44,6 +46,7 @@ pub(crate) struct Owner {
     maps: Maps,
     reads: Reads,
     destage: Destage,
+    retirement: Option<Retirement>,
 
     numbered: Version,
     committed: Version,
@@ -59,6 +62,8 @@ pub(crate) struct Owner {
     is_stopped_by_own_log: bool,
     paused_until: Time,
     slowed_at: Option<Time>,
+    /// What it has numbered, halved at every tick.
+    recent_bytes: f64,
 
     /// The segment that writes go to, or that step 5 copies to. None while the record is clean or about to be.
     stream: Option<Stream>,
@@ -99,6 +104,7 @@ impl Owner {
             maps,
             reads: Reads::default(),
             destage: Destage::default(),
+            retirement: None,
             numbered: start,
             committed: start,
             uncommitted: VecDeque::new(),
@@ -109,6 +115,7 @@ impl Owner {
             is_stopped_by_own_log: false,
             paused_until: Time::default(),
             slowed_at: None,
+            recent_bytes: 0.0,
             stream: None,
             candidate: None,
             segments_proposed: 0,

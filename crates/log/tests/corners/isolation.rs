@@ -122,3 +122,82 @@ fn a_slow_peer_in_another_rack_is_not_left_for_one_in_the_owners() {
     guest.longest_wait(&mut rig, 20, |_| ());
     assert_eq!((slow_peers(&rig), rig.logs[0].stats().peers_replaced), (vec![2], 0));
 }
+
+/// A guest on host 0 that keeps a few large requests outstanding.
+struct Hog {
+    client: ConnectionId,
+    requests: usize,
+}
+
+impl Hog {
+    fn start(rig: &mut Rig) -> Hog {
+        let disk = rig.create("hog");
+        Hog { client: rig.connect(0, disk), requests: 0 }
+    }
+
+    fn answers(&self, rig: &Rig) -> usize {
+        rig.answered.get(&self.client).copied().unwrap_or(0)
+    }
+
+    fn keep_busy(&mut self, rig: &mut Rig, depth: usize, request: impl Fn(u64) -> Request) {
+        while self.requests < self.answers(rig) + depth {
+            rig.request(0, self.client, request(self.requests as u64));
+            self.requests += 1;
+        }
+    }
+}
+
+fn trim_gibibyte(number: u64) -> Request {
+    Request::Zero { offset: number << 30, length: 1 << 30 }
+}
+
+#[test]
+fn heavy_writers_share_a_peers_credit_and_a_light_one_never_waits_long_for_it() {
+    let data = bytes::Bytes::from(vec![7; 1 << 20]);
+    for hogs_before in 0..=2 {
+        let mut rig = Rig { network: distant(1), ..Rig::new(2, 8 << 30) };
+        let mut hogs: Vec<Hog> = (0..hogs_before).map(|_| Hog::start(&mut rig)).collect();
+        let mut guest = Guest::start(&mut rig, "calm");
+        hogs.resize_with(2, || Hog::start(&mut rig));
+        let overwrite = |number| Request::Write { offset: (number % 64) << 20, data: data.clone() };
+        let mut flood = |rig: &mut Rig| hogs.iter_mut().for_each(|hog| hog.keep_busy(rig, 16, overwrite));
+        // A round trip takes 40 ms: one for credit, one for the write, and at first one for each new writer's turn.
+        let longest = [1, 3].map(|seconds| guest.longest_wait(&mut rig, seconds, &mut flood));
+        assert!(longest[0] <= 160 && longest[1] <= 80, "{longest:?} ms");
+        let (first, second) = (hogs[0].answers(&rig), hogs[1].answers(&rig));
+        assert!(first > 100 && first.abs_diff(second) < first / 10, "{first} and {second} MiB");
+    }
+}
+
+#[test]
+fn endless_trims_take_little_memory_and_little_time_at_once_and_hold_up_no_other_disk() {
+    let mut rig = Rig::new(2, 8 << 30);
+    let mut hogs = vec![Hog::start(&mut rig)];
+    let mut guest = Guest::start(&mut rig, "calm");
+    hogs.push(Hog::start(&mut rig));
+    let mut before = rig.logs[0].stats();
+    let longest = guest.longest_wait(&mut rig, 40, |rig| {
+        hogs.iter_mut().for_each(|hog| hog.keep_busy(rig, 4, trim_gibibyte));
+        let now = rig.logs[0].stats();
+        let made = now.blocks_written - before.blocks_written;
+        let dropped = (before.dirty_bytes / 4096 + made).saturating_sub(now.dirty_bytes / 4096);
+        assert!(made < 1000 && dropped < 2000, "{made} entries made and {dropped} dropped in one step");
+        assert!(now.dirty_bytes < 600 << 20);
+        before = now;
+    });
+    assert_eq!(longest, 10);
+    assert!(hogs.iter().all(|hog| hog.answers(&rig) >= 2));
+}
+
+#[test]
+fn trims_that_the_array_does_not_take_leave_the_buffers_to_other_disks() {
+    let mut rig = Rig { array_is_stopped: true, ..Rig::new(2, MEMORY) };
+    let mut hog = Hog::start(&mut rig);
+    hog.keep_busy(&mut rig, 4, trim_gibibyte);
+    rig.run(20);
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    (0..7000).for_each(|addr| rig.request(0, client, write(addr)));
+    rig.run(1);
+    assert_eq!(rig.answered.get(&client), Some(&7000));
+}

@@ -62,9 +62,7 @@ fn an_array_that_stops_for_all_is_read_at_most_twice_for_a_block() {
     let mut cluster = Cluster::new(16, 8192);
     let until = cluster.bed.now + 19 * SECOND / 10;
     cluster.bed.hosts.iter_mut().for_each(|host| host.without_array_until = until);
-    let mut one_block = image(0);
-    one_block.volume.size_bytes = BLOCK_BYTES as u64;
-    cluster.start_read(0, &one_block, 0..1);
+    cluster.start_read(0, &image_of_size(0, BLOCK_BYTES as u64), 0..1);
     assert_eq!(cluster.next_found().1, [content(0, 0)]);
     assert_eq!(cluster.bed.array.blocks_read, 2);
 }
