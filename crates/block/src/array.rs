@@ -13,7 +13,8 @@ pub struct SessionId(pub u64);
 pub enum ArrayOp {
     /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
     Read { volume: Volume, range: BlockRange },
-    /// Never retried by the driver: after an error the outcome is unknown until the session is fenced (R6).
+    /// Never retried by the driver: after any error but [`ArrayError::Refused`], the outcome is unknown until the
+    /// session is fenced (R6).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
     /// A write after which the range reads as zeros, and may take no space.
     Discard { session: SessionId, volume: Volume, range: BlockRange },
@@ -45,6 +46,9 @@ pub enum ArrayError {
     /// The session's holder has not answered for a whole grace period, throughout which this host could use the array.
     #[error("the session's holder doesn't answer")]
     Silent,
+    /// The array has turned a write down, as when it is full. A part may have landed, but no more of it will.
+    #[error("{0}")]
+    Refused(String),
     #[error("{0}")]
     Failed(String),
 }

@@ -4,7 +4,7 @@ use crate::calls::{Caller, DestageOp};
 use crate::disk::{Disk, Role};
 use crate::message::{Forwarded, Outcome};
 use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
-use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Members, SessionId};
+use blockpool_block::{ArrayError, ArrayResult, Block, DiskId, Incarnation, Members, SessionId};
 
 impl Log {
     /// `known` is the record as the handshake saw it (R10).
@@ -173,10 +173,11 @@ impl Log {
     /// The session and the pacer must hear of it even if the disk has another owner by now.
     fn handle_destaged(&mut self, disk: DiskId, session: SessionId, kind: DestageOp, tag: u64, result: ArrayResult) {
         let (cx, succeeded) = (&mut self.cx, result.is_ok());
-        if let Err(error) = result
-            && cx.session.usable() == Some(session)
-        {
-            tracing::warn!(%error, "an array write failed; fencing this host's session and opening another");
+        match &result {
+            Ok(_) | Err(ArrayError::Refused(_)) => {}
+            Err(_) => cx.session.outcome_unknown(disk, session),
+        }
+        if matches!(result, Err(ArrayError::Fenced)) {
             cx.session.give_up(session);
         }
         if let DestageOp::Extent { sent_at, bytes } = kind {
@@ -187,10 +188,10 @@ impl Log {
         if matches!(kind, DestageOp::Flush) {
             self.touch_where(|disk| !disk.writes.queue.is_empty());
         } else {
-            cx.session.write_ended(disk, session, succeeded);
+            cx.session.write_ended(disk);
         }
         if let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk) {
-            owner.handle_destaged(cx, view.record(), tag, succeeded);
+            owner.handle_destaged(cx, view.record(), tag, result);
         }
     }
 

@@ -25,6 +25,7 @@ mod owner;
 mod pacer;
 mod peers;
 mod record;
+mod renewal;
 mod roll;
 mod schedule;
 mod session;

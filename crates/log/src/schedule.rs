@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::disk::{Disk, Role};
 use crate::owner::{ImageCache, Urgency};
+use crate::renewal::Renewal;
 use blockpool_block::{DiskId, Time};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,6 +16,7 @@ const MOST_HUNG: usize = 2;
 #[derive(Default)]
 pub(crate) struct Schedule {
     passes: VecDeque<DiskId>,
+    renewal: Renewal,
     /// When the pacer will let the next extent go.
     pub wake_at: Option<Time>,
 }
@@ -36,7 +38,13 @@ impl Schedule {
             }
             true
         });
-        if hung <= MOST_HUNG {
+        if let Some(session) = cx.session.spoiled().filter(|_| self.renewal.is_allowed(cx.now)) {
+            // No pass begins, and those that are making progress end first.
+            if self.passes.len() == hung {
+                self.renewal.begun(cx.now);
+                cx.session.give_up(session);
+            }
+        } else if hung <= MOST_HUNG {
             self.begin_passes(cx, disks, images, unsent);
         }
         let sent_all = self.passes.iter().all(|id| match disks.get_mut(id) {

@@ -21,7 +21,7 @@ pub(crate) struct Session {
     resting: bool,
     closing: bool,
     in_flight: Map<DiskId, usize>,
-    /// Disks with a write of unknown outcome in the present session.
+    /// Disks with a write or a flush of unknown outcome in the present session.
     unknown: Set<DiskId>,
 }
 
@@ -45,23 +45,32 @@ impl Session {
         *self.in_flight.entry(disk).or_default() += 1;
     }
 
-    pub fn write_ended(&mut self, disk: DiskId, session: SessionId, succeeded: bool) {
+    pub fn write_ended(&mut self, disk: DiskId) {
         match self.in_flight.get_mut(&disk) {
             Some(count) if *count > 1 => *count -= 1,
             _ => drop(self.in_flight.remove(&disk)),
         }
-        if !succeeded {
-            self.give_up(session);
-            if self.state == State::Fencing(session) {
-                self.unknown.insert(disk);
-            }
+    }
+
+    /// The disk is not written again until the session has been fenced. Other disks may go on using it.
+    pub fn outcome_unknown(&mut self, disk: DiskId, session: SessionId) {
+        if planted!(RewriteWithoutFence) {
+            return;
         }
+        if [State::Usable(session), State::Fencing(session)].contains(&self.state) {
+            self.unknown.insert(disk);
+        }
+    }
+
+    /// The usable session, if a disk is waiting for it to be fenced.
+    pub fn spoiled(&self) -> Option<SessionId> {
+        self.usable().filter(|_| !self.unknown.is_empty())
     }
 
     /// Fences the session, if it is still the present one, and then opens another.
     pub fn give_up(&mut self, session: SessionId) {
         if self.state == State::Usable(session) {
-            self.state = if planted!(RewriteWithoutFence) { State::None } else { State::Fencing(session) };
+            self.state = State::Fencing(session);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::disk::view::View;
 use crate::limits::{HUNG, backoff};
 use crate::{Record, Throttled, Version, trims};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, SessionId, Set, Time, Volume};
+use blockpool_block::{ArrayOp, ArrayResult, BLOCK_BYTES, Block, BlockAddr, SessionId, Set, Time, Volume};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub(super) struct Destage {
     pass: Option<Pass>,
     /// What this owner has itself flushed to the bitmap's slot.
     durable: Option<Diverged>,
-    /// Each failure costs the whole host its session, so a volume that keeps failing is tried less and less often.
+    /// A volume that keeps failing is tried less and less often.
     backoff: Duration,
     retry_at: Time,
 }
@@ -127,7 +127,7 @@ impl Owner {
         self.dirty.blocks() > 0 && (by_writer || by_host || demand.draining || self.lacks_peers)
     }
 
-    /// False if the disk can't be written through this session yet (R12).
+    /// False if the disk can't be written through this session yet (R12), or a write of a failed pass may land (R6).
     pub fn begin_pass(
         &mut self,
         cx: &mut Context,
@@ -135,6 +135,10 @@ impl Owner {
         images: &dyn ImageCache,
         most_extents: usize,
     ) -> bool {
+        let overlooks_earlier_ownership = planted!(OwnWritesOutstanding) && self.destage.backoff.is_zero();
+        if !cx.session.is_quiet(self.disk) && !overlooks_earlier_ownership {
+            return false;
+        }
         let Some(session) = cx.session.usable().filter(|session| view.confirms(*session, self.epoch)) else {
             return false;
         };
@@ -195,10 +199,13 @@ impl Owner {
         pass.unsent.is_empty()
     }
 
-    pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, succeeded: bool) {
+    pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, result: ArrayResult) {
         let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
         pass.silent_since = cx.now;
-        if !succeeded && !planted!(FailedWriteCounts) {
+        if let Err(error) = result
+            && !planted!(FailedWriteCounts)
+        {
+            tracing::warn!(disk = %record.volume, %error, "an array write failed; the data stays in the log");
             self.destage.backoff = backoff(self.destage.backoff);
             self.destage.retry_at = cx.now + self.destage.backoff;
             return;

@@ -31,6 +31,8 @@ pub struct Rig {
     pub replies: Vec<Reply>,
     /// Every request for this volume fails.
     pub missing_volume: Option<&'static str>,
+    /// Writes to the volumes whose names begin with this fail with this error.
+    pub failing_volumes: Option<(&'static str, ArrayError)>,
     /// Writes to this volume wait.
     pub hung_volume: Option<&'static str>,
     /// Reads and writes wait for it. Sessions and flushes don't.
@@ -191,6 +193,11 @@ impl Rig {
     }
 
     fn answer_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
+        if let (ArrayOp::Write { volume, .. }, Some((prefix, error))) = (&op, &self.failing_volumes)
+            && volume.name.starts_with(prefix)
+        {
+            return self.logs[host].handle_array(tag, Err(error.clone()));
+        }
         let result = match op {
             ArrayOp::Read { volume, .. } | ArrayOp::Write { volume, .. } | ArrayOp::Flush { volume, .. }
                 if self.missing_volume == Some(&volume.name) =>

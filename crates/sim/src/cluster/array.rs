@@ -180,8 +180,13 @@ impl Cluster {
             self.release_stragglers();
         }
         self.array.writes_on_their_way -= u64::from(is_write(&call.op));
-        let is_torn = is_orphan && self.dice.percent(30);
-        let result = self.perform(&call.op, is_torn);
+        let may_be_refused = is_write(&call.op) && self.weather.refused_writes > 0;
+        let is_refused = may_be_refused && self.dice.percent(self.weather.refused_writes);
+        let is_torn = is_refused || is_orphan && self.dice.percent(30);
+        let mut result = self.perform(&call.op, is_torn);
+        if is_refused && result.is_ok() {
+            result = Err(ArrayError::Refused("no space left".into()));
+        }
         if !matches!(call.op, ArrayOp::Read { .. }) {
             self.note(format_args!("array does {:?} for {:?}, torn {is_torn}: {result:?}", call.op, call.from));
         }

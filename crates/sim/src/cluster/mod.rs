@@ -58,6 +58,8 @@ pub struct Weather {
     pub late_members: u64,
     pub array_errors: u64,
     pub array_read_errors: u64,
+    /// Writes that the array turns down after taking a part, as when it is full.
+    pub refused_writes: u64,
     pub late_array_ops: u64,
     pub stragglers: u64,
     /// A short pause, after which a host gets its inputs in one batch.

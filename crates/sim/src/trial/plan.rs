@@ -72,12 +72,18 @@ impl Plan {
         }
     }
 
-    /// Disks are deleted amid the other faults. Membership is never late, so that a check can tell who looked dead.
+    /// Disks are deleted amid the other faults, often on a full array. Membership is never late, so that a check can
+    /// tell who looked dead.
     pub fn deleting(mut self, dice: &mut Dice) -> Plan {
         let deletes = self.faults.len().div_ceil(dice.pick(&[2, 4, 8]));
         self.faults.extend(std::iter::repeat_n(Fault::Delete, deletes));
         let loses_too_many = self.loses_too_many || dice.percent(10);
-        Plan { weather: Weather { late_members: 0, ..self.weather }, disks: self.disks.max(2), loses_too_many, ..self }
+        Plan {
+            weather: Weather { late_members: 0, refused_writes: dice.pick(&[0, 0, 20, 100]), ..self.weather },
+            disks: self.disks.max(2),
+            loses_too_many,
+            ..self
+        }
     }
 
     /// Many hosts and mostly reads, so that the pool has homes, deputies and holders to lose.
@@ -159,6 +165,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         late_members: chance(80),
         array_errors: chance(25),
         array_read_errors: chance(12) / 4,
+        refused_writes: 0,
         late_array_ops: chance(25),
         hiccups: chance(20),
         stragglers: 80,
