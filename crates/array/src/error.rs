@@ -9,6 +9,11 @@ const MAX_NAME_BYTES: usize = 200;
 pub enum Error {
     #[error("the array has no volume named {0:?}")]
     NotFound(String),
+    #[error("volume {0} is gone from the array, although another may have its name")]
+    Gone(String),
+    /// The mount is missing, or leads to something else than this cluster's array.
+    #[error("{0}")]
+    NoMarker(String),
     #[error("the array already has a volume named {0:?}")]
     Exists(String),
     #[error("{0:?} can't name a volume: use up to 200 letters, digits, '-', '_' and '.', and don't begin with '.'")]

@@ -4,6 +4,7 @@
 mod config;
 mod error;
 mod files;
+mod marker;
 mod operation;
 mod stand_in;
 
@@ -12,7 +13,7 @@ pub use error::{Error, check_name};
 pub use operation::{Operation, Outcome};
 pub use stand_in::command;
 
-use blockpool_block::{BLOCK_BYTES, METADATA_VOLUME, SessionId, Volume};
+use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, Volume, VolumeId};
 use bytes::Bytes;
 use files::Files;
 use stand_in::StandIn;
@@ -31,6 +32,8 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub struct Array {
     backend: Backend,
     fences: Arc<Mutex<HashMap<SessionId, Arc<Fence>>>>,
+    /// Held for as long as a probe is under way.
+    probing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// One that is under way. All of a dead host's disks ask for it at once, and each would hold a thread for as long.
@@ -50,6 +53,31 @@ enum Change {
     Flush,
 }
 
+impl Change {
+    /// The offset after the last byte that it changes.
+    fn end(&self) -> u64 {
+        match self {
+            Change::Write { offset, bytes } => offset.saturating_add(bytes.len() as u64),
+            Change::Discard { offset, length } => offset.saturating_add(*length),
+            Change::Flush => 0,
+        }
+    }
+}
+
+/// What a volume is adopted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
+#[derive(Clone, Debug)]
+pub struct Adoption {
+    pub volume: Volume,
+    /// Other identities that reach the same content. Unless each can be released, this one must be.
+    pub others: Vec<VolumeId>,
+}
+
 /// Calls the method of that name on whichever back end is in use. The files' methods block.
 macro_rules! backend {
     ($array:expr, $method:ident($($name:ident),* $(; $($value:expr),*)?)) => {
@@ -66,55 +94,77 @@ macro_rules! backend {
 }
 
 impl Array {
-    /// For the operator's commands, which need no session.
-    pub fn new(config: &ArrayConfig) -> Array {
-        Array::with(config, None)
+    /// For the operator's commands, which need no session. Without a cluster, only the marker can be read or written.
+    pub fn new(config: &ArrayConfig, cluster: Option<ClusterId>) -> Array {
+        Array::with(config, cluster, None)
     }
 
     /// For the daemon. The name is what a fence agent is told to power off.
-    pub fn for_host(config: &ArrayConfig, host: &str) -> Array {
-        Array::with(config, Some(host))
+    pub fn for_host(config: &ArrayConfig, cluster: ClusterId, host: &str) -> Array {
+        Array::with(config, Some(cluster), Some(host))
     }
 
-    fn with(config: &ArrayConfig, host: Option<&str>) -> Array {
+    fn with(config: &ArrayConfig, cluster: Option<ClusterId>, host: Option<&str>) -> Array {
         let backend = match config {
-            ArrayConfig::StandIn { address } => Backend::StandIn(Arc::new(StandIn::new(address))),
-            ArrayConfig::Files { directory, fence } => Backend::Files(Arc::new(Files::new(directory, fence, host))),
+            ArrayConfig::StandIn { address } => Backend::StandIn(Arc::new(StandIn::new(address, cluster))),
+            ArrayConfig::Files { directory, fence } => {
+                Backend::Files(Arc::new(Files::new(directory, cluster, fence, host)))
+            }
         };
-        Array { backend, fences: Arc::default() }
+        Array { backend, fences: Arc::default(), probing: Arc::default() }
     }
 
-    pub async fn read(&self, volume: &str, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let read = || async { backend!(self, read(volume; offset, length)) };
-        self.with_metadata(volume, || until_reachable(read)).await
+    /// Succeeds if the array answers now, and carries this cluster's marker. It has no time limit. If the caller gives
+    /// up, the next probe waits for this one, so that a hung array holds only one thread.
+    pub async fn probe(&self) -> Result<(), Error> {
+        let (array, alone) = (self.clone(), self.probing.clone().lock_owned().await);
+        let probe = tokio::spawn(async move {
+            let _alone = alone;
+            backend!(array, probe())
+        });
+        probe.await.unwrap_or_else(|error| Err(Error::Failed(error.to_string())))
+    }
+
+    /// Whose array this is, if anybody's.
+    pub async fn read_marker(&self) -> Result<Option<ClusterId>, Error> {
+        backend!(self, read_marker())
+    }
+
+    /// Only for an operator's command (R19). It fails if there is a marker, unless told to `replace` it.
+    pub async fn write_marker(&self, cluster: ClusterId, replace: bool) -> Result<(), Error> {
+        backend!(self, write_marker(; cluster, replace))
+    }
+
+    pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
+        until_reachable(|| async { backend!(self, read(volume; offset, length)) }).await
     }
 
     /// `offset` is a multiple of the block size. After an error the write may still land, until the session is fenced.
-    pub async fn write(&self, session: SessionId, volume: &str, offset: u64, bytes: Bytes) -> Result<(), Error> {
+    pub async fn write(&self, session: SessionId, volume: &Volume, offset: u64, bytes: Bytes) -> Result<(), Error> {
         self.change(Some(session), volume, Change::Write { offset, bytes }).await
     }
 
     /// A write after which the range reads as zeros.
-    pub async fn discard(&self, session: SessionId, volume: &str, offset: u64, length: u64) -> Result<(), Error> {
+    pub async fn discard(&self, session: SessionId, volume: &Volume, offset: u64, length: u64) -> Result<(), Error> {
         self.change(Some(session), volume, Change::Discard { offset, length }).await
     }
 
-    pub async fn flush(&self, session: SessionId, volume: &str) -> Result<(), Error> {
+    pub async fn flush(&self, session: SessionId, volume: &Volume) -> Result<(), Error> {
         self.change(Some(session), volume, Change::Flush).await
     }
 
     /// A write outside any session, which nothing can fence: only for a volume that no host uses yet.
-    pub async fn store(&self, volume: &str, offset: u64, bytes: Bytes) -> Result<(), Error> {
+    pub async fn store(&self, volume: &Volume, offset: u64, bytes: Bytes) -> Result<(), Error> {
         self.change(None, volume, Change::Write { offset, bytes }).await
     }
 
-    /// A discard outside any session, as [`Array::store`] is a write.
-    pub async fn erase(&self, volume: &str, offset: u64, length: u64) -> Result<(), Error> {
+    /// Like [`Array::store`], after which the range reads as zeros.
+    pub async fn erase(&self, volume: &Volume, offset: u64, length: u64) -> Result<(), Error> {
         self.change(None, volume, Change::Discard { offset, length }).await
     }
 
-    /// The flush for [`Array::store`].
-    pub async fn sync(&self, volume: &str) -> Result<(), Error> {
+    /// The flush for [`Array::store`]. Like every flush, it fails if the volume is gone, replaced or has shrunk.
+    pub async fn sync(&self, volume: &Volume) -> Result<(), Error> {
         self.change(None, volume, Change::Flush).await
     }
 
@@ -147,21 +197,38 @@ impl Array {
     }
 
     /// The new volume reads as zeros.
-    pub async fn create(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
-        backend!(self, create(volume; size_bytes))
+    pub async fn create(&self, volume: &Volume) -> Result<(), Error> {
+        backend!(self, create(volume))
     }
 
     /// `from` must not change meanwhile.
-    pub async fn clone_volume(&self, volume: &str, from: &str) -> Result<(), Error> {
+    pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
         backend!(self, clone_volume(volume, from))
     }
 
-    pub async fn delete(&self, volume: &str) -> Result<(), Error> {
-        backend!(self, delete(volume))
+    /// Gives this identity to the volume that has the name now.
+    pub async fn adopt(&self, name: &str, id: VolumeId, access: Access) -> Result<Adoption, Error> {
+        backend!(self, adopt(name; id, access))
     }
 
-    pub async fn size(&self, volume: &str) -> Result<u64, Error> {
-        backend!(self, size(volume))
+    /// Deletes the volume with this identity, if there is one, and never another of that name.
+    pub async fn delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        backend!(self, delete(name; id))
+    }
+
+    /// Ends the identity, if it has a volume, and leaves that under its name.
+    pub async fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        backend!(self, release(name; id))
+    }
+
+    /// Lets go of the handles of the volumes with these names. Using one opens it again.
+    pub async fn close(&self, names: &[String]) -> Result<(), Error> {
+        backend!(self, close(names))
+    }
+
+    /// Whether any volume has this name.
+    pub async fn has(&self, name: &str) -> Result<bool, Error> {
+        backend!(self, has(name))
     }
 
     /// In order, and without the metadata volume.
@@ -172,27 +239,8 @@ impl Array {
         Ok(names)
     }
 
-    async fn change(&self, session: Option<SessionId>, volume: &str, change: Change) -> Result<(), Error> {
-        let attempt = || async {
-            let change = change.clone();
-            backend!(self, change(volume; session, change))
-        };
-        self.with_metadata(volume, attempt).await
-    }
-
-    /// Creates the metadata volume on first need. An attempt that found no volume sent nothing, so it can be repeated.
-    async fn with_metadata<T, F>(&self, volume: &str, attempt: impl Fn() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        match attempt().await {
-            Err(Error::NotFound(_)) if volume == METADATA_VOLUME => {}
-            result => return result,
-        }
-        match until_reachable(|| self.create(METADATA_VOLUME, Volume::metadata().size_bytes)).await {
-            Ok(()) | Err(Error::Exists(_)) => attempt().await,
-            Err(error) => Err(error),
-        }
+    async fn change(&self, session: Option<SessionId>, volume: &Volume, change: Change) -> Result<(), Error> {
+        backend!(self, change(volume; session, change))
     }
 }
 
@@ -200,7 +248,9 @@ async fn until_reachable<T, F: Future<Output = Result<T, Error>>>(attempt: impl 
     let mut pause = FIRST_RETRY;
     loop {
         match attempt().await {
-            Err(Error::Unreachable(reason)) => tracing::debug!(reason, "waiting for the array"),
+            Err(Error::Unreachable(reason) | Error::NoMarker(reason)) => {
+                tracing::debug!(reason, "waiting for the array")
+            }
             result => return result,
         }
         tokio::time::sleep(pause).await;

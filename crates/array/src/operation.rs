@@ -65,15 +65,15 @@ impl Array {
         let length = |bytes: &Range<u64>| bytes.end.saturating_sub(bytes.start);
         match operation {
             Operation::Read { volume, bytes } => {
-                self.read(&volume.name, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
+                self.read(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
             }
             Operation::Write { session, volume, offset, bytes } => {
-                self.write(session, &volume.name, offset, bytes).await.map(done)
+                self.write(session, &volume, offset, bytes).await.map(done)
             }
             Operation::Discard { session, volume, bytes } => {
-                self.discard(session, &volume.name, bytes.start, length(&bytes)).await.map(done)
+                self.discard(session, &volume, bytes.start, length(&bytes)).await.map(done)
             }
-            Operation::Flush { session, volume } => self.flush(session, &volume.name).await.map(done),
+            Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),
             Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),

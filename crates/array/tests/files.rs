@@ -1,18 +1,30 @@
 //! The back end for files. Several `Array`s on one folder stand for several hosts.
 
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig};
-use blockpool_block::{METADATA_VOLUME, SessionId};
+use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use bytes::Bytes;
 use std::time::Duration;
 use tempfile::TempDir;
 
-/// Not in /tmp, which may have no direct I/O.
+const CLUSTER: ClusterId = ClusterId(1);
+
+/// A marked array. Not in /tmp, which may have no direct I/O.
 fn folder() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let array = Array::new(&ArrayConfig::Files { directory: folder.path().into(), fence: None }, None);
+    let runtime = || tokio::runtime::Builder::new_current_thread().build().unwrap();
+    std::thread::spawn(move || runtime().block_on(array.write_marker(CLUSTER, false))).join().unwrap().unwrap();
+    folder
+}
+
+async fn create_disk(array: &Array, size_bytes: u64) -> Volume {
+    let volume = Volume::new("disk", VolumeId(1), size_bytes);
+    array.create(&volume).await.unwrap();
+    volume
 }
 
 fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
-    Array::for_host(&ArrayConfig::Files { directory: folder.path().into(), fence }, name)
+    Array::for_host(&ArrayConfig::Files { directory: folder.path().into(), fence }, CLUSTER, name)
 }
 
 /// An agent that notes its input, and ends with this code.
@@ -43,51 +55,41 @@ async fn volumes_are_plain_files_of_any_size() {
     let folder = folder();
     let array = host(&folder, "a", None);
     let session = array.open_session().await.unwrap();
-    array.create("disk", 3 * 4096 + 100).await.unwrap();
-    array.write(session, "disk", 0, bytes(4 * 4096, 1)).await.unwrap();
-    array.clone_volume("copy", "disk").await.unwrap();
-    array.discard(session, "disk", 2 * 4096, 2 * 4096).await.unwrap();
-    array.flush(session, "disk").await.unwrap();
+    let disk = create_disk(&array, 3 * 4096 + 100).await;
+    array.write(session, &disk, 0, bytes(4 * 4096, 1)).await.unwrap();
+    let copy = Volume::new("copy", VolumeId(2), disk.size_bytes);
+    array.clone_volume(&copy, &disk).await.unwrap();
+    array.discard(session, &disk, 2 * 4096, 2 * 4096).await.unwrap();
+    array.flush(session, &disk).await.unwrap();
     assert!(std::fs::read(folder.path().join("disk")).unwrap() == [bytes(8192, 1), bytes(4196, 0)].concat());
-    assert!(array.read("copy", 8192, 8192).await.unwrap() == [bytes(4196, 1), bytes(3996, 0)].concat());
-    assert_eq!(array.read("disk", 8190, 3).await.unwrap(), [1, 1, 0][..]);
-    assert!(array.write(session, "disk", 4 * 4096, bytes(4096, 1)).await.is_err());
+    assert!(array.read(&copy, 8192, 8192).await.unwrap() == [bytes(4196, 1), bytes(3996, 0)].concat());
+    assert_eq!(array.read(&disk, 8190, 3).await.unwrap(), [1, 1, 0][..]);
+    assert!(array.write(session, &disk, 4 * 4096, bytes(4096, 1)).await.is_err());
 
-    assert_eq!(array.create("disk", 1).await, Err(Error::Exists("disk".into())));
-    assert_eq!(array.size("../disk").await, Err(Error::BadName("../disk".into())));
-    assert_eq!(array.read(METADATA_VOLUME, 1 << 30, 4096).await.unwrap(), bytes(4096, 0));
+    assert_eq!(array.create(&Volume::new("disk", VolumeId(3), 1)).await, Err(Error::Exists("disk".into())));
+    assert_eq!(array.has("../disk").await, Err(Error::BadName("../disk".into())));
     assert_eq!(array.list().await.unwrap(), ["copy", "disk"]);
-}
-
-#[tokio::test]
-async fn a_reused_name_means_the_new_file_on_every_host() {
-    let folder = folder();
-    let (a, b) = (host(&folder, "a", None), host(&folder, "b", None));
-    a.create("disk", 4096).await.unwrap();
-    a.store("disk", 0, bytes(4096, 1)).await.unwrap();
-    b.delete("disk").await.unwrap();
-    b.create("disk", 4096).await.unwrap();
-    assert_eq!(a.read("disk", 0, 4096).await.unwrap(), bytes(4096, 0));
 }
 
 #[tokio::test]
 async fn a_live_host_gives_its_session_up_and_nothing_lands_afterwards() {
     let folder = folder();
     let (a, b) = (host(&folder, "a", None), host(&folder, "b", agent(&folder, 0, 600)));
-    a.create("disk", 8 << 20).await.unwrap();
+    let disk = create_disk(&a, 8 << 20).await;
     let (old, new) = (a.open_session().await.unwrap(), b.open_session().await.unwrap());
+    let same_disk = disk.clone();
     let writer = tokio::spawn(async move {
         loop {
-            if let Err(error) = a.write(old, "disk", 0, bytes(8 << 20, 1)).await {
+            if let Err(error) = a.write(old, &same_disk, 0, bytes(8 << 20, 1)).await {
                 return (error, a);
             }
         }
     });
     b.fence(old).await.unwrap();
-    b.write(new, "disk", (8 << 20) - 4096, bytes(4096, 2)).await.unwrap();
+    b.write(new, &disk, (8 << 20) - 4096, bytes(4096, 2)).await.unwrap();
     let (error, a) = tokio::time::timeout(Duration::from_secs(60), writer).await.unwrap().unwrap();
-    assert_eq!((error, a.flush(old, "disk").await), (Error::Fenced, Err(Error::Fenced)));
-    assert_eq!(b.read("disk", (8 << 20) - 4096, 4096).await.unwrap(), bytes(4096, 2));
+    assert_eq!((error, a.flush(old, &disk).await), (Error::Fenced, Err(Error::Fenced)));
+    assert_eq!(b.read(&disk, (8 << 20) - 4096, 4096).await.unwrap(), bytes(4096, 2));
     assert_eq!((a.fence(old).await, agent_input(&folder)), (Ok(()), String::new()));
 }
 
@@ -172,11 +174,11 @@ async fn a_session_opened_before_the_mount_is_given_up() {
     let a = host(&folder, "a", None);
     let hidden = a.open_session().await.unwrap();
     std::fs::remove_dir_all(folder.path().join(".sessions")).unwrap();
-    a.create("disk", 4096).await.unwrap();
-    let until_refused = async { while a.flush(hidden, "disk").await != Err(Error::Fenced) {} };
+    let disk = create_disk(&a, 4096).await;
+    let until_refused = async { while a.flush(hidden, &disk).await != Err(Error::Fenced) {} };
     tokio::time::timeout(Duration::from_secs(30), until_refused).await.unwrap();
     a.fence(hidden).await.unwrap();
-    a.flush(a.open_session().await.unwrap(), "disk").await.unwrap();
+    a.flush(a.open_session().await.unwrap(), &disk).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! The stand-in array as a process, through the same client that hosts use.
 
 use blockpool_array::{Array, ArrayConfig, Error};
-use blockpool_block::{METADATA_VOLUME, Random};
+use blockpool_block::{ClusterId, Random, Volume, VolumeId};
 use blockpool_lab::array::{Control, Written};
 use blockpool_lab::content::{Image, Pattern};
 use blockpool_nbd::{Client, ClientError, Errno};
@@ -46,8 +46,10 @@ impl Server {
         self.address = line.rsplit(' ').next().unwrap().parse().unwrap();
     }
 
-    fn array(&self) -> Array {
-        Array::new(&ArrayConfig::StandIn { address: self.address.to_string() })
+    async fn array(&self) -> Array {
+        let array = Array::new(&ArrayConfig::StandIn { address: self.address.to_string() }, Some(ClusterId(1)));
+        array.write_marker(ClusterId(1), true).await.unwrap();
+        array
     }
 
     async fn client(&self, volume: &str) -> Client {
@@ -61,6 +63,10 @@ impl Drop for Server {
     }
 }
 
+fn volume(name: &str, size_bytes: u64) -> Volume {
+    Volume::new(name, VolumeId(rand::random()), size_bytes)
+}
+
 fn blocks(count: usize, byte: u8) -> Bytes {
     vec![byte; count * 4096].into()
 }
@@ -69,7 +75,7 @@ fn blocks(count: usize, byte: u8) -> Bytes {
 #[tokio::test]
 async fn the_latency_and_the_ceiling_are_what_they_are_set_to() {
     let server = Server::start("--iops 1000 --latency 20ms");
-    server.array().create("a", 1 << 20).await.unwrap();
+    server.array().await.create(&volume("a", 1 << 20)).await.unwrap();
     let clients = [server.client("a").await, server.client("a").await];
     for (requests, length, expected_ms) in [(1, 4096, 20), (400, 4096, 419), (200, 65537, 419)] {
         let (expected, mut best) = (Duration::from_millis(expected_ms), Duration::MAX);
@@ -90,38 +96,40 @@ async fn the_latency_and_the_ceiling_are_what_they_are_set_to() {
 #[tokio::test]
 async fn a_fenced_sessions_writes_dont_land() {
     let server = Server::start(FAST);
-    let array = server.array();
-    array.create("a", 8192).await.unwrap();
+    let array = server.array().await;
+    let a = volume("a", 8192);
+    array.create(&a).await.unwrap();
     let (old, new) = (array.open_session().await.unwrap(), array.open_session().await.unwrap());
-    array.write(old, "a", 0, blocks(2, 1)).await.unwrap();
+    array.write(old, &a, 0, blocks(2, 1)).await.unwrap();
     array.fence(old).await.unwrap();
-    array.write(new, "a", 0, blocks(2, 2)).await.unwrap();
-    assert_eq!(array.write(old, "a", 0, blocks(1, 3)).await, Err(Error::Fenced));
-    assert_eq!(array.discard(old, "a", 4096, 4096).await, Err(Error::Fenced));
-    assert_eq!(array.flush(old, "a").await, Err(Error::Fenced));
+    array.write(new, &a, 0, blocks(2, 2)).await.unwrap();
+    assert_eq!(array.write(old, &a, 0, blocks(1, 3)).await, Err(Error::Fenced));
+    assert_eq!(array.discard(old, &a, 4096, 4096).await, Err(Error::Fenced));
+    assert_eq!(array.flush(old, &a).await, Err(Error::Fenced));
     assert_eq!(array.fence(old).await, Ok(()));
-    assert_eq!(array.read("a", 0, 8192).await.unwrap(), blocks(2, 2));
+    assert_eq!(array.read(&a, 0, 8192).await.unwrap(), blocks(2, 2));
 }
 
 #[tokio::test]
 async fn a_crash_loses_unflushed_writes_and_fences_every_session_while_reads_wait() {
     let mut server = Server::start(&format!("{FAST} --volatile-cache"));
-    let array = server.array();
-    array.create("a", 1 << 20).await.unwrap();
+    let array = server.array().await;
+    let a = volume("a", 1 << 20);
+    array.create(&a).await.unwrap();
     let session = array.open_session().await.unwrap();
-    array.write(session, "a", 0, blocks(128, 1)).await.unwrap();
-    array.flush(session, "a").await.unwrap();
-    array.write(session, "a", 0, blocks(64, 2)).await.unwrap();
+    array.write(session, &a, 0, blocks(128, 1)).await.unwrap();
+    array.flush(session, &a).await.unwrap();
+    array.write(session, &a, 0, blocks(64, 2)).await.unwrap();
     server.kill();
-    let mut read = Box::pin(array.read("a", 0, 128 * 4096));
+    let mut read = Box::pin(array.read(&a, 0, 128 * 4096));
     assert!(tokio::time::timeout(Duration::from_millis(100), &mut read).await.is_err());
     server.restart();
     let bytes = read.await.unwrap();
     let (overwritten, flushed) = bytes.split_at(64 * 4096);
     assert!(overwritten.contains(&1) && overwritten.contains(&2) && !overwritten.contains(&0));
     assert!(flushed == blocks(64, 1));
-    assert!(array.flush(session, "a").await.is_err());
-    assert_eq!(array.flush(session, "a").await, Err(Error::Fenced));
+    assert!(array.flush(session, &a).await.is_err());
+    assert_eq!(array.flush(session, &a).await, Err(Error::Fenced));
 }
 
 #[tokio::test]
@@ -129,18 +137,21 @@ async fn clones_match_a_model_through_any_requests_and_restarts() {
     const SIZE: u64 = 40 * 4096 + 100;
     for flags in ["--write-cost=1", "--volatile-cache", "--store-patterns"] {
         let mut server = Server::start(&format!("{FAST} {flags}"));
-        let (array, mut random) = (server.array(), Random::new(1));
-        array.create("0", SIZE).await.unwrap();
-        let mut models = vec![("0".to_owned(), vec![0; SIZE as usize])];
+        let (array, mut random) = (server.array().await, Random::new(1));
+        let first = volume("0", SIZE);
+        array.create(&first).await.unwrap();
+        let mut models = vec![(first, vec![0; SIZE as usize])];
         for round in 1..30 {
             let (from, content) = models[random.below(models.len() as u64) as usize].clone();
-            array.clone_volume(&round.to_string(), &from).await.unwrap();
-            models.push((round.to_string(), content));
+            let clone = volume(&round.to_string(), SIZE);
+            array.clone_volume(&clone, &from).await.unwrap();
+            models.push((clone, content));
             if models.len() > 3 {
-                array.delete(&models.remove(random.below(4) as usize).0).await.unwrap();
+                let (old, _) = models.remove(random.below(4) as usize);
+                array.delete(&old.name, old.id).await.unwrap();
             }
-            for (name, model) in &mut models {
-                let client = server.client(name).await;
+            for (volume, model) in &mut models {
+                let client = server.client(&volume.name).await;
                 assert!(client.read(0, SIZE as u32).await.unwrap() == *model, "{flags}, round {round}");
                 for _ in 0..3 {
                     let offset = random.below(SIZE);
@@ -159,21 +170,23 @@ async fn clones_match_a_model_through_any_requests_and_restarts() {
                 server.restart();
             }
         }
-        for (name, _) in models {
-            array.delete(&name).await.unwrap();
+        for (volume, _) in models {
+            array.delete(&volume.name, volume.id).await.unwrap();
         }
-        assert_eq!(std::fs::read_dir(server.dir.path()).unwrap().count(), 0);
+        let left: Vec<_> = std::fs::read_dir(server.dir.path()).unwrap().map(|it| it.unwrap().file_name()).collect();
+        assert_eq!(left, [".marker"]);
     }
 }
 
 #[tokio::test]
 async fn bad_names_and_requests_are_refused_and_disturb_nothing() {
     let server = Server::start(FAST);
-    let array = server.array();
-    array.create("a", 5000).await.unwrap();
-    assert_eq!(array.create("a", 1).await, Err(Error::Exists("a".into())));
-    assert_eq!(array.create("../a", 1).await, Err(Error::BadName("../a".into())));
-    assert_eq!(array.read("b", 0, 4096).await, Err(Error::NotFound("b".into())));
+    let array = server.array().await;
+    let a = volume("a", 5000);
+    array.create(&a).await.unwrap();
+    assert_eq!(array.create(&volume("a", 1)).await, Err(Error::Exists("a".into())));
+    assert_eq!(array.create(&volume("../a", 1)).await, Err(Error::BadName("../a".into())));
+    assert_eq!(array.read(&volume("b", 4096), 0, 4096).await, Err(Error::Gone("b".into())));
     let client = server.client("a").await;
     assert_eq!(client.write(4096, &blocks(1, 1)).await, Err(ClientError::Server(Errno::NO_SPACE)));
     assert_eq!(client.write(0, &blocks(9000, 1)).await, Err(ClientError::Server(Errno::INVALID)));
@@ -181,10 +194,9 @@ async fn bad_names_and_requests_are_refused_and_disturb_nothing() {
     assert_eq!(client.read(4999, 1).await.unwrap(), [0][..]);
 
     // The rest of the last block is not written, and reads as zeros.
-    array.store("a", 0, blocks(2, 7)).await.unwrap();
-    assert!(array.read("a", 0, 8192).await.unwrap() == [vec![7; 5000], vec![0; 3192]].concat());
-    assert!(array.read("a", 8192, 4096).await.is_err());
-    assert_eq!(array.read(METADATA_VOLUME, 65_535 << 16, 4096).await.unwrap(), blocks(1, 0));
+    array.store(&a, 0, blocks(2, 7)).await.unwrap();
+    assert!(array.read(&a, 0, 8192).await.unwrap() == [vec![7; 5000], vec![0; 3192]].concat());
+    assert!(array.read(&a, 8192, 4096).await.is_err());
     assert_eq!(array.list().await.unwrap(), ["a"]);
 }
 

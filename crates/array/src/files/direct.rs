@@ -1,5 +1,6 @@
 //! One volume's file, with direct I/O: a host's page cache would go stale when another host writes.
 
+use super::directory::path_through;
 use blockpool_block::BLOCK_BYTES;
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, OFlags};
@@ -7,39 +8,58 @@ use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
 
 /// The step for copying and for writing zeros.
 const CHUNK_BYTES: usize = 1 << 20;
 
-pub(super) struct Volume {
-    path: PathBuf,
+pub(super) struct DirectFile {
     file: File,
-    /// Device and inode.
-    identity: (u64, u64),
-    pub size_bytes: u64,
+    is_writable: bool,
 }
 
-impl Volume {
-    pub fn open(path: PathBuf) -> io::Result<Volume> {
-        let direct = OFlags::DIRECT.bits().cast_signed();
-        let open = |write| File::options().read(true).write(write).custom_flags(direct).open(&path);
-        let mut file = open(true).or_else(|error| match error.kind() {
-            // Images may well be protected.
-            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => open(false),
-            ErrorKind::InvalidInput => Err(io::Error::other("this file system has no direct I/O")),
+impl DirectFile {
+    /// For writing too, where that is allowed. Images may well be protected.
+    pub fn open(path: &Path) -> io::Result<DirectFile> {
+        DirectFile::open_as(path, true).or_else(|error| match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => DirectFile::open_read_only(path),
             _ => Err(error),
-        })?;
-        let metadata = file.metadata()?;
-        // A block device's metadata has no size.
-        let size_bytes = file.seek(SeekFrom::End(0))?;
-        Ok(Volume { path, file, identity: (metadata.dev(), metadata.ino()), size_bytes })
+        })
     }
 
-    /// False once the name is gone, or belongs to a new volume.
-    pub fn is_current(&self) -> bool {
-        self.path.metadata().is_ok_and(|metadata| (metadata.dev(), metadata.ino()) == self.identity)
+    pub fn open_read_only(path: &Path) -> io::Result<DirectFile> {
+        DirectFile::open_as(path, false)
+    }
+
+    fn open_as(path: &Path, is_writable: bool) -> io::Result<DirectFile> {
+        let direct = OFlags::DIRECT.bits().cast_signed();
+        match File::options().read(true).write(is_writable).custom_flags(direct).open(path) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                Err(io::Error::other("this file system has no direct I/O"))
+            }
+            file => Ok(DirectFile { file: file?, is_writable }),
+        }
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    /// Seeking finds the size of a block device too.
+    pub fn size_bytes(&self) -> io::Result<u64> {
+        (&self.file).seek(SeekFrom::End(0))
+    }
+
+    /// The beginning of the file, in one request. `length` is a multiple of the block size.
+    pub fn read_up_to(&self, length: usize) -> io::Result<Vec<u8>> {
+        let (mut buffer, aligned) = aligned_zeros(length);
+        let count = self.file.read_at(&mut buffer[aligned.clone()], 0)?;
+        Ok(buffer[aligned][..count].to_vec())
     }
 
     /// Gives `length` bytes, of which the volume has the first `present`.
@@ -73,7 +93,7 @@ impl Volume {
     /// Direct I/O can't write part of a block. The cached page is dropped before, when it may be stale, and is
     /// written out at once, so that it can't land later.
     fn write_tail(&self, offset: u64, tail: &[u8]) -> io::Result<()> {
-        let file = File::options().write(true).open(&self.path)?;
+        let file = File::options().write(true).open(path_through(&self.file))?;
         _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         file.write_all_at(tail, offset)?;
         file.sync_data()
@@ -98,19 +118,19 @@ impl Volume {
     }
 
     /// A thin clone where the file system has them, and a sparse copy elsewhere.
-    pub fn copy_to(&self, target: &File) -> io::Result<()> {
+    pub fn copy_to(&self, target: &File, size_bytes: u64) -> io::Result<()> {
         if rustix::fs::ioctl_ficlone(target, &self.file).is_ok() {
-            return Ok(());
+            return target.set_len(size_bytes);
         }
-        target.set_len(self.size_bytes)?;
+        target.set_len(size_bytes)?;
         let mut offset = 0;
-        while offset < self.size_bytes {
+        while offset < size_bytes {
             offset = match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
                 Ok(next_data) => next_data,
                 Err(Errno::NXIO) => break,
                 Err(_) => offset,
             };
-            let length = CHUNK_BYTES.min(self.size_bytes.saturating_sub(offset) as usize);
+            let length = CHUNK_BYTES.min(size_bytes.saturating_sub(offset) as usize);
             let bytes = self.read(offset, length, length)?;
             if bytes.iter().any(|byte| *byte != 0) {
                 target.write_all_at(&bytes, offset)?;

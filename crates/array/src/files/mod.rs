@@ -1,64 +1,94 @@
 //! Volumes as raw files or block devices in a folder that all hosts share. Every method blocks.
 
 mod agent;
+mod backing;
 mod direct;
+mod directory;
+mod handles;
+mod mount;
+mod pins;
 mod retired;
 mod sessions;
 
-use crate::{Change, Error, FenceConfig, check_name};
-use blockpool_block::SessionId;
+use crate::{Access, Adoption, Change, Error, FenceConfig, check_name};
+use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use bytes::Bytes;
-use direct::Volume;
+use directory::{Directory, if_present};
+use handles::{Handle, Handles};
+use mount::Mount;
+use pins::Pin;
 use sessions::Sessions;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-const MAX_OPEN_VOLUMES: usize = 256;
-
 pub(crate) struct Files {
-    directory: PathBuf,
-    /// Opening a file costs an NFS server as much as reading it.
-    open: Mutex<HashMap<String, Arc<Volume>>>,
+    mount: Arc<Mount>,
+    handles: Arc<Handles>,
     sessions: Arc<Sessions>,
+    /// The generation of the directory that each session was opened in.
+    opened_in: Mutex<HashMap<SessionId, u64>>,
 }
 
 impl Files {
-    pub fn new(directory: &Path, fence: &Option<FenceConfig>, host: Option<&str>) -> Files {
+    pub fn new(directory: &Path, cluster: Option<ClusterId>, fence: &Option<FenceConfig>, host: Option<&str>) -> Files {
         let sessions = Sessions::start(directory.join(".sessions"), fence.clone(), host);
-        Files { directory: directory.into(), open: Mutex::default(), sessions }
+        let mount = Arc::new(Mount::new(directory, cluster));
+        Files { mount, handles: Handles::start(), sessions, opened_in: Mutex::default() }
     }
 
-    pub fn read(&self, volume: &str, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let open = self.volume(volume)?;
-        let present = crate::within(open.size_bytes, offset, length as u64)?;
-        open.read(offset, present as usize, length).map_err(|error| match self.failure(volume, &error) {
-            // Another host deleted the file and may have made a new one, or the server is away.
-            _ if is_passing(&error) => Error::Unreachable(format!("{volume}: {error}")),
-            failure => failure,
-        })
+    pub fn probe(&self) -> Result<(), Error> {
+        self.mount.look().map(drop)
     }
 
-    pub fn change(&self, volume: &str, session: Option<SessionId>, change: Change) -> Result<(), Error> {
-        let open = self.volume(volume)?;
-        let within = |offset, length| crate::within(open.size_bytes, offset, length);
-        let _permit = session.map(|session| self.sessions.permit(session)).transpose()?;
-        match change {
-            Change::Write { offset, bytes } => {
-                open.write(offset, &bytes[..within(offset, bytes.len() as u64)? as usize])
-            }
-            Change::Discard { offset, length } => open.discard(offset, within(offset, length)?),
-            // Linux reports a failed flush only once, so the session must not be trusted with another.
-            Change::Flush => open.flush().inspect_err(|_| session.into_iter().for_each(|id| self.sessions.close(id))),
+    pub fn read_marker(&self) -> Result<Option<ClusterId>, Error> {
+        self.mount.read_marker()
+    }
+
+    pub fn write_marker(&self, cluster: ClusterId, replace: bool) -> Result<(), Error> {
+        self.mount.write_marker(cluster, replace)
+    }
+
+    pub fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let present = crate::within(volume.size_bytes, offset, length as u64)?;
+        let handle = self.volume(volume)?;
+        let read = handle.file().read(offset, present as usize, length);
+        handle.check_cheaply().and(read).map_err(|error| self.io_failure(volume, handle.generation(), &error))
+    }
+
+    pub fn change(&self, volume: &Volume, session: Option<SessionId>, change: Change) -> Result<(), Error> {
+        let handle = self.volume(volume)?;
+        let failure = |error| self.io_failure(volume, handle.generation(), &error);
+        self.ensure_same_mount(session, handle.generation())?;
+        let is_flush = matches!(change, Change::Flush);
+        // A write to the end of a file that has shrunk would hide that from every later check.
+        if change.end() >= volume.size_bytes {
+            self.verify(volume, session, &handle)?;
+        } else {
+            handle.check_cheaply().map_err(failure)?;
         }
-        .map_err(|error| self.failure(volume, &error))
+        let (file, within) = (handle.file(), |offset, length| crate::within(volume.size_bytes, offset, length));
+        let permit = session.map(|session| self.sessions.permit(session)).transpose()?;
+        let changed = match change {
+            Change::Write { offset, bytes } => {
+                file.write(offset, &bytes[..within(offset, bytes.len() as u64)? as usize])
+            }
+            Change::Discard { offset, length } => file.discard(offset, within(offset, length)?),
+            // Linux reports a failed flush only once, so the session must not be trusted with another.
+            Change::Flush => file.flush().inspect_err(|_| session.into_iter().for_each(|id| self.sessions.close(id))),
+        };
+        drop(permit);
+        changed.map_err(failure)?;
+        if is_flush { self.verify(volume, session, &handle) } else { Ok(()) }
     }
 
     pub fn open_session(&self) -> Result<SessionId, Error> {
-        self.sessions.open()
+        let directory = self.mount.look()?;
+        let session = self.sessions.open()?;
+        self.opened_in.lock().expect("not poisoned").insert(session, directory.generation);
+        Ok(session)
     }
 
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
@@ -72,81 +102,111 @@ impl Files {
         self.sessions.mark_fenced(session)
     }
 
-    pub fn create(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
-        self.publish(volume, |file| file.set_len(size_bytes))
+    pub fn create(&self, volume: &Volume) -> Result<(), Error> {
+        self.make(volume, |file| file.set_len(volume.size_bytes))
     }
 
-    pub fn clone_volume(&self, volume: &str, from: &str) -> Result<(), Error> {
+    pub fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
         let source = self.volume(from)?;
-        self.publish(volume, |file| source.copy_to(file))
+        self.verify(from, None, &source)?;
+        self.make(volume, |file| source.file().copy_to(file, from.size_bytes).and_then(|()| source.check_cheaply()))
     }
 
-    /// Of a block device, this removes only the link.
-    pub fn delete(&self, volume: &str) -> Result<(), Error> {
-        self.forget(volume);
-        let removed = fs::remove_file(self.path(volume)?).and_then(|()| File::open(&self.directory)?.sync_all());
-        removed.map_err(|error| self.failure(volume, &error))
+    pub fn adopt(&self, name: &str, id: VolumeId, access: Access) -> Result<Adoption, Error> {
+        let (size_bytes, others) = self.manage(name, |directory| Pin::new(directory, name, id).adopt(access))?;
+        Ok(Adoption { volume: Volume::new(name, id, size_bytes), others })
     }
 
-    pub fn size(&self, volume: &str) -> Result<u64, Error> {
-        self.forget(volume);
-        Ok(self.volume(volume)?.size_bytes)
+    pub fn delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        self.handles.close(|volume| volume.id == id);
+        self.manage(name, |directory| Pin::new(directory, name, id).delete())
+    }
+
+    pub fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        self.handles.close(|volume| volume.id == id);
+        self.manage(name, |directory| Pin::new(directory, name, id).release())
+    }
+
+    pub fn close(&self, names: &[String]) -> Result<(), Error> {
+        self.handles.close(|volume| names.iter().any(|name| **name == *volume.name));
+        Ok(())
+    }
+
+    pub fn has(&self, name: &str) -> Result<bool, Error> {
+        self.manage(name, |directory| {
+            directory.refresh()?;
+            Ok(if_present(directory.join(name).symlink_metadata())?.is_some())
+        })
     }
 
     pub fn list(&self) -> Result<Vec<String>, Error> {
-        let entries = fs::read_dir(&self.directory).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
-        let entries = entries.map_err(|error| Error::Failed(format!("{}: {error}", self.directory.display())))?;
-        let volumes = entries.iter().filter(|entry| !entry.path().is_dir());
+        let directory = self.mount.find()?;
+        let entries = fs::read_dir(directory.path()).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
+        let entries = entries.map_err(|error| self.failure("", directory.generation, &error))?;
+        let volumes = entries.iter().filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_dir()));
         let names = volumes.filter_map(|entry| entry.file_name().into_string().ok());
         Ok(names.filter(|name| check_name(name).is_ok()).collect())
     }
 
-    /// Makes a volume under a hidden name, so that it appears whole or not at all, and never replaces another.
-    fn publish(&self, volume: &str, fill: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
-        let path = self.path(volume)?;
-        if path.symlink_metadata().is_ok() {
-            return Err(Error::Exists(volume.into()));
+    fn make(&self, volume: &Volume, fill: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
+        self.manage(&volume.name, |directory| {
+            let pin = Pin::new(directory, &volume.name, volume.id);
+            pin.create(fill).inspect_err(|_| _ = pin.delete())
+        })
+    }
+
+    fn manage<T>(&self, name: &str, work: impl FnOnce(&Directory) -> io::Result<T>) -> Result<T, Error> {
+        check_name(name)?;
+        let directory = self.mount.find()?;
+        work(&directory).map_err(|error| self.failure(name, directory.generation, &error))
+    }
+
+    fn volume(&self, volume: &Volume) -> Result<Arc<Handle>, Error> {
+        check_name(&volume.name)?;
+        let directory = self.mount.find()?;
+        self.handles.get(&directory, volume).map_err(|error| self.io_failure(volume, directory.generation, &error))
+    }
+
+    /// Asks the array whether what was done through this handle was done to the volume that has the name.
+    fn verify(&self, volume: &Volume, session: Option<SessionId>, handle: &Handle) -> Result<(), Error> {
+        let generation = self.mount.find_again()?.generation;
+        self.ensure_same_mount(session, generation)?;
+        if generation != handle.generation() {
+            return Err(Error::Unreachable("it has been mounted anew".into()));
         }
-        let hidden = self.directory.join(format!(".new-{:016x}", sessions::random()));
-        let result = File::options().write(true).create_new(true).mode(0o660).open(&hidden).and_then(|file| {
-            fill(&file)?;
-            file.sync_all()?;
-            fs::hard_link(&hidden, &path)?;
-            File::open(&self.directory)?.sync_all()
-        });
-        _ = fs::remove_file(&hidden);
-        result.map_err(|error| self.failure(volume, &error))
+        handle.check_fully().map_err(|error| self.io_failure(volume, generation, &error))
     }
 
-    fn volume(&self, name: &str) -> Result<Arc<Volume>, Error> {
-        let known = self.open.lock().expect("not poisoned").get(name).cloned();
-        if let Some(volume) = known.filter(|volume| volume.is_current()) {
-            return Ok(volume);
+    /// A flush on a new mount says nothing about writes to the old one.
+    fn ensure_same_mount(&self, session: Option<SessionId>, generation: u64) -> Result<(), Error> {
+        match session {
+            Some(session) if self.opened_in.lock().expect("not poisoned").get(&session) != Some(&generation) => {
+                self.sessions.close(session);
+                Err(Error::Fenced)
+            }
+            _ => Ok(()),
         }
-        let volume = Arc::new(Volume::open(self.path(name)?).map_err(|error| self.failure(name, &error))?);
-        let mut open = self.open.lock().expect("not poisoned");
-        if open.len() >= MAX_OPEN_VOLUMES {
-            open.clear();
+    }
+
+    /// The volume is opened afresh after any error.
+    fn io_failure(&self, volume: &Volume, generation: u64, error: &io::Error) -> Error {
+        self.handles.close(|open| open.id == volume.id);
+        match self.failure(&volume.name, generation, error) {
+            Error::NotFound(name) => Error::Gone(name),
+            other => other,
         }
-        open.insert(name.into(), volume.clone());
-        Ok(volume)
     }
 
-    fn forget(&self, volume: &str) {
-        self.open.lock().expect("not poisoned").remove(volume);
-    }
-
-    fn path(&self, volume: &str) -> Result<PathBuf, Error> {
-        check_name(volume).map(|()| self.directory.join(volume))
-    }
-
-    /// The file is opened afresh after any error.
-    fn failure(&self, volume: &str, error: &io::Error) -> Error {
-        self.forget(volume);
-        match error.kind() {
-            ErrorKind::NotFound if self.directory.is_dir() => Error::NotFound(volume.into()),
-            ErrorKind::AlreadyExists => Error::Exists(volume.into()),
-            _ => Error::Failed(format!("{}: {error}", self.directory.join(volume).display())),
+    /// An error may be the mount's fault and not the volume's, so this looks for the array again.
+    fn failure(&self, name: &str, generation: u64, error: &io::Error) -> Error {
+        let described = format!("{}: {error}", self.mount.path().join(name).display());
+        match (self.mount.look(), error.kind()) {
+            (Ok(directory), _) if directory.generation != generation => Error::Unreachable(described),
+            _ if is_passing(error) => Error::Unreachable(described),
+            (Err(no_array), ErrorKind::NotFound) => no_array,
+            (_, ErrorKind::NotFound) => Error::NotFound(name.into()),
+            (_, ErrorKind::AlreadyExists) => Error::Exists(name.into()),
+            _ => Error::Failed(described),
         }
     }
 }

@@ -1,34 +1,59 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
 use crate::Error;
-use blockpool_block::SessionId;
+use blockpool_block::{SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use serde::{Deserialize, Serialize};
 
 /// Its data is a [`Command`], and its answer an [`Answer`], both in postcard's encoding.
-pub const OPTION: u32 = u32::from_be_bytes(*b"bpa1");
+pub const OPTION: u32 = u32::from_be_bytes(*b"bpa2");
 
 /// The answer to a write, discard or flush of a session that has been fenced.
 pub const FENCED: Errno = Errno::PERMISSION;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Gives the session's number.
+    /// Gives `Session`.
     OpenSession,
     /// Makes this connection part of the session.
     Join(SessionId),
     Fence(SessionId),
-    Create {
-        volume: String,
-        size_bytes: u64,
+    /// Gives `Marker`.
+    ReadMarker,
+    WriteMarker {
+        content: Vec<u8>,
+        replace: bool,
     },
+    Create(Volume),
     Clone {
-        volume: String,
-        from: String,
+        volume: Volume,
+        from: Volume,
     },
-    Delete {
-        volume: String,
+    /// Gives `Adopted`.
+    Adopt {
+        name: String,
+        id: VolumeId,
     },
+    Delete(VolumeId),
+    Release(VolumeId),
 }
 
-pub type Answer = Result<u64, Error>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Session(SessionId),
+    Marker(Option<Vec<u8>>),
+    Adopted { size_bytes: u64, others: Vec<VolumeId> },
+}
+
+pub type Answer = Result<Reply, Error>;
+
+/// The export that is this volume and no other. No volume's name begins like it.
+pub fn export_name(id: VolumeId) -> String {
+    format!("@{id}")
+}
+
+/// The inverse of [`export_name`].
+pub fn identity_in(export: &str) -> Option<VolumeId> {
+    u64::from_str_radix(export.strip_prefix('@')?, 16).ok().map(VolumeId)
+}

@@ -2,7 +2,7 @@
 
 use super::command::{self, Answer, Command};
 use crate::Error;
-use blockpool_block::SessionId;
+use blockpool_block::{SessionId, Volume};
 use blockpool_nbd::{Address, Client, Negotiation, NegotiationError, Stream};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, Once, Weak};
@@ -13,8 +13,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// The array has a few connections to spare for each disk, not one from every host that ever served it.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
 
-type Key = (String, Option<SessionId>);
-type Fresh = Negotiation<Box<dyn Stream>>;
+type Key = (Volume, Option<SessionId>);
+pub(super) type Fresh = Negotiation<Box<dyn Stream>>;
 
 pub(super) struct Connections {
     address: Address,
@@ -33,11 +33,11 @@ impl Connections {
         Connections { address: Address::Tcp(address.into()), slots: Mutex::default(), sweeper: Once::new() }
     }
 
-    pub async fn get(self: &Arc<Self>, volume: &str, session: Option<SessionId>) -> Result<Client, Error> {
+    pub async fn get(self: &Arc<Self>, volume: &Volume, session: Option<SessionId>) -> Result<Client, Error> {
         self.sweeper.call_once(|| drop(tokio::spawn(sweep(Arc::downgrade(self)))));
         let shared = {
             let (mut slots, used) = (self.slots(), Instant::now());
-            let slot = slots.entry((volume.into(), session)).or_insert_with(|| Slot { client: Arc::default(), used });
+            let slot = slots.entry((volume.clone(), session)).or_insert_with(|| Slot { client: Arc::default(), used });
             slot.used = used;
             slot.client.clone()
         };
@@ -49,7 +49,10 @@ impl Connections {
         if let Some(session) = session {
             ask(&mut negotiation, &Command::Join(session)).await?;
         }
-        let (stream, info) = negotiation.go(volume).await.map_err(|error| not_found(volume, error))?;
+        let (stream, info) = negotiation.go(&command::export_name(volume.id)).await.map_err(|error| match error {
+            NegotiationError::Refused(_) => Error::Gone(volume.to_string()),
+            other => unreachable(other),
+        })?;
         Ok(client.insert(Client::new(stream, info)).clone())
     }
 
@@ -58,8 +61,8 @@ impl Connections {
         Negotiation::start(self.connect().await?).await.map_err(unreachable)
     }
 
-    pub fn close(&self, volume: &str) {
-        self.slots().retain(|(name, _), _| name != volume);
+    pub fn close(&self, name: &str) {
+        self.slots().retain(|(volume, _), _| *volume.name != *name);
     }
 
     async fn connect(&self) -> Result<Box<dyn Stream>, Error> {
@@ -111,12 +114,5 @@ pub(super) fn unreachable(error: NegotiationError) -> Error {
     match error {
         NegotiationError::Io(error) => Error::Unreachable(error.to_string()),
         other => Error::Failed(format!("this is not blockpool's stand-in array: {other}")),
-    }
-}
-
-pub(super) fn not_found(volume: &str, error: NegotiationError) -> Error {
-    match error {
-        NegotiationError::Refused(_) => Error::NotFound(volume.into()),
-        other => unreachable(other),
     }
 }

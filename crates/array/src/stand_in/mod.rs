@@ -3,26 +3,41 @@
 pub mod command;
 mod connections;
 
-use crate::{Change, Error, until_reachable, within};
-use blockpool_block::SessionId;
-use blockpool_nbd::{ClientError, MAX_PAYLOAD_BYTES, Pending};
+use crate::{Access, Adoption, Change, Error, marker, until_reachable, within};
+use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
+use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
-use command::Command;
-use connections::{Connections, ask, not_found, unreachable};
+use command::{Command, Reply};
+use connections::{Connections, Fresh, ask, unreachable};
 use std::sync::Arc;
 
 pub(crate) struct StandIn {
     connections: Arc<Connections>,
+    address: String,
+    cluster: Option<ClusterId>,
 }
 
 impl StandIn {
-    pub fn new(address: &str) -> StandIn {
-        StandIn { connections: Arc::new(Connections::new(address)) }
+    pub fn new(address: &str, cluster: Option<ClusterId>) -> StandIn {
+        StandIn { connections: Arc::new(Connections::new(address)), address: address.into(), cluster }
     }
 
-    pub async fn read(&self, volume: &str, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let client = self.connections.get(volume, None).await?;
-        let present = within(client.info().size_bytes, offset, length as u64)?;
+    pub async fn probe(&self) -> Result<(), Error> {
+        self.find().await.map(drop)
+    }
+
+    pub async fn read_marker(&self) -> Result<Option<ClusterId>, Error> {
+        read_marker(&mut self.connections.negotiate().await?).await
+    }
+
+    pub async fn write_marker(&self, cluster: ClusterId, replace: bool) -> Result<(), Error> {
+        let command = Command::WriteMarker { content: marker::encode(cluster), replace };
+        ask(&mut self.connections.negotiate().await?, &command).await.map(drop)
+    }
+
+    pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let client = self.client(volume, None).await?;
+        let present = within(volume.size_bytes, offset, length as u64)?;
         let reads: Vec<Pending> = pieces(offset, present).map(|(at, length)| client.read(at, length)).collect();
         let mut all = Vec::new();
         for read in reads {
@@ -37,10 +52,10 @@ impl StandIn {
         Ok(all.into())
     }
 
-    pub async fn change(&self, volume: &str, session: Option<SessionId>, change: Change) -> Result<(), Error> {
+    pub async fn change(&self, volume: &Volume, session: Option<SessionId>, change: Change) -> Result<(), Error> {
         // Only connecting is repeated, never the change itself.
-        let client = until_reachable(|| self.connections.get(volume, session)).await?;
-        let size_bytes = client.info().size_bytes;
+        let client = until_reachable(|| self.client(volume, session)).await?;
+        let size_bytes = volume.size_bytes;
         let requests: Vec<Pending> = match change {
             Change::Write { offset, bytes } => pieces(offset, within(size_bytes, offset, bytes.len() as u64)?)
                 .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
@@ -60,40 +75,87 @@ impl StandIn {
     }
 
     pub async fn open_session(&self) -> Result<SessionId, Error> {
-        self.command(Command::OpenSession).await.map(SessionId)
+        match self.command(Command::OpenSession).await? {
+            Reply::Session(session) => Ok(session),
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub async fn fence(&self, session: SessionId) -> Result<(), Error> {
         self.command(Command::Fence(session)).await.map(drop)
     }
 
-    pub async fn create(&self, volume: &str, size_bytes: u64) -> Result<(), Error> {
-        self.connections.close(volume);
-        self.command(Command::Create { volume: volume.into(), size_bytes }).await.map(drop)
+    pub async fn create(&self, volume: &Volume) -> Result<(), Error> {
+        self.command(Command::Create(volume.clone())).await.map(drop)
     }
 
-    pub async fn clone_volume(&self, volume: &str, from: &str) -> Result<(), Error> {
-        self.connections.close(volume);
-        self.command(Command::Clone { volume: volume.into(), from: from.into() }).await.map(drop)
+    pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
+        self.command(Command::Clone { volume: volume.clone(), from: from.clone() }).await.map(drop)
     }
 
-    pub async fn delete(&self, volume: &str) -> Result<(), Error> {
-        self.connections.close(volume);
-        self.command(Command::Delete { volume: volume.into() }).await.map(drop)
+    /// Every volume of the stand-in is writable.
+    pub async fn adopt(&self, name: &str, id: VolumeId, _: Access) -> Result<Adoption, Error> {
+        match self.command(Command::Adopt { name: name.into(), id }).await? {
+            Reply::Adopted { size_bytes, others } => Ok(Adoption { volume: Volume::new(name, id, size_bytes), others }),
+            other => Err(unexpected(&other)),
+        }
     }
 
-    pub async fn size(&self, volume: &str) -> Result<u64, Error> {
-        let info = self.connections.negotiate().await?.info(volume).await;
-        Ok(info.map_err(|error| not_found(volume, error))?.size_bytes)
+    pub async fn delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        self.connections.close(name);
+        self.command(Command::Delete(id)).await.map(drop)
+    }
+
+    pub async fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        self.connections.close(name);
+        self.command(Command::Release(id)).await.map(drop)
+    }
+
+    /// An idle connection holds nothing on the array, and closes by itself.
+    pub async fn close(&self, _names: &[String]) -> Result<(), Error> {
+        Ok(())
+    }
+
+    pub async fn has(&self, name: &str) -> Result<bool, Error> {
+        match self.find().await?.info(name).await {
+            Err(NegotiationError::Refused(_)) => Ok(false),
+            info => info.map(|_| true).map_err(unreachable),
+        }
     }
 
     pub async fn list(&self) -> Result<Vec<String>, Error> {
-        self.connections.negotiate().await?.list().await.map_err(unreachable)
+        self.find().await?.list().await.map_err(unreachable)
     }
 
-    async fn command(&self, command: Command) -> Result<u64, Error> {
-        ask(&mut self.connections.negotiate().await?, &command).await
+    /// A volume is gone only if this is the array that had it.
+    async fn client(&self, volume: &Volume, session: Option<SessionId>) -> Result<Client, Error> {
+        match self.connections.get(volume, session).await {
+            Err(gone @ Error::Gone(_)) => self.probe().await.and(Err(gone)),
+            result => result,
+        }
     }
+
+    async fn command(&self, command: Command) -> Result<Reply, Error> {
+        ask(&mut self.find().await?, &command).await
+    }
+
+    /// A new connection, on which the marker has been found.
+    async fn find(&self) -> Result<Fresh, Error> {
+        let mut negotiation = self.connections.negotiate().await?;
+        marker::check(&self.address, read_marker(&mut negotiation).await?, self.cluster)?;
+        Ok(negotiation)
+    }
+}
+
+async fn read_marker(negotiation: &mut Fresh) -> Result<Option<ClusterId>, Error> {
+    match ask(negotiation, &Command::ReadMarker).await? {
+        Reply::Marker(content) => content.map(|content| marker::decode(&content)).transpose(),
+        other => Err(unexpected(&other)),
+    }
+}
+
+fn unexpected(reply: &Reply) -> Error {
+    Error::Failed(format!("the array gave the wrong kind of answer: {reply:?}"))
 }
 
 /// Cuts a range into the offsets and lengths of requests.

@@ -55,6 +55,9 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
+    /// Set the array up
+    #[command(subcommand)]
+    Array(ArrayCommand),
     /// Manage images: volumes that never change again
     #[command(subcommand)]
     Image(ImageCommand),
@@ -95,6 +98,20 @@ pub enum ClusterCommand {
         /// It is off, or has been. If that is not so, its old writes may land on top of newer ones
         #[arg(long)]
         powered_off: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum ArrayCommand {
+    /// Mark the array as this cluster's; run it once, where the array is mounted
+    ///
+    /// Hosts and commands use the array only where they find this marker, so they never take a bare mount point for it.
+    /// Volumes that are there already stay as they are.
+    Init {
+        /// Do so although the array is another cluster's, or this cluster has had another array. Every host of the
+        /// other cluster must be off for good
+        #[arg(long)]
+        take_over: bool,
     },
 }
 

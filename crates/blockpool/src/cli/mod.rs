@@ -8,7 +8,7 @@ mod status;
 use crate::commands::{Operator, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
-use arguments::{CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
+use arguments::{ArrayCommand, CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
 use blockpool_cluster::tls::Authority;
 use bytesize::ByteSize;
 use clap::{CommandFactory, Parser};
@@ -50,6 +50,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
 async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
     let operator = Operator::connect(config).await?.with_progress();
     match command {
+        ClusterCommand::Array(ArrayCommand::Init { take_over }) => operator.init_array(&config.array, take_over).await,
         ClusterCommand::Image(command) => image(&operator, command).await,
         ClusterCommand::Disk(command) => disk(&operator, command).await,
         ClusterCommand::Drain { disks } => operator.drain(&disks).await,

@@ -2,7 +2,8 @@
 
 use super::{Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_SLOTS, METADATA_VOLUME};
+use blockpool_array::{Access, Adoption};
+use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME, Volume};
 use blockpool_cluster::etcd::{Claimed, Named};
 use blockpool_log::{Origin, Record, bitmap};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,16 +12,13 @@ use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Mutex;
 
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
 pub(super) const CHUNKS_IN_FLIGHT: usize = 16;
 const CLONES_IN_FLIGHT: usize = 128;
 /// Addresses of blocks then fit 32 bits.
 const MAX_DISK_BYTES: u64 = 16 << 40;
-
-/// The slots that were free when the command began, each given out once.
-struct FreeSlots(Mutex<Box<dyn Iterator<Item = u32> + Send>>);
+pub(super) const SLOT_BYTES: u64 = bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
 
 impl Operator {
     pub async fn import_image(&self, name: &str, path: &Path) -> Result<()> {
@@ -29,20 +27,21 @@ impl Operator {
         check_size(size_bytes).with_context(|| path.display().to_string())?;
         self.ensure_unused(name).await?;
         let claimed = self.claim(name, true).await?;
+        let volume = claimed.volume(size_bytes);
         let fill = async {
-            self.array.create(name, size_bytes).await?;
-            self.copy_in(&file, name, size_bytes).await
+            self.array.create(&volume).await?;
+            self.copy_in(&file, &volume).await
         };
         self.or_undo(&claimed, fill).await?;
-        self.publish_image(&claimed, size_bytes).await
+        self.publish_image(&claimed, volume).await
     }
 
     /// Nothing may write to the volume ever again.
     pub async fn adopt_image(&self, name: &str) -> Result<()> {
         check_name(name)?;
         let claimed = self.claim(name, false).await?;
-        let size_bytes = self.or_undo(&claimed, self.adopt_volume(name)).await?;
-        self.publish_image(&claimed, size_bytes).await
+        let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly)).await?;
+        self.publish_image(&claimed, volume).await
     }
 
     pub async fn create_disk(&self, name: &str, size_bytes: u64) -> Result<()> {
@@ -51,8 +50,9 @@ impl Operator {
         self.ensure_enough_hosts().await?;
         self.ensure_unused(name).await?;
         let claimed = self.claim(name, true).await?;
-        self.or_undo(&claimed, async { Ok(self.array.create(name, size_bytes).await?) }).await?;
-        self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), claimed.volume(size_bytes), None)).await
+        let volume = claimed.volume(size_bytes);
+        self.or_undo(&claimed, async { Ok(self.array.create(&volume).await?) }).await?;
+        self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), volume, None)).await
     }
 
     /// Nothing else may be using the volume. With an image, gives how many of the disk's bytes it shares with it.
@@ -61,22 +61,24 @@ impl Operator {
         self.ensure_enough_hosts().await?;
         let Some(image) = scan_against else {
             let claimed = self.claim(name, false).await?;
-            let size_bytes = self.or_undo(&claimed, self.adopt_volume(name)).await?;
-            self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), claimed.volume(size_bytes), None)).await?;
+            let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadWrite)).await?;
+            self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), volume, None)).await?;
             return Ok(0);
         };
         let image = self.image(image).await?;
-        let (claimed, origin) = self.claim_with_slot(name, false, &image, &self.free_slots().await?).await?;
+        self.array.probe().await?;
+        let (claimed, origin) = self.claim_with_slot(name, false, &image, self.reserve_slots(1).await?[0]).await?;
         let id = claimed.new_disk_id();
         let scan = async {
-            let size_bytes = self.adopt_volume(name).await?;
-            let diverged = self.scan(name, size_bytes, &image).await?;
+            let volume = self.adopt_volume(&claimed, Access::ReadWrite).await?;
+            let diverged = self.scan(&volume, &image).await?;
             self.write_bitmap(id, origin.bitmap_slot, &diverged).await?;
             let diverged_blocks: u64 = diverged.iter().map(|range| range.end - range.start).sum();
-            Ok((size_bytes, size_bytes.saturating_sub(diverged_blocks * BLOCK_BYTES as u64)))
+            let shared_bytes = volume.size_bytes.saturating_sub(diverged_blocks * BLOCK_BYTES as u64);
+            Ok((volume, shared_bytes))
         };
-        let (size_bytes, shared_bytes) = self.or_undo(&claimed, scan).await?;
-        self.publish_disk(&claimed, Record::new(id, claimed.volume(size_bytes), Some(origin))).await?;
+        let (volume, shared_bytes) = self.or_undo(&claimed, scan).await?;
+        self.publish_disk(&claimed, Record::new(id, volume, Some(origin))).await?;
         Ok(shared_bytes)
     }
 
@@ -89,39 +91,51 @@ impl Operator {
             images.insert(name, self.image(name).await?);
         }
         self.ensure_enough_hosts().await?;
-        let (slots, volumes) = (self.free_slots().await?, self.array.list().await?);
+        let (volumes, slots) = (self.array.list().await?, self.reserve_slots(clones.len()).await?);
         let bar = self.disk_bar("cloning", clones.len());
-        let make = async |(name, image): (&str, &str)| {
+        let make = async |((name, image), slot): ((&str, &str), u32)| {
             if volumes.binary_search_by(|volume| volume.as_str().cmp(name)).is_ok() {
                 self.ensure_unused(name).await?;
             }
-            self.make_clone(name, &images[image], &slots).await.inspect(|()| bar.inc(1))
+            self.make_clone(name, &images[image], slot).await.inspect(|()| bar.inc(1))
         };
-        let makes: Vec<_> = clones.iter().copied().map(make).collect();
+        let makes: Vec<_> = clones.iter().copied().zip(slots).map(make).collect();
         first_failure(stream::iter(makes).buffer_unordered(CLONES_IN_FLIGHT).collect().await)
     }
 
-    async fn make_clone(&self, name: &str, image: &Image, slots: &FreeSlots) -> Result<()> {
-        let (claimed, origin) = self.claim_with_slot(name, true, image, slots).await?;
-        let id = claimed.new_disk_id();
+    async fn make_clone(&self, name: &str, image: &Image, slot: u32) -> Result<()> {
+        let (claimed, origin) = self.claim_with_slot(name, true, image, slot).await?;
+        let (id, volume) = (claimed.new_disk_id(), claimed.volume(image.volume.size_bytes));
         let prepare = async {
-            self.array.clone_volume(name, &image.volume.name).await?;
+            self.array.clone_volume(&volume, &image.volume).await?;
             self.write_bitmap(id, origin.bitmap_slot, &[]).await
         };
         self.or_undo(&claimed, prepare).await?;
-        self.publish_disk(&claimed, Record::new(id, claimed.volume(image.volume.size_bytes), Some(origin))).await
+        self.publish_disk(&claimed, Record::new(id, volume, Some(origin))).await
     }
 
-    /// Gives its size.
-    async fn adopt_volume(&self, name: &str) -> Result<u64> {
-        let size_bytes = self.array.size(name).await?;
-        check_size(size_bytes).with_context(|| format!("volume {name}"))?;
+    /// Refuses a volume that an image or a disk already reaches by another name.
+    async fn adopt_volume(&self, claimed: &Claimed, access: Access) -> Result<Volume> {
+        let Adoption { volume, others } = self.array.adopt(&claimed.name, claimed.claim.volume, access).await?;
+        check_size(volume.size_bytes).with_context(|| format!("volume {volume}"))?;
+        if !others.is_empty() {
+            let mut in_use = self.etcd.volumes_in_use().await?;
+            in_use.insert(Volume::metadata().id, METADATA_VOLUME.into());
+            if let Some(other) = others.iter().find_map(|id| in_use.get(id)) {
+                bail!("{volume} is the same file or device as {other}; use that name, or release it first");
+            }
+        }
+        // These are of records that were lost with an earlier etcd.
+        for forgotten in others {
+            self.array.release(&volume.name, forgotten).await?;
+        }
         // Hosts will take what they read there for durable.
-        self.array.sync(name).await?;
-        Ok(size_bytes)
+        self.array.sync(&volume).await?;
+        Ok(volume)
     }
 
-    async fn copy_in(&self, file: &File, volume: &str, size_bytes: u64) -> Result<()> {
+    async fn copy_in(&self, file: &File, volume: &Volume) -> Result<()> {
+        let size_bytes = volume.size_bytes;
         let bar = &self.byte_bar("importing", size_bytes);
         let copy = |offset: u64| async move {
             let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
@@ -140,13 +154,17 @@ impl Operator {
     }
 
     async fn write_bitmap(&self, disk: DiskId, slot: u32, diverged: &[BlockRange]) -> Result<()> {
-        self.write_slot(slot, bitmap::encode(disk, diverged.iter().cloned().flatten())).await
-    }
-
-    pub(super) async fn write_slot(&self, slot: u32, bytes: Vec<u8>) -> Result<()> {
-        let offset = u64::from(slot) * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
-        self.array.store(METADATA_VOLUME, offset, bytes.into()).await?;
-        Ok(self.array.sync(METADATA_VOLUME).await?)
+        let (metadata, bytes) = (Volume::metadata(), bitmap::encode(disk, diverged.iter().cloned().flatten()));
+        let write = async {
+            self.array.store(&metadata, slot_offset(slot), bytes.into()).await?;
+            self.array.sync(&metadata).await
+        };
+        match write.await {
+            Err(gone @ blockpool_array::Error::Gone(_)) => {
+                bail!("{gone}; run `blockpool array init` to make a new one")
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Hosts start one at a time, so they can't be the ones to refuse.
@@ -161,16 +179,12 @@ impl Operator {
         Ok(())
     }
 
-    /// Comes before a claim that would condemn the volume, so that clearing it never deletes somebody's data.
     async fn ensure_unused(&self, name: &str) -> Result<()> {
-        match self.array.size(name).await {
-            Err(blockpool_array::Error::NotFound(_)) => Ok(()),
-            Err(error) => Err(error.into()),
-            Ok(_) => {
-                self.ensure_name_is_free(name).await?;
-                bail!("a volume named {name} already exists on the array; adopt it, or choose another name")
-            }
+        if self.array.has(name).await? {
+            self.ensure_name_is_free(name).await?;
+            bail!("a volume named {name} already exists on the array; adopt it, or choose another name");
         }
+        Ok(())
     }
 
     async fn ensure_name_is_free(&self, name: &str) -> Result<()> {
@@ -185,6 +199,8 @@ impl Operator {
     }
 
     async fn claim(&self, name: &str, delete_volume: bool) -> Result<Claimed> {
+        // Without the array the claim could not be cleared again.
+        self.array.probe().await?;
         loop {
             match self.etcd.claim(name, delete_volume).await? {
                 Some(claimed) => return Ok(claimed),
@@ -193,10 +209,10 @@ impl Operator {
         }
     }
 
-    async fn free_slots(&self) -> Result<FreeSlots> {
-        let used = self.etcd.slots().await?.used;
-        let free = (0..METADATA_SLOTS as u32).filter(move |slot| !used.contains_key(slot));
-        Ok(FreeSlots(Mutex::new(Box::new(free))))
+    async fn reserve_slots(&self, count: usize) -> Result<Vec<u32>> {
+        let slots = self.etcd.reserve_slots(count).await?;
+        ensure!(slots.len() == count, "the metadata volume has no room for {count} more clones; delete some");
+        Ok(slots)
     }
 
     async fn claim_with_slot(
@@ -204,43 +220,47 @@ impl Operator {
         name: &str,
         delete_volume: bool,
         image: &Image,
-        slots: &FreeSlots,
+        mut slot: u32,
     ) -> Result<(Claimed, Origin)> {
         loop {
-            let slot = slots.0.lock().expect("nothing panics under this lock").next();
-            let slot = slot.context("the metadata volume has no room for another clone; delete some")?;
             if let Some(claimed) = self.etcd.claim_with_slot(name, delete_volume, slot, image).await? {
                 return Ok((claimed, Origin { image: image.clone(), bitmap_slot: slot }));
             }
             self.ensure_name_is_free(name).await?;
             ensure!(self.image(&image.volume.name).await? == *image, "image {} has just been replaced", image.volume);
+            slot = self.reserve_slots(1).await?[0];
         }
     }
 
     /// Gives the name back if `work` fails. If that fails too, the claim stays for `disk delete`.
     async fn or_undo<T>(&self, claimed: &Claimed, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = work.await;
-        if let Err(error) = &result {
-            let _ = match error.downcast_ref() {
-                Some(blockpool_array::Error::Exists(_)) => self.etcd.free(claimed).await.map_err(Into::into),
-                _ => self.clear(claimed).await,
-            };
+        if result.is_err() && self.clear(claimed).await.is_err() && !self.etcd.still_holds(claimed).await? {
+            return Err(self.give_up(claimed).await);
         }
         result
     }
 
-    async fn publish_image(&self, claimed: &Claimed, size_bytes: u64) -> Result<()> {
-        let image = Image { id: claimed.new_image_id(), volume: claimed.volume(size_bytes) };
-        self.etcd.publish_image(claimed, image).await?.then_some(()).ok_or_else(|| lost(claimed))
+    async fn publish_image(&self, claimed: &Claimed, volume: Volume) -> Result<()> {
+        let is_published = self.etcd.publish_image(claimed, Image { id: claimed.new_image_id(), volume }).await?;
+        if is_published { Ok(()) } else { Err(self.give_up(claimed).await) }
     }
 
     async fn publish_disk(&self, claimed: &Claimed, record: Record) -> Result<()> {
-        self.etcd.publish_disk(claimed, &record).await?.then_some(()).ok_or_else(|| lost(claimed))
+        if self.etcd.publish_disk(claimed, &record).await? { Ok(()) } else { Err(self.give_up(claimed).await) }
+    }
+
+    /// For a claim that another command has taken. That one can't have cleared what this one has made since.
+    async fn give_up(&self, claimed: &Claimed) -> anyhow::Error {
+        if self.etcd.volumes_in_use().await.is_ok_and(|in_use| !in_use.contains_key(&claimed.claim.volume)) {
+            _ = self.clear_on_array(claimed).await;
+        }
+        anyhow!("{} was deleted by another command before it was finished", claimed.name)
     }
 }
 
-fn lost(claimed: &Claimed) -> anyhow::Error {
-    anyhow!("{} was deleted by another command before it was finished", claimed.name)
+pub(super) fn slot_offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT_BYTES
 }
 
 fn check_name(name: &str) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
+mod array;
 mod clients;
 mod contacts;
 mod copies;
@@ -39,14 +40,9 @@ impl Operator {
     pub async fn connect(config: &Config) -> Result<Operator> {
         let credentials = config.credentials()?;
         let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &credentials).await?;
+        let array = Array::new(&config.array, etcd.cluster().await?);
         let contacts = Contacts::new(etcd.clone(), credentials);
-        Ok(Operator {
-            etcd,
-            array: Array::new(&config.array),
-            contacts,
-            replicas: config.replicas,
-            shows_progress: false,
-        })
+        Ok(Operator { etcd, array, contacts, replicas: config.replicas, shows_progress: false })
     }
 
     /// Long commands draw a bar on standard error, if that is a terminal.

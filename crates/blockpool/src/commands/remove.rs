@@ -1,10 +1,10 @@
 //! Removing an image, and releasing a disk: take the name away first, then clear up on the array, then free the name.
 
 use super::Operator;
+use super::create::{SLOT_BYTES, slot_offset};
 use anyhow::{Result, bail, ensure};
-use blockpool_block::{BLOCK_BYTES, DiskId, Image, METADATA_VOLUME};
+use blockpool_block::{DiskId, Image, Volume};
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
-use blockpool_log::bitmap;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -52,7 +52,9 @@ impl Operator {
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
                     self.ensure_no_clients(kind, name).await?;
-                    self.etcd.reclaim(&found, Claim::new(left.delete_volume && delete_volume, left.slot)).await?
+                    self.etcd
+                        .reclaim(&found, Claim::new(left.volume, left.delete_volume && delete_volume, left.slot))
+                        .await?
                 }
             };
             if let Some(claimed) = claimed {
@@ -109,18 +111,21 @@ impl Operator {
     /// Removes what a claim stands for, and frees the name.
     pub(super) async fn clear(&self, claimed: &Claimed) -> Result<()> {
         ensure!(self.etcd.still_holds(claimed).await?, "another command has taken {} over", claimed.name);
-        if claimed.claim.delete_volume {
-            match self.array.delete(&claimed.name).await {
-                Ok(()) | Err(blockpool_array::Error::NotFound(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        // A record from a backup of etcd must not find a bitmap that still looks right. A discard needs no room.
-        if let Some(slot) = claimed.claim.slot {
-            let offset = u64::from(slot) * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
-            self.array.erase(METADATA_VOLUME, offset, BLOCK_BYTES as u64).await?;
-            self.array.sync(METADATA_VOLUME).await?;
-        }
+        self.clear_on_array(claimed).await?;
         Ok(self.etcd.free(claimed).await?)
+    }
+
+    /// Touches only the claim's own volume and slot, so it does no harm however late it comes (R19).
+    pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<()> {
+        if claim.delete_volume {
+            self.array.delete(name, claim.volume).await?;
+        } else {
+            self.array.release(name, claim.volume).await?;
+        }
+        // This only gives space back: the bitmap names a disk that no record will lead to again.
+        if let Some(slot) = claim.slot {
+            _ = self.array.erase(&Volume::metadata(), slot_offset(slot), SLOT_BYTES).await;
+        }
+        Ok(())
     }
 }

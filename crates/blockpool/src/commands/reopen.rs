@@ -4,7 +4,7 @@ use super::contacts::Survey;
 use super::list::{DiskState, Wait};
 use super::{Operator, first_failure, some_of};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::Incarnation;
+use blockpool_block::{Incarnation, Volume};
 use blockpool_cluster::etcd::StoredRecord;
 use blockpool_log::Revised;
 use futures::future::join_all;
@@ -50,7 +50,7 @@ impl Operator {
                     bail!("disk {name} has lost nothing: it is {}", wait.explain(&name, survey))
                 }
                 Some(Wait::FromBackup) => {
-                    record.volume.size_bytes = self.size_since_backup(&name).await?;
+                    self.ensure_volume_outlived_backup(&record.volume).await?;
                     record.accept_data_loss(|_| false);
                 }
                 Some(Wait::ToSeal(lost)) => {
@@ -68,13 +68,17 @@ impl Operator {
         }
     }
 
-    /// The name may have been deleted since the backup, or given to another disk.
-    async fn size_since_backup(&self, name: &str) -> Result<u64> {
-        match self.array.size(name).await {
-            Err(blockpool_array::Error::NotFound(_)) => {
+    /// The disk may have been deleted or released since the backup, and its name given to another.
+    async fn ensure_volume_outlived_backup(&self, volume: &Volume) -> Result<()> {
+        match self.array.sync(volume).await {
+            Err(blockpool_array::Error::Gone(name)) if self.array.has(&name).await? => bail!(
+                "disk {name} was released or replaced after the backup; run `blockpool disk delete {name}`, \
+                 which leaves today's volume alone, and adopt that if it is wanted"
+            ),
+            Err(blockpool_array::Error::Gone(name)) => {
                 bail!("disk {name} was deleted after the backup; run `blockpool disk delete {name}`")
             }
-            size_bytes => Ok(size_bytes?),
+            result => Ok(result?),
         }
     }
 

@@ -3,20 +3,21 @@
 use super::Operator;
 use super::create::{CHUNK_BYTES, CHUNKS_IN_FLIGHT};
 use anyhow::Result;
-use blockpool_block::{BLOCK_BYTES, BlockRange, Image};
+use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 impl Operator {
     /// The diverged blocks, in rising order. Those past the image's end are among them.
-    pub(super) async fn scan(&self, volume: &str, size_bytes: u64, image: &Image) -> Result<Vec<BlockRange>> {
-        let bar = self.byte_bar("scanning", size_bytes);
+    pub(super) async fn scan(&self, volume: &Volume, image: &Image) -> Result<Vec<BlockRange>> {
+        let bar = self.byte_bar("scanning", volume.size_bytes);
         let read_both = |offset| async move {
-            let ours = self.read_chunk(volume, size_bytes, offset);
-            let theirs = self.read_chunk(&image.volume.name, image.volume.size_bytes, offset);
+            let ours = self.read_chunk(volume, offset);
+            let theirs = self.read_chunk(&image.volume, offset);
             tokio::try_join!(ours, theirs).map(|(ours, theirs)| (offset, ours, theirs))
         };
-        let mut chunks = stream::iter((0..size_bytes).step_by(CHUNK_BYTES)).map(read_both).buffered(CHUNKS_IN_FLIGHT);
+        let mut chunks =
+            stream::iter((0..volume.size_bytes).step_by(CHUNK_BYTES)).map(read_both).buffered(CHUNKS_IN_FLIGHT);
         let mut diverged: Vec<BlockRange> = Vec::new();
         while let Some((offset, ours, theirs)) = chunks.try_next().await? {
             let mut theirs = theirs.chunks(BLOCK_BYTES);
@@ -32,8 +33,8 @@ impl Operator {
         Ok(diverged)
     }
 
-    async fn read_chunk(&self, volume: &str, size_bytes: u64, offset: u64) -> Result<Bytes> {
-        match size_bytes.saturating_sub(offset).min(CHUNK_BYTES as u64) {
+    async fn read_chunk(&self, volume: &Volume, offset: u64) -> Result<Bytes> {
+        match volume.size_bytes.saturating_sub(offset).min(CHUNK_BYTES as u64) {
             0 => Ok(Bytes::new()),
             length => Ok(self.array.read(volume, offset, length as usize).await?),
         }

@@ -37,6 +37,7 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     process::prepare();
 
     let etcd = until_etcd_answers(async || Etcd::connect(&config.etcd.endpoints, &credentials).await).await?;
+    let array = find_array(&etcd, config, host).await?;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     let register =
         async || etcd.register_if(&host.name, host.domain(), host.advertised(), config.replicas, &is_free).await;
@@ -46,7 +47,8 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
     let catalog = Catalog::new(etcd.clone());
-    let reception = Reception { mailbox: mailbox.clone(), catalog, evacuation: evacuation.clone() };
+    let reception =
+        Reception { mailbox: mailbox.clone(), catalog, array: array.clone(), evacuation: evacuation.clone() };
     let mut nbd = JoinSet::new();
     nbd.spawn(reception.clone().serve_nbd_unix(listeners.nbd_unix));
     listeners.nbd_tcp.map(|listener| nbd.spawn(reception.clone().serve_nbd_tcp(listener, nbd_tls)));
@@ -61,7 +63,7 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
         me,
         runtime: tokio::runtime::Handle::current(),
         mailbox: mailbox.clone(),
-        array: Array::for_host(&config.array, &host.name),
+        array,
         etcd,
         addresses,
         tls: dial_tls,
@@ -83,6 +85,18 @@ async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -
                 tracing::warn!("waiting to start: {error}")
             }
             outcome => return outcome,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// A host joins only once it has found the array's marker (R19). The mount may come after the daemon.
+async fn find_array(etcd: &Etcd, config: &Config, host: &HostConfig) -> anyhow::Result<Array> {
+    loop {
+        let cluster = until_etcd_answers(async || etcd.cluster().await).await?;
+        match (Array::new(&config.array, cluster).probe().await, cluster) {
+            (Ok(()), Some(cluster)) => return Ok(Array::for_host(&config.array, cluster, &host.name)),
+            (probed, _) => _ = probed.inspect_err(|error| tracing::warn!("waiting to start: {error}")),
         }
         sleep(RETRY_PAUSE).await;
     }

@@ -3,6 +3,7 @@
 use super::acceptor::accept_forever;
 use super::catalog::Catalog;
 use super::mailbox::{Event, Mailbox};
+use blockpool_array::Array;
 use blockpool_block::Incarnation;
 use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
@@ -22,6 +23,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Reception {
     pub mailbox: Mailbox,
     pub catalog: Catalog,
+    pub array: Array,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
 }
@@ -62,7 +64,12 @@ impl Reception {
     async fn answer(self, question: Question) -> Option<Answer> {
         match question {
             Question::Status => self.status(&[]).await,
-            Question::Withdraw(exports) => self.status(&exports).await,
+            Question::Withdraw(exports) => {
+                let (array, volumes) = (self.array.clone(), exports.clone());
+                // Closing may wait for a hung array, and the answer must not.
+                tokio::spawn(async move { array.close(&volumes).await });
+                self.status(&exports).await
+            }
             Question::Drain(disk) => {
                 self.mailbox.ask(|operator| Event::Drain(disk, operator)).await.map(Answer::Drained)
             }

@@ -25,14 +25,20 @@ pub enum Named {
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
+    /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
+    pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
     pub delete_volume: bool,
     pub slot: Option<u32>,
 }
 
 impl Claim {
-    pub fn new(delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), delete_volume, slot }
+    pub fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
+        Claim { token: rand::random(), volume, delete_volume, slot }
+    }
+
+    fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
+        Claim::new(VolumeId(rand::random()), delete_volume, slot)
     }
 }
 
@@ -64,7 +70,7 @@ impl Claimed {
     }
 
     pub fn volume(&self, size_bytes: u64) -> Volume {
-        Volume::new(self.name.as_str(), VolumeId(rand::random()), size_bytes)
+        Volume::new(self.name.as_str(), self.claim.volume, size_bytes)
     }
 
     pub fn new_image_id(&self) -> ImageId {
@@ -133,7 +139,8 @@ impl Etcd {
 
     /// Gives `None` if the name is taken.
     pub async fn claim(&self, name: &str, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
-        self.claim_when(name, Claim::new(delete_volume, None), vec![unchanged(&keys::name(name), 0)], vec![]).await
+        self.claim_when(name, Claim::for_new_volume(delete_volume, None), vec![unchanged(&keys::name(name), 0)], vec![])
+            .await
     }
 
     /// Claims a slot too, which keeps the image from being deleted. Gives `None` if the name or the slot is taken, or
@@ -149,7 +156,7 @@ impl Etcd {
             Compare::value(keys::name(&image.volume.name), CompareOp::Equal, encode(&Named::Image(image.clone())));
         let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), image_exists];
         let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
-        self.claim_when(name, Claim::new(delete_volume, Some(slot)), when, vec![take_slot]).await
+        self.claim_when(name, Claim::for_new_volume(delete_volume, Some(slot)), when, vec![take_slot]).await
     }
 
     /// Takes an image's name. Gives `None` if that has changed since it was read, or a slot has been claimed.
@@ -159,9 +166,10 @@ impl Etcd {
         delete_volume: bool,
         slots: &Slots,
     ) -> Result<Option<Claimed>, EtcdError> {
+        let Named::Image(image) = &name.named else { return Ok(None) };
+        let claim = Claim::new(image.volume.id, delete_volume, None);
         let no_new_slot = Compare::mod_revision(keys::SLOTS, CompareOp::Less, slots.revision + 1).with_prefix();
-        self.claim_when(&name.name, Claim::new(delete_volume, None), vec![name.is_unchanged(), no_new_slot], vec![])
-            .await
+        self.claim_when(&name.name, claim, vec![name.is_unchanged(), no_new_slot], vec![]).await
     }
 
     /// Takes another command's claim. Gives `None` if it has changed since it was read.
@@ -174,7 +182,11 @@ impl Etcd {
         let key = keys::record(disk.record.id);
         let tombstone = put(&key, self.stamp(disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
-        let claim = Claim::new(delete_volume, disk.record.origin.as_ref().map(|origin| origin.bitmap_slot));
+        let claim = Claim::new(
+            disk.record.volume.id,
+            delete_volume,
+            disk.record.origin.as_ref().map(|origin| origin.bitmap_slot),
+        );
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }

@@ -11,6 +11,8 @@ pub enum EtcdError {
     RecordFromBackup(String),
     #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
     Malformed { key: String, why: String },
+    #[error("etcd holds the records of blockpool 0.1.0; see \"Upgrading from 0.1.0\" in docs/operations.md")]
+    WrittenByFirstVersion,
     #[error("replicas is {mine} here but {agreed} on the running hosts; to change it, stop every host first")]
     ReplicasDiffer { mine: usize, agreed: usize },
     #[error("another daemon has registered under this host's name")]

@@ -3,6 +3,8 @@
 use blockpool_block::{Cell, DiskId, HostId, Incarnation, SessionId};
 
 pub const IDENTITY: &str = "/blockpool/identity";
+/// What the array's marker must say.
+pub const CLUSTER: &str = "/blockpool/cluster";
 pub const REPLICAS: &str = "/blockpool/replicas";
 /// Its version is the last host number given out.
 pub const HOST_COUNTER: &str = "/blockpool/host-counter";
@@ -13,6 +15,7 @@ pub const SPLITS: &str = "/blockpool/splits";
 pub const NAMES: &str = "/blockpool/names/";
 pub const RECORDS: &str = "/blockpool/records/";
 pub const SLOTS: &str = "/blockpool/slots/";
+pub const NEXT_SLOT: &str = "/blockpool/next-slot";
 pub const TOMBSTONES: &str = "/blockpool/tombstones/";
 /// Never written.
 pub const NOTHING: &str = "/blockpool/nothing";

@@ -1,5 +1,6 @@
 //! Records, membership and the catalog of names, in etcd. Values are JSON, so that `etcdctl` can show them.
 
+mod array;
 mod catalog;
 mod cells;
 mod client;

@@ -7,7 +7,8 @@ use super::control::{self, Order};
 use super::layer::Base;
 use super::volume::Volume;
 use super::volumes::Shared;
-use blockpool_array::command::{self, Answer, FENCED};
+use blockpool_array::Error;
+use blockpool_array::command::{self, Answer, FENCED, Reply};
 use blockpool_block::SessionId;
 use blockpool_nbd::{Command, Errno, ExportInfo, Exports, Handshake, Negotiated, Outcome, Request, Tls};
 use std::io;
@@ -77,21 +78,33 @@ impl Exports for Visitor {
 impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
-        use command::Command::{Clone, Create, Delete, Fence, Join, OpenSession};
+        use command::Command::{
+            Adopt, Clone, Create, Delete, Fence, Join, OpenSession, ReadMarker, Release, WriteMarker,
+        };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
             budget.spend(Work::OTHER).await;
             meter.count(Work::OTHER);
         }
         match command {
-            OpenSession => return Ok(sessions.open().0),
+            OpenSession => return Ok(Reply::Session(sessions.open())),
             Join(session) => self.session = Some(session),
             Fence(session) => sessions.fence(session),
-            Create { volume, size_bytes } => volumes.create(&volume, size_bytes, Base::Zeros)?,
-            Clone { volume, from } => volumes.clone_volume(&volume, &from)?,
-            Delete { volume } => volumes.delete(&volume)?,
+            ReadMarker => return volumes.read_marker().map(Reply::Marker),
+            WriteMarker { content, replace } => volumes.write_marker(&content, replace)?,
+            Create(volume) => volumes.create(&volume.name, Some(volume.id), volume.size_bytes, Base::Zeros)?,
+            Clone { volume, from } => {
+                let source = command::export_name(from.id);
+                volumes.get(&source).map_err(|_| Error::Gone(from.to_string()))?;
+                volumes.clone_volume(&volume.name, Some(volume.id), &source)?;
+            }
+            Adopt { name, id } => {
+                return volumes.adopt(&name, id).map(|(size_bytes, others)| Reply::Adopted { size_bytes, others });
+            }
+            Delete(id) => volumes.delete(id)?,
+            Release(id) => volumes.release(id)?,
         }
-        Ok(0)
+        Ok(Reply::Done)
     }
 }
 

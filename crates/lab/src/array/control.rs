@@ -143,11 +143,11 @@ impl Array {
         use postcard::to_stdvec as encode;
         match order {
             Order::CreateImage { volume, seed, index } => {
-                let created = self.volumes.create(&volume, IMAGE_BYTES, Base::Generated { seed, index });
+                let created = self.volumes.create(&volume, None, IMAGE_BYTES, Base::Generated { seed, index });
                 encode(&created.and_then(|()| self.export(&volume)))
             }
             Order::Clone { volume, from } => {
-                encode(&self.volumes.clone_volume(&volume, &from).and_then(|()| self.export(&volume)))
+                encode(&self.volumes.clone_volume(&volume, None, &from).and_then(|()| self.export(&volume)))
             }
             Order::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
             Order::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),

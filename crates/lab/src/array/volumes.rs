@@ -1,9 +1,11 @@
-//! All volumes. In the folder, each is a symbolic link from its name to its top layer's file.
+//! All volumes. In the folder, each is a symbolic link from its name to its top layer's file, and each identity
+//! is one to a volume's name.
 
 use super::Options;
 use super::layer::{Base, Header, Layer};
 use super::volume::Volume;
-use blockpool_array::{Error, check_name};
+use blockpool_array::{Error, check_name, command};
+use blockpool_block::VolumeId;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
@@ -13,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use tokio::sync::SetOnce;
 
 const MAX_VOLUME_BYTES: u64 = 1 << 43;
+const MARKER: &str = ".marker";
 
 /// Where and how layers are stored.
 pub struct Shelf {
@@ -33,7 +36,12 @@ pub struct Shared {
 
 pub struct Volumes {
     shelf: Arc<Shelf>,
-    by_name: Mutex<BTreeMap<String, Arc<Shared>>>,
+    catalog: Mutex<Catalog>,
+}
+
+struct Catalog {
+    by_name: BTreeMap<String, Arc<Shared>>,
+    identities: HashMap<VolumeId, String>,
 }
 
 impl Shelf {
@@ -85,43 +93,85 @@ impl Volumes {
         let shelf = Arc::new(Shelf { dir, volatile_cache, store_patterns, next_layer, _lock: lock });
 
         let (mut layers, mut by_name) = (HashMap::new(), BTreeMap::new());
-        for path in paths {
+        for path in &paths {
             let name = path.file_name().and_then(|name| name.to_str()).filter(|name| check_name(name).is_ok());
-            if let (Some(name), Some(id)) = (name, fs::read_link(&path).ok().and_then(|target| layer_id(&target))) {
+            if let (Some(name), Some(id)) = (name, fs::read_link(path).ok().and_then(|target| layer_id(&target))) {
                 let top = shelf.load_layer(id, &mut layers)?;
                 by_name.insert(name.to_owned(), Shared::new(Volume::new(name, shelf.clone(), top)));
             }
         }
-        Ok(Volumes { shelf, by_name: Mutex::new(by_name) })
+        let mut identities = HashMap::new();
+        for (path, id) in paths.iter().filter_map(|path| Some((path, identity(path)?))) {
+            match fs::read_link(path)?.to_string_lossy().into_owned() {
+                name if by_name.contains_key(&name) => drop(identities.insert(id, name)),
+                _left_by_a_crash => fs::remove_file(path)?,
+            }
+        }
+        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities }) })
+    }
+
+    pub fn read_marker(&self) -> Result<Option<Vec<u8>>, Error> {
+        match fs::read(self.shelf.dir.join(MARKER)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            content => content.map(Some).map_err(failed),
+        }
+    }
+
+    pub fn write_marker(&self, content: &[u8], replace: bool) -> Result<(), Error> {
+        let _alone = self.catalog();
+        if !replace && self.read_marker()?.is_some() {
+            return Err(Error::Failed("the array has a marker already".into()));
+        }
+        let draft = self.shelf.dir.join(format!("{MARKER}.new"));
+        fs::write(&draft, content).and_then(|()| fs::rename(draft, self.shelf.dir.join(MARKER))).map_err(failed)
     }
 
     pub fn names(&self) -> Vec<String> {
-        self.by_name().keys().cloned().collect()
+        self.catalog().by_name.keys().cloned().collect()
     }
 
-    pub fn get(&self, name: &str) -> Result<Arc<Shared>, Error> {
-        self.by_name().get(name).cloned().ok_or_else(|| Error::NotFound(name.into()))
+    /// By its name, or by the export's name for one of its identities.
+    pub fn get(&self, export: &str) -> Result<Arc<Shared>, Error> {
+        let catalog = self.catalog();
+        let identified = command::identity_in(export).and_then(|id| catalog.identities.get(&id));
+        let name = identified.map_or(export, String::as_str);
+        catalog.by_name.get(name).cloned().ok_or_else(|| Error::NotFound(export.into()))
     }
 
-    pub fn create(&self, name: &str, size_bytes: u64, base: Base) -> Result<(), Error> {
+    pub fn create(&self, name: &str, id: Option<VolumeId>, size_bytes: u64, base: Base) -> Result<(), Error> {
         if size_bytes > MAX_VOLUME_BYTES {
             return Err(Error::Failed("the stand-in array's volumes hold at most 8 TiB".into()));
         }
-        self.add(name, Header { size_bytes, base }, None)
+        self.add(name, id, Header { size_bytes, base }, None)
     }
 
-    pub fn clone_volume(&self, name: &str, from: &str) -> Result<(), Error> {
+    pub fn clone_volume(&self, name: &str, id: Option<VolumeId>, from: &str) -> Result<(), Error> {
         let parent = self.get(from)?.change(|volume| volume.flush().map(|()| volume.top.clone())).map_err(failed)?;
-        self.add(name, Header { base: Base::Layer(parent.id), ..parent.header }, Some(parent))
+        self.add(name, id, Header { base: Base::Layer(parent.id), ..parent.header }, Some(parent))
+    }
+
+    /// Gives the volume's size, and its other identities.
+    pub fn adopt(&self, name: &str, id: VolumeId) -> Result<(u64, Vec<VolumeId>), Error> {
+        let mut catalog = self.catalog();
+        let size_bytes = catalog.by_name.get(name).ok_or_else(|| Error::NotFound(name.into()))?.size_bytes;
+        let others = catalog.identities_of(name);
+        self.identify(&mut catalog, name, id)?;
+        Ok((size_bytes, others))
+    }
+
+    pub fn release(&self, id: VolumeId) -> Result<(), Error> {
+        self.forget(&mut self.catalog(), id)
     }
 
     /// Layers stay for as long as a clone rests on them.
-    pub fn delete(&self, name: &str) -> Result<(), Error> {
-        let mut by_name = self.by_name();
-        let shared = by_name.remove(name).ok_or_else(|| Error::NotFound(name.into()))?;
+    pub fn delete(&self, id: VolumeId) -> Result<(), Error> {
+        let mut catalog = self.catalog();
+        let Some(name) = catalog.identities.get(&id).cloned() else { return Ok(()) };
+        let Some(shared) = catalog.by_name.remove(&name) else { return Ok(()) };
         _ = shared.deleted.set(());
         let mut next = shared.volume.write().expect("not poisoned").take().map(|volume| volume.top);
-        fs::remove_file(self.shelf.dir.join(name)).map_err(failed)?;
+        fs::remove_file(self.shelf.dir.join(&name)).map_err(failed)?;
+        catalog.identities_of(&name).into_iter().try_for_each(|id| self.forget(&mut catalog, id))?;
         while let Some(layer) = next.and_then(Arc::into_inner) {
             fs::remove_file(self.shelf.dir.join(Layer::file_name(layer.id))).map_err(failed)?;
             next = layer.parent;
@@ -129,20 +179,46 @@ impl Volumes {
         Ok(())
     }
 
-    fn add(&self, name: &str, header: Header, parent: Option<Arc<Layer>>) -> Result<(), Error> {
+    fn add(&self, name: &str, id: Option<VolumeId>, header: Header, parent: Option<Arc<Layer>>) -> Result<(), Error> {
         check_name(name)?;
-        let mut by_name = self.by_name();
-        if by_name.contains_key(name) {
+        let mut catalog = self.catalog();
+        if catalog.by_name.contains_key(name) {
             return Err(Error::Exists(name.into()));
         }
-        let top = self.shelf.add_layer(name, header, parent).map_err(failed)?;
-        by_name.insert(name.into(), Shared::new(Volume::new(name, self.shelf.clone(), top)));
+        id.map_or(Ok(()), |id| self.identify(&mut catalog, name, id))?;
+        let top = self.shelf.add_layer(name, header, parent).map_err(failed);
+        let top = top.inspect_err(|_| _ = id.map(|id| self.forget(&mut catalog, id)))?;
+        catalog.by_name.insert(name.into(), Shared::new(Volume::new(name, self.shelf.clone(), top)));
         Ok(())
     }
 
-    fn by_name(&self) -> MutexGuard<'_, BTreeMap<String, Arc<Shared>>> {
-        self.by_name.lock().expect("not poisoned")
+    fn identify(&self, catalog: &mut Catalog, name: &str, id: VolumeId) -> Result<(), Error> {
+        std::os::unix::fs::symlink(name, self.identity_link(id)).map_err(failed)?;
+        catalog.identities.insert(id, name.into());
+        Ok(())
     }
+
+    fn forget(&self, catalog: &mut Catalog, id: VolumeId) -> Result<(), Error> {
+        catalog.identities.remove(&id).map_or(Ok(()), |_| fs::remove_file(self.identity_link(id)).map_err(failed))
+    }
+
+    fn identity_link(&self, id: VolumeId) -> PathBuf {
+        self.shelf.dir.join(format!(".{}", command::export_name(id)))
+    }
+
+    fn catalog(&self) -> MutexGuard<'_, Catalog> {
+        self.catalog.lock().expect("not poisoned")
+    }
+}
+
+impl Catalog {
+    fn identities_of(&self, name: &str) -> Vec<VolumeId> {
+        self.identities.iter().filter(|(_, named)| *named == name).map(|(id, _)| *id).collect()
+    }
+}
+
+fn identity(link: &Path) -> Option<VolumeId> {
+    command::identity_in(link.file_name()?.to_str()?.strip_prefix('.')?)
 }
 
 fn layer_id(path: &Path) -> Option<u64> {

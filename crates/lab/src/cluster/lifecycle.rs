@@ -72,12 +72,31 @@ impl Lab {
             network.create(&self.nodes())?;
         }
         let services: Vec<Node> = layout.array().into_iter().chain(layout.etcd_members()).collect();
-        for mut nodes in [services, layout.hosts().collect()] {
-            nodes.retain(|node| self.is_here(*node));
-            nodes.iter().try_for_each(|node| self.spawn(*node))?;
-            nodes.iter().try_for_each(|node| self.wait_ready(*node, layout.spec.hosts))?;
+        self.start_here(services)?;
+        if layout.spec.hosts > 0 && self.is_here(Node::Etcd(0)) {
+            self.init_array()?;
         }
+        self.start_here(layout.hosts().collect())?;
         layout.write_manifest()
+    }
+
+    fn start_here(&self, mut nodes: Vec<Node>) -> Result<()> {
+        nodes.retain(|node| self.is_here(*node));
+        nodes.iter().try_for_each(|node| self.spawn(*node))?;
+        nodes.iter().try_for_each(|node| self.wait_ready(*node, self.layout.spec.hosts))
+    }
+
+    /// Where the lab spans several machines, the array and the rest of etcd may still be starting.
+    fn init_array(&self) -> Result<()> {
+        let deadline = Instant::now() + READY_LIMIT;
+        loop {
+            match self.run(&["array", "init"]) {
+                Err(_) if self.layout.spec.placement.is_some() && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+                result => return result.map(drop),
+            }
+        }
     }
 
     pub(super) fn spawn(&self, node: Node) -> Result<()> {

@@ -2,19 +2,23 @@
 
 use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
 use blockpool_array::Array;
+use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::Node;
 use serde_json::{Value, json};
 
 fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T, blockpool_array::Error>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(work(Array::new(&cluster.config().array))).unwrap()
+    let cluster_id = runtime.block_on(async { cluster.connect_etcd().await.cluster().await.unwrap() });
+    runtime.block_on(work(Array::new(&cluster.config().array, cluster_id))).unwrap()
 }
 
 /// One that blockpool knows nothing of.
 fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
     on_array(cluster, async |array| {
-        array.create(name, content.len() as u64).await?;
-        array.store(name, 0, content.to_vec().into()).await
+        let volume = Volume::new(name, VolumeId(rand::random()), content.len() as u64);
+        array.create(&volume).await?;
+        array.store(&volume, 0, content.to_vec().into()).await?;
+        array.release(name, volume.id).await
     });
 }
 
@@ -57,7 +61,7 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
 
     // What is written past blockpool meanwhile must not be hidden by anything that it remembers.
     let content = random_bytes(2, 4 * MIB);
-    on_array(&cluster, async |array| array.store("old", 0, content.clone().into()).await);
+    tool("nbdcopy").args([cluster.file("other", &content), cluster.array_uri("old")]).succeeds();
     cluster.ok("disk adopt old");
     cluster.assert_holds(0, "old", &content);
 }

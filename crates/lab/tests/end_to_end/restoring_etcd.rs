@@ -68,6 +68,10 @@ fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
     assert_eq!(cluster.disk("idle")["state"], "waiting");
     assert!(cluster.fails("disk reopen gone --accept-data-loss").contains("disk delete gone"));
     cluster.ok("disk delete gone");
+    // The volume of that name is not the one in the backup's record, and outlives that record.
+    assert!(cluster.fails("disk reopen reborn --accept-data-loss").contains("replaced"));
+    cluster.ok("disk delete reborn");
+    cluster.ok("disk adopt reborn");
     cluster.ok("disk reopen --all --accept-data-loss");
     cluster.assert_holds(2, "idle", &image);
     cluster.assert_holds(2, "reborn", &vec![0; 8 * MIB]);

@@ -1,0 +1,137 @@
+//! An open directory. Whatever is done through it stays on its file system, even if that is unmounted meanwhile.
+
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Statx, StatxFlags};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::path::{Path, PathBuf};
+
+pub(super) struct Directory {
+    handle: File,
+    /// Differs from that of every other directory that this process has taken for the array.
+    pub generation: u64,
+}
+
+/// What the file system says about a file.
+#[derive(Clone, Copy)]
+pub(super) struct Attributes(Statx);
+
+impl Directory {
+    pub fn open(path: &Path, generation: u64) -> io::Result<Directory> {
+        let handle = rustix::fs::open(path, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        Ok(Directory { handle: handle.into(), generation })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.handle
+    }
+
+    /// A path that leads through the handle, for as long as this lives.
+    pub fn path(&self) -> PathBuf {
+        path_through(&self.handle)
+    }
+
+    pub fn join(&self, relative: impl AsRef<Path>) -> PathBuf {
+        self.path().join(relative)
+    }
+
+    /// Asks the server. If the directory has changed, an NFS client then looks its names up anew.
+    pub fn refresh(&self) -> io::Result<Attributes> {
+        Attributes::fresh(&self.handle)
+    }
+
+    /// Follows links. `None` if nothing has that name.
+    pub fn attributes(&self, relative: &str) -> io::Result<Option<Attributes>> {
+        if_present(Attributes::read(&self.handle, Path::new(relative), AtFlags::STATX_FORCE_SYNC))
+    }
+
+    /// Makes the entries of a folder durable.
+    pub fn sync(&self, folder: &str) -> io::Result<()> {
+        File::open(self.join(folder))?.sync_all()
+    }
+
+    /// Makes the content durable, but not the entry.
+    pub fn write_new(&self, relative: &str, content: &[u8]) -> io::Result<()> {
+        let mut file = File::create_new(self.join(relative))?;
+        file.write_all(content)?;
+        file.sync_all()
+    }
+
+    /// Succeeds also if nothing has that name.
+    pub fn remove(&self, relative: &str) -> io::Result<()> {
+        if_present(std::fs::remove_file(self.join(relative))).map(drop)
+    }
+}
+
+impl AsFd for Directory {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.handle.as_fd()
+    }
+}
+
+impl Attributes {
+    /// From the server.
+    pub fn fresh(file: &File) -> io::Result<Attributes> {
+        Attributes::read(file, Path::new(""), AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC)
+    }
+
+    /// From this machine's memory, which on a local file system is the truth.
+    pub fn cached(file: &File) -> io::Result<Attributes> {
+        Attributes::read(file, Path::new(""), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC)
+    }
+
+    /// From the server.
+    pub fn at(path: &Path) -> io::Result<Attributes> {
+        Attributes::read(rustix::fs::CWD, path, AtFlags::STATX_FORCE_SYNC)
+    }
+
+    fn read(base: impl AsFd, path: &Path, flags: AtFlags) -> io::Result<Attributes> {
+        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::NLINK | StatxFlags::SIZE | StatxFlags::BTIME;
+        Ok(Attributes(rustix::fs::statx(base, path, flags, wanted)?))
+    }
+
+    pub fn is_same_file(&self, other: &Attributes) -> bool {
+        let key = |Attributes(of): &Attributes| (of.stx_dev_major, of.stx_dev_minor, of.stx_ino);
+        key(self) == key(other)
+    }
+
+    pub fn kind(&self) -> FileType {
+        FileType::from_raw_mode(self.0.stx_mode.into())
+    }
+
+    pub fn inode(&self) -> u64 {
+        self.0.stx_ino
+    }
+
+    pub fn links(&self) -> u32 {
+        self.0.stx_nlink
+    }
+
+    /// Of a regular file.
+    pub fn size_bytes(&self) -> u64 {
+        self.0.stx_size
+    }
+
+    /// Seconds and nanoseconds, where the file system keeps them.
+    pub fn created(&self) -> Option<(i64, u32)> {
+        let is_known = StatxFlags::from_bits_retain(self.0.stx_mask).contains(StatxFlags::BTIME);
+        is_known.then_some((self.0.stx_btime.tv_sec, self.0.stx_btime.tv_nsec))
+    }
+
+    /// A block device's major and minor numbers on this machine.
+    pub fn device_numbers(&self) -> (u32, u32) {
+        (self.0.stx_rdev_major, self.0.stx_rdev_minor)
+    }
+}
+
+/// A path to an open file that doesn't depend on its name.
+pub(super) fn path_through(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+pub(super) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,132 @@
+//! Open volumes, and the checks that each is still what its record says (R19).
+
+use super::direct::DirectFile;
+use super::directory::{Attributes, Directory};
+use super::pins::{Pin, PinKind};
+use blockpool_block::{Volume, VolumeId};
+use rustix::fs::FileType;
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
+
+const MAX_OPEN_VOLUMES: usize = 256;
+/// An image has no owner to close it, and a request that was late may open a disk again after its owner has.
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) struct Handle {
+    file: DirectFile,
+    volume: Volume,
+    pinned_by: PinKind,
+    directory: Arc<Directory>,
+}
+
+/// Opening a file costs an NFS server as much as reading it, so handles are kept.
+pub(super) struct Handles(Mutex<HashMap<VolumeId, (Arc<Handle>, Instant)>>);
+
+impl Handle {
+    fn open(directory: &Arc<Directory>, volume: &Volume) -> io::Result<Handle> {
+        let (file, pinned_by) = Pin::new(directory, &volume.name, volume.id).open()?;
+        let handle = Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone() };
+        handle.check_cheaply().map(|()| handle)
+    }
+
+    pub fn file(&self) -> &DirectFile {
+        &self.file
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.directory.generation
+    }
+
+    /// Sends no request while all looks well, so on NFS it sees only what this machine has already heard.
+    pub fn check_cheaply(&self) -> io::Result<()> {
+        let file = self.file.file();
+        self.check(&Attributes::cached(file)?).or_else(|_| self.check(&Attributes::fresh(file)?))
+    }
+
+    /// Asks the server whether the volume's name still leads to this file, and the file still has its size. The
+    /// directory must have been refreshed.
+    pub fn check_fully(&self) -> io::Result<()> {
+        let pin = self.pin();
+        let named = pin.name_leads_to(&Attributes::cached(self.file.file())?)?;
+        self.check(&named.ok_or_else(|| self.lost_its_name())?)
+    }
+
+    /// A volume that has grown is still whole, and the disk is its beginning. Refusing it would strand the disk's
+    /// writes, since a LUN can't be shrunk again.
+    fn check(&self, attributes: &Attributes) -> io::Result<()> {
+        if self.pinned_by == PinKind::Link && attributes.links() < 2 {
+            return Err(self.lost_its_name());
+        }
+        let is_device = attributes.kind() == FileType::BlockDevice;
+        match if is_device { self.file.size_bytes()? } else { attributes.size_bytes() } {
+            size_bytes if size_bytes >= self.volume.size_bytes => Ok(()),
+            size_bytes => {
+                Err(io::Error::other(format!("it has shrunk from {} to {size_bytes} bytes", self.volume.size_bytes)))
+            }
+        }
+    }
+
+    fn lost_its_name(&self) -> io::Error {
+        let remedy = match self.pinned_by {
+            PinKind::Link => format!("link {} to that name again", self.pin().link()),
+            PinKind::Description => "make that name lead to it again".into(),
+        };
+        io::Error::other(format!("it has been removed or replaced; if that was a mistake, {remedy}"))
+    }
+
+    fn pin(&self) -> Pin<'_> {
+        Pin::new(&self.directory, &self.volume.name, self.volume.id)
+    }
+}
+
+impl Handles {
+    pub fn start() -> Arc<Handles> {
+        let handles = Arc::new(Handles(Mutex::default()));
+        let weak = Arc::downgrade(&handles);
+        std::thread::spawn(move || close_idle(&weak));
+        handles
+    }
+
+    pub fn get(&self, directory: &Arc<Directory>, volume: &Volume) -> io::Result<Arc<Handle>> {
+        if let Some((handle, used)) = self.open().get_mut(&volume.id)
+            && handle.generation() == directory.generation
+            && handle.volume == *volume
+        {
+            *used = Instant::now();
+            return Ok(handle.clone());
+        }
+        let handle = Arc::new(Handle::open(directory, volume)?);
+        // Closing a file may wait for the server, so these are dropped after the lock is.
+        let _closed = {
+            let mut open = self.open();
+            let oldest = open.iter().min_by_key(|(_, (_, used))| *used).map(|(id, _)| *id);
+            let evicted = oldest.filter(|_| open.len() >= MAX_OPEN_VOLUMES).and_then(|id| open.remove(&id));
+            (evicted, open.insert(volume.id, (handle.clone(), Instant::now())))
+        };
+        Ok(handle)
+    }
+
+    /// Requests that are under way finish first.
+    pub fn close(&self, is_chosen: impl Fn(&Volume) -> bool) {
+        self.close_where(|handle, _| is_chosen(&handle.volume));
+    }
+
+    fn close_where(&self, is_chosen: impl Fn(&Handle, Instant) -> bool) {
+        let _closed: Vec<_> = self.open().extract_if(|_, (handle, used)| is_chosen(handle, *used)).collect();
+    }
+
+    fn open(&self) -> MutexGuard<'_, HashMap<VolumeId, (Arc<Handle>, Instant)>> {
+        self.0.lock().expect("not poisoned")
+    }
+}
+
+fn close_idle(handles: &Weak<Handles>) {
+    while let Some(handles) = handles.upgrade() {
+        handles.close_where(|_, used| used.elapsed() >= IDLE_LIMIT);
+        drop(handles);
+        std::thread::sleep(SWEEP_EVERY);
+    }
+}

@@ -1,0 +1,117 @@
+//! Finding the array at its mount point, by its marker (R19).
+
+use super::direct::DirectFile;
+use super::directory::{Attributes, Directory, if_present};
+use super::pins;
+use crate::{Error, marker};
+use blockpool_block::{BLOCK_BYTES, ClusterId};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+const MARKER: &str = ".blockpool/marker";
+
+/// Keeps the directory in which the marker was last found. A missing mount doesn't take that away: a directory that
+/// was unmounted while it was open is still the array, and the bare mount point is not.
+pub(super) struct Mount {
+    path: PathBuf,
+    cluster: Option<ClusterId>,
+    found: Mutex<Option<Arc<Directory>>>,
+    generations: AtomicU64,
+}
+
+impl Mount {
+    pub fn new(path: &Path, cluster: Option<ClusterId>) -> Mount {
+        Mount { path: path.into(), cluster, found: Mutex::default(), generations: AtomicU64::default() }
+    }
+
+    /// As configured. Only for messages.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The array as it was last found. Does no I/O after the first time.
+    pub fn find(&self) -> Result<Arc<Directory>, Error> {
+        let known = self.found().clone();
+        known.map_or_else(|| self.look(), Ok)
+    }
+
+    /// Like [`Mount::find`], but notices if the array has been mounted anew.
+    pub fn find_again(&self) -> Result<Arc<Directory>, Error> {
+        let known = self.find()?;
+        let at_mount_point = Attributes::at(&self.path);
+        match (at_mount_point, Attributes::cached(known.file())) {
+            (Ok(there), Ok(ours)) if there.is_same_file(&ours) => Ok(known),
+            _ => self.look().or_else(|error| known.refresh().map(|_| known).map_err(|_| error)),
+        }
+    }
+
+    /// Reads the marker at the mount point now, past every cache.
+    pub fn look(&self) -> Result<Arc<Directory>, Error> {
+        let directory = self.open()?;
+        let found = self.read_marker_in(&directory)?;
+        if let Err(error) = marker::check(&self.path.display().to_string(), found, self.cluster) {
+            // If it is the same directory, the array was given to another cluster.
+            self.found().take_if(|known| is_same(known, &directory));
+            return Err(error);
+        }
+        let known = self.found().clone();
+        let is_usable = known.as_ref().is_some_and(|known| is_same(known, &directory) && known.refresh().is_ok());
+        let mut found = self.found();
+        let is_replaced = found.as_ref().map(Arc::as_ptr) != known.as_ref().map(Arc::as_ptr);
+        match &*found {
+            Some(current) if is_usable || is_replaced => Ok(current.clone()),
+            _ => Ok(found.insert(Arc::new(directory)).clone()),
+        }
+    }
+
+    pub fn read_marker(&self) -> Result<Option<ClusterId>, Error> {
+        self.read_marker_in(&self.open()?)
+    }
+
+    /// The marker appears whole or not at all. Unless told to `replace` one, it fails if there is one.
+    pub fn write_marker(&self, cluster: ClusterId, replace: bool) -> Result<(), Error> {
+        let (directory, draft) = (self.open()?, format!("{MARKER}.{cluster}"));
+        let write = || {
+            pins::make_folders(&directory)?;
+            directory.remove(&draft)?;
+            directory.write_new(&draft, &marker::encode(cluster))?;
+            let (from, to) = (directory.join(&draft), directory.join(MARKER));
+            let placed = if replace { fs::rename(from, to) } else { fs::hard_link(from, to) };
+            directory.remove(&draft)?;
+            placed?;
+            directory.sync(".blockpool")
+        };
+        write().map_err(|error| Error::Failed(format!("can't write {}: {error}", self.path.join(MARKER).display())))
+    }
+
+    fn open(&self) -> Result<Directory, Error> {
+        let generation = self.generations.fetch_add(1, Ordering::Relaxed);
+        Directory::open(&self.path, generation).map_err(|error| self.failure(&error))
+    }
+
+    fn read_marker_in(&self, directory: &Directory) -> Result<Option<ClusterId>, Error> {
+        let read = || DirectFile::open_read_only(&directory.join(MARKER))?.read_up_to(BLOCK_BYTES);
+        let bytes = if_present(read()).map_err(|error| self.failure(&error))?;
+        bytes.map(|bytes| marker::decode(&bytes)).transpose()
+    }
+
+    fn failure(&self, error: &io::Error) -> Error {
+        match error.kind() {
+            ErrorKind::NotFound => {
+                Error::NoMarker(format!("{} doesn't exist; check that the array is mounted there", self.path.display()))
+            }
+            _ => Error::Unreachable(format!("{}: {error}", self.path.display())),
+        }
+    }
+
+    fn found(&self) -> MutexGuard<'_, Option<Arc<Directory>>> {
+        self.found.lock().expect("not poisoned")
+    }
+}
+
+fn is_same(one: &Directory, other: &Directory) -> bool {
+    matches!((Attributes::cached(one.file()), Attributes::cached(other.file())), (Ok(a), Ok(b)) if a.is_same_file(&b))
+}

@@ -1,0 +1,219 @@
+//! What ties a volume's identity to its file or device (R19).
+//!
+//! A *pin* is a hidden name made from the identity. Since that name is never used again, nothing that a client of NFS
+//! remembers about it can lead to another volume. A file's pin is a hard link, which a copy of the folder preserves.
+//! What can't be linked, such as a block device, is pinned by a description of its [`Backing`].
+//!
+//! Each identity also has a *bin*, an empty folder. A volume's name is deleted by moving it there, and the bin is
+//! removed before the name is free again. So a command that was paused can't delete the name's next volume.
+
+use super::backing::{self, Backing};
+use super::direct::DirectFile;
+use super::directory::{Attributes, Directory, if_present, path_through};
+use crate::{Access, marker};
+use blockpool_block::VolumeId;
+use rustix::fs::{AtFlags, CWD, FileType};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::OpenOptionsExt;
+
+const LINKS: &str = ".blockpool/volumes";
+const DESCRIPTIONS: &str = ".blockpool/devices";
+const BINS: &str = ".blockpool/bins";
+
+/// The hidden names of one identity. They need not exist.
+pub(super) struct Pin<'a> {
+    directory: &'a Directory,
+    id: VolumeId,
+    name: &'a str,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PinKind {
+    Link,
+    Description,
+}
+
+pub(super) fn make_folders(directory: &Directory) -> io::Result<()> {
+    [LINKS, DESCRIPTIONS, BINS].into_iter().try_for_each(|folder| fs::create_dir_all(directory.join(folder)))?;
+    directory.sync(".blockpool")?;
+    directory.sync(".")
+}
+
+impl<'a> Pin<'a> {
+    pub fn new(directory: &'a Directory, name: &'a str, id: VolumeId) -> Pin<'a> {
+        Pin { directory, id, name }
+    }
+
+    /// Gives `NotFound` if the identity has no volume any more.
+    pub fn open(&self) -> io::Result<(DirectFile, PinKind)> {
+        if let Some(file) = if_present(DirectFile::open(&self.directory.join(self.link())))? {
+            return Ok((file, PinKind::Link));
+        }
+        let expected = self.described(self.id)?;
+        self.directory.refresh()?;
+        let file = DirectFile::open(&self.directory.join(self.name))?;
+        let is_same = Backing::of(file.file())?.is_same(&expected);
+        if is_same { Ok((file, PinKind::Description)) } else { Err(io::Error::other("it has been replaced")) }
+    }
+
+    /// Makes the file under its pin, so that the name appears whole or not at all, and never replaces another.
+    pub fn create(&self, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        self.make_bin()?;
+        let link = self.directory.join(self.link());
+        let file = File::options().write(true).create_new(true).mode(0o660).open(&link)?;
+        fill(&file)?;
+        file.sync_all()?;
+        self.directory.sync(LINKS)?;
+        fs::hard_link(link, self.directory.join(self.name))?;
+        self.directory.sync(".")
+    }
+
+    /// Pins what has the name now. Gives its size, and the other identities that reach any of its content. Of two
+    /// that adopt it at once, at least one sees the other, since each pins before it looks.
+    pub fn adopt(&self, access: Access) -> io::Result<(u64, Vec<VolumeId>)> {
+        self.directory.refresh()?;
+        let kind = self.directory.attributes(self.name)?.ok_or(ErrorKind::NotFound)?.kind();
+        if !matches!(kind, FileType::RegularFile | FileType::BlockDevice) {
+            return Err(io::Error::other("it is neither a file nor a block device"));
+        }
+        let file = DirectFile::open(&self.directory.join(self.name))?;
+        let is_read_only = !file.is_writable() || backing::is_read_only_device(&Attributes::fresh(file.file())?);
+        if access == Access::ReadWrite && is_read_only {
+            return Err(io::Error::other("it is read-only; make it writable, or adopt it as an image"));
+        }
+        let backing = Backing::of(file.file())?;
+        self.make_bin()?;
+        let is_linked = kind == FileType::RegularFile && self.try_link(file.file())?;
+        if !is_linked {
+            self.directory.write_new(&self.description(self.id), &marker::to_versioned(&backing))?;
+        }
+        self.directory.sync(if is_linked { LINKS } else { DESCRIPTIONS })?;
+        Ok((file.size_bytes()?, self.others_that_reach(&backing, is_linked)?))
+    }
+
+    /// Deletes the name only if it is still this volume's. Of a link to something else, that is only the link.
+    pub fn delete(&self) -> io::Result<()> {
+        let in_bin = format!("{}/name", self.bin());
+        if self.has_name()? {
+            let move_name = || if_present(fs::rename(self.directory.join(self.name), self.directory.join(&in_bin)));
+            move_name().or_else(|error| match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => self.empty_if_links_at_most(2).and(move_name()),
+                _ => Err(error),
+            })?;
+        }
+        self.directory.remove(&in_bin)?;
+        self.directory.sync(".")?;
+        self.empty_if_links_at_most(1)?;
+        self.remove()
+    }
+
+    /// Ends the identity and keeps the volume, under a name even if somebody has removed its own.
+    pub fn release(&self) -> io::Result<()> {
+        if self.directory.attributes(&self.link())?.is_some_and(|file| file.links() == 1) {
+            let link_as = |name: &str| fs::hard_link(self.directory.join(self.link()), self.directory.join(name));
+            link_as(self.name).or_else(|_| link_as(&format!("{}.{}", self.name, self.id)))?;
+            self.directory.sync(".")?;
+        }
+        self.remove()
+    }
+
+    /// Whether the volume's name leads to this file now. The directory must have been refreshed.
+    pub fn name_leads_to(&self, file: &Attributes) -> io::Result<Option<Attributes>> {
+        Ok(self.directory.attributes(self.name)?.filter(|named| named.is_same_file(file)))
+    }
+
+    /// Relative to the array's folder.
+    pub fn link(&self) -> String {
+        format!("{LINKS}/{}", self.id)
+    }
+
+    fn has_name(&self) -> io::Result<bool> {
+        self.directory.refresh()?;
+        if let Some(file) = self.directory.attributes(&self.link())? {
+            return Ok(self.name_leads_to(&file)?.is_some());
+        }
+        let Some(expected) = if_present(self.described(self.id))? else { return Ok(false) };
+        // A link that leads nowhere holds no data, and is what a LUN leaves when it is taken away.
+        let Some(file) = if_present(File::open(self.directory.join(self.name)))? else { return Ok(true) };
+        Ok(Backing::of(&file).is_ok_and(|backing| backing.is_same(&expected)))
+    }
+
+    /// Gives the space back although hosts may have the file open. With more links, somebody else still wants it.
+    fn empty_if_links_at_most(&self, links: u32) -> io::Result<()> {
+        let is_ours = self.directory.attributes(&self.link())?.is_some_and(|file| file.links() <= links);
+        let is_behind_link = links > 1 && self.directory.join(self.name).is_symlink();
+        if is_ours && !is_behind_link {
+            // A file that is protected from this can still be unlinked.
+            _ = File::options().write(true).truncate(true).open(self.directory.join(self.link()));
+        }
+        Ok(())
+    }
+
+    fn remove(&self) -> io::Result<()> {
+        for (folder, pin) in [(LINKS, self.link()), (DESCRIPTIONS, self.description(self.id))] {
+            if if_present(fs::remove_file(self.directory.join(pin)))?.is_some() {
+                self.directory.sync(folder)?;
+            }
+        }
+        if_present(fs::remove_dir_all(self.directory.join(self.bin()))).map(drop)
+    }
+
+    fn make_bin(&self) -> io::Result<()> {
+        fs::create_dir(self.directory.join(self.bin()))?;
+        self.directory.sync(BINS)
+    }
+
+    /// False for a file that is on another file system, or is protected.
+    fn try_link(&self, file: &File) -> io::Result<bool> {
+        let linked = rustix::fs::linkat(CWD, path_through(file), self.directory, self.link(), AtFlags::SYMLINK_FOLLOW);
+        match linked.map_err(io::Error::from) {
+            Ok(()) => Ok(true),
+            Err(error) if matches!(error.kind(), ErrorKind::CrossesDevices | ErrorKind::PermissionDenied) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn others_that_reach(&self, backing: &Backing, is_linked: bool) -> io::Result<Vec<VolumeId>> {
+        let mut others = Vec::new();
+        for id in self.others_in(DESCRIPTIONS)? {
+            // One that is still being written is empty, and its writer will see ours.
+            let other = if_present(self.described(id))?;
+            others.extend(other.is_some_and(|other| other.overlaps(backing)).then_some(id));
+        }
+        let Some(path) = backing.file_path() else { return Ok(others) };
+        let file = Attributes::at(&if is_linked { self.directory.join(self.link()) } else { path.into() })?;
+        let name_and_own_pin = 1 + u32::from(is_linked);
+        if file.links() > name_and_own_pin {
+            for id in self.others_in(LINKS)? {
+                let other = self.directory.attributes(&format!("{LINKS}/{id}"))?;
+                others.extend(other.is_some_and(|other| other.is_same_file(&file)).then_some(id));
+            }
+        }
+        Ok(others)
+    }
+
+    fn others_in(&self, folder: &str) -> io::Result<Vec<VolumeId>> {
+        // This makes a client of NFS drop its listing if the folder has changed.
+        self.directory.attributes(folder)?;
+        let entries = fs::read_dir(self.directory.join(folder))?.collect::<io::Result<Vec<_>>>()?;
+        let ids = entries.iter().filter_map(|entry| u64::from_str_radix(entry.file_name().to_str()?, 16).ok());
+        Ok(ids.map(VolumeId).filter(|id| *id != self.id).collect())
+    }
+
+    fn described(&self, id: VolumeId) -> io::Result<Backing> {
+        let bytes = fs::read(self.directory.join(self.description(id)))?;
+        if bytes.is_empty() {
+            return Err(ErrorKind::NotFound.into());
+        }
+        marker::from_versioned(&bytes).map_err(|why| io::Error::other(format!("{} {why}", self.description(id))))
+    }
+
+    fn description(&self, id: VolumeId) -> String {
+        format!("{DESCRIPTIONS}/{id}")
+    }
+
+    fn bin(&self) -> String {
+        format!("{BINS}/{}", self.id)
+    }
+}

@@ -1,0 +1,49 @@
+//! Giving the array to this cluster (R19).
+
+use super::Operator;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::{Access, Array, ArrayConfig, Error};
+use blockpool_block::{ClusterId, METADATA_VOLUME, Volume, VolumeId};
+
+impl Operator {
+    /// Writes the marker. Where it is already, this only restores a metadata volume that is missing.
+    pub async fn init_array(&self, config: &ArrayConfig, take_over: bool) -> Result<()> {
+        let ours = self.etcd.cluster().await?;
+        let cluster = ours.unwrap_or_else(|| ClusterId(rand::random()));
+        let array = Array::new(config, Some(cluster));
+        match (array.read_marker().await?, ours) {
+            (Some(found), _) if found == cluster => {}
+            _ if take_over => array.write_marker(cluster, true).await?,
+            (None, None) => array.write_marker(cluster, false).await?,
+            (Some(_), _) => {
+                bail!(
+                    "the array belongs to another cluster; if all of that one's hosts are off for good, add --take-over"
+                )
+            }
+            (None, Some(_)) => bail!(
+                "this cluster has an array, and its marker is not here; mount it, or add --take-over if it is lost"
+            ),
+        }
+        ensure_metadata(&array).await.context("can't make the metadata volume")?;
+        let named = self.etcd.name_cluster(cluster).await?;
+        ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
+        Ok(())
+    }
+}
+
+async fn ensure_metadata(array: &Array) -> Result<(), Error> {
+    let metadata = Volume::metadata();
+    let has_name = array.has(METADATA_VOLUME).await?;
+    match array.sync(&metadata).await {
+        Err(error) if matches!(error, Error::Gone(_)) || !has_name => {}
+        result => return result,
+    }
+    array.delete(METADATA_VOLUME, metadata.id).await?;
+    // Nothing says that its bitmaps are current. A clone without one only loses the sharing with its image (R11).
+    if has_name {
+        let stranger = VolumeId(rand::random());
+        array.adopt(METADATA_VOLUME, stranger, Access::ReadOnly).await?;
+        array.delete(METADATA_VOLUME, stranger).await?;
+    }
+    array.create(&metadata).await
+}

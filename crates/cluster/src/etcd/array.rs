@@ -1,0 +1,62 @@
+//! What etcd knows about the array (R19): whose it is, which volumes are in use, and which slots come next.
+
+use super::client::{count_all, decode, encode, get, put, unchanged};
+use super::{Etcd, EtcdError, Named, keys};
+use blockpool_block::{ClusterId, METADATA_SLOTS, VolumeId};
+use etcd_client::KeyValue;
+use std::collections::BTreeMap;
+
+impl Etcd {
+    /// What the array's marker must say. `None` until the operator has written one.
+    pub async fn cluster(&self) -> Result<Option<ClusterId>, EtcdError> {
+        let outcome = self.read(vec![get(keys::CLUSTER), count_all(keys::NAMES)]).await?;
+        match outcome.first(0) {
+            None if outcome.count(1) > 0 => Err(EtcdError::WrittenByFirstVersion),
+            stored => stored.map(decode).transpose(),
+        }
+    }
+
+    /// Gives the cluster's identity, which is the proposed one unless it had one already.
+    pub async fn name_cluster(&self, proposed: ClusterId) -> Result<ClusterId, EtcdError> {
+        let name = vec![put(keys::CLUSTER, encode(&proposed))];
+        let outcome = self.txn(vec![unchanged(keys::CLUSTER, 0)], name, vec![get(keys::CLUSTER)]).await?;
+        outcome.first(0).map_or(Ok(proposed), decode)
+    }
+
+    /// The volume of every image, disk and claim, with its name. A command claims an identity before it gives it to a
+    /// volume, so one that a volume had before this call and that is not listed belongs to nothing.
+    pub async fn volumes_in_use(&self) -> Result<BTreeMap<VolumeId, String>, EtcdError> {
+        // A disk may be published or deleted between two readings, so each of its states is read after the other.
+        let mut volumes = self.volumes_of_names().await?;
+        let disks = self.records().await?.into_iter().map(|stored| stored.revised.record.volume);
+        volumes.extend(disks.map(|volume| (volume.id, volume.to_string())));
+        volumes.extend(self.volumes_of_names().await?);
+        Ok(volumes)
+    }
+
+    /// Slots that are free and that no other command is given, or fewer if there are too few. They go round the whole
+    /// metadata volume, so a command that was paused doesn't wake to find its slot given to another clone.
+    pub async fn reserve_slots(&self, count: usize) -> Result<Vec<u32>, EtcdError> {
+        let used = self.slots().await?.used;
+        loop {
+            let outcome = self.read(vec![get(keys::NEXT_SLOT)]).await?;
+            let next: u64 = outcome.first(0).map_or(Ok(0), decode)?;
+            let in_turn = (0..METADATA_SLOTS).map(|step| ((next % METADATA_SLOTS + step) % METADATA_SLOTS) as u32);
+            let slots: Vec<u32> = in_turn.filter(|slot| !used.contains_key(slot)).take(count).collect();
+            let Some(last) = slots.last() else { return Ok(slots) };
+            let when = vec![unchanged(keys::NEXT_SLOT, outcome.first(0).map_or(0, KeyValue::mod_revision))];
+            if self.txn(when, vec![put(keys::NEXT_SLOT, encode(&(last + 1)))], vec![]).await?.held {
+                return Ok(slots);
+            }
+        }
+    }
+
+    async fn volumes_of_names(&self) -> Result<BTreeMap<VolumeId, String>, EtcdError> {
+        let volumes = self.names().await?.into_iter().filter_map(|name| match name.named {
+            Named::Image(image) => Some((image.volume.id, name.name)),
+            Named::Claimed(claim) => Some((claim.volume, name.name)),
+            Named::Disk(_) => None,
+        });
+        Ok(volumes.collect())
+    }
+}
