@@ -17,6 +17,15 @@ pub enum ArrayConfig {
     },
 }
 
+impl ArrayConfig {
+    pub fn fence(&self) -> Option<&FenceConfig> {
+        match self {
+            ArrayConfig::StandIn { .. } => None,
+            ArrayConfig::Files { fence, .. } => fence.as_ref(),
+        }
+    }
+}
+
 /// A fence agent: a program that reads `name=value` lines, and exits with 0 once the host is off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,7 +35,10 @@ pub struct FenceConfig {
     /// How long a host has to give its session up before it is powered off.
     #[serde(default = "default_grace_seconds")]
     pub grace_seconds: u64,
-    /// Lines for every host, after `action=off`, `nodename=HOST` and `plug=HOST`, which they may override.
+    /// Given `action=status`, the agent leaves the power alone, and exits with 2 if the host is off and 0 if it is on.
+    #[serde(default)]
+    pub supports_status: bool,
+    /// Lines for every host. They may override `nodename=HOST` and `plug=HOST`, but not `action`.
     #[serde(default)]
     pub options: BTreeMap<String, String>,
     /// Further lines, by host name.

@@ -1,6 +1,7 @@
 //! What blockpool asks of an array, and the two back ends that give it: the lab's stand-in, and files or block devices
 //! on a shared mount.
 
+mod agent;
 mod config;
 mod error;
 mod files;
@@ -8,6 +9,7 @@ mod marker;
 mod operation;
 mod stand_in;
 
+pub use agent::{Agent, AgentConfigError};
 pub use config::{ArrayConfig, FenceConfig};
 pub use error::{Error, check_name};
 pub use operation::{Operation, Outcome};

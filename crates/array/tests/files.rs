@@ -27,16 +27,10 @@ fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
     Array::for_host(&ArrayConfig::Files { directory: folder.path().into(), fence }, CLUSTER, name)
 }
 
-/// An agent that notes its input, and ends with this code.
-fn agent(folder: &TempDir, code: u8, grace_seconds: u64) -> Option<FenceConfig> {
-    let script = format!("cat >>{}/.agent; exit {code}", folder.path().display());
-    let hosts = [("a".into(), [("plug".into(), "7".into())].into())].into();
-    let options = [("ip".into(), "pdu".into())].into();
-    Some(FenceConfig { command: vec!["sh".into(), "-c".into(), script], grace_seconds, options, hosts })
-}
-
-fn agent_input(folder: &TempDir) -> String {
-    std::fs::read_to_string(folder.path().join(".agent")).unwrap_or_default()
+/// The array's back end never runs the agent, and takes only the grace from these settings.
+fn grace(grace_seconds: u64) -> Option<FenceConfig> {
+    let (options, hosts) = Default::default();
+    Some(FenceConfig { command: vec!["false".into()], grace_seconds, supports_status: false, options, hosts })
 }
 
 async fn session_of_dead_host(folder: &TempDir, name: &str) -> SessionId {
@@ -74,7 +68,7 @@ async fn volumes_are_plain_files_of_any_size() {
 #[tokio::test]
 async fn a_live_host_gives_its_session_up_and_nothing_lands_afterwards() {
     let folder = folder();
-    let (a, b) = (host(&folder, "a", None), host(&folder, "b", agent(&folder, 0, 600)));
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", grace(600)));
     let disk = create_disk(&a, 8 << 20).await;
     let (old, new) = (a.open_session().await.unwrap(), b.open_session().await.unwrap());
     let same_disk = disk.clone();
@@ -90,21 +84,20 @@ async fn a_live_host_gives_its_session_up_and_nothing_lands_afterwards() {
     let (error, a) = tokio::time::timeout(Duration::from_secs(60), writer).await.unwrap().unwrap();
     assert_eq!((error, a.flush(old, &disk).await), (Error::Fenced, Err(Error::Fenced)));
     assert_eq!(b.read(&disk, (8 << 20) - 4096, 4096).await.unwrap(), bytes(4096, 2));
-    assert_eq!((a.fence(old).await, agent_input(&folder)), (Ok(()), String::new()));
+    assert_eq!(a.fence(old).await, Ok(()));
 }
 
 #[tokio::test]
-async fn a_silent_host_is_fenced_only_by_an_agent_that_succeeds() {
+async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
     let folder = folder();
     let session = session_of_dead_host(&folder, "a").await;
-    let advice = host(&folder, "b", None).fence(session).await.unwrap_err().to_string();
-    assert!(advice.contains("blockpool fence a --powered-off"), "{advice}");
-    assert!(host(&folder, "b", agent(&folder, 1, 0)).fence(session).await.is_err());
-    assert!(host(&folder, "b", agent(&folder, 0, 0)).fence(SessionId(1)).await.is_err());
+    let b = host(&folder, "b", grace(0));
+    assert_eq!(host(&folder, "b", None).fence(session).await, Err(Error::Silent));
+    assert_eq!(b.fence(session).await, Err(Error::Silent));
+    assert!(matches!(b.fence(SessionId(1)).await, Err(Error::Failed(_))));
 
-    let b = host(&folder, "b", agent(&folder, 0, 0));
+    b.mark_fenced(session).await.unwrap();
     assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
-    assert_eq!(agent_input(&folder), "action=off\nip=pdu\nnodename=a\nplug=7\n".repeat(2));
 }
 
 #[tokio::test]
@@ -118,8 +111,7 @@ async fn a_rebooted_host_settles_its_earlier_session_and_is_not_powered_off() {
         std::fs::write(holder, format!("a\n{}\nan earlier boot\n", machine.trim())).unwrap();
     }
     let _restarted = host(&folder, "a", None);
-    host(&folder, "b", agent(&folder, 0, 60)).fence(session).await.unwrap();
-    assert_eq!(agent_input(&folder), "");
+    host(&folder, "b", grace(60)).fence(session).await.unwrap();
 }
 
 #[tokio::test]
@@ -128,8 +120,7 @@ async fn a_host_never_powers_itself_off_or_vouches_for_another_machine() {
     let session = session_of_dead_host(&folder, "a").await;
     let holder = folder.path().join(format!(".sessions/{:016x}/holder", session.0));
     std::fs::write(holder, "a\nanother machine\nanother boot\n").unwrap();
-    assert!(host(&folder, "a", agent(&folder, 0, 0)).fence(session).await.is_err());
-    assert_eq!(agent_input(&folder), "");
+    assert!(host(&folder, "a", grace(0)).fence(session).await.is_err());
 }
 
 #[tokio::test]
@@ -137,7 +128,7 @@ async fn time_in_which_the_array_hangs_is_not_held_against_a_host() {
     let folder = folder();
     let session = session_of_dead_host(&folder, "a").await;
     let file = |name: &str| folder.path().join(format!(".sessions/{:016x}/{name}", session.0));
-    let b = host(&folder, "b", agent(&folder, 0, 2));
+    let b = host(&folder, "b", grace(2));
     let hang = async {
         while std::fs::read(file("revoked")).unwrap().is_empty() {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -153,19 +144,7 @@ async fn time_in_which_the_array_hangs_is_not_held_against_a_host() {
         tokio::time::sleep(Duration::from_millis(100)).await;
         std::fs::write(file("fenced"), "yes").unwrap();
     };
-    assert_eq!((tokio::join!(b.fence(session), hang).0, agent_input(&folder)), (Ok(()), String::new()));
-}
-
-#[tokio::test]
-async fn all_of_a_dead_hosts_disks_share_one_try_at_its_fence() {
-    let folder = folder();
-    let session = session_of_dead_host(&folder, "a").await;
-    let b = host(&folder, "b", agent(&folder, 1, 1));
-    let (first, second, third) = tokio::join!(b.fence(session), b.fence(session), b.fence(session));
-    assert!(first.is_err() && second.is_err() && third.is_err());
-    assert_eq!(agent_input(&folder).matches("action=off").count(), 1);
-    assert!(b.fence(session).await.is_err());
-    assert_eq!(agent_input(&folder).matches("action=off").count(), 2);
+    assert_eq!(tokio::join!(b.fence(session), hang).0, Ok(()));
 }
 
 #[tokio::test]
@@ -197,8 +176,7 @@ async fn a_host_that_started_before_the_mount_still_settles_its_earlier_session(
 
     std::fs::rename(&sessions, folder.path().join(".hidden")).unwrap();
     std::fs::rename(&unmounted, &sessions).unwrap();
-    host(&folder, "b", agent(&folder, 0, 20)).fence(session).await.unwrap();
-    assert_eq!(agent_input(&folder), "", "a healthy host was powered off");
+    host(&folder, "b", grace(20)).fence(session).await.unwrap();
 }
 
 #[tokio::test]
@@ -235,6 +213,5 @@ async fn a_host_gives_its_session_up_while_it_still_searches_for_earlier_ones() 
     rustix::fs::mkfifoat(rustix::fs::CWD, slow.join("holder"), rustix::fs::Mode::RWXU).unwrap();
     let a = host(&folder, "a", None);
     let session = a.open_session().await.unwrap();
-    host(&folder, "b", agent(&folder, 0, 20)).fence(session).await.unwrap();
-    assert_eq!(agent_input(&folder), "", "a healthy host was powered off");
+    host(&folder, "b", grace(20)).fence(session).await.unwrap();
 }

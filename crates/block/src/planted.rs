@@ -28,6 +28,8 @@ bugs! {
     11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty, PoolTrustsFetchedBlocks,
         PoolMapsWrongAddress, PoolServesZerosOnError, PoolSharesMapsOfImages;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
+    20: SilentHostIsCopy, OrderedHostIsCopy, OrderedHostTakesLog, OrderAssumedPlaced,
+        OrderForMember, OrderDespiteAnswer, StillWritingIsSilent, FencedBeforeOff, FailedAgentEndsOrder;
     22: DeleteWithoutSeal, DeleteWithoutFence, DeleteAtAnyEpoch, ServeAtQuiescedEpoch, QuiesceDropsSegments,
         TombstoneKeepsSegments;
 }

@@ -1,7 +1,9 @@
 //! The log's outputs, and who is waiting for each answer.
 
-use crate::{ConnectionId, DrainError, Epoch, EtcdOp, Message, QuiesceError, Reply, RequestId};
-use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation, Map, SessionId, Time};
+use crate::{AgentAction, ConnectionId, DrainError, Epoch, EtcdOp, Message, QuiesceError, Reply, RequestId};
+use blockpool_block::{
+    ArrayOp, Block, BlockRange, DiskId, Fingerprint, HostId, Image, Incarnation, Map, SessionId, Time,
+};
 use std::collections::VecDeque;
 
 #[derive(Debug)]
@@ -24,6 +26,12 @@ pub enum Output {
     Etcd {
         tag: u64,
         op: EtcdOp,
+    },
+    /// Its answer goes to `handle_agent`.
+    RunAgent {
+        tag: u64,
+        host: String,
+        action: AgentAction,
     },
     /// For the pool, whose answer goes to `handle_found`.
     ReadImage {
@@ -58,9 +66,12 @@ pub(crate) enum Caller {
     Nobody,
     Session,
     Roll(Incarnation),
+    PowerOff(HostId),
+    Orders,
     Holder(DiskId),
     Record(DiskId),
     Takeover(DiskId),
+    Fence { disk: DiskId, holder: HostId },
     Read(DiskId),
     Destage { disk: DiskId, session: SessionId, kind: DestageOp },
 }

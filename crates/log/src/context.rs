@@ -6,6 +6,7 @@ use crate::idle_latency::IdleLatency;
 use crate::limits::Limits;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
+use crate::power_off::{FenceAgent, PowerOffs};
 use crate::roll::Roll;
 use crate::session::Session;
 use crate::split::Split;
@@ -24,6 +25,7 @@ pub struct Config {
     pub me: Incarnation,
     /// N.
     pub replicas: usize,
+    pub fence_agent: Option<FenceAgent>,
     pub seed: u64,
     /// Since 1970, at the start. It only times the lulls in destage.
     pub time_of_day: Duration,
@@ -40,6 +42,7 @@ pub(crate) struct Context {
     pub calls: Calls,
     pub roll: Roll,
     pub peers: Peers,
+    pub power_offs: PowerOffs,
     pub session: Session,
     pub pacer: Pacer,
     pub throttle: Throttle,
@@ -75,6 +78,7 @@ impl Context {
             calls: Calls::new(config.me),
             roll: Roll::default(),
             peers: Peers::new(config.me, config.replicas),
+            power_offs: PowerOffs::new(config.me, config.fence_agent),
             session: Session::new(config.me),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day)),
             throttle: Throttle::default(),

@@ -63,6 +63,7 @@ impl Log {
     }
 
     pub fn handle_message(&mut self, from: Incarnation, message: Message) {
+        self.cx.power_offs.heard_from(from);
         match message {
             // The process is about to end, so it must not be taken for a peer.
             _ if self.has_left => {}
@@ -124,6 +125,10 @@ impl Log {
             // If it is out of etcd it can't say that it is leaving, and must not be kept on as a peer.
             Message::Probe if self.cx.leaving => {}
             Message::Probe => self.cx.calls.send(from, Message::ProbeReply),
+            Message::RollCall { number } => self.cx.calls.send(from, Message::RollCallReply { number }),
+            Message::RollCallReply { number } => {
+                self.cx.power_offs.handle_roll_call_reply(&mut self.cx.calls, self.cx.now, from, number);
+            }
             Message::ProbeReply => {
                 self.cx.roll.handle_probe_reply(from);
                 self.follow_roll();
@@ -150,12 +155,17 @@ impl Log {
     }
 
     pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
-        match self.cx.calls.answered(tag) {
+        let caller = self.cx.calls.answered(tag);
+        // What it says of the holder is news even if the takeover has been abandoned.
+        if let Caller::Fence { holder, .. } = caller {
+            self.cx.power_offs.handle_fence_result(&mut self.cx.calls, self.cx.now, holder, &result);
+        }
+        match caller {
             Caller::Session => {
                 self.cx.session.handle_array(result);
                 self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
             }
-            Caller::Takeover(disk) => {
+            Caller::Takeover(disk) | Caller::Fence { disk, .. } => {
                 if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk) {
                     takeover.handle_array(cx, view.record(), tag, result);
                 }
@@ -167,6 +177,14 @@ impl Log {
             }
             Caller::Destage { disk, session, kind } => self.handle_destaged(disk, session, kind, tag, result),
             Caller::Nobody | Caller::Roll(_) | Caller::Holder(_) | Caller::Record(_) => {}
+            Caller::PowerOff(_) | Caller::Orders => {}
+        }
+    }
+
+    /// The fence agent has ended, and has either said that the host is off or not.
+    pub fn handle_agent(&mut self, tag: u64, is_off: bool) {
+        if let Caller::PowerOff(host) = self.cx.calls.answered(tag) {
+            self.cx.power_offs.handle_agent(&mut self.cx.calls, self.cx.now, host, is_off);
         }
     }
 
@@ -197,6 +215,10 @@ impl Log {
 
     pub fn handle_etcd(&mut self, tag: u64, reply: EtcdReply) {
         let caller = self.cx.calls.answered(tag);
+        if self.cx.power_offs.observe(&reply) {
+            self.cx.peers.set_under_order(self.cx.power_offs.orders());
+            self.touch_where(|_| true);
+        }
         let found = match (&reply, caller) {
             (EtcdReply::Record(found), Caller::Record(disk) | Caller::Holder(disk)) if found.record.id == disk => {
                 self.observe(found);
@@ -222,6 +244,8 @@ impl Log {
                 self.cx.roll.handle_etcd(&mut self.cx.calls, self.cx.now, host, &reply);
                 self.follow_roll();
             }
+            Caller::PowerOff(host) => self.cx.power_offs.handle_etcd(&mut self.cx.calls, self.cx.now, host, reply),
+            Caller::Orders => self.cx.power_offs.orders_were_read(self.cx.now),
             Caller::Holder(disk) => {
                 let is_silent = self.holder.record_was_read(self.cx.now, disk);
                 if let Some(found) = found.filter(|_| is_silent) {
@@ -233,7 +257,7 @@ impl Log {
                     takeover.handle_etcd(cx, tag, reply);
                 }
             }
-            Caller::Nobody | Caller::Read(_) | Caller::Destage { .. } => {}
+            Caller::Nobody | Caller::Fence { .. } | Caller::Read(_) | Caller::Destage { .. } => {}
         }
     }
 

@@ -24,6 +24,7 @@ pub mod message;
 mod owner;
 mod pacer;
 mod peers;
+mod power_off;
 mod record;
 mod renewal;
 mod roll;
@@ -40,9 +41,10 @@ pub use calls::Output;
 pub use client::*;
 pub use context::Config;
 pub use entries::Version;
-pub use etcd::{EtcdOp, EtcdReply};
+pub use etcd::{EtcdOp, EtcdReply, NewLog};
 pub use message::Message;
 pub use owner::ImageCache;
+pub use power_off::{AgentAction, EVIDENCE_LASTS, FenceAgent, HostFacts, Order, Orders};
 pub use record::{Epoch, FirstWrites, Origin, Record, Revised, Revision, Segment, SegmentId, Writer};
 
 use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Map, Member, Store, Time};
@@ -118,6 +120,7 @@ impl Log {
         if self.cx.leaving {
             self.try_to_leave();
         }
+        self.cx.power_offs.step(&mut self.cx.calls, self.cx.now);
         self.cx.session.step(&mut self.cx.calls);
         self.cx.store.set_log_overhead_bytes(self.cx.overhead_bytes() + self.map_bytes);
     }

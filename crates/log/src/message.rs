@@ -76,6 +76,14 @@ pub enum Message {
     /// To a host that etcd has dropped from the membership: is it still there?
     Probe,
     ProbeReply,
+
+    /// Before a power-off (R20): is this host alive? Only an answer with the same number is known to be fresh.
+    RollCall {
+        number: u64,
+    },
+    RollCallReply {
+        number: u64,
+    },
 }
 
 /// All that a peer needs to begin or to trim a segment's log.

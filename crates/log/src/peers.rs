@@ -1,7 +1,8 @@
 //! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
+use crate::Orders;
 use crate::limits::MISSED_HEARTBEATS;
-use blockpool_block::{Incarnation, Lateness, Map, Member, Time};
+use blockpool_block::{HostId, Incarnation, Lateness, Map, Member, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ pub(crate) struct Peers {
     ring: Vec<Incarnation>,
     links: BTreeMap<Incarnation, Link>,
     down_at: Map<Incarnation, Time>,
+    /// These may lose their power at any moment, so they take no new log (R20).
+    under_order: Vec<HostId>,
     turn: usize,
     /// No log leaves a slow peer before this.
     stay_until: Time,
@@ -51,8 +54,8 @@ pub(crate) struct Link {
 
 impl Peers {
     pub fn new(me: Incarnation, replicas: usize) -> Peers {
-        let (members, ring, links, down_at, stay_until) = Default::default();
-        Peers { me, replicas, members, ring, links, down_at, turn: 0, stay_until, beat_wanted: false }
+        let (members, ring, links, down_at, under_order, stay_until) = Default::default();
+        Peers { me, replicas, members, ring, links, down_at, under_order, turn: 0, stay_until, beat_wanted: false }
     }
 
     /// Deals the hosts into a ring one domain after another, so that each host's successors are in other domains
@@ -77,6 +80,17 @@ impl Peers {
         self.beat_wanted |= !self.watched().eq(watched);
     }
 
+    pub fn set_under_order(&mut self, orders: &Orders) {
+        if planted!(OrderedHostTakesLog) {
+            return;
+        }
+        self.under_order = orders.list.iter().map(|order| order.host).collect();
+    }
+
+    fn is_under_order(&self, host: Incarnation) -> bool {
+        self.under_order.contains(&host.host)
+    }
+
     fn same_domain(&self, a: Incarnation, b: Incarnation) -> bool {
         let domain = |id| self.members.get(&id).map(|member| &member.domain);
         domain(a) == domain(b)
@@ -98,9 +112,10 @@ impl Peers {
         self.down_at.get(&host).is_some_and(|at| now.since(*at) < GRUDGE)
     }
 
-    /// It doesn't answer, or is about to stop.
+    /// It doesn't answer, or is about to stop or to be powered off.
     pub fn is_failing(&self, host: Incarnation) -> bool {
-        self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS) || self.is_leaving(host)
+        let is_silent = self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS);
+        is_silent || self.is_leaving(host) || self.is_under_order(host)
     }
 
     /// It answers, but is late far more often than the other hosts that we send heartbeats to.
@@ -188,7 +203,8 @@ impl Peers {
 
     fn usable(&self, now: Time) -> impl Iterator<Item = Incarnation> {
         let has_room = move |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
-        self.ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room)
+        let ring = if self.is_under_order(self.me) { &[][..] } else { &self.ring };
+        ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room)
     }
 
     /// N of these hosts, if they would do as peers for a while, although they may not be in the fixed set.

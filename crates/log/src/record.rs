@@ -1,7 +1,8 @@
 //! A disk's record in etcd, which changes only by compare-and-swap.
 
-use blockpool_block::{DiskId, Image, Incarnation, Volume};
+use blockpool_block::{DiskId, HostId, Image, Incarnation, Volume};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Counts a disk's changes of owner. A disk that never had one is in epoch 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,6 +141,29 @@ impl Record {
         hosts.sort();
         hosts.dedup();
         hosts
+    }
+
+    /// The hosts whose memory holds its log: the writer and all peers. A record with no segments has none.
+    pub fn holders(&self) -> impl Iterator<Item = Incarnation> {
+        let writer = self.writer.filter(|_| !self.segments.is_empty()).map(|writer| writer.host);
+        writer.into_iter().chain(self.segments.iter().flat_map(|segment| segment.peers.iter().copied()))
+    }
+
+    pub fn relies_on(&self, host: Incarnation) -> bool {
+        self.holders().any(|holder| holder == host)
+    }
+
+    /// Whether it relies on the host, and the other hosts that count as copies don't hold its whole log (R20).
+    pub fn is_lost_without(&self, host: Incarnation, is_copy: impl Fn(Incarnation) -> bool) -> bool {
+        self.relies_on(host) && !self.waits_for(|other| other != host && is_copy(other)).is_empty()
+    }
+
+    /// The writer and peers of the segments that `before` doesn't have.
+    pub(crate) fn new_holders(&self, before: &Record) -> Vec<HostId> {
+        let writer = self.writer.map(|writer| writer.host);
+        let added = self.segments.iter().filter(|segment| !before.segments.contains(segment));
+        let holders = added.flat_map(|segment| segment.peers.iter().copied().chain(writer));
+        Vec::from_iter(BTreeSet::from_iter(holders.map(|holder| holder.host)))
     }
 
     /// The operator's word of R8: gives up the segments that no live host holds. Those before them go too, or their

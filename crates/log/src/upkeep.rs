@@ -37,6 +37,7 @@ impl Log {
         self.cx.session.tick();
         self.cx.roll.tick(&mut self.cx.calls, self.cx.now);
         self.follow_roll();
+        self.cx.power_offs.tick(&mut self.cx.calls, self.cx.now);
         self.holder.read_silent_records(&mut self.cx, false);
 
         self.weigh_load();
@@ -106,7 +107,8 @@ impl Log {
     }
 
     pub(crate) fn try_to_leave(&mut self) {
-        if self.holder.is_needed() && !planted!(LeaveWhileNeeded) || !self.disks.values().all(Disk::is_dispensable) {
+        let is_needed = self.holder.is_needed() && !planted!(LeaveWhileNeeded) || self.cx.power_offs.is_busy();
+        if is_needed || !self.disks.values().all(Disk::is_dispensable) {
             self.cx.session.stay_open();
         } else if self.cx.session.close() && !std::mem::replace(&mut self.has_left, true) {
             self.cx.calls.output(Output::Left);

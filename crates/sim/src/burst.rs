@@ -127,6 +127,7 @@ impl Burst {
             array_op_time: SECOND / self.array_iops,
             hint_percent: 100,
             through_wire: false,
+            fence_agent: None,
         }
     }
 }

@@ -15,4 +15,7 @@ mod queue;
 pub mod scale;
 mod trial;
 
-pub use trial::{DELETING_SEEDS, Failure, Findings, Outcome, Symptom, Violation, run, run_tampered, search};
+pub use trial::{
+    DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, Failure, Findings, Outcome, Symptom, Violation, run,
+    run_tampered, search,
+};

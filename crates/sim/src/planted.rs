@@ -3,7 +3,7 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::trial::{DELETING_SEEDS, Findings, Symptom, search_for};
+use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, Symptom, search_for};
 use blockpool_block::planted::{BUGS, Bug, plant};
 use std::ops::Range;
 
@@ -12,7 +12,11 @@ const LOST_WRITE: &[Symptom] = &[Symptom::WrongRead, Symptom::NotDrained];
 
 /// Searches for seeds in which the bug does its harm. `seeds` counts from the first seed that tests its rule.
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
-    let first = if BUGS.contains(&(22, bug)) { DELETING_SEEDS.start } else { 0 };
+    let first = match BUGS.iter().find(|(_, planted)| *planted == bug) {
+        Some((20, _)) => FENCE_AGENT_SEEDS,
+        Some((22, _)) => DELETING_SEEDS.start,
+        _ => 0,
+    };
     let seeds = first + seeds.start..first + seeds.end;
     search_for(|violation| harm(bug).contains(&violation.symptom), seeds, threads, enough, || plant(bug))
 }
@@ -36,6 +40,11 @@ fn harm(bug: Bug) -> &'static [Symptom] {
         // An old write lands on a newer one.
         RewriteWithoutFence | NoFence | FenceLastOwnerOnly | HandoverNeverFences => &[Symptom::WrongArray],
         OwnWritesOutstanding | NoConfirm | SessionNotRecorded | ForgetBeforeFence => &[Symptom::WrongArray],
+
+        SilentHostIsCopy | OrderedHostIsCopy | OrderedHostTakesLog => &[Symptom::LostByPowerOff],
+        OrderAssumedPlaced | FailedAgentEndsOrder => &[Symptom::LostByPowerOff],
+        OrderForMember | OrderDespiteAnswer | StillWritingIsSilent => &[Symptom::WrongPowerOff],
+        FencedBeforeOff => &[Symptom::WrongArray],
 
         DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
         DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],

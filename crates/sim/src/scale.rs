@@ -123,6 +123,7 @@ impl Fleet {
             array_op_time: SECOND / (ARRAY_OPS_PER_HOST * hosts as u64),
             hint_percent: 100,
             through_wire: false,
+            fence_agent: None,
         };
         let mut fleet = Fleet {
             cluster: Cluster::new(setup, Dice::new(seed), None),

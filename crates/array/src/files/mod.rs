@@ -1,6 +1,5 @@
 //! Volumes as raw files or block devices in a folder that all hosts share. Every method blocks.
 
-mod agent;
 mod backing;
 mod direct;
 mod directory;
@@ -92,10 +91,7 @@ impl Files {
     }
 
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
-        match self.sessions.fence(session) {
-            Err(Error::Silent) => self.sessions.power_off_holder(session),
-            result => result,
-        }
+        self.sessions.fence(session)
     }
 
     pub fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {

@@ -8,7 +8,7 @@
 //! its holder, when asked, once its writes have returned; the holder's next incarnation, if it can tell that the
 //! writes are over; whoever ran the fence agent.
 
-use super::{agent, retired};
+use super::retired;
 use crate::{Error, FenceConfig};
 use blockpool_block::SessionId;
 use std::collections::{HashMap, VecDeque};
@@ -42,8 +42,6 @@ pub(super) struct Sessions {
     /// This host's fenced sessions that still have folders, oldest first.
     ended: Mutex<VecDeque<SessionId>>,
     write_ended: Condvar,
-    /// One at a time, since power switches often allow only one login.
-    running_agent: Mutex<()>,
 }
 
 struct Own {
@@ -64,9 +62,8 @@ pub(super) struct Permit<'a>(&'a Sessions, SessionId);
 
 impl Sessions {
     pub fn start(directory: PathBuf, agent: Option<FenceConfig>, host: Option<&str>) -> Arc<Sessions> {
-        let (own, ended, write_ended, running_agent) = Default::default();
-        let sessions =
-            Arc::new(Sessions { directory, agent, me: host.map(Holder::here), own, ended, write_ended, running_agent });
+        let (own, ended, write_ended) = Default::default();
+        let sessions = Arc::new(Sessions { directory, agent, me: host.map(Holder::here), own, ended, write_ended });
         if host.is_some() {
             for task in [watch, tidy] {
                 let sessions = Arc::downgrade(&sessions);
@@ -178,25 +175,6 @@ impl Sessions {
         let mut file = File::options().write(true).open(self.folder(session).join("answer"))?;
         file.write_all(&random().to_le_bytes())?;
         file.sync_all()
-    }
-
-    pub fn power_off_holder(&self, session: SessionId) -> Result<(), Error> {
-        self.run_agent(session).map_err(|error| self.failure(session, &error))
-    }
-
-    fn run_agent(&self, session: SessionId) -> io::Result<()> {
-        let host = Holder::read(&self.folder(session))?.host;
-        let is_me = self.me.as_ref().is_some_and(|me| me.host == host);
-        let Some(agent) = self.agent.as_ref().filter(|_| !is_me) else {
-            let advice = format!("power {host} off, then run `blockpool fence {host} --powered-off`");
-            return Err(io::Error::other(format!("{host} may still be writing; {advice}")));
-        };
-        let _alone = self.running_agent.lock();
-        if !self.is_set(session, "fenced")? {
-            tracing::warn!(host, "running the fence agent");
-            agent::power_off(agent, &host).map_err(|error| io::Error::other(format!("can't fence {host}: {error}")))?;
-        }
-        self.set(session, "fenced")
     }
 
     /// Whether the session is fenced, or can be without anybody's help.

@@ -192,6 +192,7 @@ impl Driver {
             Output::Send { to, message } => self.links.send(to, message),
             Output::Array { tag, op } => self.errands.array(tag, op),
             Output::Etcd { tag, op } => self.errands.etcd(tag, op),
+            Output::RunAgent { tag, host, action } => self.errands.run_agent(tag, host, action),
             Output::Drained { tag, result } => {
                 if let Some(operator) = self.drains.remove(&tag) {
                     let _ = operator.send(result);
@@ -246,6 +247,7 @@ impl Driver {
                 self.errands.stats.etcd_failures += u64::from(matches!(reply, EtcdReply::Unknown));
                 self.tell_host(Input::Etcd { tag, reply });
             }
+            Event::Agent { tag, is_off } => self.tell_host(Input::Agent { tag, is_off }),
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
             Event::Drain(disk, operator) => {
                 self.last_operator_tag += 1;

@@ -9,9 +9,10 @@ use super::mailbox::{Event, Mailbox};
 use super::reception::Reception;
 use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
-use blockpool_array::Array;
+use blockpool_array::{Agent, Array};
 use blockpool_block::{Incarnation, Member, Members};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster};
+use blockpool_log::FenceAgent;
 use sd_notify::NotifyState;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
     let beyond_loopback = host.nbd_listen.is_some_and(|address| !address.ip().is_loopback());
     let nbd_tls = beyond_loopback.then(|| credentials.nbd_server()).transpose()?;
+    let agent = config.array.fence().map(Agent::new).transpose()?;
+    let fence_agent = agent.as_ref().map(abilities);
     let listeners = Listeners::bind(host)?;
     process::prepare();
 
@@ -64,6 +67,7 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
         runtime: tokio::runtime::Handle::current(),
         mailbox: mailbox.clone(),
         array,
+        agent,
         etcd,
         addresses,
         tls: dial_tls,
@@ -71,11 +75,16 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
     let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let settings = blockpool_host::Config { me, replicas, memory_bytes, sharing, seed: rand::random(), time_of_day };
+    let settings =
+        blockpool_host::Config { me, replicas, memory_bytes, sharing, fence_agent, seed: rand::random(), time_of_day };
     let driver = Driver::new(&host.name, settings, mailbox, errands)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     tell_systemd(NotifyState::Ready);
     Ok(driver)
+}
+
+fn abilities(agent: &Agent) -> FenceAgent {
+    if agent.supports_status() { FenceAgent::OffAndStatus } else { FenceAgent::OffOnly }
 }
 
 async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {

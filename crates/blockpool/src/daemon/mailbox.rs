@@ -30,6 +30,10 @@ pub enum Event {
         tag: u64,
         reply: EtcdReply,
     },
+    Agent {
+        tag: u64,
+        is_off: bool,
+    },
     Snapshot(oneshot::Sender<Snapshot>),
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),

@@ -83,7 +83,7 @@ impl Etcd {
         Ok(outcome.first(0).and_then(|stored| self.decode_member(stored)).is_some_and(|live| live.member.id == host))
     }
 
-    fn decode_member(&self, stored: &KeyValue) -> Option<LiveHost> {
+    pub(super) fn decode_member(&self, stored: &KeyValue) -> Option<LiveHost> {
         let stamped: Stamped<LiveHost> = decode(stored).inspect_err(|error| tracing::warn!("{error}")).ok()?;
         (!self.is_from_backup(&stamped)).then_some(stamped.inner)
     }

@@ -9,6 +9,7 @@ mod error;
 mod keys;
 mod lease;
 mod membership;
+mod orders;
 mod records;
 mod registry;
 

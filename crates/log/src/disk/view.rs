@@ -3,7 +3,7 @@
 use crate::calls::Caller;
 use crate::context::Context;
 use crate::limits::TICK;
-use crate::{Epoch, EtcdOp, Record, Revised};
+use crate::{Epoch, EtcdOp, NewLog, Orders, Record, Revised};
 use blockpool_block::{SessionId, Time};
 
 /// Names a read of the record that has not begun yet.
@@ -82,13 +82,28 @@ impl View {
             return;
         }
         let disk = self.known.record.id;
+        let new_log = self.check_against(cx.power_offs.orders());
         let op = match &self.proposal {
-            Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()) },
+            Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()), new_log },
             None if self.wanted > self.answered => EtcdOp::Read { disk },
             None => return,
         };
         self.begun.0 += 1;
         self.call = Some(Call { tag: cx.calls.etcd(Caller::Record(disk), op), session: cx.session.usable() });
+    }
+
+    /// A proposal that would give a new log to a host under an order becomes one that changes nothing (R20). That
+    /// still moves the revision on, which is how its proposer learns that it failed.
+    fn check_against(&mut self, orders: &Orders) -> Option<NewLog> {
+        let hosts = self.proposal.as_ref()?.new_holders(&self.known.record);
+        if planted!(OrderedHostTakesLog) {
+            return None;
+        }
+        if hosts.iter().any(|host| orders.of(*host).is_some()) {
+            self.proposal = Some(self.known.record.clone());
+            return None;
+        }
+        (!hosts.is_empty()).then_some(NewLog { hosts, orders: orders.revision })
     }
 
     /// `found` has been observed already.

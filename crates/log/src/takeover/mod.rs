@@ -18,7 +18,7 @@ use std::time::Duration;
 
 /// A takeover that lasts longer says whom it waits for, and looks at the record this often for the operator's word.
 const STUCK: Duration = Duration::from_secs(2);
-/// A fence that fails needs the operator, or a fence agent that should not be run in a tight loop.
+/// A fence that fails waits for the holder, a power-off (R20) or the operator, none of which is quick.
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,6 +124,7 @@ impl Takeover {
                         if planted!(ForgetBeforeFence) {
                             cx.calls.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
                         }
+                        let caller = Caller::Fence { disk: record.id, holder: host.host };
                         self.call = Some(cx.calls.array(caller, ArrayOp::Fence { session }));
                     }
                     None if cx.session.is_quiet(record.id) || planted!(OwnWritesOutstanding) => {

@@ -72,7 +72,8 @@ impl Rig {
     pub fn with_memory(hosts: &[usize]) -> Rig {
         let mut rig = Rig::default();
         for (host, &memory_bytes) in hosts.iter().enumerate() {
-            let config = Config { me: incarnation(host), replicas: 1, seed: 1, time_of_day: Duration::ZERO };
+            let config =
+                Config { me: incarnation(host), replicas: 1, fence_agent: None, seed: 1, time_of_day: Duration::ZERO };
             rig.logs.push(Log::new(config, Store::new(memory_bytes), rig.now));
         }
         rig.set_members(0..hosts.len(), 0);
@@ -228,12 +229,15 @@ impl Rig {
     fn answer_etcd(&mut self, op: EtcdOp) -> EtcdReply {
         let disk = match op {
             EtcdOp::Read { disk } => disk,
-            EtcdOp::Swap { expected, record } => {
+            EtcdOp::Swap { expected, record, .. } => {
                 let disk = record.id;
                 if self.records[&disk].revision == expected {
                     self.store(*record);
                 }
                 disk
+            }
+            EtcdOp::ReadHostFacts { .. } | EtcdOp::ReadOrders | EtcdOp::SwapOrders { .. } => {
+                unreachable!("these hosts have no fence agent")
             }
             EtcdOp::IsMember { host } => {
                 self.look_ups += 1;

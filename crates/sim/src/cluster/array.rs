@@ -75,6 +75,10 @@ impl Array {
         volume.flushed.extend(volume.unflushed.drain());
     }
 
+    pub(super) fn end_session(&mut self, session: SessionId) {
+        self.open_sessions.remove(&session);
+    }
+
     pub fn create(&mut self, name: &str, size_bytes: u64, base: Rc<Blocks>) -> Volume {
         self.volumes_created += 1;
         self.volumes.insert(
@@ -172,6 +176,12 @@ impl Cluster {
     }
 
     pub(super) fn apply_array(&mut self, call: Call) {
+        if let ArrayOp::Fence { session, .. } = call.op
+            && self.setup.fence_agent.is_some()
+            && self.mount.holder(session) != Some(call.from)
+        {
+            return call.reply_to.into_iter().for_each(|(asker, tag)| self.ask_to_give_up(asker, tag, session));
+        }
         let is_orphan = call.reply_to.is_none() || !self.is_alive(call.from);
         if is_orphan && is_write(&call.op) && self.dice.percent(self.weather.stragglers) {
             return self.array.stragglers.push(call);
@@ -186,6 +196,9 @@ impl Cluster {
         let mut result = self.perform(&call.op, is_torn);
         if is_refused && result.is_ok() {
             result = Err(ArrayError::Refused("no space left".into()));
+        }
+        if let Ok(ArrayReply::Session(session)) = result {
+            self.mount.opened(session, call.from);
         }
         if !matches!(call.op, ArrayOp::Read { .. }) {
             self.note(format_args!("array does {:?} for {:?}, torn {is_torn}: {result:?}", call.op, call.from));
@@ -223,9 +236,11 @@ impl Cluster {
                 array.open_sessions.insert(SessionId(array.sessions_opened));
                 return Ok(ArrayReply::Session(SessionId(array.sessions_opened)));
             }
-            ArrayOp::Fence { session } | ArrayOp::MarkFenced { session } => {
-                array.open_sessions.remove(session);
+            ArrayOp::Fence { session } => {
+                array.end_session(*session);
+                self.mount.mark(*session);
             }
+            ArrayOp::MarkFenced { session } => self.mount.mark(*session),
         }
         Ok(ArrayReply::Done)
     }

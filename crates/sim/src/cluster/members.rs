@@ -18,6 +18,7 @@ pub(super) struct Membership {
     list: BTreeMap<HostId, Member>,
     /// Those that have ever been dropped from the list.
     expired: Set<Incarnation>,
+    joined_at: BTreeMap<HostId, Nanos>,
     version: u64,
     splits: u32,
     /// The cells that have changed since the last publication.
@@ -27,6 +28,15 @@ pub(super) struct Membership {
 impl Membership {
     pub fn has(&self, host: Incarnation) -> bool {
         self.list.get(&host.host).is_some_and(|member| member.id == host)
+    }
+
+    pub fn all(&self) -> Vec<Incarnation> {
+        self.list.values().map(|member| member.id).collect()
+    }
+
+    pub fn member_since(&self, machine: usize) -> Option<Nanos> {
+        let host = HostId(machine as u32);
+        self.joined_at.get(&host).copied().filter(|_| self.list.contains_key(&host))
     }
 
     fn of(&self, cell: Cell) -> impl Iterator<Item = &Member> {
@@ -91,6 +101,9 @@ impl Cluster {
                 let domain = format!("rack-{}", machine_of(id) % self.setup.domains);
                 let leaving = self.machines[machine_of(id)].is_leaving();
                 let member = Member { id, domain, memory_bytes: self.setup.memory_bytes as u64, leaving };
+                if !self.members.has(id) {
+                    self.members.joined_at.insert(id.host, self.now);
+                }
                 self.members.list.insert(id.host, member);
                 self.note_change(id);
             }

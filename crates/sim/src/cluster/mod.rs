@@ -4,7 +4,9 @@ mod array;
 mod clients;
 mod etcd;
 mod members;
+mod mount;
 mod network;
+mod power;
 mod process;
 mod tamper;
 mod trap;
@@ -19,7 +21,7 @@ use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
 use blockpool_block::{BlockRange, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Reply, RequestId};
+use blockpool_log::{ConnectionId, DrainError, Epoch, FenceAgent, QuiesceError, Reply, RequestId};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -43,6 +45,8 @@ pub struct Setup {
     pub hint_percent: u64,
     /// Messages are encoded and decoded, which takes longer than handing them over.
     pub through_wire: bool,
+    /// With one, the array can't fence.
+    pub fence_agent: Option<FenceAgent>,
 }
 
 /// Faults that strike single messages and operations, each with its chance in percent.
@@ -62,6 +66,9 @@ pub struct Weather {
     pub refused_writes: u64,
     pub late_array_ops: u64,
     pub stragglers: u64,
+    /// A holder answers on the mount, but can't give its session up.
+    pub hung_writes: u64,
+    pub agent_failures: u64,
     /// A short pause, after which a host gets its inputs in one batch.
     pub hiccups: u64,
 }
@@ -98,6 +105,12 @@ pub enum Notice {
     },
     /// The trap has paused this machine, for a moment only.
     Trapped(usize),
+    /// The fence agent has ended this machine's process.
+    PoweredOff(usize),
+    /// The fence agent was started for a host that answered.
+    PoweredOffWrongly(String),
+    /// The fence agent has destroyed the last copy of a log, and no real crash excuses that.
+    LostByPowerOff(String),
     /// A host did what the interfaces forbid.
     Misuse(String),
 }
@@ -108,6 +121,8 @@ enum Event {
     Etcd(etcd::Call),
     Array(array::Call),
     Members(members::Event),
+    Mount(mount::Request),
+    PowerSwitch(u64),
 }
 
 pub struct Cluster {
@@ -118,12 +133,14 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub etcd: Etcd,
     pub array: Array,
+    pub power: power::Power,
     pub traps: Vec<Trap>,
     pub tamperer: Option<Tamperer>,
     pub is_tapped: bool,
     pub trace: Option<String>,
     pub events_run: u64,
     members: members::Membership,
+    mount: mount::Mount,
     links: Map<(usize, usize), network::Link>,
     connections_made: u64,
     events: Queue<Event>,
@@ -140,6 +157,8 @@ impl Cluster {
             weather: Weather::default(),
             etcd: Etcd::default(),
             array: Array::default(),
+            power: power::Power::default(),
+            mount: mount::Mount::default(),
             traps: Vec::new(),
             tamperer: None,
             is_tapped: false,
@@ -166,6 +185,8 @@ impl Cluster {
                 Event::Etcd(call) => self.apply_etcd(call),
                 Event::Array(call) => self.apply_array(call),
                 Event::Members(event) => self.handle_members(event),
+                Event::Mount(request) => self.look_for_answer(request),
+                Event::PowerSwitch(run) => self.reach_power_switch(run),
             }
         }
         if self.notices.is_empty() {

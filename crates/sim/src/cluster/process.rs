@@ -75,6 +75,10 @@ impl Machine {
         self.process.as_ref().map(|process| process.id)
     }
 
+    pub(super) fn is_awake(&self, now: Nanos) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused_until <= now)
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.is_leaving)
     }
@@ -107,7 +111,8 @@ impl Cluster {
         let me = Incarnation { host: HostId(index as u32), run: machine.runs };
         let (replicas, memory_bytes, sharing) = (setup.replicas, setup.memory_bytes, setup.sharing);
         let time_of_day = std::time::Duration::from_nanos(self.now + 100 * SECOND);
-        let config = Config { me, replicas, memory_bytes, sharing, seed: self.dice.any(), time_of_day };
+        let fence_agent = setup.fence_agent;
+        let config = Config { me, replicas, memory_bytes, sharing, fence_agent, seed: self.dice.any(), time_of_day };
         machine.process = Some(Process {
             id: me,
             host: Host::new(config, machine.clock.read(self.now)),
@@ -121,12 +126,20 @@ impl Cluster {
             spins: 0,
         });
         self.note(format_args!("{me:?} starts"));
+        self.etcd.register(me);
         self.events.push(self.now, Event::Wake(me));
         self.join(me, self.now);
     }
 
-    /// Ends a process at once. What it has sent is still on its way.
     pub fn crash(&mut self, machine: usize) {
+        if let Some(host) = self.machines[machine].incarnation() {
+            self.power.crashed(host, self.now);
+        }
+        self.end_process(machine);
+    }
+
+    /// Ends a process at once. What it has sent is still on its way.
+    pub(super) fn end_process(&mut self, machine: usize) {
         let Some(process) = self.machines[machine].process.take() else { return };
         self.note(format_args!("{:?} ends", process.id));
         self.notices.extend(process.connections.into_keys().map(Notice::Closed));
@@ -208,6 +221,9 @@ impl Cluster {
         if let Input::Array { tag, .. } = &input {
             self.note_array_result(to, *tag);
         }
+        if self.setup.fence_agent.is_some() {
+            self.power.watch_input(self.now, to, &input);
+        }
         let now = self.machines[machine_of(to)].clock.read(self.now);
         if let Some(process) = self.process(to) {
             process.spins += u32::from(matches!(input, Input::Timeout));
@@ -219,7 +235,8 @@ impl Cluster {
         let now = self.now;
         while let Some(process) = self.process(host) {
             let Some(output) = process.host.poll_output() else { return self.set_timer(host) };
-            if process.paused_until > now {
+            self.watch_output(host, &output);
+            if let Some(process) = self.process(host).filter(|process| process.paused_until > now) {
                 process.outbox.push_back(output);
                 continue;
             }
@@ -252,10 +269,11 @@ impl Cluster {
             Output::Send { to, message } => self.send(from, to, message),
             Output::Array { tag, op } => self.call_array(from, tag, op),
             Output::Etcd { tag, op } => self.call_etcd(from, tag, op),
+            Output::RunAgent { tag, host, action } => self.start_agent(from, tag, &host, action),
             Output::Drained { tag, result } => self.notices.push_back(Notice::Drained { tag, result }),
             Output::Quiesced { tag, result } => self.notices.push_back(Notice::Quiesced { tag, result }),
             Output::Left => {
-                self.crash(machine_of(from));
+                self.end_process(machine_of(from));
                 self.notices.push_back(Notice::Left(machine_of(from)));
             }
         }

@@ -26,6 +26,9 @@ pub enum Phase {
 impl Trial {
     pub(super) fn advance(&mut self) -> Checked {
         self.drains.retain(|_, drain| self.cluster.is_alive(drain.host));
+        if self.plan.is_attended && !self.cluster.etcd.orders().list.is_empty() && self.cluster.dice.percent(3) {
+            self.cluster.end_stranded_orders();
+        }
         for disk in 0..self.disks.len() {
             if self.cluster.dice.percent(15) {
                 self.reopen_if_lost(disk);
@@ -59,6 +62,7 @@ impl Trial {
             return Some("a host has not left");
         }
         match self.phase {
+            Phase::Settle if self.cluster.has_needless_order() => Some("a power-off order stands"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")
             }
@@ -143,6 +147,7 @@ impl Trial {
             let (host, status) = (machine.incarnation()?, machine.status()?);
             Some(format!("\n  {host:?} mirrors {} bytes, owns {:?}", status.log.mirrored_bytes, status.disks))
         });
-        requests.take(4).chain(records).chain(hosts).collect()
+        let orders = self.cluster.etcd.orders().list.iter().map(|order| format!("\n  {order:?}"));
+        requests.take(4).chain(records).chain(orders).chain(hosts).collect()
     }
 }

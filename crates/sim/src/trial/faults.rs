@@ -23,6 +23,12 @@ pub enum Fault {
     Trap,
     /// The owner takes a peer for dead, again and again, and is trapped when it has caught up.
     Churn,
+    /// A host answers nowhere for long enough to be powered off, and often another holder of the same log with it.
+    Silence,
+    /// A trap for a host that is about to power another off.
+    TrapIssuer,
+    /// A host dies for good with all of its rack, if none has yet.
+    KillRack,
     Migrate,
     RestartGuest,
     StopGuest,
@@ -118,6 +124,9 @@ impl Trial {
             RestartArray => cluster.restart_array(span / 8),
             Trap => cluster.set_trap(),
             Churn => self.churn(disk),
+            Silence => self.silence(disk, victim),
+            TrapIssuer => cluster.set_trap_for_power_off(),
+            KillRack => self.kill_rack(victim),
             Migrate => self.begin_migration(disk),
             RestartGuest => self.restart_guest(disk),
             StopGuest => {
@@ -148,6 +157,40 @@ impl Trial {
                 self.after(delay, Step::Strike { fault: Delete, disk });
             }
             self.after(span - MILLISECOND, Step::Burst { disk, requests: 6 });
+        }
+    }
+
+    fn silence(&mut self, disk: usize, victim: usize) {
+        let cluster = &mut self.cluster;
+        let span = cluster.dice.between(LONGEST_FAULT / 3, LONGEST_FAULT);
+        if cluster.dice.percent(50) {
+            cluster.pause(victim, span);
+        } else {
+            // One way of answering may stay open, or open again before the others.
+            let [links, etcd, array] = [(); 3].map(|()| cluster.dice.pick(&[0, span / 2, span, span, span, span]));
+            for other in (0..cluster.machines.len()).filter(|other| *other != victim) {
+                cluster.cut_link(victim, other, links);
+                cluster.cut_link(other, victim, links);
+            }
+            cluster.cut_from_etcd(victim, etcd);
+            cluster.cut_from_array(victim, array);
+        }
+        for (fault, percent) in [(Silence, 45), (RestartGuest, 70)] {
+            if self.cluster.dice.percent(percent) {
+                let delay = self.cluster.dice.span(10 * MILLISECOND, span);
+                self.after(delay, Step::Strike { fault, disk });
+            }
+        }
+    }
+
+    fn kill_rack(&mut self, victim: usize) {
+        let cluster = &mut self.cluster;
+        if cluster.machines.iter().all(|machine| machine.takes_clients()) {
+            for machine in (victim % cluster.setup.domains..cluster.machines.len()).step_by(cluster.setup.domains) {
+                if cluster.can_lose(machine) {
+                    cluster.crash(machine);
+                }
+            }
         }
     }
 

@@ -12,6 +12,7 @@ mod search;
 mod violation;
 
 pub use delete::DELETING_SEEDS;
+pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS};
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
 
@@ -36,6 +37,7 @@ pub struct Outcome {
     pub verdict: Checked,
     pub events: u64,
     pub requests_answered: u64,
+    pub power_cuts: u64,
     pub trace: Option<String>,
 }
 
@@ -92,7 +94,13 @@ pub fn run(seed: u64, is_traced: bool) -> Outcome {
         Err(Symptom::Panic.because(text.unwrap_or_default()))
     });
     let verdict = verdict.map_err(|it| it.symptom.because(abridge(&it.details)));
-    Outcome { verdict, events: trial.cluster.events_run, requests_answered: trial.answered, trace: trial.cluster.trace }
+    Outcome {
+        verdict,
+        events: trial.cluster.events_run,
+        requests_answered: trial.answered,
+        power_cuts: trial.cluster.power.cuts,
+        trace: trial.cluster.trace,
+    }
 }
 
 /// Runs a seed while messages are damaged as the script says. Hosts that lie can break the promises, so nothing is
@@ -110,7 +118,7 @@ pub fn run_tampered(seed: u64, script: &[u8]) {
 impl Trial {
     fn new(seed: u64, is_traced: bool) -> Trial {
         let mut dice = Dice::new(seed);
-        let plan = plan::Plan::new(&mut dice);
+        let plan = plan::Plan::new(seed, &mut dice);
         let plan = if DELETING_SEEDS.contains(&seed) { plan.deleting(&mut dice) } else { plan };
         let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
         cluster.weather = plan.weather.clone();
@@ -167,6 +175,12 @@ impl Trial {
             Notice::Received { machine, wire } => self.witness(machine, &wire),
             Notice::ReadFailed { volume, blocks } => self.excuse_readers(&volume, &blocks),
             Notice::Trapped(machine) => self.handle_trapped(machine),
+            Notice::PoweredOff(machine) => {
+                let downtime = self.cluster.dice.span(10 * MILLISECOND, faults::LONGEST_FAULT);
+                self.after(downtime, Step::Start { machine });
+            }
+            Notice::PoweredOffWrongly(what) => return Err(Symptom::WrongPowerOff.because(what)),
+            Notice::LostByPowerOff(what) => return Err(Symptom::LostByPowerOff.because(what)),
             Notice::Misuse(what) => return Err(Symptom::Misuse.because(what)),
         }
         Ok(())

@@ -6,6 +6,12 @@ use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
+use blockpool_log::FenceAgent;
+
+/// From this seed on, the array can't fence and the hosts have a fence agent (R20).
+pub const FENCE_AGENT_SEEDS: u64 = 1 << 32;
+/// From this one on, the only fault is that a host or a rack dies for good, and no operator helps.
+pub const DEAD_RACK_SEEDS: u64 = 1 << 33;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -16,6 +22,8 @@ pub struct Plan {
     pub fault_gap: Nanos,
     /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
     pub loses_too_many: bool,
+    /// The operator ends the power-off orders that can't end by themselves.
+    pub is_attended: bool,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -34,7 +42,17 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(dice: &mut Dice) -> Plan {
+    pub fn new(seed: u64, dice: &mut Dice) -> Plan {
+        let plan = Plan::ordinary(dice);
+        match seed {
+            DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
+            FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
+            FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            _ => plan.varied(dice),
+        }
+    }
+
+    fn ordinary(dice: &mut Dice) -> Plan {
         let mut faults = Fault::ALL.to_vec();
         let share = dice.pick(&[10, 25, 50, 90]);
         faults.retain(|_| dice.percent(share));
@@ -43,13 +61,14 @@ impl Plan {
         let faults_end = dice.span(2 * SECOND, 40 * SECOND);
         // A few seeds have logs and reads too long for one message.
         let extent_blocks = if dice.percent(1) { 300 } else { dice.pick(&[1, 2, 4, 4, 12, 40]) };
-        let plan = Plan {
+        Plan {
             setup: choose_setup(dice),
             weather: choose_weather(dice),
             faults,
             faults_end,
             fault_gap: faults_end / dice.pick(&[6, 15, 30]),
             loses_too_many: dice.percent(8),
+            is_attended: true,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
@@ -61,14 +80,67 @@ impl Plan {
             burst_gap: faults_end / dice.pick(&[6, 20, 40]),
             guest_patience: dice.pick(&[SECOND / 4, SECOND, 3 * SECOND, faults_end]),
             longest_fault: dice.pick(&[SECOND, 4 * SECOND, LONGEST_FAULT]),
-        };
+        }
+    }
+
+    fn varied(self, dice: &mut Dice) -> Plan {
         match dice.below(100) {
-            0..4 => plan.overloaded(dice),
-            4..6 => plan.crowded(),
-            6..12 => plan.in_cells(dice),
-            12..16 => plan.churning(dice),
-            16..19 => plan.unreadable(dice),
-            _ => plan,
+            0..4 => self.overloaded(dice),
+            4..6 => self.crowded(),
+            6..12 => self.in_cells(dice),
+            12..16 => self.churning(dice),
+            16..19 => self.unreadable(dice),
+            _ => self,
+        }
+    }
+
+    /// Hosts fall silent for long enough to be powered off, often two at a time, while their disks are on the move.
+    fn with_fence_agent(mut self, dice: &mut Dice) -> Plan {
+        self.faults.extend([Fault::Silence].repeat(1 + self.faults.len() / dice.pick(&[1, 3])));
+        self.faults.push(Fault::TrapIssuer);
+        let fence_agent = Some(dice.pick(&[FenceAgent::OffOnly, FenceAgent::OffAndStatus]));
+        let (hung_writes, agent_failures) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
+        let faults_end = dice.between(10 * SECOND, 40 * SECOND);
+        Plan {
+            setup: Setup { hosts: self.setup.replicas + dice.pick(&[2, 3, 4]), fence_agent, ..self.setup },
+            weather: Weather { hung_writes, agent_failures, ..self.weather },
+            faults_end,
+            fault_gap: dice.pick(&[700, 1500, 3000]) * MILLISECOND,
+            disks: dice.pick(&[2, 3, 5]),
+            extent_blocks: self.extent_blocks.min(4),
+            longest_request_blocks: self.longest_request_blocks.min(4),
+            burst_gap: faults_end / 20,
+            longest_fault: LONGEST_FAULT,
+            ..self
+        }
+    }
+
+    /// No host crashes by itself, so nothing can excuse a loss. Few hosts share many logs, so a wrong power-off loses one.
+    fn with_silences_only(self, dice: &mut Dice) -> Plan {
+        let Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, .. } = self.weather;
+        Plan {
+            setup: Setup { hosts: dice.pick(&[3, 4]), replicas: 1, ..self.setup },
+            weather: Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, ..Weather::default() },
+            faults: vec![Fault::Silence],
+            fault_gap: dice.pick(&[2, 4]) * SECOND,
+            loses_too_many: false,
+            follow_up_percent: 0,
+            ..self
+        }
+    }
+
+    fn with_dead_rack(self, dice: &mut Dice) -> Plan {
+        let plan = self.with_fence_agent(dice);
+        let domains = plan.setup.replicas + 2;
+        Plan {
+            setup: Setup { hosts: domains * dice.pick(&[1, 2, 3]), domains, ..plan.setup },
+            weather: Weather { stragglers: plan.weather.stragglers, ..Weather::default() },
+            faults: vec![Fault::KillRack, Fault::Migrate],
+            loses_too_many: false,
+            is_attended: false,
+            follow_up_percent: 0,
+            disks: 8,
+            ..plan
         }
     }
 
@@ -149,6 +221,7 @@ fn choose_setup(dice: &mut Dice) -> Setup {
         array_op_time: dice.pick(&[0, 50 * MICROSECOND, 5 * MILLISECOND]),
         hint_percent: dice.pick(&[0, 50, 100]),
         through_wire: dice.percent(10),
+        fence_agent: None,
     }
 }
 
@@ -169,5 +242,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         late_array_ops: chance(25),
         hiccups: chance(20),
         stragglers: 80,
+        hung_writes: 0,
+        agent_failures: 0,
     }
 }

@@ -18,6 +18,8 @@ pub struct Findings {
     pub seeds: u64,
     pub events: u64,
     pub requests_answered: u64,
+    /// By the fence agent.
+    pub power_cuts: u64,
 }
 
 /// Stops early after `enough` failures. There is a thread for each core, unless told. Each calls `prepare` first.
@@ -43,6 +45,7 @@ pub fn search_for(
             findings.seeds += 1;
             findings.events += outcome.events;
             findings.requests_answered += outcome.requests_answered;
+            findings.power_cuts += outcome.power_cuts;
             findings.failures.extend(outcome.verdict.err().filter(&wanted).map(|why| Failure { seed, why }));
             if findings.failures.len() >= enough {
                 break;

@@ -1,0 +1,54 @@
+//! Running the fence agent.
+
+use blockpool_array::{Agent, FenceConfig};
+use tempfile::TempDir;
+
+/// An agent that notes its input, and ends with this code.
+fn config(folder: &TempDir, code: u8) -> FenceConfig {
+    let script = format!("cat >>{}/input; exit {code}", folder.path().display());
+    FenceConfig {
+        command: vec!["sh".into(), "-c".into(), script],
+        grace_seconds: 0,
+        supports_status: true,
+        options: [("ip".into(), "pdu".into())].into(),
+        hosts: [("a".into(), [("plug".into(), "7".into())].into())].into(),
+    }
+}
+
+fn input(folder: &TempDir) -> String {
+    std::fs::read_to_string(folder.path().join("input")).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn only_success_says_that_the_power_was_cut() {
+    let folder = tempfile::tempdir().unwrap();
+    for code in [0, 1, 2] {
+        assert_eq!(Agent::new(&config(&folder, code)).unwrap().power_off("a").await.is_ok(), code == 0);
+    }
+    assert_eq!(input(&folder), "action=off\nip=pdu\nnodename=a\nplug=7\n".repeat(3));
+}
+
+#[tokio::test]
+async fn status_is_asked_only_of_an_agent_that_supports_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let off_only = Agent::new(&FenceConfig { supports_status: false, ..config(&folder, 2) }).unwrap();
+    assert!(off_only.is_off("b").await.is_err());
+    assert_eq!(input(&folder), "");
+    for (code, is_off) in [(0, Some(false)), (1, None), (2, Some(true))] {
+        assert_eq!(Agent::new(&config(&folder, code)).unwrap().is_off("b").await.ok(), is_off);
+    }
+    assert_eq!(input(&folder), "action=status\nip=pdu\nnodename=b\nplug=b\n".repeat(3));
+}
+
+#[test]
+fn settings_that_cannot_work_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let plain_file = folder.path().join("agent");
+    std::fs::write(&plain_file, "").unwrap();
+    for program in ["no-such-fence-agent", plain_file.to_str().unwrap(), folder.path().to_str().unwrap()] {
+        assert!(Agent::new(&FenceConfig { command: vec![program.into()], ..config(&folder, 0) }).is_err());
+    }
+    assert!(Agent::new(&FenceConfig { command: Vec::new(), ..config(&folder, 0) }).is_err());
+    let reboot = [("action".into(), "reboot".into())].into();
+    assert!(Agent::new(&FenceConfig { options: reboot, ..config(&folder, 0) }).is_err());
+}

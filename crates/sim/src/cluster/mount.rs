@@ -1,0 +1,85 @@
+//! An array that can't fence, as a shared mount can't. A session ends only if its holder gives it up, or loses its
+//! power. A mark that says that it is fenced is believed, and stops no write.
+
+use super::{Cluster, Event, machine_of};
+use crate::queue::{MILLISECOND, Nanos};
+use blockpool_block::{ArrayError, ArrayReply, ArrayResult, Incarnation, Map, SessionId, Set};
+use blockpool_host::Input;
+
+const LOOK_EVERY: Nanos = 200 * MILLISECOND;
+/// The holder's grace. It is far shorter than in the daemon, so that short faults lead to power-offs.
+const LOOKS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Mount {
+    holders: Map<SessionId, Incarnation>,
+    marked: Set<SessionId>,
+}
+
+/// One host waits for another to give a session up.
+pub(super) struct Request {
+    asker: Incarnation,
+    tag: u64,
+    session: SessionId,
+    looks: u32,
+}
+
+impl Mount {
+    pub fn opened(&mut self, session: SessionId, holder: Incarnation) {
+        self.holders.insert(session, holder);
+    }
+
+    pub fn mark(&mut self, session: SessionId) {
+        self.marked.insert(session);
+    }
+
+    pub fn holder(&self, session: SessionId) -> Option<Incarnation> {
+        self.holders.get(&session).copied()
+    }
+
+    pub fn sessions_of(&self, machine: usize) -> Vec<SessionId> {
+        self.holders.iter().filter(|(_, holder)| machine_of(**holder) == machine).map(|(session, _)| *session).collect()
+    }
+}
+
+impl Cluster {
+    pub(super) fn ask_to_give_up(&mut self, asker: Incarnation, tag: u64, session: SessionId) {
+        self.look_for_answer(Request { asker, tag, session, looks: 0 });
+    }
+
+    /// Time in which the asker can't use the mount is not held against the holder.
+    pub(super) fn look_for_answer(&mut self, mut request: Request) {
+        let Some(holder) = self.mount.holder(request.session).map(machine_of) else { return };
+        if self.can_use_mount(machine_of(request.asker)) {
+            request.looks += 1;
+            if let Some(result) = self.answer_on_mount(holder, &request) {
+                let Request { asker, tag, .. } = request;
+                self.power.fence_answered(asker, tag, holder);
+                return self.events.push(self.now, Event::Input(asker, Input::Array { tag, result }));
+            }
+        }
+        if self.is_alive(request.asker) {
+            self.events.push(self.now + LOOK_EVERY, Event::Mount(request));
+        }
+    }
+
+    /// A later incarnation answers for an earlier one.
+    fn answer_on_mount(&mut self, holder: usize, request: &Request) -> Option<ArrayResult> {
+        if self.mount.marked.contains(&request.session) {
+            Some(Ok(ArrayReply::Done))
+        } else if !self.can_use_mount(holder) {
+            (request.looks > LOOKS).then_some(Err(ArrayError::Silent))
+        } else if self.dice.percent(self.weather.hung_writes) {
+            Some(Err(ArrayError::StillWriting))
+        } else {
+            self.array.end_session(request.session);
+            self.mount.mark(request.session);
+            Some(Ok(ArrayReply::Done))
+        }
+    }
+
+    fn can_use_mount(&self, machine: usize) -> bool {
+        let machine = &self.machines[machine];
+        machine.is_awake(self.now) && machine.array_cut_until <= self.now
+    }
+}
