@@ -1,8 +1,53 @@
 # For `promtool test rules`. Each alert keeps quiet through a passing trouble, and fires on a lasting one.
 rule_files: [alerts.yml]
-evaluation_interval: 30s
+evaluation_interval: 2s
 
 tests:
+  # A trouble begins at 0 s, and the daemon reports it at 11 s at the latest. The next scrape is at 12 s.
+  - interval: 2s
+    input_series:
+      - {series: 'blockpool_array_trouble{job="blockpool", instance="a", kind="hung"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolArrayHung, eval_time: 10s, exp_alerts: []}
+      - alertname: BlockpoolArrayHung
+        eval_time: 14s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, kind: hung}
+            exp_annotations: {summary: "The array doesn't answer a"}
+
+  - interval: 2s
+    input_series:
+      - {series: 'blockpool_array_trouble{job="blockpool", instance="a", kind="missing"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolArrayMissing, eval_time: 10s, exp_alerts: []}
+      - alertname: BlockpoolArrayMissing
+        eval_time: 14s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, kind: missing}
+            exp_annotations: {summary: "a has lost the array's mount, or can't reach the array"}
+
+  - interval: 2s
+    input_series:
+      - {series: 'blockpool_volumes_in_trouble{job="blockpool", instance="a", kind="hung"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolVolumeInTrouble, eval_time: 10s, exp_alerts: []}
+      - alertname: BlockpoolVolumeInTrouble
+        eval_time: 14s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, kind: hung}
+            exp_annotations: {summary: "Volumes hang or fail on a"}
+
+  - interval: 2s
+    input_series:
+      - {series: 'blockpool_slow_peers{job="blockpool", instance="a"}', values: 0x5 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolPeerSlow, eval_time: 10s, exp_alerts: []}
+      - alertname: BlockpoolPeerSlow
+        eval_time: 14s
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "a finds another host slow"}
+
   - interval: 1m
     input_series:
       - {series: 'blockpool_disks{job="blockpool", instance="a", state="waiting"}', values: 0 0 1x9}

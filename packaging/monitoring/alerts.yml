@@ -1,5 +1,33 @@
 # Prometheus alert rules for hosts scraped as job "blockpool". docs/operations.md says what to do about each.
 groups:
+  # These fire within 15 s, if hosts are scraped every 2 s. The daemon has waited already, so they have no `for`.
+  - name: blockpool-prompt
+    interval: 2s
+    rules:
+      - alert: BlockpoolArrayHung
+        expr: blockpool_array_trouble{kind="hung"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The array doesn't answer {{ $labels.instance }}"
+
+      - alert: BlockpoolArrayMissing
+        expr: blockpool_array_trouble{kind!="hung"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has lost the array's mount, or can't reach the array"
+
+      - alert: BlockpoolVolumeInTrouble
+        expr: blockpool_volumes_in_trouble > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes hang or fail on {{ $labels.instance }}"
+
+      - alert: BlockpoolPeerSlow
+        expr: blockpool_slow_peers > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} finds another host slow"
+
   - name: blockpool
     rules:
       - alert: BlockpoolDiskWaiting

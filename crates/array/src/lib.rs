@@ -137,6 +137,11 @@ impl Array {
         backend!(self, write_marker(; cluster, replace))
     }
 
+    /// Whether a volume can hang or fail while the rest of the array works, as a LUN can.
+    pub fn has_separate_volumes(&self) -> bool {
+        matches!(self.backend, Backend::Files(_))
+    }
+
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
         until_reachable(|| async { backend!(self, read(volume; offset, length)) }).await
     }

@@ -1,6 +1,7 @@
 //! The loop that owns the host and every established socket. A request is read, served, mirrored and answered here,
 //! without waking another thread.
 
+use super::array_watch::ArrayWatch;
 use super::bulk::{Bulk, Order};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
@@ -11,6 +12,7 @@ use super::metrics::Snapshot;
 use super::overrun::Overrun;
 use super::polling::Polling;
 use super::process;
+use blockpool_array::Outcome;
 use blockpool_block::{ArrayResult, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Lane, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
@@ -42,6 +44,7 @@ pub struct Driver {
     links: Links,
     bulk: Bulk,
     errands: Errands,
+    array_watch: ArrayWatch,
     mailbox: Mailbox,
     poller: Poller,
     alarm: Alarm,
@@ -78,6 +81,7 @@ impl Driver {
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
+            array_watch: ArrayWatch::new(errands.array.has_separate_volumes()),
             errands,
             mailbox,
             poller,
@@ -158,6 +162,8 @@ impl Driver {
         }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
             self.clients.close_stalled(now);
+            let probes = self.array_watch.poll_probes(now, || self.clients.volumes());
+            probes.into_iter().for_each(|probe| self.errands.probe(probe));
             self.host.handle(now, Input::Timeout);
             self.settle();
         }
@@ -190,7 +196,10 @@ impl Driver {
             Output::Close { connection } => self.clients.close(connection),
             Output::Send { to, message } if Lane::of(&message) == Lane::Bulk => self.bulk.send(to, message),
             Output::Send { to, message } => self.links.send(to, message),
-            Output::Array { tag, op } => self.errands.array(tag, op),
+            Output::Array { tag, op } => {
+                self.array_watch.handle_request(clock::now(), tag, &op);
+                self.errands.array(tag, op);
+            }
             Output::Etcd { tag, op } => self.errands.etcd(tag, op),
             Output::RunAgent { tag, host, action } => self.errands.run_agent(tag, host, action),
             Output::Drained { tag, result } => {
@@ -239,6 +248,8 @@ impl Driver {
                 self.tell_host(Input::Members(members));
             }
             Event::Array { tag, outcome } => {
+                let error = if let Outcome::Failed(error) = &outcome { Some(error) } else { None };
+                self.array_watch.handle_answer(clock::now(), tag, error);
                 let result = ArrayResult::from(outcome);
                 self.errands.stats.array_errors += u64::from(result.is_err());
                 self.tell_host(Input::Array { tag, result });
@@ -248,6 +259,7 @@ impl Driver {
                 self.tell_host(Input::Etcd { tag, reply });
             }
             Event::Agent { tag, is_off } => self.tell_host(Input::Agent { tag, is_off }),
+            Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, result.err().as_ref()),
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
             Event::Drain(disk, operator) => {
                 self.last_operator_tag += 1;
@@ -295,6 +307,7 @@ impl Driver {
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
             clients: self.clients.count_by_export(),
+            array: self.array_watch.health(clock::now()),
             host: self.host.status(),
         };
         Snapshot {

@@ -2,9 +2,10 @@
 //! dialling.
 
 use super::addresses::Addresses;
+use super::array_watch::Probe;
 use super::mailbox::{Event, Mailbox};
 use blockpool_array::{Agent, Array, Operation, Outcome};
-use blockpool_block::{ArrayOp, Incarnation};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Incarnation};
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
 use blockpool_log::{AgentAction, EtcdOp};
@@ -47,6 +48,17 @@ impl Errands {
                 tracing::warn!(%error, "the array failed a request");
             }
             Event::Array { tag, outcome }
+        });
+    }
+
+    pub fn probe(&self, probe: Probe) {
+        let array = self.array.clone();
+        self.run(async move {
+            let result = match &probe {
+                Probe::Marker => array.probe().await,
+                Probe::Volume(volume) => array.read(volume, 0, BLOCK_BYTES).await.map(drop),
+            };
+            Event::Probed(probe, result)
         });
     }
 

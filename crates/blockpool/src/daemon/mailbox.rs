@@ -1,5 +1,6 @@
 //! How other threads reach the one that owns the host.
 
+use super::array_watch::Probe;
 use super::bulk::Delivery;
 use super::catalog::Opened;
 use super::clients::Parcel;
@@ -34,6 +35,7 @@ pub enum Event {
         tag: u64,
         is_off: bool,
     },
+    Probed(Probe, Result<(), blockpool_array::Error>),
     Snapshot(oneshot::Sender<Snapshot>),
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),

@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod addresses;
+mod array_watch;
 mod bulk;
 mod catalog;
 mod clients;

@@ -4,11 +4,13 @@
 //! so that no message which a request waits for crosses threads. The bulk lane has a thread and a `Links` of its own.
 
 mod frame;
+mod health;
 mod hello;
 mod operator;
 mod table;
 
 pub use frame::Splitter;
+pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial};
 pub use operator::{Answer, HostClient, HostStatus, Question, serve_operator};
 pub use table::{Dial, LinkStats, Links};

@@ -1,6 +1,7 @@
 //! What the operator's commands ask of a host, on the port that links use.
 
 use super::frame::{read_json, write_json};
+use super::health::ArrayHealth;
 use super::hello::{Purpose, greet};
 use crate::tls::Credentials;
 use blockpool_block::Incarnation;
@@ -35,6 +36,8 @@ pub struct HostStatus {
     pub rss_bytes: u64,
     /// NBD connections, by export.
     pub clients: BTreeMap<String, usize>,
+    #[serde(default)]
+    pub array: ArrayHealth,
     pub host: blockpool_host::Status,
 }
 

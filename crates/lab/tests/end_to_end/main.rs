@@ -12,6 +12,7 @@ mod deleting;
 mod file_back_end;
 mod fleet;
 mod floods;
+mod health;
 mod in_and_out;
 mod interface;
 mod long_reads;

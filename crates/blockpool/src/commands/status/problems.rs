@@ -4,7 +4,9 @@ use super::{HostRow, HostState};
 use crate::commands::contacts::Survey;
 use crate::commands::list::{DiskRow, DiskState, throttle_words};
 use crate::commands::some_of;
+use blockpool_block::METADATA_VOLUME;
 use blockpool_cluster::etcd::{Name, Named};
+use blockpool_cluster::links::Trouble;
 use blockpool_log::Throttled;
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -66,6 +68,8 @@ pub(super) fn find(
     let mut problems = Problems::default();
     of_cluster(&mut problems, replicas, hosts);
     hosts.iter().for_each(|host| of_host(&mut problems, host));
+    of_array(&mut problems, names, survey);
+    of_slow_peers(&mut problems, survey);
     disks.iter().for_each(|disk| of_disk(&mut problems, disk, survey));
     for name in names.iter().filter(|name| matches!(name.named, Named::Claimed(_))) {
         let step = "if that command was interrupted, run `blockpool disk delete NAME`";
@@ -99,6 +103,43 @@ fn of_host(problems: &mut Problems, host: &HostRow) {
         }
     };
     problems.add(severity, Some(&host.name), what, step);
+}
+
+fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
+    const KEEP_RUNNING: &str = "leave the daemons running, as they hold writes that the array lacks";
+    let mut volumes: BTreeMap<&str, (&Trouble, Vec<&str>)> = BTreeMap::new();
+    for host in survey.answers() {
+        for (volume, trouble) in &host.array.volumes {
+            volumes.entry(volume).or_insert((trouble, Vec::new())).1.push(&host.name);
+        }
+        let (what, step) = match &host.array.array {
+            None => continue,
+            Some(Trouble::Hung) => ("the array doesn't answer".into(), "check the array, and the path to it"),
+            Some(Trouble::Missing(why)) => (format!("the array's mount is missing ({why})"), "mount it again"),
+            Some(Trouble::Failing(why)) => (format!("the array fails ({why})"), "check the array, and the path to it"),
+        };
+        problems.add(Severity::Critical, Some(&host.name), what, format!("{step}; {KEEP_RUNNING}"));
+    }
+    // A host remembers a failure for some seconds, also of a disk that has been deleted since.
+    let in_use: BTreeSet<&str> = names.iter().map(|name| name.name.as_str()).chain([METADATA_VOLUME]).collect();
+    for (volume, (trouble, hosts)) in volumes.into_iter().filter(|(volume, _)| in_use.contains(volume)) {
+        let what = match trouble {
+            Trouble::Hung => format!("its volume doesn't answer {}", some_of(&hosts)),
+            // Without the name, volumes that fail alike are one problem.
+            Trouble::Missing(why) | Trouble::Failing(why) => {
+                format!("its volume fails on {} ({})", some_of(&hosts), why.trim_start_matches(&format!("{volume}: ")))
+            }
+        };
+        problems.add(Severity::Critical, Some(volume), what, format!("check that file or LUN; {KEEP_RUNNING}"));
+    }
+}
+
+fn of_slow_peers(problems: &mut Problems, survey: &Survey) {
+    let slow: Vec<_> = survey.answers().flat_map(|host| host.host.log.slow_peers.iter().copied()).collect();
+    for host in survey.names(&slow) {
+        let step = "check its load and its network; if this lasts, migrate its VMs and run `blockpool evacuate HOST`";
+        problems.add(Severity::Warning, Some(&host), "a slow peer: it answers other hosts late", step);
+    }
 }
 
 fn of_disk(problems: &mut Problems, disk: &DiskRow, survey: &Survey) {

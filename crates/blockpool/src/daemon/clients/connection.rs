@@ -3,8 +3,9 @@
 use super::conversation::{Conversation, Pause, Shared};
 use super::overhead::Charge;
 use crate::daemon::clock;
-use blockpool_block::{DiskId, VolumeName};
+use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
+use blockpool_host::Export;
 use std::io;
 
 /// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
@@ -15,6 +16,8 @@ const LEAN_RECEIVE_BYTES: usize = 512;
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
+    /// The export's own volume, and that of a clone's image.
+    pub volumes: Vec<Volume>,
     pub conversation: Conversation,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
@@ -31,11 +34,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(export: VolumeName, disk: Option<DiskId>, conversation: Conversation, socket: Socket) -> Connection {
+    pub fn new(export: &Export, conversation: Conversation, socket: Socket) -> Connection {
+        let (own, disk, origin) = match export {
+            Export::Image(image) => (&image.volume, None, None),
+            Export::Disk(disk) => (&disk.record.volume, Some(disk.record.id), disk.record.origin.as_ref()),
+        };
+        let volumes = [own].into_iter().chain(origin.map(|origin| &origin.image.volume)).cloned().collect();
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
-            export,
+            export: own.name.clone(),
             disk,
+            volumes,
             conversation,
             socket,
             deaf: false,

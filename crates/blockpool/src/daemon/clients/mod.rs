@@ -15,7 +15,7 @@ pub use outbox::Parcel;
 use super::clock;
 use super::mailbox::Mailbox;
 use super::metrics::ClientStats;
-use blockpool_block::{DiskId, Map, Time};
+use blockpool_block::{DiskId, Map, Time, Volume};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ConnectionId, Reply, RequestId};
@@ -80,13 +80,9 @@ impl Clients {
             self.make_room();
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
-        let (name, disk) = match &client.export {
-            Export::Image(image) => (image.volume.name.clone(), None),
-            Export::Disk(disk) => (disk.record.volume.name.clone(), Some(disk.record.id)),
-        };
         let socket = Socket::new(stream, &self.poller, id.0)?;
         let conversation = Conversation::new(id, client.info, client.style);
-        self.connections.insert(id, Box::new(Connection::new(name, disk, conversation, socket)));
+        self.connections.insert(id, Box::new(Connection::new(&client.export, conversation, socket)));
         self.shared.inputs.push_back(Input::Connect { connection: id, export: client.export });
         // TLS may have read past the handshake.
         self.handle_ready(id.0, Interest::READ, buffers);
@@ -181,6 +177,11 @@ impl Clients {
         let mut counts = BTreeMap::new();
         self.connections.values().for_each(|connection| *counts.entry(connection.export.to_string()).or_default() += 1);
         counts
+    }
+
+    /// Those that the clients' reads may go to, with repeats.
+    pub fn volumes(&self) -> Vec<Volume> {
+        self.connections.values().flat_map(|connection| connection.volumes.iter().cloned()).collect()
     }
 
     pub fn stats(&self) -> ClientStats {

@@ -2,6 +2,7 @@
 
 use super::Snapshot;
 use blockpool_block::BLOCK_BYTES;
+use blockpool_cluster::links::Trouble;
 use blockpool_log::{DiskStatus, Throttled};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -18,6 +19,7 @@ impl Collector for Snapshot {
         self.log(page)?;
         self.disks(page)?;
         self.cluster(page)?;
+        self.health(page)?;
         self.process(page)
     }
 }
@@ -130,6 +132,16 @@ impl Snapshot {
         page.counter("array_errors", "Requests that the array failed", errands.array_errors)
     }
 
+    fn health(&self, page: &mut Page) -> Result {
+        let health = &self.status.array;
+        let help = "1 if the array, or this host's path to it, has that trouble";
+        page.gauges("array_trouble", help, "kind", count_by_kind(health.array.iter()))?;
+        let help = "Volumes that have that trouble while the rest of the array works";
+        page.gauges("volumes_in_trouble", help, "kind", count_by_kind(health.volumes.values()))?;
+        let help = "Hosts that answer this one far later than the others do";
+        page.gauge("slow_peers", help, self.status.host.log.slow_peers.len() as f64)
+    }
+
     fn process(&self, page: &mut Page) -> Result {
         let usage = &self.usage;
         page.gauge("memory_limit_bytes", "The configured memory", self.status.memory_bytes as f64)?;
@@ -139,6 +151,18 @@ impl Snapshot {
         let mut cpu = page.0.encode_descriptor("process_cpu_seconds", "User and system", None, MetricType::Counter)?;
         cpu.encode_counter::<NoLabelSet, _, u64>(&usage.cpu.as_secs_f64(), None)
     }
+}
+
+fn count_by_kind<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> [(&'static str, usize); 3] {
+    let (mut hung, mut missing, mut failing) = (0, 0, 0);
+    for trouble in troubles {
+        match trouble {
+            Trouble::Hung => hung += 1,
+            Trouble::Missing(_) => missing += 1,
+            Trouble::Failing(_) => failing += 1,
+        }
+    }
+    [("hung", hung), ("missing", missing), ("failing", failing)]
 }
 
 /// Puts `blockpool_` before each name, and `_total` after a counter's.
