@@ -11,7 +11,7 @@ groups:
           summary: "The array doesn't answer {{ $labels.instance }}"
 
       - alert: BlockpoolArrayMissing
-        expr: blockpool_array_trouble{kind!="hung"} > 0
+        expr: blockpool_array_trouble{kind=~"missing|failing"} > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has lost the array's mount, or can't reach the array"
