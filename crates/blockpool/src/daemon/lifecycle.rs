@@ -9,7 +9,7 @@ use super::mailbox::{Event, Mailbox};
 use super::reception::Reception;
 use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
-use blockpool_array::{Agent, Array};
+use blockpool_array::{Agent, Array, Error as ArrayFailure};
 use blockpool_block::{Incarnation, Member, Members};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster};
 use blockpool_log::FenceAgent;
@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Lets the operator who asked for an evacuation hear that it is done.
 const LAST_WORDS: Duration = Duration::from_millis(50);
@@ -99,13 +100,29 @@ async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -
     }
 }
 
-/// A host joins only once it has found the array's marker (R19). The mount may come after the daemon.
+/// A host joins only where it has found the array's marker (R19). The mount may come after the daemon.
+///
+/// One that has joined before doesn't wait for an array that is silent, since that is when other hosts' writes most
+/// need its memory. It still does nothing on the array until it has found the marker again.
 async fn find_array(etcd: &Etcd, config: &Config, host: &HostConfig) -> anyhow::Result<Array> {
+    let cluster = loop {
+        match until_etcd_answers(async || etcd.cluster().await).await? {
+            Some(cluster) => break cluster,
+            None => tracing::warn!("waiting to start: this cluster has no array yet; run `blockpool array init`"),
+        }
+        sleep(RETRY_PAUSE).await;
+    };
+    let array = Array::for_host(&config.array, cluster, &host.name);
+    let has_joined_before = async || {
+        let hosts = until_etcd_answers(async || etcd.hosts().await).await?;
+        anyhow::Ok(hosts.iter().any(|known| known.entry.name == host.name))
+    };
     loop {
-        let cluster = until_etcd_answers(async || etcd.cluster().await).await?;
-        match (Array::new(&config.array, cluster).probe().await, cluster) {
-            (Ok(()), Some(cluster)) => return Ok(Array::for_host(&config.array, cluster, &host.name)),
-            (probed, _) => _ = probed.inspect_err(|error| tracing::warn!("waiting to start: {error}")),
+        let silence = ArrayFailure::Unreachable(format!("no answer in {PROBE_TIMEOUT:?}"));
+        match timeout(PROBE_TIMEOUT, array.probe()).await.unwrap_or(Err(silence)) {
+            Ok(()) => return Ok(array),
+            Err(ArrayFailure::Unreachable(_)) if has_joined_before().await? => return Ok(array),
+            Err(error) => tracing::warn!("waiting to start: {error}"),
         }
         sleep(RETRY_PAUSE).await;
     }

@@ -13,6 +13,7 @@ mod file_back_end;
 mod fleet;
 mod floods;
 mod health;
+mod identity;
 mod in_and_out;
 mod interface;
 mod long_reads;

@@ -1,0 +1,280 @@
+//! A bare mount point is never taken for the array, and a volume never for another (R19).
+
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::cluster::{Backend, Node};
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+fn on_files() -> Cluster {
+    Cluster::with(|spec| spec.backend = Backend::Files)
+}
+
+fn file_of(cluster: &Cluster, volume: &str) -> PathBuf {
+    cluster.volumes_dir().join(volume)
+}
+
+/// Leaves what `umount -l` does: an empty folder.
+fn unmount(cluster: &Cluster) {
+    fs::rename(cluster.volumes_dir(), cluster.path("unmounted")).unwrap();
+    fs::create_dir(cluster.volumes_dir()).unwrap();
+}
+
+/// Fails if anything was made on the bare mount point.
+fn mount(cluster: &Cluster) {
+    fs::rename(cluster.path("unmounted"), cluster.volumes_dir()).expect("the mount point should be empty");
+}
+
+fn log_of(cluster: &Cluster, host: usize) -> String {
+    fs::read_to_string(cluster.log_path(Node::Host(host))).unwrap()
+}
+
+fn files_in(folder: &Path) -> usize {
+    tool("find").arg(folder).args(["-not", "-path", "*/.sessions*"]).succeeds().lines().count()
+}
+
+struct LoopDevice(String);
+
+impl LoopDevice {
+    fn over(file: &str, flags: &[&str]) -> LoopDevice {
+        LoopDevice(tool("losetup").args(["--find", "--show"]).args(flags).arg(file).succeeds().trim().to_owned())
+    }
+}
+
+impl Drop for LoopDevice {
+    fn drop(&mut self) {
+        _ = tool("losetup").args(["--detach", &self.0]).status();
+    }
+}
+
+#[test]
+fn a_clone_that_is_destaged_while_the_mount_is_missing_keeps_its_bitmap() {
+    let cluster = on_files();
+    let mut content = vec![0x11; 16 * MIB];
+    cluster.import("gold", &content);
+    cluster.ok("disk clone vm --from gold");
+    let mut client = cluster.connect(0, "vm");
+    content[..4096].fill(0x22);
+    client.write(0, &content[..4096]);
+    cluster.ok("drain");
+
+    unmount(&cluster);
+    content[4 * MIB..5 * MIB].fill(0x33);
+    client.write(4 * MIB, &content[4 * MIB..5 * MIB]);
+    // It makes the owner try now. It may succeed, through the directory that the host has open.
+    let mut drain = cluster.command(&["drain"]).start();
+    std::thread::sleep(Duration::from_secs(3));
+    mount(&cluster);
+    drain.succeeds();
+    drop(client);
+
+    cluster.restart(Node::Host(0)).unwrap();
+    assert_same("the disk", &cluster.content(&cluster.uri(0, "vm")), &content);
+    assert_same("the volume", &fs::read(file_of(&cluster, "vm")).unwrap(), &content);
+}
+
+#[test]
+fn on_a_bare_mount_point_no_command_works_and_no_host_joins() {
+    let cluster = on_files();
+    cluster.import("gold", &[1; 4096]);
+    cluster.terminate(Node::Host(0)).unwrap();
+    unmount(&cluster);
+    for command in ["disk create vm --size 1MiB", "disk clone vm --from gold", "disk adopt vm", "array init"] {
+        assert!(cluster.fails(command).contains("marker"), "{command}");
+    }
+    cluster.start(Node::Host(0)).unwrap();
+    wait_until("the host says why it waits", || log_of(&cluster, 0).matches("lacks the array's marker").count() > 2);
+    let members = cluster.etcdctl().args(["get", "--prefix", "/blockpool/members/"]).succeeds();
+    assert!(members.contains("host-1") && !members.contains("host-0"), "{members}");
+    mount(&cluster);
+    cluster.wait_until_serving(Node::Host(0)).unwrap();
+    cluster.ok("disk clone vm --from gold");
+    assert_eq!(cluster.connect(0, "vm").read(0, 4096), [1; 4096]);
+}
+
+#[test]
+fn a_new_cluster_gets_the_array_only_when_the_operator_says_so() {
+    for backend in [Backend::StandIn, Backend::Files] {
+        let cluster = Cluster::with(|spec| spec.backend = backend);
+        let content = random_bytes(1, MIB);
+        cluster.import("gold", &content);
+        cluster.ok("disk clone vm --from gold");
+        cluster.ok("array init");
+        (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+
+        // What 0.1.0 leaves in etcd is names, and no cluster.
+        cluster.etcdctl().args(["del", "/blockpool/cluster"]).succeeds();
+        for command in ["array init --take-over", "disk list"] {
+            assert!(cluster.fails(command).contains("Upgrading from 0.1.0"), "{command}");
+        }
+
+        cluster.etcdctl().args(["del", "--prefix", "/blockpool/"]).succeeds();
+        assert!(cluster.fails("image adopt gold").contains("blockpool array init"));
+        assert!(cluster.fails("array init").contains("--take-over"));
+        cluster.ok("array init --take-over");
+        (0..3).for_each(|host| cluster.start(Node::Host(host)).unwrap());
+        cluster.ok("image adopt gold");
+        cluster.ok("disk adopt vm --scan-against gold");
+        assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+    }
+}
+
+#[test]
+fn a_disk_that_is_released_grown_and_adopted_has_its_new_size_on_every_host() {
+    let cluster = on_files();
+    for (name, old_size) in [("odd", 8 * MIB + 512), ("even", 8 * MIB)] {
+        cluster.ok(&format!("disk create {name} --size {old_size}"));
+        cluster.connect(0, name).write(0, &[1; 4096]);
+        cluster.ok(&format!("disk release {name}"));
+        File::options().write(true).open(file_of(&cluster, name)).unwrap().set_len(16 * MIB as u64).unwrap();
+        cluster.ok(&format!("disk adopt {name}"));
+
+        let mut content = vec![0; 16 * MIB];
+        content[..4096].fill(1);
+        for offset in [8 * MIB, 12 * MIB] {
+            let mut client = cluster.connect(0, name);
+            assert_eq!(client.read(offset, 4096), [0; 4096]);
+            content[offset..][..4096].fill(0x77);
+            client.write(offset, &[0x77; 4096]);
+        }
+        cluster.ok(&format!("disk release {name}"));
+        assert_same(name, &fs::read(file_of(&cluster, name)).unwrap(), &content);
+    }
+}
+
+#[test]
+fn a_drain_waits_while_the_volume_is_replaced_and_ends_once_it_is_back() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let (mut client, file, aside) = (cluster.connect(0, "vm"), file_of(&cluster, "vm"), file_of(&cluster, "aside"));
+    client.write(0, &[1; 4096]);
+    cluster.ok("drain");
+    fs::rename(&file, &aside).unwrap();
+    fs::write(&file, vec![5; MIB]).unwrap();
+
+    client.write(0, &[2; 4096]);
+    let mut drain = cluster.command(&["drain"]).start();
+    wait_until("the host has noticed", || log_of(&cluster, 0).contains("removed or replaced"));
+    assert!(drain.is_running());
+    assert_same("the stranger", &fs::read(&file).unwrap(), &vec![5; MIB]);
+    fs::rename(aside, &file).unwrap();
+    drain.succeeds();
+    assert_eq!(fs::read(file).unwrap()[..4096], [2; 4096]);
+}
+
+#[test]
+fn an_import_that_wakes_late_touches_no_newer_image_and_one_that_is_killed_leaves_nothing() {
+    let cluster = on_files();
+    let (old, before) = (cluster.file("old", &vec![0xaa; 256 * MIB]), files_in(&cluster.volumes_dir()));
+    let paused_import = || {
+        let import = cluster.command(&["image", "import", "gold", &old]).spawn().unwrap();
+        while !file_of(&cluster, "gold").metadata().is_ok_and(|file| file.blocks() > 0) {}
+        let pid = rustix::process::Pid::from_child(&import);
+        rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+        (import, pid)
+    };
+    let (mut killed, _) = paused_import();
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    cluster.ok("disk delete gold");
+    assert_eq!(files_in(&cluster.volumes_dir()), before);
+
+    let (mut stale, pid) = paused_import();
+    cluster.ok("disk delete gold");
+    let content = vec![0xbb; 256 * MIB];
+    cluster.import("gold", &content);
+    rustix::process::kill_process(pid, rustix::process::Signal::CONT).unwrap();
+    assert!(!stale.wait().unwrap().success());
+    assert_same("the image", &fs::read(file_of(&cluster, "gold")).unwrap(), &content);
+    cluster.ok("image delete gold");
+    assert_eq!(files_in(&cluster.volumes_dir()), before);
+}
+
+#[tokio::test]
+async fn a_deleted_clones_slot_is_not_given_to_the_next() {
+    let cluster = Cluster::start();
+    cluster.import("gold", &[1; 4096]);
+    let (etcd, mut slots) = (cluster.connect_etcd().await, Vec::new());
+    for _ in 0..2 {
+        cluster.ok("disk clone vm --from gold");
+        slots.extend(etcd.slots().await.unwrap().used.into_keys());
+        cluster.ok("disk delete vm");
+    }
+    assert!(slots.len() == 2 && slots[0] != slots[1], "{slots:?}");
+}
+
+#[test]
+fn a_file_is_not_adopted_under_a_second_name() {
+    let cluster = on_files();
+    let content = random_bytes(1, MIB);
+    fs::write(file_of(&cluster, "gold"), &content).unwrap();
+    fs::hard_link(file_of(&cluster, "gold"), file_of(&cluster, "hard")).unwrap();
+    symlink("gold", file_of(&cluster, "soft")).unwrap();
+    symlink("_blockpool-metadata", file_of(&cluster, "ours")).unwrap();
+    cluster.ok("image adopt gold");
+    for (command, other) in [("disk adopt soft", "gold"), ("image adopt hard", "gold"), ("disk adopt ours", "metadata")]
+    {
+        assert!(cluster.fails(command).contains(other), "{command}");
+    }
+    cluster.ok("image release gold");
+    cluster.ok("disk adopt soft");
+    cluster.ok("disk delete soft");
+    assert_same("the file behind the link", &fs::read(file_of(&cluster, "gold")).unwrap(), &content);
+}
+
+#[test]
+fn a_lun_is_known_by_what_it_is_and_not_by_its_path() {
+    if !Ability::LoopDevices.is_here_or_skip() {
+        return;
+    }
+    let cluster = on_files();
+    let (lun, other) = (cluster.file("lun", &vec![1; MIB]), cluster.file("other", &vec![2; MIB]));
+    let devices =
+        [LoopDevice::over(&lun, &[]), LoopDevice::over(&lun, &[]), LoopDevice::over(&other, &["--read-only"])];
+    let point = |name: &str, device: usize| {
+        _ = fs::remove_file(file_of(&cluster, name));
+        symlink(&devices[device].0, file_of(&cluster, name)).unwrap();
+    };
+    ["vm", "second-path", "protected"].into_iter().zip(0..).for_each(|(name, device)| point(name, device));
+    cluster.ok("disk adopt vm");
+    assert!(cluster.fails("disk adopt second-path").contains("same file or device as vm"));
+    assert!(cluster.fails("disk adopt protected").contains("read-only"));
+    cluster.ok("image adopt protected");
+    cluster.connect(0, "vm").write(0, &[3; 4096]);
+    cluster.ok("drain");
+    assert_eq!(fs::read(&lun).unwrap()[..4096], [3; 4096]);
+
+    point("protected", 1);
+    let read =
+        tool("qemu-io").args(["-r", "-f", "raw", "-c", "read 0 4k", &cluster.uri(1, "protected")]).start().finish();
+    assert!(!read.status.success(), "another LUN was served as the image: {read:?}");
+    cluster.ok("image delete protected");
+    assert!(file_of(&cluster, "protected").is_symlink());
+}
+
+#[test]
+fn no_host_keeps_a_volume_open_that_is_no_longer_blockpools() {
+    let cluster = on_files();
+    cluster.import("gold", &random_bytes(1, MIB));
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.content(&cluster.uri(0, "gold"));
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[1; 4096]);
+    cluster.ok("drain");
+    let open_volumes = || {
+        let folders = (0..3).map(|host| format!("/proc/{}/fd", cluster.pid(Node::Host(host))));
+        let targets = folders.flat_map(|fds| fs::read_dir(fds).unwrap()).flat_map(|fd| fs::read_link(fd?.path()));
+        targets.filter(|target| target.to_string_lossy().contains(".blockpool/volumes/")).count()
+    };
+    assert!(open_volumes() >= 2);
+    drop(client);
+    cluster.ok("disk release vm");
+    cluster.ok("image delete gold");
+    // Sooner than the handles would be closed for being idle.
+    let is_closed = (0..400).any(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        open_volumes() == 0
+    });
+    assert!(is_closed, "{} are still open", open_volumes());
+}
