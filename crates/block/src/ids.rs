@@ -50,3 +50,10 @@ pub struct Image {
     pub id: ImageId,
     pub volume: Volume,
 }
+
+impl Image {
+    /// A second name for its export, which a later image of the same name doesn't have. It is for backing files.
+    pub fn pinned_name(&self) -> String {
+        format!("{}@{:016x}", self.volume.name, self.id.0)
+    }
+}

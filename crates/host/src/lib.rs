@@ -9,7 +9,7 @@ pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION};
 
 use blockpool_block::{ArrayOp, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Map, Store, Time, mix};
 use blockpool_log::{
-    ConnectionId, DiskStatus, FenceAgent, ImageCache, Log, Reply, Request, RequestId, SegmentId, blocks_of,
+    ConnectionId, DiskStatus, FenceAgent, FirstBlock, ImageCache, Log, Reply, Request, RequestId, SegmentId, blocks_of,
 };
 use blockpool_pool::Pool;
 use serde::{Deserialize, Serialize};
@@ -200,6 +200,10 @@ impl Host {
     /// Takes this much, in all, from the cache. The logs keep their limits.
     pub fn withhold_memory(&mut self, bytes: usize) {
         self.store.set_withheld_bytes(bytes);
+    }
+
+    pub fn first_block(&self, disk: DiskId) -> FirstBlock {
+        self.log.first_block(disk)
     }
 
     pub fn status(&self) -> Status {

@@ -62,6 +62,15 @@ pub enum QuiesceError {
     Interrupted,
 }
 
+/// Where the newest content of a disk's first block is, by the word of one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FirstBlock {
+    Dirty(Vec<u8>),
+    OnTheArray,
+    /// The host isn't serving the disk.
+    Unknown,
+}
+
 /// A disk as its owner sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskStatus {

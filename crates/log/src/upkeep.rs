@@ -5,7 +5,7 @@ use crate::limits::TICK;
 use crate::message::SegmentHead;
 use crate::owner::Owner;
 use crate::pacer::Need;
-use crate::{DiskStatus, Log, Message, Output, SegmentId, Stats};
+use crate::{DiskStatus, FirstBlock, Log, Message, Output, SegmentId, Stats};
 use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -123,6 +123,15 @@ impl Log {
     /// The segments that this host holds as a peer.
     pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
         self.holder.mirrored_segments()
+    }
+
+    pub fn first_block(&self, disk: DiskId) -> FirstBlock {
+        let serving = self.disks.get(&disk).filter(|disk| !disk.view.record().is_recovering());
+        match serving.and_then(Disk::owner).map(|owner| owner.newest(0)) {
+            None => FirstBlock::Unknown,
+            Some(None) => FirstBlock::OnTheArray,
+            Some(Some(block)) => FirstBlock::Dirty(block.to_vec()),
+        }
     }
 
     /// Destage that is only biding its time has shown little of its pace, but would write at least a block an op.

@@ -123,6 +123,9 @@ pub enum ImageCommand {
         name: String,
         /// A file or a block device
         file: PathBuf,
+        /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        #[arg(long)]
+        as_is: bool,
     },
     /// Take a volume on the array as an image, without copying it
     ///
@@ -130,6 +133,9 @@ pub enum ImageCommand {
     Adopt {
         /// The volume's name
         name: String,
+        /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        #[arg(long)]
+        as_is: bool,
     },
     /// List the images
     List {
@@ -137,15 +143,21 @@ pub enum ImageCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete an image and its volume; refused while it has clones or clients
+    /// Delete an image and its volume; refused while it has clones, overlays or clients
     Delete {
         /// The image's name
         name: String,
+        /// Don't look for qcow2 overlays on the image. Any that there are will stop working, or be corrupted
+        #[arg(long)]
+        ignore_overlays: bool,
     },
-    /// Forget an image and keep its volume; refused while it has clones or clients
+    /// Forget an image and keep its volume; refused while it has clones, overlays or clients
     Release {
         /// The image's name
         name: String,
+        /// Don't look for qcow2 overlays on the image. Any that there are will stop working, or be corrupted
+        #[arg(long)]
+        ignore_overlays: bool,
     },
 }
 
@@ -177,6 +189,9 @@ pub enum DiskCommand {
         /// Read the volume and this image, and serve from the image what is the same in both
         #[arg(long, value_name = "IMAGE")]
         scan_against: Option<String>,
+        /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        #[arg(long)]
+        as_is: bool,
     },
     /// List the disks
     ///

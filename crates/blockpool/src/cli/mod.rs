@@ -5,7 +5,7 @@ mod manual;
 mod print;
 mod status;
 
-use crate::commands::{Operator, Removal};
+use crate::commands::{Content, Operator, Overlays, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
 use arguments::{ArrayCommand, CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
@@ -67,11 +67,15 @@ async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
 
 async fn image(operator: &Operator, command: ImageCommand) -> Result<()> {
     match command {
-        ImageCommand::Import { name, file } => operator.import_image(&name, &file).await,
-        ImageCommand::Adopt { name } => operator.adopt_image(&name).await,
+        ImageCommand::Import { name, file, as_is } => operator.import_image(&name, &file, content(as_is)).await,
+        ImageCommand::Adopt { name, as_is } => operator.adopt_image(&name, content(as_is)).await,
         ImageCommand::List { json } => operator.list_images().await.map(|rows| print::images(&rows, json)),
-        ImageCommand::Delete { name } => operator.remove_image(&name, Removal::Delete).await,
-        ImageCommand::Release { name } => operator.remove_image(&name, Removal::Release).await,
+        ImageCommand::Delete { name, ignore_overlays } => {
+            operator.remove_image(&name, Removal::Delete, overlays(ignore_overlays)).await
+        }
+        ImageCommand::Release { name, ignore_overlays } => {
+            operator.remove_image(&name, Removal::Release, overlays(ignore_overlays)).await
+        }
     }
 }
 
@@ -81,8 +85,8 @@ async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
         DiskCommand::Clone { names, from } => {
             operator.clone_disks(&names.iter().map(|name| (name, &from)).collect::<Vec<_>>()).await
         }
-        DiskCommand::Adopt { name, scan_against } => {
-            let shared = ByteSize(operator.adopt_disk(&name, scan_against.as_deref()).await?);
+        DiskCommand::Adopt { name, scan_against, as_is } => {
+            let shared = ByteSize(operator.adopt_disk(&name, scan_against.as_deref(), content(as_is)).await?);
             if let Some(image) = scan_against {
                 print::text(&format!("{name} shares {shared} with {image}"));
             }
@@ -100,6 +104,14 @@ async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
             operator.reopen(&names).await
         }
     }
+}
+
+fn content(as_is: bool) -> Content {
+    if as_is { Content::AsItIs } else { Content::RawOnly }
+}
+
+fn overlays(ignore: bool) -> Overlays {
+    if ignore { Overlays::Ignore } else { Overlays::Protect }
 }
 
 fn ca(command: CaCommand) -> Result<()> {

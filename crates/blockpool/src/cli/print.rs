@@ -51,12 +51,19 @@ pub fn seconds(seconds: f64) -> String {
 }
 
 pub fn images(rows: &[ImageRow], as_json: bool) {
-    let cells =
-        |row: &ImageRow| [row.name.clone(), bytes(row.size_bytes), row.clones.to_string(), row.clients.to_string()];
+    let cells = |row: &ImageRow| {
+        [
+            row.name.clone(),
+            bytes(row.size_bytes),
+            row.clones.to_string(),
+            row.clients.to_string(),
+            row.pinned_name.clone(),
+        ]
+    };
     if as_json {
         json(&rows)
     } else {
-        text(&table(["IMAGE", "SIZE", "CLONES", "CLIENTS"], rows.iter().map(cells)))
+        text(&table(["IMAGE", "SIZE", "CLONES", "CLIENTS", "PINNED NAME"], rows.iter().map(cells)))
     };
 }
 

@@ -1,6 +1,6 @@
 //! Making images and disks: claim the name, prepare the volume, and only then publish.
 
-use super::{Operator, first_failure};
+use super::{Content, Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::{Access, Adoption};
 use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME, Volume};
@@ -21,10 +21,13 @@ const MAX_DISK_BYTES: u64 = 16 << 40;
 pub(super) const SLOT_BYTES: u64 = bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
 
 impl Operator {
-    pub async fn import_image(&self, name: &str, path: &Path) -> Result<()> {
+    pub async fn import_image(&self, name: &str, path: &Path, content: Content) -> Result<()> {
         check_name(name)?;
         let (file, size_bytes) = open_raw(path).with_context(|| format!("can't read {}", path.display()))?;
         check_size(size_bytes).with_context(|| path.display().to_string())?;
+        let mut head = vec![0; size_bytes.min(BLOCK_BYTES as u64) as usize];
+        file.read_exact_at(&mut head, 0).with_context(|| format!("can't read {}", path.display()))?;
+        content.check(&path.display().to_string(), &head)?;
         self.ensure_unused(name).await?;
         let claimed = self.claim(name, true).await?;
         let volume = claimed.volume(size_bytes);
@@ -37,10 +40,10 @@ impl Operator {
     }
 
     /// Nothing may write to the volume ever again.
-    pub async fn adopt_image(&self, name: &str) -> Result<()> {
+    pub async fn adopt_image(&self, name: &str, content: Content) -> Result<()> {
         check_name(name)?;
         let claimed = self.claim(name, false).await?;
-        let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly)).await?;
+        let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly, content)).await?;
         self.publish_image(&claimed, volume).await
     }
 
@@ -56,12 +59,12 @@ impl Operator {
     }
 
     /// Nothing else may be using the volume. With an image, gives how many of the disk's bytes it shares with it.
-    pub async fn adopt_disk(&self, name: &str, scan_against: Option<&str>) -> Result<u64> {
+    pub async fn adopt_disk(&self, name: &str, scan_against: Option<&str>, content: Content) -> Result<u64> {
         check_name(name)?;
         self.ensure_enough_hosts().await?;
         let Some(image) = scan_against else {
             let claimed = self.claim(name, false).await?;
-            let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadWrite)).await?;
+            let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadWrite, content)).await?;
             self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), volume, None)).await?;
             return Ok(0);
         };
@@ -70,7 +73,7 @@ impl Operator {
         let (claimed, origin) = self.claim_with_slot(name, false, &image, self.reserve_slots(1).await?[0]).await?;
         let id = claimed.new_disk_id();
         let scan = async {
-            let volume = self.adopt_volume(&claimed, Access::ReadWrite).await?;
+            let volume = self.adopt_volume(&claimed, Access::ReadWrite, content).await?;
             let diverged = self.scan(&volume, &image).await?;
             self.write_bitmap(id, origin.bitmap_slot, &diverged).await?;
             let diverged_blocks: u64 = diverged.iter().map(|range| range.end - range.start).sum();
@@ -115,7 +118,7 @@ impl Operator {
     }
 
     /// Refuses a volume that an image or a disk already reaches by another name.
-    async fn adopt_volume(&self, claimed: &Claimed, access: Access) -> Result<Volume> {
+    async fn adopt_volume(&self, claimed: &Claimed, access: Access, content: Content) -> Result<Volume> {
         let Adoption { volume, others } = self.array.adopt(&claimed.name, claimed.claim.volume, access).await?;
         check_size(volume.size_bytes).with_context(|| format!("volume {volume}"))?;
         if !others.is_empty() {
@@ -125,6 +128,7 @@ impl Operator {
                 bail!("{volume} is the same file or device as {other}; use that name, or release it first");
             }
         }
+        content.check(&volume.name, &self.array.read(&volume, 0, BLOCK_BYTES).await?)?;
         // These are of records that were lost with an earlier etcd.
         for forgotten in others {
             self.array.release(&volume.name, forgotten).await?;

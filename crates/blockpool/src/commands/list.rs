@@ -60,6 +60,8 @@ pub struct DiskRow {
 #[derive(Clone, Debug, Serialize)]
 pub struct ImageRow {
     pub name: String,
+    /// The export for overlays to use, which no later image will have.
+    pub pinned_name: String,
     pub size_bytes: u64,
     pub clones: usize,
     /// Those connected to the image itself.
@@ -161,6 +163,7 @@ impl Operator {
         let rows = names.into_iter().filter_map(|name| {
             let Named::Image(image) = name.named else { return None };
             Some(ImageRow {
+                pinned_name: image.pinned_name(),
                 size_bytes: image.volume.size_bytes,
                 clones: slots.used.values().filter(|origin| **origin == image.id).count(),
                 clients: clients.get(name.name.as_str()).copied().unwrap_or(0),

@@ -7,14 +7,18 @@ mod copies;
 mod create;
 mod delete;
 mod drain;
+mod formats;
 mod hosts;
 mod list;
+mod overlays;
 mod remove;
 mod reopen;
 mod scan;
 mod status;
 
+pub use formats::Content;
 pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
+pub use overlays::Overlays;
 pub use remove::Removal;
 pub use status::{HostRow, HostState, Problem, Severity, Status, Totals};
 

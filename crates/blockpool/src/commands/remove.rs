@@ -1,7 +1,7 @@
 //! Removing an image, and releasing a disk: take the name away first, then clear up on the array, then free the name.
 
-use super::Operator;
 use super::create::{SLOT_BYTES, slot_offset};
+use super::{Operator, Overlays};
 use anyhow::{Result, bail, ensure};
 use blockpool_block::{DiskId, Image, Volume};
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
@@ -27,8 +27,13 @@ pub enum Removal {
 }
 
 impl Operator {
-    /// Refused while it has clones or clients.
-    pub async fn remove_image(&self, name: &str, removal: Removal) -> Result<()> {
+    /// Refused while it has clones, overlays or clients.
+    pub async fn remove_image(&self, name: &str, removal: Removal, overlays: Overlays) -> Result<()> {
+        if overlays == Overlays::Protect
+            && let Some(Named::Image(image)) = self.etcd.name(name).await?.map(|found| found.named)
+        {
+            self.ensure_no_overlays(&image).await?;
+        }
         self.remove(Kind::Image, name, removal).await
     }
 

@@ -74,10 +74,15 @@ impl Exports for Catalog {
         }
     }
 
-    async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+    async fn open(&mut self, asked: &str) -> Result<(ExportInfo, Opened), String> {
+        let name = asked.split_once('@').map_or(asked, |(name, _)| name);
         *self.state().opening.entry(name.into()).or_default() += 1;
         let opening = Opening { catalog: self.clone(), name: name.into() };
         let export = self.find(name).await?;
+        let is_its_pinned_name = matches!(&export, Export::Image(image) if image.pinned_name() == asked);
+        if asked != name && !is_its_pinned_name {
+            return Err(format!("image {asked:?} is gone, and another image or disk has its name"));
+        }
         let info = match &export {
             Export::Image(image) => ExportInfo { size_bytes: image.volume.size_bytes, read_only: true },
             Export::Disk(disk) => ExportInfo { size_bytes: disk.record.volume.size_bytes, read_only: false },

@@ -271,6 +271,7 @@ impl Driver {
                 self.quiesces.insert(self.last_operator_tag, operator);
                 self.tell_host(Input::Quiesce { tag: self.last_operator_tag, disk });
             }
+            Event::FirstBlock(disk, operator) => drop(operator.send(self.host.first_block(disk))),
             Event::Leave(waiter) => self.leave(waiter),
             Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
             Event::Exit => self.phase = Phase::Exiting,

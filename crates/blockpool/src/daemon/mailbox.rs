@@ -6,10 +6,10 @@ use super::catalog::Opened;
 use super::clients::Parcel;
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
-use blockpool_block::Members;
+use blockpool_block::{DiskId, Members};
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
-use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, QuiesceError, Revised};
+use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
 use blockpool_nbd::Negotiated;
 use rustix::event::{EventfdFlags, eventfd};
 use std::io;
@@ -39,6 +39,7 @@ pub enum Event {
     Snapshot(oneshot::Sender<Snapshot>),
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),
+    FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
     /// From the courier.

@@ -76,6 +76,9 @@ impl Reception {
             Question::Quiesce(disk) => {
                 self.mailbox.ask(|operator| Event::Quiesce(disk, operator)).await.map(Answer::Quiesced)
             }
+            Question::FirstBlock(disk) => {
+                self.mailbox.ask(|operator| Event::FirstBlock(disk, operator)).await.map(Answer::FirstBlock)
+            }
             Question::Leave => {
                 self.evacuation.notify_one();
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)

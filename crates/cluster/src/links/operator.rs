@@ -4,8 +4,8 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{Purpose, greet};
 use crate::tls::Credentials;
-use blockpool_block::Incarnation;
-use blockpool_log::{DrainError, Epoch, QuiesceError, Revised};
+use blockpool_block::{DiskId, Incarnation};
+use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -48,6 +48,7 @@ pub enum Question {
     Withdraw(Vec<String>),
     Drain(Box<Revised>),
     Quiesce(Box<Revised>),
+    FirstBlock(DiskId),
     Leave,
 }
 
@@ -56,6 +57,7 @@ pub enum Answer {
     Status(Box<HostStatus>),
     Drained(Result<(), DrainError>),
     Quiesced(Result<Epoch, QuiesceError>),
+    FirstBlock(FirstBlock),
     Left,
 }
 
@@ -100,6 +102,11 @@ impl HostClient {
         let question = Question::Quiesce(Box::new(disk));
         let Answer::Quiesced(result) = self.ask(question).await? else { return Err(wrong_answer()) };
         Ok(result)
+    }
+
+    pub async fn first_block(&self, disk: DiskId) -> io::Result<FirstBlock> {
+        let Answer::FirstBlock(block) = self.ask(Question::FirstBlock(disk)).await? else { return Err(wrong_answer()) };
+        Ok(block)
     }
 
     /// As SIGTERM: returns once nothing depends on the host, whose process then ends.

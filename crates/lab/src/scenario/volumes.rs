@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{DiskRow, DiskState, Operator};
+use blockpool::commands::{Content, DiskRow, DiskState, Operator};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
@@ -49,7 +49,7 @@ impl Volumes {
             for index in 0..IMAGES {
                 self.array.create_image(&image_name(index), Image::new(seed, index)).await?;
                 if let Some(operator) = &self.operator {
-                    operator.adopt_image(&image_name(index)).await?;
+                    operator.adopt_image(&image_name(index), Content::AsItIs).await?;
                 }
             }
             Ok(())

@@ -45,7 +45,8 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden");
-    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (0, written));
+    // Each volume's first block is read, to see that it is raw.
+    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (2 * 4096, written));
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
     let mut client = cluster.connect(0, "old");
@@ -96,7 +97,11 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     reader.read(0, MIB);
     writer.write(0, &[7; 8192]);
     let images: Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
-    assert_eq!(images, json!([{"name": "golden", "size_bytes": MIB, "clones": 1, "clients": 1}]));
+    let pinned = cluster.pinned_name("golden");
+    assert_eq!(
+        images,
+        json!([{"name": "golden", "pinned_name": pinned, "size_bytes": MIB, "clones": 1, "clients": 1}])
+    );
     assert!(cluster.fails("image delete golden").contains("clone"));
     assert!(cluster.fails("image delete vm").contains("disk"));
     assert!(cluster.fails("disk delete vm").contains("in use on host-0"));

@@ -12,6 +12,7 @@ mod deleting;
 mod file_back_end;
 mod fleet;
 mod floods;
+mod formats;
 mod health;
 mod identity;
 mod in_and_out;

@@ -143,7 +143,7 @@ impl Owner {
     }
 
     /// The newest numbered content of a block, if it is above the watermark or its write is unanswered.
-    fn newest(&self, addr: BlockAddr) -> Option<&Block> {
+    pub fn newest(&self, addr: BlockAddr) -> Option<&Block> {
         let unanswered = self.unflushed.iter().chain(&self.uncommitted).rev().find_map(|numbered| numbered.get(addr));
         unanswered.filter(|_| !planted!(MergeOntoCommitted)).or_else(|| self.log.get(addr).map(|(_, block)| block))
     }

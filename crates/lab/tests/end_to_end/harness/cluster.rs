@@ -82,6 +82,14 @@ impl Cluster {
         rows.into_iter().find(|row| row["name"] == name).expect("the disk should be listed")
     }
 
+    /// The export that only this image will ever have.
+    #[track_caller]
+    pub fn pinned_name(&self, image: &str) -> String {
+        let rows: Vec<Value> = serde_json::from_str(&self.ok("image list --json")).unwrap();
+        let row = rows.into_iter().find(|row| row["name"] == image).expect("the image should be listed");
+        row["pinned_name"].as_str().unwrap().to_owned()
+    }
+
     pub fn socket(&self, host: usize) -> PathBuf {
         self.lab.hosts()[host].socket.clone()
     }

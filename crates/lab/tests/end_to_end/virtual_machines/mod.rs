@@ -52,7 +52,7 @@ fn create_disk(cluster: &Cluster, layout: Layout) {
     // qcow2 can't grow an NBD export, so the disk is as large as the overlay can get.
     let size = std::fs::metadata(guest_file("disk.raw")).unwrap().len();
     cluster.ok(&format!("disk create vm --size {}", size + size / 16));
-    let (image, disk) = (cluster.uri(0, "golden"), cluster.uri(0, "vm"));
+    let (image, disk) = (cluster.uri(0, &cluster.pinned_name("golden")), cluster.uri(0, "vm"));
     tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", &image, &disk]).succeeds();
 }
 

@@ -26,14 +26,14 @@ pub enum Layout {
 
 impl Layout {
     /// The `-blockdev`s that docs/operations.md recommends.
-    fn blockdevs(self, socket: &Path) -> Vec<String> {
+    fn blockdevs(self, socket: &Path, image: &str) -> Vec<String> {
         let server = format!("file.server.type=unix,file.server.path={}", socket.display());
         let nbd = format!("file.driver=nbd,{server},file.reconnect-delay=600");
         let disk = format!("node-name=disk,discard=unmap,cache.direct=on,{nbd},file.export=vm");
         match self {
             Layout::Raw => vec![format!("driver=raw,{disk}")],
             Layout::Overlay => vec![
-                format!("driver=raw,node-name=image,read-only=on,{nbd},file.export=golden"),
+                format!("driver=raw,node-name=image,read-only=on,{nbd},file.export={image}"),
                 format!("driver=qcow2,backing=image,{disk}"),
             ],
         }
@@ -75,7 +75,7 @@ impl Vm {
         command.args(["-kernel", &guest_file("vmlinuz"), "-initrd", &guest_file("initrd.img")]);
         // On a busy machine an emulated timer is late, which the kernel would take for broken hardware.
         command.args(["-append", "root=/dev/vda ro console=ttyS0 quiet no_timer_check"]);
-        for blockdev in layout.blockdevs(&cluster.socket(host)) {
+        for blockdev in layout.blockdevs(&cluster.socket(host), &cluster.pinned_name("golden")) {
             command.args(["-blockdev", &blockdev]);
         }
         // Errors go to the guest and are counted, where an operator would have the VM paused.

@@ -1,0 +1,82 @@
+//! qcow2 overlays on images, and files that are not raw, all made by the real qemu-img.
+
+use crate::harness::{Cluster, MIB, Run, random_bytes, tool};
+use blockpool_lab::cluster::Backend;
+use serde_json::Value;
+
+fn create_overlay(backing_file: &str, overlay: &str) {
+    tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", backing_file, overlay]).succeeds();
+}
+
+fn compare(cluster: &Cluster, overlay: &str) -> std::process::Command {
+    let mut compare = tool("qemu-img");
+    compare.args(["compare", "-f", "qcow2", "-F", "raw", overlay, &cluster.path("golden.raw")]);
+    compare
+}
+
+#[test]
+fn an_image_is_not_taken_from_under_the_overlays_in_disks() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.import("other", &random_bytes(2, MIB));
+    for (disk, export) in [("plain", "golden".to_owned()), ("pinned", cluster.pinned_name("golden"))] {
+        cluster.ok(&format!("disk create {disk} --size 4MiB"));
+        // While a disk has a client, a write this small stays dirty for half a minute.
+        let mut client = cluster.connect(0, disk);
+        create_overlay(&cluster.uri(0, &export), &cluster.path("header"));
+        client.write(0, &std::fs::read(cluster.path("header")).unwrap());
+        assert!(cluster.fails("image delete golden").contains(disk));
+    }
+    cluster.ok("drain");
+    assert!(cluster.fails("image release golden").contains("overlays in pinned, plain"));
+    cluster.ok("image delete other");
+    for disk in ["plain", "pinned"] {
+        compare(&cluster, &cluster.uri(1, disk)).succeeds();
+    }
+    cluster.ok("disk delete plain");
+    assert!(cluster.fails("image delete golden").contains("overlays in pinned;"));
+    cluster.ok("image delete golden --ignore-overlays");
+}
+
+#[test]
+fn an_overlay_that_is_kept_elsewhere_never_gets_a_new_image_of_the_same_name() {
+    let cluster = Cluster::start();
+    cluster.import("golden", &random_bytes(1, MIB));
+    let (pinned, overlay) = (cluster.pinned_name("golden"), cluster.path("overlay.qcow2"));
+    create_overlay(&cluster.uri(0, &pinned), &overlay);
+    compare(&cluster, &overlay).succeeds();
+    let client = cluster.connect(1, &pinned);
+    assert!(cluster.fails("image delete golden").contains("in use on host-1"));
+    drop(client);
+
+    cluster.ok("image delete golden");
+    cluster.import("golden", &random_bytes(2, MIB));
+    let attempt = compare(&cluster, &overlay).start().finish();
+    assert!(!attempt.status.success() && attempt.stderr.contains("another image"), "{attempt:?}");
+    assert_eq!(cluster.connect(0, "golden").read(0, MIB), random_bytes(2, MIB));
+}
+
+#[test]
+fn files_that_are_not_raw_are_refused_with_the_command_that_converts_them() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let raw = cluster.file("source.raw", &random_bytes(1, MIB));
+    for format in ["qcow", "qcow2", "qed", "vmdk", "vhdx", "vpc", "vdi", "parallels"] {
+        let file = cluster.volumes_dir().join(format).to_str().unwrap().to_owned();
+        tool("qemu-img").args(["convert", "-f", "raw", "-O", format, &raw, &file]).succeeds();
+        let before = std::fs::read(&file).unwrap();
+        let advice = format!("qemu-img convert -f {format} -O raw");
+        for command in ["image import golden {file}", "image adopt {name}", "disk adopt {name}"] {
+            let refusal = cluster.fails(&command.replace("{file}", &file).replace("{name}", format));
+            assert!(refusal.contains(&advice), "{refusal}");
+        }
+        assert!(std::fs::read(&file).unwrap() == before, "a refusal changed the {format} file");
+    }
+    tool("gzip").args(["-k", &raw]).succeeds();
+    assert!(cluster.fails(&format!("image import golden {raw}.gz")).contains("gzip -d"));
+    for list in ["image list --json", "disk list --json"] {
+        assert_eq!(serde_json::from_str::<Value>(&cluster.ok(list)).unwrap(), Value::Array(Vec::new()));
+    }
+
+    cluster.ok("disk adopt qcow2 --as-is");
+    tool("qemu-img").args(["compare", "-f", "qcow2", "-F", "raw", &cluster.uri(0, "qcow2"), &raw]).succeeds();
+}
