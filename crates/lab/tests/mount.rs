@@ -3,7 +3,7 @@
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
-use rustix::fs::{FallocateFlags, SeekFrom};
+use rustix::fs::{AtFlags, FallocateFlags, SeekFrom, StatxFlags};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -66,6 +66,13 @@ fn hosts_share_files_links_holes_and_locks() {
     let mut bytes = [1; 8192];
     file.read_exact_at(&mut bytes, 65536).unwrap();
     assert_eq!(bytes[..], [[0; 4096], [7; 4096]].concat());
+
+    // A size is remembered, but not past an open, and not if the server is asked.
+    let size = || rustix::fs::statx(&other, "", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE);
+    file.set_len(2 << 20).unwrap();
+    assert_eq!(size().unwrap().stx_size, 2 << 20);
+    file.set_len(3 << 20).unwrap();
+    assert_eq!(open_direct(&second.join("linked")).metadata().unwrap().len(), 3 << 20);
 
     file.lock().unwrap();
     assert!(other.try_lock_shared().is_err());

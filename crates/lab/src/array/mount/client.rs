@@ -6,11 +6,11 @@ use super::inodes::{Inode, Inodes};
 use super::{MountFault, Server};
 use crate::array::budget::Work;
 use crate::content::Image;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use slab::Slab;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 /// How often a hung request looks whether its process has been killed.
@@ -22,6 +22,7 @@ pub(super) struct Client {
     pub inodes: Inodes,
     files: Mutex<Slab<Arc<OpenFile>>>,
     is_severed: AtomicBool,
+    kernel: OnceLock<Notifier>,
 }
 
 /// One request to the server.
@@ -36,7 +37,14 @@ pub(super) struct Call {
 impl Client {
     pub fn new(name: &str, server: Arc<Server>) -> io::Result<Client> {
         let (inodes, is_severed) = (Inodes::new(&server.folder)?, AtomicBool::new(false));
-        Ok(Client { name: name.to_owned(), server, inodes, files: Mutex::default(), is_severed })
+        Ok(Client {
+            name: name.to_owned(),
+            server,
+            inodes,
+            files: Mutex::default(),
+            is_severed,
+            kernel: OnceLock::new(),
+        })
     }
 
     /// Makes every request fail from now on.
@@ -44,9 +52,15 @@ impl Client {
         self.is_severed.store(true, Ordering::Relaxed);
     }
 
-    /// Whether the kernel of an NFS client would know this file's attributes without asking.
-    pub fn has_cached(&self, inode: &Inode) -> bool {
-        inode.is_cached() && !self.is_severed.load(Ordering::Relaxed)
+    pub fn connect(&self, kernel: Notifier) {
+        _ = self.kernel.set(kernel);
+    }
+
+    /// NFS is consistent from close to open: whoever opens a file sees its present size.
+    pub fn refresh_attributes(&self, id: INodeNo, inode: &Inode) {
+        const NO_PAGES: i64 = -1;
+        inode.note_open();
+        self.kernel.get().inspect(|kernel| _ = kernel.inval_inode(id, NO_PAGES, 0));
     }
 
     /// Returns at once. `answer` gets the outcome of `perform`, or the reason why it wasn't run.
@@ -123,7 +137,7 @@ impl Client {
         if self.has_vanished(call.inode.number) {
             return Err(Errno::ESTALE);
         }
-        if self.has(MountFault::Fail, call) { Err(Errno::EIO) } else { call.inode.confirm() }
+        if self.has(MountFault::Fail, call) { Err(Errno::EIO) } else { call.inode.check_exists() }
     }
 
     fn is_hung(&self, call: &Call) -> bool {

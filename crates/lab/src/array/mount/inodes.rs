@@ -12,15 +12,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// For how long a client of NFS answers `stat` without asking, at least (`acregmin`).
-const ATTRIBUTES_KEPT: Duration = Duration::from_secs(3);
+/// A `stat` this soon after an open is answered by what the open returned.
+const JUST_OPENED: Duration = Duration::from_millis(50);
 
 pub(super) struct Inode {
     pub number: u64,
     /// Opened only as a path.
     file: File,
-    /// When the server last told this mount about the file.
-    confirmed: Mutex<Instant>,
+    opened: Mutex<Option<Instant>>,
     /// NFS keeps a file alive for the client that removed it, and for no other.
     removed_here: AtomicBool,
 }
@@ -37,7 +36,7 @@ impl Inode {
         let flags = (OFlags::PATH | OFlags::NOFOLLOW).bits().cast_signed();
         let file = File::options().read(true).custom_flags(flags).open(path)?;
         let number = file.metadata()?.ino();
-        Ok(Inode { number, file, confirmed: Mutex::new(Instant::now()), removed_here: AtomicBool::new(false) })
+        Ok(Inode { number, file, opened: Mutex::default(), removed_here: AtomicBool::new(false) })
     }
 
     /// Leads to the file whatever has happened to its names.
@@ -49,16 +48,19 @@ impl Inode {
         Ok(rustix::fs::readlinkat(&self.file, "", Vec::new())?.into_bytes())
     }
 
-    pub fn is_cached(&self) -> bool {
-        self.confirmed.lock().expect("not poisoned").elapsed() < ATTRIBUTES_KEPT
+    pub fn note_open(&self) {
+        *self.opened.lock().expect("not poisoned") = Some(Instant::now());
     }
 
-    /// Every answer of the server carries the file's attributes, unless the file is gone.
-    pub fn confirm(&self) -> Result<(), Errno> {
+    /// True once for each open. On NFS the answer to an open carries the file's attributes; FUSE has to ask for them.
+    pub fn take_attributes_of_open(&self) -> bool {
+        self.opened.lock().expect("not poisoned").take().is_some_and(|opened| opened.elapsed() < JUST_OPENED)
+    }
+
+    pub fn check_exists(&self) -> Result<(), Errno> {
         if self.file.metadata()?.nlink() == 0 && !self.removed_here.load(Ordering::Relaxed) {
             return Err(Errno::ESTALE);
         }
-        *self.confirmed.lock().expect("not poisoned") = Instant::now();
         Ok(())
     }
 }
@@ -80,7 +82,6 @@ impl Inodes {
         let mut known = self.known.lock().expect("not poisoned");
         let (inode, lookups) = known.entry(found.number).or_insert_with(|| (Arc::new(found), 0));
         *lookups += 1;
-        *inode.confirmed.lock().expect("not poisoned") = Instant::now();
         inode.clone()
     }
 

@@ -120,6 +120,7 @@ fn attach(client: &Arc<Client>, path: &Path) -> io::Result<()> {
     rustix::mount::mount("blockpool-lab", path, "fuse", MountFlags::NOSUID | MountFlags::NODEV, &*options)?;
     let protocol = protocol::Protocol(client.clone());
     let session = fuser::Session::from_fd(protocol, device.into(), fuser::SessionACL::All, fuser::Config::default())?;
+    client.connect(session.notifier());
     std::thread::spawn(move || session.run());
     Ok(())
 }

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 /// For how long a client of NFS believes that a name still means the same file, at least (`acdirmin`).
 const NAMES_KEPT: Duration = Duration::from_secs(30);
-/// The kernel asks for attributes every time, and `getattr` decides what that costs.
-const NOT_KEPT: Duration = Duration::ZERO;
+/// For how long it answers `stat` without asking (`acregmin`), unless it has used the file meanwhile.
+const STAT_KEPT: Duration = Duration::from_secs(3);
 /// NFS's usual `rsize` and `wsize`.
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
 
@@ -90,7 +90,7 @@ impl Protocol {
 }
 
 fn send_entry(reply: ReplyEntry) -> impl FnOnce(Result<FileAttr, Errno>) {
-    answer!(reply, |attributes| reply.entry_with_ttls(&NOT_KEPT, &NAMES_KEPT, &attributes, Generation(0)))
+    answer!(reply, |attributes| reply.entry_with_ttls(&STAT_KEPT, &NAMES_KEPT, &attributes, Generation(0)))
 }
 
 fn send_nothing(reply: ReplyEmpty) -> impl FnOnce(Result<(), Errno>) {
@@ -151,8 +151,8 @@ impl Filesystem for Protocol {
 
     fn getattr(&self, request: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let inode = or_refuse!(reply, self.0.inodes.get(id));
-        let answer = answer!(reply, |attributes| reply.attr(&NOT_KEPT, &attributes));
-        if self.0.has_cached(&inode) {
+        let answer = answer!(reply, |attributes| reply.attr(&STAT_KEPT, &attributes));
+        if inode.take_attributes_of_open() {
             answer(self.0.inodes.attributes(&inode));
         } else {
             self.ask(request, id, |client, inode| client.inodes.attributes(inode), answer);
@@ -160,7 +160,7 @@ impl Filesystem for Protocol {
     }
 
     fn setattr(&self, request: &Request, id: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
-        let answer = answer!(reply, |attributes| reply.attr(&NOT_KEPT, &attributes));
+        let answer = answer!(reply, |attributes| reply.attr(&STAT_KEPT, &attributes));
         self.ask(request, id, move |client, inode| client.set_attributes(inode, &changes), answer);
     }
 
@@ -220,13 +220,17 @@ impl Filesystem for Protocol {
             Ok((attributes, client.open(client.inodes.get(attributes.ino)?, flags.0)?))
         };
         self.ask_about(request, (folder, name), create, answer!(reply, |(attributes, handle)| {
-            reply.created_with_ttls(&NOT_KEPT, &NAMES_KEPT, &attributes, Generation(0), handle, open_flags(flags))
+            reply.created_with_ttls(&STAT_KEPT, &NAMES_KEPT, &attributes, Generation(0), handle, open_flags(flags))
         }));
     }
 
     fn open(&self, request: &Request, id: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let answer = answer!(reply, |handle| reply.opened(handle, open_flags(flags)));
-        self.ask(request, id, move |client, _| client.open(client.inodes.get(id)?, flags.0), answer);
+        let open = move |client: &Client, inode: &Inode| {
+            client.refresh_attributes(id, inode);
+            client.open(client.inodes.get(id)?, flags.0)
+        };
+        self.ask(request, id, open, answer);
     }
 
     fn opendir(&self, request: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
