@@ -45,6 +45,9 @@ enum Command {
     /// One load generator, as `run` starts it
     #[command(hide = true)]
     Desktops(desktops::cli::Desktops),
+    /// The fence agent that `torture` gives its hosts
+    #[command(hide = true)]
+    FenceAgent(torture::FenceAgent),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -63,6 +66,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fleet(fleet) => fleet.run(),
         Command::Results(results) => results.run(),
         Command::Desktops(desktops) => desktops.run(),
+        Command::FenceAgent(agent) => agent.run(),
     }
 }
 

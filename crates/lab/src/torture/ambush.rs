@@ -3,18 +3,21 @@
 
 use super::Draw;
 use super::fault::Fault;
+use super::fence_agent::{self, PAST_THE_GRACE};
 use super::history::{Action, Via};
 use super::line::Line;
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::{Order, SPOT_SECTORS};
+use crate::array::{MountFault, Scope};
 use crate::cluster::Node;
 use anyhow::Result;
 use blockpool_block::Random;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-pub const AMBUSHES: [Fault; 3] = [Fault::StaleOwner, Fault::GhostWrite, Fault::LateArrayWrite];
+pub const AMBUSHES: [Fault; 5] =
+    [Fault::DaemonCrashInWrite, Fault::HungWrite, Fault::StaleOwner, Fault::GhostWrite, Fault::LateArrayWrite];
 
 struct Ambush<'a> {
     rig: &'a Rig<'a>,
@@ -36,9 +39,11 @@ pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Ran
     match fault {
         Fault::StaleOwner => ambush.stale_owner()?,
         Fault::GhostWrite => ambush.ghost_write()?,
+        Fault::HungWrite | Fault::DaemonCrashInWrite => ambush.hung_write(fault == Fault::DaemonCrashInWrite)?,
         _ => ambush.late_array_write()?,
     }
     ambush.old.hang_up();
+    fence_agent::settle(rig)?;
     let reader = rig.connect(disk, Via::Host(ambush.other_host()))?;
     rig.perform(&reader, [ambush.read()])?;
     rig.drain(&[disk])?;
@@ -64,7 +69,7 @@ impl Ambush<'_> {
             // Then it is a connection's first write.
             self.old = self.rig.connect(self.disk, Via::Host(self.victim))?;
         }
-        self.rig.lab.pause(Node::Host(self.victim));
+        self.rig.lab.pause_daemon(Node::Host(self.victim));
         sleep(Duration::from_millis(20));
         let (action, sector, sectors) = self.write();
         let ghost = self.old.send(action, sector, sectors);
@@ -93,6 +98,32 @@ impl Ambush<'_> {
         // TCP doubles its wait each time, so it sends again within as long as the cut has lasted.
         sleep(cut.elapsed().min(Duration::from_secs(6)) + Duration::from_millis(300));
         Ok(())
+    }
+
+    /// The old owner's write hangs in its kernel, for longer than the fence agent's grace, and lands when the hang ends.
+    /// The guest has meanwhile written to the same place elsewhere. The host answers all along, so it keeps its power.
+    fn hung_write(&mut self, daemon_crashes: bool) -> Result<()> {
+        let (rig, victim) = (self.rig, Node::Host(self.victim));
+        let name = rig.name(self.disk);
+        let drain_for = |limit| _ = rig.operate_within(limit, &["drain", &name]);
+        rig.drain(&[self.disk])?;
+        rig.lab.break_mount(MountFault::LateWrites, Scope { volume: Some(name.clone()), ..Scope::mount(victim) })?;
+        let (first, second, elsewhere) = (self.write(), self.write(), Via::Host(self.other_host()));
+        rig.perform(&self.old, [first])?;
+        drain_for(Duration::from_millis(400));
+        if daemon_crashes {
+            rig.inspect(victim)?;
+            rig.lab.kill_daemon(victim)?;
+            rig.start_hosts(&[victim])?;
+        }
+        self.old.abandon();
+        let line = rig.connect(self.disk, elsewhere)?;
+        if rig.perform_within(PAST_THE_GRACE, &line, [second]).is_ok() {
+            drain_for(PAST_THE_GRACE / 3);
+        }
+        rig.lab.heal_mounts(None)?;
+        // Another block, so that nothing makes good a late write.
+        rig.perform(&line, [(second.0, second.1 + BLOCK, BLOCK)])
     }
 
     fn isolate(&self) -> Result<()> {

@@ -22,7 +22,8 @@ pub struct Torture {
     /// How many peers mirror each write [default: 1 for an odd seed, 2 for an even one]
     #[arg(long)]
     replicas: Option<usize>,
-    /// What holds the volumes. With files there is no fault of the array, and the operator's word fences
+    /// What holds the volumes. With files there is no fault of the array, and the operator's word fences. The
+    /// mount adds its own faults, a fence agent and racing commands
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
     /// With files: use the mounts DIR/host-N, DIR/operator and DIR/server, as `scripts/nfs-machine` makes in /nfs

@@ -1,14 +1,19 @@
 //! A few faults that overlap, then their undoing, then the wait for the cluster to be whole again.
 //!
 //! An episode crashes at most N hosts, and the next begins only when the operator's listing shows every copy restored.
-//! Pauses, cuts and orderly exits have no such limit, since none of them destroys a copy.
+//! Pauses, cuts and orderly exits have no such limit, since none of them destroys a copy. The fence agent has none
+//! either, but a host that it may hit counts as one of the N before any crash is dealt.
 
 use super::Draw;
 use super::check::Promise;
 use super::fault::{Deck, Fault};
+use super::fence_agent::{self, PAST_THE_GRACE};
 use super::guest::Guest;
 use super::history::{Time, What, seconds};
+use super::mount_faults::{self, MountFaults};
+use super::power::Silence;
 use super::rig::Rig;
+use crate::array::{MountFault, Scope};
 use crate::cluster::{Backend, Node};
 use anyhow::{Result, ensure};
 use blockpool_block::Random;
@@ -20,9 +25,11 @@ const PAST_THE_REPRIEVE: Duration = Duration::from_secs(38);
 pub struct Episode<'a> {
     rig: &'a Rig<'a>,
     random: &'a mut Random,
-    /// The owner of one disk, then its peers. Faults gather on them, because that is where overlap hurts.
+    disk: usize,
+    /// The owner of that disk, then its peers. Faults gather on them, because that is where overlap hurts.
     holders: Vec<Node>,
-    crashes_left: usize,
+    /// A host is in here once for each of its crashes.
+    crashed: Vec<Node>,
     /// Killed, and not started again.
     down: Vec<Node>,
     /// Started, and perhaps not yet serving.
@@ -30,6 +37,7 @@ pub struct Episode<'a> {
     leaving: Vec<Node>,
     /// Hosts with too few peers.
     starved: Vec<Starved>,
+    mounts: MountFaults,
 }
 
 struct Starved {
@@ -50,25 +58,23 @@ impl<'a> Episode<'a> {
         let disk = guests[random.index(guests.len())].export;
         let focus = rig.eventually(|| rig.status(disk))?;
         let holders = focus.owner.iter().chain(&focus.peers).map(|name| rig.lab.node(name)).collect::<Result<_>>()?;
-        let (down, starting, leaving, starved) = Default::default();
-        let crashes_left = rig.lab.spec().replicas;
-        let mut episode = Episode { rig, random, holders, crashes_left, down, starting, leaving, starved };
+        let (crashed, down, starting, leaving, starved, mounts) = Default::default();
+        let mut episode = Episode { rig, random, disk, holders, crashed, down, starting, leaving, starved, mounts };
 
         let mut faults = Vec::new();
         for index in 0..[1, 2, 2, 3, 3][episode.random.index(5)] {
             if index > 0 {
                 sleep(episode.gap());
             }
-            let fault = deck.draw(episode.random, index == 0, episode.crashes_left > 0);
+            let fault = deck.draw(episode.random, index == 0, episode.crashes_left() > 0);
             let victims = episode.inject(fault)?;
-            let names: Vec<String> = victims.iter().map(Node::to_string).collect();
-            rig.recorder.note(format!("{fault:?} {}", names.join(" ")));
+            rig.recorder.note(format!("{fault:?} {victims}"));
             faults.push(fault);
             if fault == Fault::TerminateAll {
                 break;
             }
         }
-        sleep(if faults.contains(&Fault::LongCutFromEtcd) { PAST_THE_REPRIEVE } else { episode.hold() });
+        sleep(episode.hold(&faults));
         episode.undo()?;
         Ok((faults, episode.await_recovery(guests)?))
     }
@@ -80,20 +86,44 @@ impl<'a> Episode<'a> {
     }
 
     /// The longest outlasts every lease, of which etcd's 3 s and the grace after it are the longest.
-    fn hold(&mut self) -> Duration {
+    fn hold(&mut self, faults: &[Fault]) -> Duration {
+        if faults.contains(&Fault::LongCutFromEtcd) {
+            return PAST_THE_REPRIEVE;
+        } else if faults.iter().any(|fault| matches!(fault, Fault::PauseCopies | Fault::Unplug)) {
+            return PAST_THE_GRACE;
+        }
         let (least, most) = [(20, 500), (500, 3000), (5500, 8000)][self.random.index(3)];
         self.random.millis(least, most)
     }
 
+    fn crashes_left(&self) -> usize {
+        let spec = self.rig.lab.spec();
+        let at_risk = if fence_agent::is_configured(spec) { self.rig.power.at_risk() } else { Vec::new() };
+        spec.replicas.saturating_sub(self.crashed.len() + others(at_risk, &self.crashed).len())
+    }
+
+    /// Says what it chose to strike.
+    fn inject(&mut self, fault: Fault) -> Result<String> {
+        let host = self.victim();
+        match fault {
+            Fault::HangMount | Fault::FailMount | Fault::FillArray | Fault::VanishMount => {
+                self.mounts.inject(self.rig, fault, host, self.disk, self.random)
+            }
+            Fault::RestartFileServer => mount_faults::restart_server(self.rig, self.random).map(|()| String::new()),
+            _ => Ok(self.strike(fault, host)?.iter().map(Node::to_string).collect::<Vec<_>>().join(" ")),
+        }
+    }
+
     /// Returns the processes that it chose.
-    fn inject(&mut self, fault: Fault) -> Result<Vec<Node>> {
-        let (lab, host) = (self.rig.lab, self.victim());
+    fn strike(&mut self, fault: Fault, host: Node) -> Result<Vec<Node>> {
+        let lab = self.rig.lab;
         let victims = match fault {
             Fault::KillCopies => {
                 let mut hosts: Vec<Node> = self.holders.iter().copied().filter(|it| self.is_up(*it)).collect();
                 hosts.retain(|other| *other != host);
-                [host].into_iter().chain(hosts).take(self.crashes_left).collect()
+                [host].into_iter().chain(hosts).take(self.crashes_left().max(1)).collect()
             }
+            Fault::PauseCopies => self.holders.iter().copied().filter(|it| self.is_up(*it)).collect(),
             Fault::TerminateAll => self.rig.hosts().into_iter().filter(|host| self.is_up(*host)).collect(),
             Fault::PauseOthers | Fault::CutFromPeers => self.all_but_too_few(host),
             Fault::PauseEtcd | Fault::RestartEtcd => self.some_of_etcd(),
@@ -101,6 +131,7 @@ impl<'a> Episode<'a> {
             Fault::PauseArray | Fault::RestartArray => vec![Node::Array],
             _ => vec![host],
         };
+        self.note_silence(fault, &victims);
         match fault {
             Fault::Kill | Fault::KillCopies | Fault::RestartEtcd => self.kill(&victims)?,
             Fault::KillAndRestart => self.kill(&victims).and_then(|()| self.start(host))?,
@@ -109,29 +140,53 @@ impl<'a> Episode<'a> {
             Fault::Terminate | Fault::TerminateAll => victims.iter().try_for_each(|host| self.terminate(*host))?,
             Fault::Evacuate => self.evacuate(host)?,
             Fault::Pause | Fault::PauseEtcd | Fault::PauseArray => victims.iter().for_each(|node| lab.pause(*node)),
-            Fault::PauseOthers => victims.iter().for_each(|node| lab.pause(*node)),
+            Fault::PauseOthers | Fault::PauseCopies => victims.iter().for_each(|node| lab.pause(*node)),
+            Fault::PauseDaemon => lab.pause_daemon(host),
+            Fault::CrashDaemon => self.crash_daemon(host)?,
             Fault::StallEtcd => {
                 victims.iter().for_each(|member| lab.pause(*member));
                 sleep(self.random.millis(3000, 7000));
                 victims.iter().for_each(|member| lab.resume(*member));
             }
             Fault::Isolate => self.cut(&victims, &others(lab.nodes(), &victims))?,
+            Fault::Unplug => {
+                lab.cut(&victims, &others(lab.nodes(), &victims))?;
+                lab.break_mount(MountFault::Hang, Scope::mount(host))?;
+            }
             Fault::CutFromPeers => self.cut(&[host], &victims)?,
             Fault::CutFromEtcd | Fault::LongCutFromEtcd => self.cut(&victims, &self.etcd())?,
             Fault::CutFromArray => self.cut(&victims, &[Node::Array])?,
             Fault::CutLink => return self.cut_link(host),
             Fault::Partition => return self.partition(),
-            Fault::GhostWrite | Fault::StaleOwner | Fault::LateArrayWrite | Fault::HangUntilFenced => {
-                unreachable!("scripts are not dealt")
-            }
+            _ => unreachable!("{fault:?} is not dealt, or doesn't strike processes"),
         }
-        if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate, Node::Host(index)) = (fault, host) {
+        if let (Fault::PauseOthers | Fault::CutFromPeers | Fault::Isolate | Fault::Unplug, Node::Host(index)) =
+            (fault, host)
+        {
             // A signal takes a moment to stop every thread.
             sleep(Duration::from_millis(50));
             let by_pausing = if fault == Fault::PauseOthers { victims.clone() } else { Vec::new() };
             self.starved.push(Starved { host: index, since: self.rig.recorder.now(), by_pausing });
         }
         Ok(if fault == Fault::CutFromPeers { vec![host] } else { victims })
+    }
+
+    /// Whom the fault keeps from answering, and how.
+    fn note_silence(&self, fault: Fault, victims: &[Node]) {
+        let power = &self.rig.power;
+        match fault {
+            Fault::Kill | Fault::KillAndRestart | Fault::KillCopies | Fault::Evacuate | Fault::Unplug => {
+                power.silence(victims, Silence::Both);
+            }
+            Fault::Pause | Fault::PauseOthers | Fault::PauseCopies => power.silence(victims, Silence::Both),
+            Fault::CrashDaemon | Fault::PauseDaemon | Fault::Terminate | Fault::TerminateAll | Fault::Isolate => {
+                power.silence(victims, Silence::Network);
+            }
+            Fault::CutFromPeers | Fault::CutLink | Fault::Partition => {
+                power.silence(&self.rig.hosts(), Silence::Network)
+            }
+            _ => {}
+        }
     }
 
     fn is_up(&self, node: Node) -> bool {
@@ -170,7 +225,7 @@ impl<'a> Episode<'a> {
     fn kill(&mut self, nodes: &[Node]) -> Result<()> {
         for host in nodes.iter().filter(|node| matches!(node, Node::Host(_))) {
             self.rig.inspect(*host)?;
-            self.crashes_left -= 1;
+            self.crashed.push(*host);
         }
         nodes.iter().for_each(|node| self.rig.lab.signal(*node, libc::SIGKILL));
         for &node in nodes {
@@ -181,11 +236,20 @@ impl<'a> Episode<'a> {
         Ok(())
     }
 
+    fn crash_daemon(&mut self, host: Node) -> Result<()> {
+        self.rig.inspect(host)?;
+        self.crashed.push(host);
+        self.rig.lab.kill_daemon(host)?;
+        self.starting.retain(|other| *other != host);
+        self.down.push(host);
+        if self.random.one_in(2) { self.start(host) } else { Ok(()) }
+    }
+
     fn start(&mut self, node: Node) -> Result<()> {
         self.end_starving(|starved| starved.by_pausing.contains(&node));
         self.down.retain(|other| *other != node);
         self.starting.push(node);
-        self.rig.lab.start(node)
+        self.rig.power.start(self.rig.lab, node)
     }
 
     fn terminate(&mut self, host: Node) -> Result<()> {
@@ -238,6 +302,7 @@ impl<'a> Episode<'a> {
             lab.heal()?;
         }
         lab.nodes().into_iter().for_each(|node| lab.resume(node));
+        self.mounts.undo(self.rig)?;
         others(self.down.clone(), &self.rig.hosts()).into_iter().try_for_each(|service| self.start(service))?;
         self.fence(&self.down)?;
         self.leaving.sort_by_key(|host| !self.starting.contains(host));
@@ -245,6 +310,7 @@ impl<'a> Episode<'a> {
             let status = lab.wait_for_exit(host)?;
             // One that was still starting held nothing, and may not have been listening for the signal yet.
             let is_clean = status.is_some_and(|status| status.success()) || self.starting.contains(&host);
+            let is_clean = is_clean || self.rig.power.powered_off().contains(&host);
             self.rig.expect(Promise::LeavesCleanly, is_clean, || format!("{status:?}: {}", lab.last_words(host)));
             ensure!(is_clean, "{host} did not leave cleanly");
             if self.starting.contains(&host) {
@@ -257,20 +323,23 @@ impl<'a> Episode<'a> {
         if self.down.len() == lab.spec().hosts {
             self.down.clone().into_iter().try_for_each(|host| self.start(host))?;
         }
-        self.starting.drain(..).try_for_each(|node| lab.wait_until_serving(node))
+        self.starting.drain(..).try_for_each(|node| self.rig.await_serving(node))?;
+        self.rig.power.end_silence(&self.down);
+        Ok(())
     }
 
     /// With files and no fence agent it takes the operator's word, which is refused while the host still seems to run.
     fn fence(&self, dead: &[Node]) -> Result<()> {
         let rig = self.rig;
         let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
-        if rig.lab.spec().backend == Backend::Files { dead.iter().try_for_each(fence) } else { Ok(()) }
+        let needs_word = rig.lab.spec().backend != Backend::StandIn && !fence_agent::is_configured(rig.lab.spec());
+        if needs_word { dead.iter().try_for_each(fence) } else { Ok(()) }
     }
 
     /// The data must be made safe without the hosts that are down. Writes need them only if fewer than N + 1 are left.
     fn await_recovery(&mut self, guests: &[Guest]) -> Result<Time> {
         let (rig, undone) = (self.rig, self.rig.recorder.now());
-        let recovery = rig.await_copies(&self.down).and_then(|()| {
+        let recovery = self.await_copies().and_then(|()| {
             if rig.lab.spec().hosts - self.down.len() <= rig.lab.spec().replicas {
                 self.bring_back()?;
             }
@@ -281,12 +350,25 @@ impl<'a> Episode<'a> {
         rig.expect(Promise::Recovers, true, String::new);
         let took = rig.recorder.now() - undone;
         rig.recorder.note(format!("recovered in {:.1} s", seconds(took)));
-        self.bring_back().map(|()| took)
+        self.bring_back()?;
+        fence_agent::settle(rig).map(|()| took)
+    }
+
+    /// Also without the hosts that the fence agent ends meanwhile.
+    fn await_copies(&mut self) -> Result<()> {
+        loop {
+            fence_agent::await_orders(self.rig)?;
+            self.down.extend(others(self.rig.power.powered_off(), &self.down));
+            self.rig.await_copies(&self.down)?;
+            fence_agent::await_orders(self.rig)?;
+            if others(self.rig.power.powered_off(), &self.down).is_empty() {
+                return Ok(());
+            }
+        }
     }
 
     fn bring_back(&mut self) -> Result<()> {
-        self.down.iter().try_for_each(|host| self.rig.lab.start(*host))?;
-        self.down.drain(..).try_for_each(|host| self.rig.lab.wait_until_serving(host))
+        self.rig.start_hosts(&std::mem::take(&mut self.down))
     }
 }
 

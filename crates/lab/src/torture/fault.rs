@@ -29,12 +29,27 @@ pub enum Fault {
     RestartArray,
     /// Pauses etcd until every lease has lapsed. The episode's next fault comes as the hosts join again.
     StallEtcd,
+    /// The daemon alone, which comes back at once or stays down. Its writer and its machine run on.
+    CrashDaemon,
+    PauseDaemon,
+    /// A disk's owner and all its peers, for longer than the fence agent's grace.
+    PauseCopies,
+    /// This and the next three strike one host or all, and one volume or all.
+    HangMount,
+    FailMount,
+    FillArray,
+    VanishMount,
+    RestartFileServer,
     /// With files. Its script is in `fence_agent`.
     HangUntilFenced,
-    /// This and the last two have a script, in `ambush`.
+    /// This, the next two and the last two have a script, in `ambush`.
     GhostWrite,
+    HungWrite,
+    DaemonCrashInWrite,
     /// From every other process.
     Isolate,
+    /// The same, and from its mount, for longer than the fence agent's grace.
+    Unplug,
     /// Leaves the host with too few peers.
     CutFromPeers,
     CutFromEtcd,
@@ -72,17 +87,33 @@ const WEIGHTS: [(Fault, u64); 18] = [
 
 const CROWD_WEIGHTS: [(Fault, u64); 2] = [(Fault::StallEtcd, 4), (Fault::LongCutFromEtcd, 2)];
 
+const MOUNT_WEIGHTS: [(Fault, u64); 9] = [
+    (Fault::HangMount, 6),
+    (Fault::FailMount, 4),
+    (Fault::FillArray, 3),
+    (Fault::VanishMount, 5),
+    (Fault::RestartFileServer, 1),
+    (Fault::CrashDaemon, 4),
+    (Fault::PauseDaemon, 2),
+    (Fault::PauseCopies, 2),
+    (Fault::Unplug, 2),
+];
+
 impl Fault {
     pub fn crashes_a_host(self) -> bool {
-        matches!(self, Fault::Kill | Fault::KillAndRestart | Fault::KillCopies)
+        matches!(self, Fault::Kill | Fault::KillAndRestart | Fault::KillCopies | Fault::CrashDaemon)
     }
 
     pub fn is_possible(self, spec: &LabSpec) -> bool {
-        let needs_stand_in =
-            matches!(self, Fault::PauseArray | Fault::RestartArray | Fault::CutFromArray | Fault::LateArrayWrite);
-        // With files and no fence agent, nobody takes a disk from a paused host.
-        let needs_stand_in = needs_stand_in || self == Fault::GhostWrite;
-        (spec.namespaces || self < Fault::Isolate) && (spec.backend == Backend::StandIn || !needs_stand_in)
+        let suits_backend = match self {
+            Fault::PauseArray | Fault::RestartArray | Fault::CutFromArray | Fault::LateArrayWrite => {
+                spec.backend == Backend::StandIn
+            }
+            Fault::GhostWrite => spec.backend != Backend::Files,
+            Fault::HungWrite | Fault::DaemonCrashInWrite => spec.backend == Backend::Mount,
+            _ => true,
+        };
+        (spec.namespaces || self < Fault::Isolate) && suits_backend
     }
 }
 
@@ -95,8 +126,12 @@ pub struct Deck {
 impl Deck {
     pub fn new(spec: &LabSpec, crowd: bool) -> Deck {
         let weights = WEIGHTS.into_iter().chain(CROWD_WEIGHTS.into_iter().filter(|_| crowd));
-        let possible = weights.filter(|(fault, _)| fault.is_possible(spec));
-        Deck { full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(), cards: Vec::new() }
+        let on_mount =
+            MOUNT_WEIGHTS.into_iter().filter(|(it, _)| spec.backend == Backend::Mount && it.is_possible(spec));
+        // One of each of the mount's own faults comes first.
+        let cards = on_mount.clone().map(|(fault, _)| fault).collect();
+        let possible = weights.filter(|(fault, _)| fault.is_possible(spec)).chain(on_mount);
+        Deck { full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(), cards }
     }
 
     /// An evacuation is waited for, so it can only come first, before anything that would hold it up.

@@ -1,8 +1,10 @@
 //! The checks that need the cluster in a known state, and so come after the faults.
 
 use super::check::Promise;
+use super::fence_agent;
 use super::guest::{Guest, Habits};
 use super::history::{Action, Via, What};
+use super::power::Silence;
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::Order;
@@ -59,9 +61,11 @@ pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
     rig.operate(&["drain"])?;
     rig.recorder.note("the site loses power");
     let nodes = rig.lab.nodes();
+    rig.power.silence(&nodes, Silence::Both);
     nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
-    nodes.iter().try_for_each(|node| rig.lab.kill(*node).and_then(|()| rig.lab.start(*node)))?;
-    nodes.iter().try_for_each(|node| rig.lab.wait_until_serving(*node))?;
+    nodes.iter().try_for_each(|node| rig.lab.kill(*node).and_then(|()| rig.power.start(rig.lab, *node)))?;
+    nodes.iter().try_for_each(|node| rig.await_serving(*node))?;
+    fence_agent::settle(rig)?;
     rig.read_whole(exports, |export| Via::Host((export + 1) % rig.lab.spec().hosts))
 }
 

@@ -3,7 +3,7 @@
 //! All times are on one clock. A request is stamped before it is sent and its answer after it has arrived, so the
 //! recorded interval always contains the true one.
 
-use super::stamp::{Stamp, Stretch};
+use super::stamp::{SECTORS_PER_BLOCK, Stamp, Stretch};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -105,6 +105,8 @@ pub enum What {
     TooFewPeers { host: usize },
     /// The operator gave up the writes that were sent in this time.
     LossAccepted { export: usize },
+    /// The array answered reads with errors, which are passed on: of this export's volume, or of all.
+    ReadsFail { export: Option<usize> },
 }
 
 impl Action {
@@ -121,6 +123,12 @@ impl Action {
 impl Request {
     pub fn is_done(&self) -> bool {
         matches!(self.outcome, Outcome::Done(_))
+    }
+
+    /// Whether it needs the old content of a block: a read, or a write to part of one.
+    pub fn reads_the_disk(&self) -> bool {
+        let is_whole_blocks = [self.sector, self.sectors].iter().all(|it| it.is_multiple_of(SECTORS_PER_BLOCK));
+        self.action == Action::Read || self.action.written().is_some() && !is_whole_blocks
     }
 
     /// What a successful read found in one of its sectors.

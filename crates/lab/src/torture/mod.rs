@@ -4,12 +4,14 @@
 //! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
 //! A run with a `crowd` adds booting desktops, `cells` that split and merge, and with files a `fence_agent`.
+//! A run on the slow mount always has that agent, and adds `mount_faults` and racing commands (`clerk`).
 
 mod ambush;
 mod backlog;
 mod cells;
 pub mod check;
 mod chores;
+mod clerk;
 pub mod cli;
 mod crowd;
 mod episode;
@@ -21,7 +23,9 @@ mod fleet;
 mod guest;
 pub mod history;
 mod line;
+mod mount_faults;
 mod moves;
+mod power;
 mod report;
 mod rig;
 mod run;
@@ -29,6 +33,7 @@ mod stamp;
 mod watcher;
 mod workload;
 
+pub use fence_agent::FenceAgent;
 pub use report::Report;
 pub use run::{Plan, run};
 

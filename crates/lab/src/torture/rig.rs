@@ -5,10 +5,11 @@ use super::file_server::FileServer;
 use super::guest::Guest;
 use super::history::{Action, Export, Recorder, Time, Via, What};
 use super::line::{Dialler, Line, lock};
+use super::power::Power;
 use super::report::Report;
 use super::stamp::{SECTOR_BYTES, Stamp};
 use super::workload::{COMMON_CONTENT, Order};
-use crate::cluster::{DiskStatus, Lab, LabSpec, Node};
+use crate::cluster::{Backend, DiskStatus, Lab, LabSpec, Node};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use std::fs::{self, File};
@@ -32,6 +33,7 @@ pub struct Rig<'a> {
     pub dialler: Dialler,
     /// Has one thread, so that a hang-up has happened before the guest's next connection is made.
     pub runtime: Runtime,
+    pub power: Power,
     verdict: Mutex<Verdict>,
     _files: Option<FileServer>,
 }
@@ -57,6 +59,7 @@ pub fn on_new_lab(
             outcome.map_or_else(|why| format!("{why:#}"), |()| String::new())
         });
         lab.down()?;
+        rig.check_mount_points();
         rig.judge(report)
     })?;
     drop(lab);
@@ -70,11 +73,25 @@ impl<'a> Rig<'a> {
     fn new(lab: &'a Lab) -> Result<Rig<'a>> {
         let recorder = Recorder::start();
         let hosts = lab.hosts().into_iter().map(|host| host.nbd).collect();
-        let files = lab.array().is_none().then(|| FileServer::start(lab)).transpose()?;
-        let array = lab.array().map_or_else(|| FileServer::uri(lab), |array| array.nbd).into();
+        let stand_in = lab.array().filter(|_| lab.spec().backend == Backend::StandIn);
+        let files = stand_in.is_none().then(|| FileServer::start(lab)).transpose()?;
+        let array = stand_in.map_or_else(|| FileServer::uri(lab), |array| array.nbd).into();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let dialler = Dialler { recorder: recorder.clone(), hosts, array };
-        Ok(Rig { lab, recorder, dialler, runtime, verdict: Mutex::default(), _files: files })
+        let power = Power::new(lab.spec().hosts);
+        Ok(Rig { lab, recorder, dialler, runtime, power, verdict: Mutex::default(), _files: files })
+    }
+
+    /// With the lab down they are bare, and show whatever was written there while a mount was missing.
+    fn check_mount_points(&self) {
+        let users = self.hosts().into_iter().map(Some).chain([None]);
+        for user in users.filter(|_| self.lab.spec().backend == Backend::Mount) {
+            let entries = fs::read_dir(self.lab.mount_point(user)).into_iter().flatten().flatten();
+            let strays: Vec<_> = entries.map(|entry| entry.path()).collect();
+            self.expect(Promise::NothingIsLeftBehind, strays.is_empty(), || {
+                format!("a bare mount point got {strays:?}")
+            });
+        }
     }
 
     fn judge(&self, mut report: Report) -> Result<Report> {
@@ -122,7 +139,7 @@ impl<'a> Rig<'a> {
         exports.iter().rposition(|other| other.name == exports[export].name).unwrap_or(export)
     }
 
-    fn add_export(&self, export: Export) -> usize {
+    pub fn add_export(&self, export: Export) -> usize {
         let exports = &mut self.recorder.history().exports;
         exports.push(export);
         exports.len() - 1
@@ -236,10 +253,25 @@ impl<'a> Rig<'a> {
         })
     }
 
-    /// For a host that nobody has ended: it must be running, within its memory.
+    /// Starts hosts that have ended, and waits until they serve.
+    pub fn start_hosts(&self, hosts: &[Node]) -> Result<()> {
+        hosts.iter().try_for_each(|host| self.power.start(self.lab, *host))?;
+        hosts.iter().try_for_each(|host| self.await_serving(*host))
+    }
+
+    /// Also returns if the fence agent ends it first.
+    pub fn await_serving(&self, node: Node) -> Result<()> {
+        let outcome = self.lab.wait_until_serving(node);
+        if self.power.powered_off().contains(&node) { Ok(()) } else { outcome }
+    }
+
+    /// For a host that torture has not ended: it must be running, within its memory, unless the agent has ended it.
     pub fn inspect(&self, host: Node) -> Result<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.lab.pid(host))).unwrap_or_default();
         let is_running = self.lab.is_running(host);
+        if self.power.powered_off().contains(&host) {
+            return Ok(0);
+        }
         self.expect(Promise::HostsDoNotCrash, is_running, || format!("{host} ended: {}", self.lab.last_words(host)));
         ensure!(is_running, "{host} has crashed");
         let peak =
@@ -257,27 +289,38 @@ impl<'a> Rig<'a> {
 
     /// Sends the requests, a few at a time, and waits until all have succeeded.
     pub fn perform(&self, line: &Line, orders: impl IntoIterator<Item = Order>) -> Result<()> {
-        self.runtime.block_on(perform(line, orders))
+        self.perform_within(STUCK_AFTER, line, orders)
+    }
+
+    /// `limit` is for each request.
+    pub fn perform_within(&self, limit: Duration, line: &Line, orders: impl IntoIterator<Item = Order>) -> Result<()> {
+        self.runtime.block_on(perform(limit, line, orders))
+    }
+
+    pub fn reads_of_all(&self, export: usize) -> Vec<Order> {
+        const STEP: u32 = 512;
+        let sectors = self.recorder.history().exports[export].sectors;
+        (0..sectors).step_by(STEP as usize).map(|at| (Action::Read, at, STEP.min(sectors - at))).collect()
     }
 
     /// Reads exports from end to end, each through `via` of its index.
     pub fn read_whole(&self, exports: &[usize], via: impl Fn(usize) -> Via) -> Result<()> {
-        const STEP: u32 = 512;
         let reads = futures::stream::iter(exports).map(|&export| {
-            let (sectors, via) = (self.recorder.history().exports[export].sectors, via(export));
-            let orders = (0..sectors).step_by(STEP as usize).map(move |at| (Action::Read, at, STEP.min(sectors - at)));
+            let (orders, via) = (self.reads_of_all(export), via(export));
             async move {
                 let line = self.dialler.connect(export, via).await?;
-                perform(&line, orders).await.with_context(|| format!("reading {} via {via:?}", self.name(export)))
+                perform(STUCK_AFTER, &line, orders)
+                    .await
+                    .with_context(|| format!("reading {} via {via:?}", self.name(export)))
             }
         });
         self.runtime.block_on(reads.buffer_unordered(8).try_collect())
     }
 }
 
-async fn perform(line: &Line, orders: impl IntoIterator<Item = Order>) -> Result<()> {
+async fn perform(limit: Duration, line: &Line, orders: impl IntoIterator<Item = Order>) -> Result<()> {
     let requests = futures::stream::iter(orders).map(|(action, sector, sectors)| async move {
-        let answer = tokio::time::timeout(STUCK_AFTER, line.send(action, sector, sectors)).await;
+        let answer = tokio::time::timeout(limit, line.send(action, sector, sectors)).await;
         ensure!(matches!(answer, Ok(Ok(true))), "{action:?} of sectors {sector}+{sectors} failed or hung");
         Ok(())
     });

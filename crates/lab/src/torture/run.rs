@@ -1,6 +1,7 @@
 //! One torture run, from a new lab to the verdict.
 
 use super::cells::{self, Extras};
+use super::clerk::Office;
 use super::episode::Episode;
 use super::fault::{Deck, Fault};
 use super::guest::{Guest, Habits};
@@ -50,7 +51,7 @@ pub struct Plan {
 
 impl Plan {
     fn has_fence_agent(&self) -> bool {
-        self.crowd && self.backend == Backend::Files
+        self.backend == Backend::Mount || self.crowd && self.backend == Backend::Files
     }
 }
 
@@ -73,13 +74,15 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         failure_domains: random.one_in(2).then_some(3),
         memory_bytes: MEMORY_BYTES[random.index(MEMORY_BYTES.len())],
         namespaces,
-        settings: if plan.has_fence_agent() { fence_agent::settings(dir) } else { Vec::new() },
+        settings: if plan.has_fence_agent() { fence_agent::settings(dir, random.one_in(2))? } else { Vec::new() },
         programs: plan.programs.clone(),
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
         report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
-        torture(rig, plan, &mut random, report)
+        let (outcome, power_offs) = fence_agent::serve_during(rig, || torture(rig, plan, &mut random, report))?;
+        report.figures["running_hosts_powered_off"] = json!(power_offs);
+        outcome
     })
 }
 
@@ -104,17 +107,20 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     rig.await_guests(&guests, 1, Guest::working_since)?;
     chores::check_domains(rig)?;
     let extras = plan.crowd.then(|| Extras::register(rig)).transpose()?;
+    let office = (plan.backend == Backend::Mount).then(|| Office::open(rig)).transpose()?;
     let outcome = std::thread::scope(|scope| {
+        let clerks = office.as_ref().map(|office| scope.spawn(|| office.work(rig, seed.rotate_left(32), &is_over)));
         let splitter = extras.as_ref().map(|extras| scope.spawn(|| extras.come_and_go(rig, !seed, &is_over)));
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
         let outcome = play_episodes(rig, plan, &mut guests, &images, random, report);
         is_over.store(true, Ordering::Relaxed);
         report.figures["cell_splits"] = json!(splitter.and_then(|splitter| splitter.join().ok()));
-        outcome
+        outcome.and(clerks.map_or(Ok(()), |clerks| clerks.join().expect("the clerks don't panic")))
     });
     report.count_moves(&guests);
     report.measure(&rig.recorder.history());
     outcome?;
+    report.figures["commands"] = json!(office.map(|office| office.close(rig)).transpose()?);
 
     cells::await_merge(rig)?;
     finale::outlast_etcd(rig, &guests)?;

@@ -34,6 +34,11 @@ pub enum Promise {
     WaitsAfterLoss,
     MemoryIsBounded,
     CopiesSpanDomains,
+    AgentSparesHealthyHosts,
+    /// However commands race or are interrupted, a name means what was promised, or was deleted.
+    CommandsAreAtomic,
+    /// Not of a deleted volume, and not in a bare mount point.
+    NothingIsLeftBehind,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -97,6 +102,7 @@ impl<'a> Disk<'a> {
             What::Drain { export: it } | What::WriteThrough { export: it } | What::LossAccepted { export: it } => {
                 it == export
             }
+            What::ReadsFail { export: it } => it.is_none_or(|it| it == export),
             What::TooFewPeers { .. } => true,
             What::Note(_) => false,
         };
@@ -111,7 +117,8 @@ impl<'a> Disk<'a> {
         for request in &self.requests {
             let Via::Host(host) = self.history.connection_of(request).via else { continue };
             let evidence = || format!("{}: {}", self.name(), self.history.describe(request));
-            verdict.expect(Promise::NoIoErrors, !matches!(request.outcome, Outcome::Failed(_)), evidence);
+            let has_failed = matches!(request.outcome, Outcome::Failed(_));
+            verdict.expect(Promise::NoIoErrors, !has_failed || self.met_a_failing_array(request), evidence);
             if request.action.written().is_none() || self.is_ever_written_through() {
                 continue;
             }
@@ -122,6 +129,12 @@ impl<'a> Disk<'a> {
                 });
             }
         }
+    }
+
+    fn met_a_failing_array(&self, request: &Request) -> bool {
+        let overlaps = |event: &Event| request.sent < event.until && event.from < request.answered;
+        let is_failing = |event: &&Event| matches!(event.what, What::ReadsFail { .. }) && overlaps(event);
+        request.reads_the_disk() && self.events.iter().any(is_failing)
     }
 
     /// A write that is flushed on the array before it is acknowledged is safe without peers.

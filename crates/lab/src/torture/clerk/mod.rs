@@ -1,0 +1,85 @@
+//! Operators who fight over one name each, while the faults go on. Their commands race, are killed, and are paused
+//! until the name has been given to a new disk with new writes.
+//!
+//! Whatever comes of a round, the name must mean one whole disk or image, or nothing. All that a round might make has a
+//! size of its own, so the listing tells which it is, and the record's checker then judges what is read from it.
+
+mod command;
+mod round;
+
+use super::check::Promise;
+use super::rig::Rig;
+use anyhow::Result;
+use blockpool_block::{BLOCK_BYTES, Random};
+use round::Clerk;
+use serde::Serialize;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+/// More than one, since commands on different names share the metadata volume's slots.
+const CLERKS: u64 = 2;
+/// A round can then tell its clones apart by their images' sizes.
+const IMAGES: usize = 5;
+const SMALLEST_BYTES: u64 = 3 << 20;
+
+/// What the clerks share.
+pub struct Office {
+    images: Vec<usize>,
+    sizes_used: AtomicU64,
+    tally: Tally,
+}
+
+/// How many commands were in a contest, and how many of those were cut short while they ran.
+#[derive(Default, Serialize)]
+pub struct Tally {
+    contested: AtomicU64,
+    killed: AtomicU64,
+    paused: AtomicU64,
+}
+
+impl Office {
+    pub fn open(rig: &Rig) -> Result<Office> {
+        let mut office = Office { images: Vec::new(), sizes_used: AtomicU64::new(0), tally: Tally::default() };
+        for index in 0..IMAGES {
+            office.images.push(rig.import_image(&format!("form-{index}"), office.new_size(), 8 * index as u32)?);
+        }
+        Ok(office)
+    }
+
+    /// Plays rounds until `is_over`.
+    pub fn work(&self, rig: &Rig, seed: u64, is_over: &AtomicBool) -> Result<()> {
+        let work = |index: u64| {
+            let _context = rig.runtime.enter();
+            let mut clerk = Clerk::new(rig, self, format!("spare-{index}"), Random::new(seed ^ index));
+            while !is_over.load(Ordering::Relaxed) {
+                clerk.play_round()?;
+            }
+            clerk.clear_desk()
+        };
+        std::thread::scope(|scope| {
+            let clerks: Vec<_> = (0..CLERKS).map(|index| scope.spawn(move || work(index))).collect();
+            clerks.into_iter().try_for_each(|clerk| clerk.join().expect("a clerk doesn't panic"))
+        })
+    }
+
+    /// Once all that the clerks made has been deleted, none of it may take up space under any name.
+    pub fn close(self, rig: &Rig) -> Result<Tally> {
+        for image in &self.images {
+            rig.eventually(|| rig.operate(&["image", "delete", &rig.name(*image)]))?;
+        }
+        let sizes = SMALLEST_BYTES..self.new_size();
+        let mut left = files_below(&rig.lab.volumes_dir());
+        left.retain(|path| path.metadata().is_ok_and(|metadata| sizes.contains(&metadata.len())));
+        rig.expect(Promise::NothingIsLeftBehind, left.is_empty(), || format!("deleted volumes remain as {left:?}"));
+        Ok(self.tally)
+    }
+
+    fn new_size(&self) -> u64 {
+        SMALLEST_BYTES + self.sizes_used.fetch_add(1, Ordering::Relaxed) * BLOCK_BYTES as u64
+    }
+}
+
+fn files_below(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_below(&path) } else { vec![path] }).collect()
+}
