@@ -86,6 +86,21 @@ fn hosts_share_files_links_holes_and_locks() {
 }
 
 #[test]
+fn a_name_is_remembered_until_its_folder_is_seen_to_have_changed() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { first, second, .. } = &mounted(Duration::from_millis(1));
+    fs::write(second.join("name"), "old").unwrap();
+    assert_eq!(fs::read(first.join("name")).unwrap(), b"old");
+    fs::rename(second.join("name"), second.join("moved")).unwrap();
+    fs::write(second.join("name"), "new").unwrap();
+    assert_eq!(fs::read(first.join("name")).unwrap(), b"old");
+    File::open(first).unwrap();
+    assert_eq!(fs::read(first.join("name")).unwrap(), b"new");
+}
+
+#[test]
 fn requests_take_the_arrays_time_and_ops_but_do_not_wait_for_each_other() {
     if !Ability::Fuse.is_here_or_skip() {
         return;

@@ -1,5 +1,6 @@
 //! The files that one mount's kernel knows of. Each goes by the number that it has in the exported folder.
 
+use super::name_cache::NameCache;
 use fuser::{Errno, FileAttr, INodeNo};
 use rustix::fs::OFlags;
 use std::collections::HashMap;
@@ -9,7 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// A `stat` this soon after an open is answered by what the open returned.
@@ -20,6 +21,7 @@ pub(super) struct Inode {
     /// Opened only as a path.
     file: File,
     opened: Mutex<Option<Instant>>,
+    names: Mutex<NameCache>,
     /// NFS keeps a file alive for the client that removed it, and for no other.
     removed_here: AtomicBool,
 }
@@ -36,7 +38,8 @@ impl Inode {
         let flags = (OFlags::PATH | OFlags::NOFOLLOW).bits().cast_signed();
         let file = File::options().read(true).custom_flags(flags).open(path)?;
         let number = file.metadata()?.ino();
-        Ok(Inode { number, file, opened: Mutex::default(), removed_here: AtomicBool::new(false) })
+        let (opened, names, removed_here) = Default::default();
+        Ok(Inode { number, file, opened, names, removed_here })
     }
 
     /// Leads to the file whatever has happened to its names.
@@ -46,6 +49,11 @@ impl Inode {
 
     pub fn link_target(&self) -> io::Result<Vec<u8>> {
         Ok(rustix::fs::readlinkat(&self.file, "", Vec::new())?.into_bytes())
+    }
+
+    /// Those in this folder.
+    pub fn names(&self) -> MutexGuard<'_, NameCache> {
+        self.names.lock().expect("not poisoned")
     }
 
     pub fn note_open(&self) {
@@ -78,9 +86,9 @@ impl Inodes {
     }
 
     /// Counts a lookup, of which the kernel must then be told.
-    pub fn remember(&self, found: Inode) -> Arc<Inode> {
+    pub fn remember(&self, found: Arc<Inode>) -> Arc<Inode> {
         let mut known = self.known.lock().expect("not poisoned");
-        let (inode, lookups) = known.entry(found.number).or_insert_with(|| (Arc::new(found), 0));
+        let (inode, lookups) = known.entry(found.number).or_insert_with(|| (found, 0));
         *lookups += 1;
         inode.clone()
     }

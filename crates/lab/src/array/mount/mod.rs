@@ -9,6 +9,7 @@ mod client;
 mod faults;
 mod file;
 mod inodes;
+mod name_cache;
 mod names;
 mod protocol;
 

@@ -4,43 +4,83 @@ use super::client::Client;
 use super::inodes::Inode;
 use fuser::{Errno, FileAttr, SetAttr, TimeOrNow};
 use rustix::fs::{AtFlags, CWD, RenameFlags};
+use std::ffi::OsString;
 use std::fs::{self, File, FileTimes, Permissions};
 use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
+/// A name in a folder, which need not exist.
+pub(super) struct Name {
+    pub folder: Arc<Inode>,
+    pub name: OsString,
+}
+
+impl Name {
+    /// In the exported folder.
+    fn path(&self) -> PathBuf {
+        self.folder.path().join(&self.name)
+    }
+
+    /// For a change to what the name means.
+    fn forget(&self) -> PathBuf {
+        self.folder.names().remove(&self.name);
+        self.path()
+    }
+}
+
 impl Client {
+    /// Like [`Client::look_up`], if that needs no request.
+    pub fn recall(&self, name: &Name) -> Option<FileAttr> {
+        let known = name.folder.names().get(&name.name)?;
+        let attributes = self.inodes.attributes(&known).ok()?;
+        // A client that meets a stale file looks its name up again.
+        let is_stale = attributes.nlink == 0 || self.has_vanished(known.number);
+        (!is_stale).then(|| self.inodes.remember(known)).map(|_| attributes)
+    }
+
     /// The kernel must be told the result, since it counts as a lookup.
-    pub fn look_up(&self, path: &Path) -> Result<FileAttr, Errno> {
-        let found = Inode::open(path)?;
+    pub fn look_up(&self, name: &Name) -> Result<FileAttr, Errno> {
+        let found = Inode::open(&name.forget())?;
         if self.has_vanished(found.number) {
             return Err(Errno::ENOENT);
         }
-        self.inodes.attributes(&self.inodes.remember(found))
+        let inode = self.inodes.remember(Arc::new(found));
+        name.folder.names().insert(&name.name, &inode);
+        self.inodes.attributes(&inode)
+    }
+
+    pub fn get_attributes(&self, inode: &Inode) -> Result<FileAttr, Errno> {
+        self.inodes.attributes(inode).inspect(|attributes| inode.names().revalidate(attributes.mtime))
     }
 
     /// Adds a name with `make`, if there is space, and looks it up.
-    pub fn add(&self, path: &Path, make: impl FnOnce(&Path) -> io::Result<()>) -> Result<FileAttr, Errno> {
-        if path.symlink_metadata().is_err() {
+    pub fn add(&self, name: &Name, make: impl FnOnce(&Path) -> io::Result<()>) -> Result<FileAttr, Errno> {
+        if name.path().symlink_metadata().is_err() {
             self.check_space(None)?;
         }
-        make(path)?;
-        self.look_up(path)
+        make(&name.path())?;
+        self.look_up(name)
     }
 
-    pub fn unlink(&self, path: &Path) -> Result<(), Errno> {
-        self.inodes.note_removal(path);
-        Ok(fs::remove_file(path)?)
+    pub fn unlink(&self, name: &Name) -> Result<(), Errno> {
+        self.inodes.note_removal(&name.path());
+        Ok(fs::remove_file(name.forget())?)
+    }
+
+    pub fn remove_folder(&self, name: &Name) -> Result<(), Errno> {
+        Ok(fs::remove_dir(name.forget())?)
     }
 
     /// NFS can only rename in the plain way, which replaces the target.
-    pub fn rename(&self, from: &Path, to: &Path, flags: RenameFlags) -> Result<(), Errno> {
+    pub fn rename(&self, from: &Name, to: &Name, flags: RenameFlags) -> Result<(), Errno> {
         if !flags.is_empty() {
             return Err(Errno::EINVAL);
         }
-        self.inodes.note_removal(to);
-        Ok(fs::rename(from, to)?)
+        self.inodes.note_removal(&to.path());
+        Ok(fs::rename(from.forget(), to.forget())?)
     }
 
     pub fn set_attributes(&self, inode: &Inode, changes: &SetAttr) -> Result<FileAttr, Errno> {

@@ -3,21 +3,21 @@
 use super::client::{Call, Client, is_killed};
 use super::file::{Entry, OpenFile, RangeLock};
 use super::inodes::Inode;
-use super::names;
+use super::names::{self, Name};
 use crate::array::budget::Work;
 use blockpool_nbd::Command;
 use fuser::*;
 use std::ffi::OsStr;
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// For how long a client of NFS believes that a name still means the same file, at least (`acdirmin`).
-const NAMES_KEPT: Duration = Duration::from_secs(30);
-/// For how long it answers `stat` without asking (`acregmin`), unless it has used the file meanwhile.
+/// The kernel asks about a name at every use, and `name_cache` decides what that costs.
+const NOT_KEPT: Duration = Duration::ZERO;
+/// For how long a client of NFS answers `stat` without asking (`acregmin`), unless it has used the file meanwhile.
 const STAT_KEPT: Duration = Duration::from_secs(3);
 /// NFS's usual `rsize` and `wsize`.
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
@@ -59,16 +59,22 @@ impl Protocol {
         }
     }
 
-    /// One op about a name in a folder. `perform` gets its path in the exported folder.
+    /// One op about a name in a folder.
     fn ask_about<T>(
         &self,
         request: &Request,
         (folder, name): (INodeNo, &OsStr),
-        perform: impl FnOnce(&Client, &Path) -> Result<T, Errno> + Send + 'static,
+        perform: impl FnOnce(&Client, &Name) -> Result<T, Errno> + Send + 'static,
         answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
     ) {
-        let name = name.to_owned();
-        self.ask(request, folder, move |client, folder| perform(client, &folder.path().join(name)), answer);
+        match self.name(folder, name) {
+            Ok(name) => self.ask(request, folder, move |client, _| perform(client, &name), answer),
+            Err(errno) => answer(Err(errno)),
+        }
+    }
+
+    fn name(&self, folder: INodeNo, name: &OsStr) -> Result<Name, Errno> {
+        Ok(Name { folder: self.0.inodes.get(folder)?, name: name.to_owned() })
     }
 
     fn ask_of_file<T>(
@@ -90,7 +96,7 @@ impl Protocol {
 }
 
 fn send_entry(reply: ReplyEntry) -> impl FnOnce(Result<FileAttr, Errno>) {
-    answer!(reply, |attributes| reply.entry_with_ttls(&STAT_KEPT, &NAMES_KEPT, &attributes, Generation(0)))
+    answer!(reply, |attributes| reply.entry_with_ttls(&STAT_KEPT, &NOT_KEPT, &attributes, Generation(0)))
 }
 
 fn send_nothing(reply: ReplyEmpty) -> impl FnOnce(Result<(), Errno>) {
@@ -142,7 +148,11 @@ impl Filesystem for Protocol {
     }
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.ask_about(request, (folder, name), Client::look_up, send_entry(reply));
+        match self.0.recall(&or_refuse!(reply, self.name(folder, name))) {
+            // The server hasn't vouched for these attributes, so a `stat` must still ask.
+            Some(attributes) => reply.entry(&NOT_KEPT, &attributes, Generation(0)),
+            None => self.ask_about(request, (folder, name), Client::look_up, send_entry(reply)),
+        }
     }
 
     fn forget(&self, _: &Request, id: INodeNo, count: u64) {
@@ -155,7 +165,7 @@ impl Filesystem for Protocol {
         if inode.take_attributes_of_open() {
             answer(self.0.inodes.attributes(&inode));
         } else {
-            self.ask(request, id, |client, inode| client.inodes.attributes(inode), answer);
+            self.ask(request, id, Client::get_attributes, answer);
         }
     }
 
@@ -175,7 +185,7 @@ impl Filesystem for Protocol {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let make = move |path: &Path| DirBuilder::new().mode(mode.bits().into()).create(path);
-        self.ask_about(request, (folder, name), move |client, path| client.add(path, make), send_entry(reply));
+        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
     }
 
     fn symlink(
@@ -184,13 +194,13 @@ impl Filesystem for Protocol {
     ) {
         let target = target.to_owned();
         let make = move |path: &Path| std::os::unix::fs::symlink(target, path);
-        self.ask_about(request, (folder, name), move |client, path| client.add(path, make), send_entry(reply));
+        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
     }
 
     fn link(&self, request: &Request, id: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let inode = or_refuse!(reply, self.0.inodes.get(id));
         let make = move |path: &Path| names::link(&inode, path);
-        self.ask_about(request, (folder, name), move |client, path| client.add(path, make), send_entry(reply));
+        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -198,16 +208,16 @@ impl Filesystem for Protocol {
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.ask_about(request, (folder, name), |_, path| Ok(fs::remove_dir(path)?), send_nothing(reply));
+        self.ask_about(request, (folder, name), Client::remove_folder, send_nothing(reply));
     }
 
     fn rename(
         &self, request: &Request, folder: INodeNo, name: &OsStr, new_folder: INodeNo, new_name: &OsStr,
         flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
-        let (new_folder, new_name) = (or_refuse!(reply, self.0.inodes.get(new_folder)), new_name.to_owned());
+        let new_name = or_refuse!(reply, self.name(new_folder, new_name));
         let flags = rustix::fs::RenameFlags::from_bits_retain(flags.bits());
-        let rename = move |client: &Client, path: &Path| client.rename(path, &new_folder.path().join(new_name), flags);
+        let rename = move |client: &Client, name: &Name| client.rename(name, &new_name, flags);
         self.ask_about(request, (folder, name), rename, send_nothing(reply));
     }
 
@@ -215,12 +225,12 @@ impl Filesystem for Protocol {
         &self, request: &Request, folder: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let create = move |client: &Client, path: &Path| {
-            let attributes = client.add(path, |path| names::create(path, mode.bits().into(), flags.0))?;
+        let create = move |client: &Client, name: &Name| {
+            let attributes = client.add(name, |path| names::create(path, mode.bits().into(), flags.0))?;
             Ok((attributes, client.open(client.inodes.get(attributes.ino)?, flags.0)?))
         };
         self.ask_about(request, (folder, name), create, answer!(reply, |(attributes, handle)| {
-            reply.created_with_ttls(&STAT_KEPT, &NAMES_KEPT, &attributes, Generation(0), handle, open_flags(flags))
+            reply.created_with_ttls(&STAT_KEPT, &NOT_KEPT, &attributes, Generation(0), handle, open_flags(flags))
         }));
     }
 
@@ -235,7 +245,11 @@ impl Filesystem for Protocol {
 
     fn opendir(&self, request: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let answer = answer!(reply, |handle| reply.opened(handle, FopenFlags::empty()));
-        self.ask(request, id, move |client, _| client.open(client.inodes.get(id)?, libc::O_RDONLY), answer);
+        let open = move |client: &Client, folder: &Inode| {
+            client.get_attributes(folder)?;
+            client.open(client.inodes.get(id)?, libc::O_RDONLY)
+        };
+        self.ask(request, id, open, answer);
     }
 
     fn release(
