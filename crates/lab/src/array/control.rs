@@ -17,8 +17,8 @@ use tokio::sync::Mutex;
 /// Its data is an [`Order`], and its answer a `Result<_, Error>`, both in postcard's encoding.
 pub(super) const OPTION: u32 = u32::from_be_bytes(*b"bpl1");
 
-/// As many as surely fit one answer.
-const PAGE_BLOCKS: usize = 3000;
+/// As many as surely fit the 8 KiB of an answer to an NBD option, at up to 21 bytes each.
+const PAGE_BLOCKS: usize = 380;
 
 /// Blocks, each with its pattern if it is generated content.
 type Page = Vec<(u64, Option<u64>)>;
