@@ -39,3 +39,12 @@ which can't hang alone.
 
 The 15 s are spent as 6 s between probes, 0.25 s between checks, 4 s before a request counts as hung, 2 s between scrapes and
 2 s between evaluations. That leaves no room for a `for` in the rules, so the daemon's 4 s do its job.
+
+In `health.rs`, on idle clusters, `status` showed a paused array after 7.0 s, and a hung volume, a hung mount and a missing
+mount together after 10.0 s.
+
+## A slow peer
+
+It takes ten late heartbeats to tell one, and an idle host sent one a second. `status` named a stuttering host after 12.1 s
+(e9036e7), which leaves Prometheus too little. Idle hosts now send two a second. A peer that only loses a packet now and then
+still shows only under load, as there are too few heartbeats to lose.

@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A host with no segments sends heartbeats only at every so many ticks, to keep links and credit ready.
-const IDLE_TICKS: u64 = 10;
+/// It takes ten late ones to tell a slow peer, and the operator is to hear of that within 15 s.
+const IDLE_TICKS: u64 = 5;
 
 impl Log {
     pub fn handle_timeout(&mut self) {

@@ -5,7 +5,7 @@ use blockpool_block::{DiskId, HostId, Incarnation};
 use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost};
 use blockpool_cluster::links::{HostClient, HostStatus};
 use blockpool_cluster::tls::Credentials;
-use blockpool_log::DiskStatus;
+use blockpool_log::{DiskStatus, Orders};
 use futures::future::join_all;
 use std::collections::{BTreeMap, HashMap};
 use std::io::ErrorKind;
@@ -44,6 +44,8 @@ pub struct Survey {
     pub hosts: BTreeMap<HostId, HostEntry>,
     pub members: Arc<Members>,
     pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
+    /// To power hosts off (R20).
+    pub orders: Orders,
 }
 
 impl Contacts {
@@ -77,7 +79,7 @@ impl Contacts {
             }
         };
         let statuses = join_all(members.iter().map(ask)).await.into_iter().collect();
-        Ok(Survey { hosts, members, statuses })
+        Ok(Survey { hosts, members, statuses, orders: self.etcd.orders().await? })
     }
 
     pub async fn status(&self, address: SocketAddr) -> Answer<Arc<HostStatus>> {

@@ -1,17 +1,19 @@
 //! Which copies of a disk's log exist, by the word of the hosts that hold them.
 //!
 //! A record says only where copies should be, and a crashed host stays a member for seconds. So a copy counts only if
-//! the very incarnation that the record names has just said that it holds it.
+//! the very incarnation that the record names has just said that it holds it. A host under a power-off order may
+//! lose its memory at any moment (R20), and so counts as no copy whatever it says.
 
 use super::contacts::Survey;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_log::{DiskStatus, Record, SegmentId};
+use blockpool_log::{DiskStatus, Orders, Record, SegmentId};
 use std::collections::{HashMap, HashSet};
 
 /// What the hosts of one survey say that they hold.
 pub(super) struct Holdings<'a> {
     owned: HashMap<(Incarnation, DiskId), &'a DiskStatus>,
     mirrored: HashSet<(Incarnation, DiskId, SegmentId)>,
+    orders: &'a Orders,
 }
 
 /// Of one disk's log. A clean disk has no log, and lacks nothing.
@@ -29,7 +31,7 @@ impl<'a> Holdings<'a> {
         let mirrored = survey.answers().flat_map(|status| {
             status.host.mirrored_segments.iter().map(|(disk, segment)| (status.id, *disk, *segment))
         });
-        Holdings { owned: survey.disks(), mirrored: mirrored.collect() }
+        Holdings { owned: survey.disks(), mirrored: mirrored.collect(), orders: &survey.orders }
     }
 
     /// The disk as the record's owner sees it.
@@ -43,10 +45,11 @@ impl<'a> Holdings<'a> {
         let holds_whole_log = |peer: &Incarnation| {
             record.segments.iter().all(|segment| self.mirrored.contains(&(*peer, record.id, segment.id)))
         };
-        let (peers, mut unconfirmed): (Vec<_>, Vec<_>) = last.peers.iter().copied().partition(holds_whole_log);
+        let (peers, mut unconfirmed): (Vec<_>, Vec<_>) =
+            last.peers.iter().copied().partition(|peer| holds_whole_log(peer) && !self.orders.cover(*peer));
 
         let by_writer = self.by_owner(record).filter(|disk| disk.epoch == record.epoch && !record.is_recovering());
-        if by_writer.is_none() {
+        if by_writer.is_none() || record.owner.is_some_and(|owner| self.orders.cover(owner)) {
             unconfirmed.extend(record.writer.map(|writer| writer.host));
         }
         // The owner may have moved on to other peers since the record was read.
@@ -86,7 +89,7 @@ mod tests {
         };
         let by_owner = DiskStatus { whole_segment: owners_segment.map(segment), ..DiskStatus::new(DISK, Epoch(1)) };
         let mirrored = mirrors.iter().map(|(peer, index)| (*peer, DISK, segment(*index))).collect();
-        Holdings { owned: [((OWNER, DISK), &by_owner)].into(), mirrored }.copies(&record)
+        Holdings { owned: [((OWNER, DISK), &by_owner)].into(), mirrored, orders: &Orders::default() }.copies(&record)
     }
 
     #[test]

@@ -89,6 +89,17 @@ fn a_slow_or_lossy_peer_is_left_within_seconds_and_reported_while_it_lasts() {
 }
 
 #[test]
+fn an_idle_host_reports_a_slow_peer_within_ten_seconds() {
+    for trouble in [stuttering, distant] {
+        let mut rig = Rig::new(4, MEMORY);
+        rig.run(5);
+        rig.network = trouble(1);
+        rig.run(10);
+        assert_eq!(slow_peers(&rig), [1]);
+    }
+}
+
+#[test]
 fn an_owner_that_is_slow_itself_keeps_its_peers() {
     let everywhere: Network = Box::new(|_, _, now| now + 30 * MILLISECOND);
     for network in [stuttering(0), distant(0), Some(everywhere)] {
