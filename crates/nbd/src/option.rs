@@ -32,8 +32,9 @@ pub(crate) const INFO_EXPORT: u16 = 0;
 pub(crate) const INFO_BLOCK_SIZE: u16 = 3;
 
 /// The most data in one option or one reply to it.
-/// Room for the longest name, and as much again.
-const MAX_DATA_BYTES: usize = 8 << 10;
+/// Room for the longest name, and as much again. A server holds this much for each client in its handshake.
+const MAX_OPTION_BYTES: usize = 8 << 10;
+const MAX_REPLY_BYTES: usize = 64 << 10;
 const MAX_STRING_BYTES: usize = 4096;
 
 /// What a client asks during negotiation.
@@ -56,7 +57,7 @@ impl ClientOption<'_> {
         if header.get_u64() != OPTION_MAGIC {
             return Err(ProtocolError("an option has the wrong magic number"));
         }
-        Ok((header.get_u32(), bounded(header.get_u32())?))
+        Ok((header.get_u32(), bounded(header.get_u32(), MAX_OPTION_BYTES)?))
     }
 
     pub fn decode(code: u32, data: &[u8]) -> Result<ClientOption<'_>, ProtocolError> {
@@ -97,7 +98,7 @@ pub(crate) fn decode_reply_header(header: &[u8; 20], code: u32) -> Result<(u32, 
     if header.get_u64() != REPLY_MAGIC || header.get_u32() != code {
         return Err(ProtocolError("a reply doesn't match the option that was sent"));
     }
-    Ok((header.get_u32(), bounded(header.get_u32())?))
+    Ok((header.get_u32(), bounded(header.get_u32(), MAX_REPLY_BYTES)?))
 }
 
 pub(crate) fn encode_name(name: &str) -> Vec<u8> {
@@ -128,8 +129,8 @@ fn string(bytes: &[u8]) -> Result<&str, ProtocolError> {
     str::from_utf8(bytes).map_err(|_| ProtocolError("a name is not UTF-8"))
 }
 
-fn bounded(length: u32) -> Result<usize, ProtocolError> {
-    Some(length as usize).filter(|&length| length <= MAX_DATA_BYTES).ok_or(ProtocolError("an option is too long"))
+fn bounded(length: u32, limit_bytes: usize) -> Result<usize, ProtocolError> {
+    Some(length as usize).filter(|&length| length <= limit_bytes).ok_or(ProtocolError("an option is too long"))
 }
 
 /// Cuts a message to the length that the protocol allows.
