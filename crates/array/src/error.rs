@@ -27,6 +27,9 @@ pub enum Error {
     /// Worth trying again, unless it was a write.
     #[error("can't reach the array: {0}")]
     Unreachable(String),
+    /// There is no room, or the volume is read-only. A part of a write may have landed, but no more of it will.
+    #[error("{0}")]
+    Refused(String),
     #[error("{0}")]
     Failed(String),
 }
@@ -37,6 +40,7 @@ impl From<Error> for ArrayError {
             Error::Fenced => ArrayError::Fenced,
             Error::StillWriting => ArrayError::StillWriting,
             Error::Silent => ArrayError::Silent,
+            Error::Refused(_) | Error::Gone(_) => ArrayError::Refused(error.to_string()),
             other => ArrayError::Failed(other.to_string()),
         }
     }

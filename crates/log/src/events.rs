@@ -192,7 +192,8 @@ impl Log {
     fn handle_destaged(&mut self, disk: DiskId, session: SessionId, kind: DestageOp, tag: u64, result: ArrayResult) {
         let (cx, succeeded) = (&mut self.cx, result.is_ok());
         match &result {
-            Ok(_) | Err(ArrayError::Refused(_)) => {}
+            Ok(_) => {}
+            Err(ArrayError::Refused(_)) if !matches!(kind, DestageOp::Flush) => {}
             Err(_) => cx.session.outcome_unknown(disk, session),
         }
         if matches!(result, Err(ArrayError::Fenced)) {

@@ -14,7 +14,7 @@ const LOST_WRITE: &[Symptom] = &[Symptom::WrongRead, Symptom::NotDrained];
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
     let first = match BUGS.iter().find(|(_, planted)| *planted == bug) {
         Some((20, _)) => FENCE_AGENT_SEEDS,
-        Some((22, _)) => DELETING_SEEDS.start,
+        Some((22, _)) => DELETING_SEEDS,
         _ => 0,
     };
     let seeds = first + seeds.start..first + seeds.end;

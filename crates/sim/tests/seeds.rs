@@ -13,8 +13,10 @@ fn ten_thousand_seeds_keep_the_promises() {
 
 #[test]
 fn deletes_keep_the_promises_amid_writers_moves_and_crashes() {
-    let findings = search(DELETING_SEEDS.start..DELETING_SEEDS.start + 2_000, None, 3, || ());
-    assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
+    for (first, count) in [(DELETING_SEEDS, 2_000), (DELETING_SEEDS + blockpool_sim::FENCE_AGENT_SEEDS, 500)] {
+        let findings = search(first..first + count, None, 3, || ());
+        assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
+    }
 }
 
 #[test]

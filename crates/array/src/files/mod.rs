@@ -202,6 +202,9 @@ impl Files {
             (Err(no_array), ErrorKind::NotFound) => no_array,
             (_, ErrorKind::NotFound) => Error::NotFound(name.into()),
             (_, ErrorKind::AlreadyExists) => Error::Exists(name.into()),
+            (_, ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem) => {
+                Error::Refused(described)
+            }
             _ => Error::Failed(described),
         }
     }

@@ -3,6 +3,8 @@
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, wait_until};
 use blockpool_cluster::links::HostClient;
 use blockpool_host::Export;
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs;
 
@@ -120,6 +122,54 @@ fn a_disk_whose_volume_is_gone_is_deleted_and_its_host_can_leave() {
     cluster.ok("disk delete vm");
     assert_no_disks(&cluster);
     cluster.ok("evacuate host-0");
+}
+
+/// Leaves a clone named `hog` on host 0 with data that the array won't take, and checks that its neighbour still drains.
+fn with_a_stuck_clone(fault: MountFault, scope: Scope) -> Cluster {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    cluster.import("golden", &vec![0; 16 * MIB]);
+    cluster.ok("disk clone hog --from golden");
+    cluster.ok("disk create calm --size 4MiB");
+    let (mut hog, mut calm) = (cluster.connect(0, "hog"), cluster.connect(0, "calm"));
+    hog.write(0, &[1; 4096]);
+    calm.write(0, &random_bytes(1, 4 * MIB));
+    cluster.ok("drain");
+
+    cluster.break_mount(fault, scope).unwrap();
+    hog.write(MIB, &random_bytes(2, 8 * MIB));
+    wait_until("a write has failed", || cluster.metrics(0).sum("blockpool_array_errors_total") > 0.0);
+    for seed in 3..6 {
+        calm.write(0, &random_bytes(seed, 4 * MIB));
+        cluster.ok("drain calm");
+        assert_same("calm", &fs::read(cluster.volumes_dir().join("calm")).unwrap(), &random_bytes(seed, 4 * MIB));
+    }
+    assert_eq!(cluster.disk("hog")["dirty_bytes"], 8 * MIB);
+    cluster
+}
+
+#[test]
+fn a_full_array_costs_no_session_and_the_disk_that_filled_it_is_deleted() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = with_a_stuck_clone(MountFault::Full, Scope::default());
+    assert_eq!(cluster.metrics(0).sum("blockpool_array_sessions_total"), 1.0);
+    cluster.ok("disk delete hog");
+    assert!(!cluster.volumes_dir().join("hog").exists());
+    cluster.ok("drain");
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
+    cluster.ok("image delete golden");
+}
+
+#[test]
+fn a_disk_whose_volume_fails_on_its_host_is_deleted_and_its_neighbour_drains() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = with_a_stuck_clone(MountFault::Fail, Scope { volume: Some("hog".into()), ..Scope::mount("host-0") });
+    cluster.ok("disk delete hog");
+    cluster.ok("drain");
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
 }
 
 #[test]

@@ -12,10 +12,9 @@ use blockpool_block::{BlockRange, Incarnation, METADATA_VOLUME, VolumeName};
 use blockpool_host::Input;
 use blockpool_log::bitmap::SLOT_BLOCKS;
 use blockpool_log::{Epoch, QuiesceError, Revised};
-use std::ops::Range;
 
-/// The seeds in which disks are deleted.
-pub const DELETING_SEEDS: Range<u64> = 1 << 31..1 << 32;
+/// Disks are deleted in the seeds that have this bit set.
+pub const DELETING_SEEDS: u64 = 1 << 31;
 
 /// In a row, after which the command gives up.
 const MOST_REFUSALS: u32 = 8;

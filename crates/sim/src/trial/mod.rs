@@ -119,7 +119,7 @@ impl Trial {
     fn new(seed: u64, is_traced: bool) -> Trial {
         let mut dice = Dice::new(seed);
         let plan = plan::Plan::new(seed, &mut dice);
-        let plan = if DELETING_SEEDS.contains(&seed) { plan.deleting(&mut dice) } else { plan };
+        let plan = if seed & DELETING_SEEDS != 0 { plan.deleting(&mut dice) } else { plan };
         let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
         cluster.weather = plan.weather.clone();
         Trial {
