@@ -1,7 +1,7 @@
 //! The simulator, as continuous integration runs it.
 
 use blockpool_sim::scale::{Trouble, measure};
-use blockpool_sim::{DELETING_SEEDS, run, search};
+use blockpool_sim::{DELETING_SEEDS, FENCE_AGENT_SEEDS, run, search};
 
 /// A few more, so that the seeds with special plans leave 9,400 ordinary ones.
 #[test]
@@ -13,7 +13,7 @@ fn ten_thousand_seeds_keep_the_promises() {
 
 #[test]
 fn deletes_keep_the_promises_amid_writers_moves_and_crashes() {
-    for (first, count) in [(DELETING_SEEDS, 2_000), (DELETING_SEEDS + blockpool_sim::FENCE_AGENT_SEEDS, 500)] {
+    for (first, count) in [(DELETING_SEEDS, 2_000), (DELETING_SEEDS + FENCE_AGENT_SEEDS, 500)] {
         let findings = search(first..first + count, None, 3, || ());
         assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     }
