@@ -1,6 +1,6 @@
 //! What can go wrong, and which names are allowed.
 
-use blockpool_block::ArrayError;
+use blockpool_block::{ArrayError, VolumeId};
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_BYTES: usize = 200;
@@ -20,8 +20,8 @@ pub enum Error {
     BadName(String),
     #[error("the session has been fenced")]
     Fenced,
-    #[error("{}", ArrayError::StillWriting)]
-    StillWriting,
+    #[error("{}", ArrayError::StillWriting { volumes: None })]
+    StillWriting { volumes: Option<Vec<VolumeId>> },
     #[error("{}", ArrayError::Silent)]
     Silent,
     /// Worth trying again, unless it was a write.
@@ -38,7 +38,7 @@ impl From<Error> for ArrayError {
     fn from(error: Error) -> ArrayError {
         match error {
             Error::Fenced => ArrayError::Fenced,
-            Error::StillWriting => ArrayError::StillWriting,
+            Error::StillWriting { volumes } => ArrayError::StillWriting { volumes },
             Error::Silent => ArrayError::Silent,
             Error::Refused(_) | Error::Gone(_) => ArrayError::Refused(error.to_string()),
             other => ArrayError::Failed(other.to_string()),

@@ -12,12 +12,13 @@ mod stand_in;
 pub use agent::{Agent, AgentConfigError};
 pub use config::{ArrayConfig, FenceConfig};
 pub use error::{Error, check_name};
+pub use files::{MOST_FILE_THREADS, serve_writes};
 pub use operation::{Operation, Outcome};
 pub use stand_in::command;
 
 use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, Volume, VolumeId};
 use bytes::Bytes;
-use files::Files;
+use files::{Files, Threads};
 use stand_in::StandIn;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -36,6 +37,15 @@ pub struct Array {
     fences: Arc<Mutex<HashMap<SessionId, Arc<Fence>>>>,
     /// Held for as long as a probe is under way.
     probing: Arc<tokio::sync::Mutex<()>>,
+    threads: Arc<Threads>,
+}
+
+/// The daemon that uses an array.
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub name: String,
+    /// For volumes as files, the running program is started again with these, and must then call [`serve_writes`].
+    pub writer_arguments: Vec<String>,
 }
 
 /// One that is under way. All of a dead host's disks ask for it at once, and each would hold a thread for as long.
@@ -63,6 +73,19 @@ impl Change {
             Change::Discard { offset, length } => offset.saturating_add(*length),
             Change::Flush => 0,
         }
+    }
+
+    /// Without what lies in the rest of the volume's last block.
+    fn within(self, size_bytes: u64) -> Result<Change, Error> {
+        Ok(match self {
+            Change::Write { offset, bytes } => {
+                Change::Write { offset, bytes: bytes.slice(..within(size_bytes, offset, bytes.len() as u64)? as usize) }
+            }
+            Change::Discard { offset, length } => {
+                Change::Discard { offset, length: within(size_bytes, offset, length)? }
+            }
+            Change::Flush => Change::Flush,
+        })
     }
 }
 
@@ -101,19 +124,19 @@ impl Array {
         Array::with(config, cluster, None)
     }
 
-    /// For the daemon. The name is what a fence agent is told to power off.
-    pub fn for_host(config: &ArrayConfig, cluster: ClusterId, host: &str) -> Array {
+    /// For the daemon, whose runtime should allow [`MOST_FILE_THREADS`] blocking threads.
+    pub fn for_host(config: &ArrayConfig, cluster: ClusterId, host: Host) -> Array {
         Array::with(config, Some(cluster), Some(host))
     }
 
-    fn with(config: &ArrayConfig, cluster: Option<ClusterId>, host: Option<&str>) -> Array {
+    fn with(config: &ArrayConfig, cluster: Option<ClusterId>, host: Option<Host>) -> Array {
         let backend = match config {
             ArrayConfig::StandIn { address } => Backend::StandIn(Arc::new(StandIn::new(address, cluster))),
             ArrayConfig::Files { directory, fence } => {
                 Backend::Files(Arc::new(Files::new(directory, cluster, fence, host)))
             }
         };
-        Array { backend, fences: Arc::default(), probing: Arc::default() }
+        Array { backend, fences: Arc::default(), probing: Arc::default(), threads: Arc::default() }
     }
 
     /// Succeeds if the array answers now, and carries this cluster's marker. It has no time limit. If the caller gives
@@ -143,6 +166,7 @@ impl Array {
     }
 
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let _turn = self.wait_for_turn(volume).await;
         until_reachable(|| async { backend!(self, read(volume; offset, length)) }).await
     }
 
@@ -247,7 +271,15 @@ impl Array {
     }
 
     async fn change(&self, session: Option<SessionId>, volume: &Volume, change: Change) -> Result<(), Error> {
+        let _turn = self.wait_for_turn(volume).await;
         backend!(self, change(volume; session, change))
+    }
+
+    async fn wait_for_turn(&self, volume: &Volume) -> Option<impl Sized> {
+        match self.backend {
+            Backend::StandIn(_) => None,
+            Backend::Files(_) => Some(self.threads.wait_for_turn(volume.id).await),
+        }
     }
 }
 

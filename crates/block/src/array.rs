@@ -1,6 +1,6 @@
 //! What the state machines ask of the array.
 
-use crate::{Block, BlockAddr, BlockRange, Volume};
+use crate::{Block, BlockAddr, BlockRange, Volume, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// The unit of fencing (R12). Chosen by the array's back end, and never used twice.
@@ -40,9 +40,10 @@ pub enum ArrayReply {
 pub enum ArrayError {
     #[error("the session has been fenced")]
     Fenced,
-    /// The session's holder has just answered through the array, so it is alive.
+    /// The session's holder has just answered through the array, so it is alive. If it has named `volumes`, the session
+    /// takes no more writes, and is as good as fenced for every other volume.
     #[error("the session's holder answers, but its writes have not ended")]
-    StillWriting,
+    StillWriting { volumes: Option<Vec<VolumeId>> },
     /// The session's holder has not answered for a whole grace period, throughout which this host could use the array.
     #[error("the session's holder doesn't answer")]
     Silent,

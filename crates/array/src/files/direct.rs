@@ -42,6 +42,11 @@ impl DirectFile {
         }
     }
 
+    /// One that another process has opened, and sent in order to have it written.
+    pub fn received(file: File) -> DirectFile {
+        DirectFile { file, is_writable: true }
+    }
+
     pub fn file(&self) -> &File {
         &self.file
     }

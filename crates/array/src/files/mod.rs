@@ -6,10 +6,14 @@ mod directory;
 mod handles;
 mod mount;
 mod pins;
-mod retired;
 mod sessions;
+mod threads;
+mod writer;
 
-use crate::{Access, Adoption, Change, Error, FenceConfig, check_name};
+pub use threads::{MOST_FILE_THREADS, Threads};
+pub use writer::serve_writes;
+
+use crate::{Access, Adoption, Change, Error, FenceConfig, Host, check_name};
 use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use bytes::Bytes;
 use directory::{Directory, if_present};
@@ -17,25 +21,21 @@ use handles::{Handle, Handles};
 use mount::Mount;
 use pins::Pin;
 use sessions::Sessions;
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 pub(crate) struct Files {
     mount: Arc<Mount>,
     handles: Arc<Handles>,
-    sessions: Arc<Sessions>,
-    /// The generation of the directory that each session was opened in.
-    opened_in: Mutex<HashMap<SessionId, u64>>,
+    sessions: Sessions,
 }
 
 impl Files {
-    pub fn new(directory: &Path, cluster: Option<ClusterId>, fence: &Option<FenceConfig>, host: Option<&str>) -> Files {
-        let sessions = Sessions::start(directory.join(".sessions"), fence.clone(), host);
+    pub fn new(directory: &Path, cluster: Option<ClusterId>, fence: &Option<FenceConfig>, host: Option<Host>) -> Files {
         let mount = Arc::new(Mount::new(directory, cluster));
-        Files { mount, handles: Handles::start(), sessions, opened_in: Mutex::default() }
+        Files { mount, handles: Handles::start(), sessions: Sessions::new(directory, fence, host) }
     }
 
     pub fn probe(&self) -> Result<(), Error> {
@@ -68,34 +68,28 @@ impl Files {
         } else {
             handle.check_cheaply().map_err(failure)?;
         }
-        let (file, within) = (handle.file(), |offset, length| crate::within(volume.size_bytes, offset, length));
-        let permit = session.map(|session| self.sessions.permit(session)).transpose()?;
-        let changed = match change {
-            Change::Write { offset, bytes } => {
-                file.write(offset, &bytes[..within(offset, bytes.len() as u64)? as usize])
-            }
-            Change::Discard { offset, length } => file.discard(offset, within(offset, length)?),
-            // Linux reports a failed flush only once, so the session must not be trusted with another.
-            Change::Flush => file.flush().inspect_err(|_| session.into_iter().for_each(|id| self.sessions.close(id))),
+        let change = change.within(volume.size_bytes)?;
+        let changed = match (session, &change) {
+            (Some(session), _) => self.sessions.change(session, volume.id, &handle, &change)?,
+            (None, Change::Write { offset, bytes }) => handle.file().write(*offset, bytes),
+            (None, Change::Discard { offset, length }) => handle.file().discard(*offset, *length),
+            (None, Change::Flush) => handle.file().flush(),
         };
-        drop(permit);
         changed.map_err(failure)?;
         if is_flush { self.verify(volume, session, &handle) } else { Ok(()) }
     }
 
     pub fn open_session(&self) -> Result<SessionId, Error> {
-        let directory = self.mount.look()?;
-        let session = self.sessions.open()?;
-        self.opened_in.lock().expect("not poisoned").insert(session, directory.generation);
-        Ok(session)
+        self.sessions.open(&*self.mount.look()?)
     }
 
     pub fn fence(&self, session: SessionId) -> Result<(), Error> {
-        self.sessions.fence(session)
+        let ask = || self.with_marks(|directory| self.sessions.fence_other(directory, session))?;
+        self.sessions.fence_own(session).unwrap_or_else(ask)
     }
 
     pub fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
-        self.sessions.mark_fenced(session)
+        self.with_marks(|directory| self.sessions.mark_fenced(directory, session))
     }
 
     pub fn create(&self, volume: &Volume) -> Result<(), Error> {
@@ -173,15 +167,13 @@ impl Files {
         handle.check_fully().map_err(|error| self.io_failure(volume, generation, &error))
     }
 
-    /// A flush on a new mount says nothing about writes to the old one.
     fn ensure_same_mount(&self, session: Option<SessionId>, generation: u64) -> Result<(), Error> {
-        match session {
-            Some(session) if self.opened_in.lock().expect("not poisoned").get(&session) != Some(&generation) => {
-                self.sessions.close(session);
-                Err(Error::Fenced)
-            }
-            _ => Ok(()),
-        }
+        session.map_or(Ok(()), |session| self.sessions.ensure_opened_in(session, generation))
+    }
+
+    /// After an error it looks for the array again, so that the next try finds a new mount.
+    fn with_marks<T>(&self, work: impl FnOnce(&Directory) -> io::Result<T>) -> Result<T, Error> {
+        work(&*self.mount.find()?).map_err(|error| self.mount.look().err().unwrap_or(self.sessions.failure(&error)))
     }
 
     /// The volume is opened afresh after any error.

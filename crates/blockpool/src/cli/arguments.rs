@@ -27,6 +27,9 @@ pub enum Command {
     ///
     /// On SIGTERM it hands over or destages all that it holds, and then ends.
     Host,
+    /// Make the writes of the daemon that starts this
+    #[command(hide = true)]
+    Writer,
     /// Show hosts, hit rates, dirty data, and whatever needs attention
     ///
     /// Exits with 0 if all is well, 1 for a warning, 2 if some disk can't be used, and 3 if it can't tell.

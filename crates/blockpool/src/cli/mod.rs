@@ -34,6 +34,7 @@ fn run(cli: Cli) -> Result<ExitCode> {
             let config = config()?;
             crate::daemon::run(&config, config.host()?)?;
         }
+        Command::Writer => crate::daemon::run_writer()?,
         Command::Status { watch, json } => return runtime()?.block_on(status::run(&config()?, watch, json)),
         Command::Cluster(command) => runtime()?.block_on(on_cluster(&config()?, command))?,
         Command::Ca(command) => ca(command)?,

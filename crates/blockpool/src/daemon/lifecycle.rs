@@ -112,7 +112,8 @@ async fn find_array(etcd: &Etcd, config: &Config, host: &HostConfig) -> anyhow::
         }
         sleep(RETRY_PAUSE).await;
     };
-    let array = Array::for_host(&config.array, cluster, &host.name);
+    let daemon = blockpool_array::Host { name: host.name.clone(), writer_arguments: vec!["writer".into()] };
+    let array = Array::for_host(&config.array, cluster, daemon);
     let has_joined_before = async || {
         let hosts = until_etcd_answers(async || etcd.hosts().await).await?;
         anyhow::Ok(hosts.iter().any(|known| known.entry.name == host.name))

@@ -26,25 +26,33 @@ mod reception;
 
 use crate::config::{Config, HostConfig};
 use anyhow::Context;
+use blockpool_array::MOST_FILE_THREADS;
 use std::io::IsTerminal;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
-
-/// An array of files takes a thread for each request in flight.
-const FILE_THREADS: usize = 128;
 
 /// Runs until the host has left the cluster.
 pub fn run(config: &Config, host: &HostConfig) -> anyhow::Result<()> {
     start_logging()?;
     let heap = heap::Heap::prepare(usize::try_from(host.memory)?)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime =
-        runtime.worker_threads(1).max_blocking_threads(FILE_THREADS).thread_name("background").enable_all().build()?;
+    let runtime = runtime
+        .worker_threads(1)
+        .max_blocking_threads(MOST_FILE_THREADS)
+        .thread_name("background")
+        .enable_all()
+        .build()?;
     let mut driver = runtime.block_on(lifecycle::start(config, host))?;
     let outcome = driver.run(polling::Polling::new(host.polling), heap).context("the event loop failed");
     // An array that hangs must not keep the process alive.
     runtime.shutdown_background();
     outcome
+}
+
+/// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.
+pub fn run_writer() -> anyhow::Result<()> {
+    process::prepare_writer();
+    blockpool_array::serve_writes().context("writer")
 }
 
 /// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_log=debug`.

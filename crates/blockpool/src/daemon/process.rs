@@ -27,6 +27,16 @@ pub fn prepare() {
     }
 }
 
+/// Signals that ask the daemon to end often reach its whole group, and the writer must outlast it.
+pub fn prepare_writer() {
+    for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM] {
+        // SAFETY: no handler is installed.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+    _ = rustix::thread::set_name(c"blockpool-write");
+    prepare();
+}
+
 /// Under a finite limit locking would succeed now, and make an allocation fail later with dirty data in memory. So
 /// such a limit is first lowered to nothing, which only a process that the limit doesn't bind gets past.
 fn lock_memory() -> rustix::io::Result<()> {

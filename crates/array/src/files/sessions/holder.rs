@@ -1,0 +1,110 @@
+//! Where a writer process runs, and when that alone proves that its writes are over.
+
+use super::marks::{ALL_SESSIONS, Counter, Marks, Root, WriterId};
+use std::fs::{self, File};
+use std::io;
+
+/// File systems on which a write can't outlive the process that made it: ext4, XFS, tmpfs, Btrfs, overlayfs, GFS2 and
+/// OCFS2. NFS is not one: a killed process leaves its requests to the kernel, which goes on sending them.
+const WRITES_END_WITH_PROCESS: [u32; 7] =
+    [0xef53, 0x5846_5342, 0x0102_1994, 0x9123_683e, 0x794c_7630, 0x0116_1970, 0x7461_636f];
+
+/// All of it is in the name of an empty file, so that a host can start on a full array.
+#[derive(Clone)]
+pub struct Holder {
+    pub writer: WriterId,
+    pub host: String,
+    machine: String,
+    boot: String,
+    /// It holds a lock on its pulse's file for as long as it lives.
+    holds_lock: bool,
+}
+
+impl Holder {
+    /// Makes the files for a new writer on this host. The writer must keep the lock open, if there is one.
+    pub fn register(root: &Root, host: &str) -> io::Result<(Holder, Option<File>)> {
+        let marks = root.marks(WriterId::random());
+        Holder::create_files(&marks, host).inspect_err(|_| marks.remove_all())
+    }
+
+    /// For a writer that could not be started.
+    pub fn unregister(&self, root: &Root) {
+        _ = fs::remove_file(root.holders().join(self.file_name()));
+        root.marks(self.writer).remove_all();
+    }
+
+    fn create_files(marks: &Marks, host: &str) -> io::Result<(Holder, Option<File>)> {
+        marks.create()?;
+        let lock = writes_end_with_process(&marks.root).then(|| marks.open(Counter::Pulse)).transpose()?;
+        let lock = lock.filter(|file| file.try_lock().is_ok());
+        let (machine, boot) = this_machine();
+        let holder = Holder { writer: marks.writer, host: host.into(), machine, boot, holds_lock: lock.is_some() };
+        // Last, so that nobody finds the holder before its lock is taken.
+        File::create_new(marks.root.holders().join(holder.file_name()))?;
+        File::open(marks.root.holders())?.sync_all()?;
+        Ok((holder, lock))
+    }
+
+    /// The writers of all hosts, except those that have been cleared away.
+    pub fn list(root: &Root) -> io::Result<Vec<Holder>> {
+        let entries = fs::read_dir(root.holders())?.collect::<io::Result<Vec<_>>>()?;
+        Ok(entries.iter().filter_map(|entry| Holder::parse(entry.file_name().to_str()?)).collect())
+    }
+
+    /// Whether this machine can tell that the kernel holds none of the writer's writes (R20).
+    pub fn has_surely_ended(&self, root: &Root) -> bool {
+        let (machine, boot) = this_machine();
+        if machine != self.machine {
+            return false;
+        }
+        if boot != self.boot {
+            return [&machine, &boot, &self.boot].iter().all(|id| !id.is_empty());
+        }
+        let is_unlocked = || root.marks(self.writer).open(Counter::Pulse).is_ok_and(|file| file.try_lock().is_ok());
+        self.holds_lock && writes_end_with_process(root) && is_unlocked()
+    }
+
+    /// Fences the sessions of an earlier writer of this host if there is proof, and clears its files away once they are
+    /// fenced. True if nothing is left to do.
+    pub fn settle(&self, root: &Root) -> io::Result<bool> {
+        let marks = root.marks(self.writer);
+        if marks.get(Counter::Fenced)? < ALL_SESSIONS {
+            if !self.has_surely_ended(root) {
+                return Ok(false);
+            }
+            marks.raise(Counter::Fenced, ALL_SESSIONS)?;
+        }
+        marks.remove_all_but_fenced();
+        _ = fs::remove_file(root.holders().join(self.file_name()));
+        Ok(true)
+    }
+
+    fn file_name(&self) -> String {
+        let Holder { writer, host, machine, boot, holds_lock } = self;
+        format!("{:013x}.{machine}.{boot}.{}.{host}", writer.0, if *holds_lock { "locked" } else { "unlocked" })
+    }
+
+    fn parse(name: &str) -> Option<Holder> {
+        let [writer, machine, boot, lock, host] = name.splitn(5, '.').collect::<Vec<_>>()[..] else { return None };
+        let writer = WriterId(u64::from_str_radix(writer, 16).ok()?);
+        let holds_lock = lock == "locked";
+        Some(Holder { writer, host: host.into(), machine: machine.into(), boot: boot.into(), holds_lock })
+    }
+}
+
+fn writes_end_with_process(root: &Root) -> bool {
+    rustix::fs::fstatfs(root).is_ok_and(|it| WRITES_END_WITH_PROCESS.contains(&(it.f_type as u32)))
+}
+
+/// The ids of the machine and of its boot. Either is empty if it is unknown.
+fn this_machine() -> (String, String) {
+    // The hosts of a lab share one kernel, so the lab says when it has powered one off.
+    if let Ok(boot) = std::env::var("BLOCKPOOL_LAB_BOOT") {
+        return ("lab".into(), boot);
+    }
+    let id = |path| {
+        let id = fs::read_to_string(path).unwrap_or_default().trim().replace('-', "");
+        if id.bytes().all(|byte| byte.is_ascii_hexdigit()) { id } else { String::new() }
+    };
+    (id("/etc/machine-id"), id("/proc/sys/kernel/random/boot_id"))
+}

@@ -1,0 +1,173 @@
+//! The *writer*: a process that makes all of a daemon's writes to the array, and outlives it (R20).
+//!
+//! On NFS the writes of a killed process live on in the kernel, and nothing says when they are over. So if the daemon
+//! wrote, only a power-off could end its session after a crash. The writer instead sees the daemon go, waits for its
+//! writes to return, and marks its sessions as fenced. This module is the daemon's side, and [`process`] the other.
+
+mod channels;
+mod process;
+mod wire;
+
+pub use process::serve_writes;
+
+use super::handles::Handle;
+use super::sessions::{ALL_SESSIONS, Answering, Counter, Holder, LOOK_EVERY, Root, WriterId, Writes};
+use crate::{Change, Host};
+use blockpool_block::VolumeId;
+use channels::Channels;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+use wire::{Action, Reply, Request, Start};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+/// Dropping it tells the process to finish.
+pub struct Writer {
+    holder: Holder,
+    channels: Channels,
+    /// All that has been sent and not answered.
+    writes: Writes,
+    is_over: AtomicBool,
+}
+
+impl Writer {
+    pub fn start(root: &Root, mount_point: &Path, host: &Host) -> io::Result<Arc<Writer>> {
+        let (holder, lock) = Holder::register(root, &host.name)?;
+        let started = Writer::spawn(root, mount_point, host, holder.clone(), lock);
+        started.inspect_err(|_| holder.unregister(root))
+    }
+
+    fn spawn(
+        root: &Root,
+        mount_point: &Path,
+        host: &Host,
+        holder: Holder,
+        lock: Option<File>,
+    ) -> io::Result<Arc<Writer>> {
+        let (control, far_end) = UnixStream::pair()?;
+        wire::send(&control, &Start { writer: holder.writer, mount_point: mount_point.into() }, &[])?;
+        let descriptors: Vec<_> = [root.as_fd()].into_iter().chain(lock.as_ref().map(AsFd::as_fd)).collect();
+        wire::send_descriptors(&control, &descriptors)?;
+
+        // Not by its path, where an upgrade may have put another version.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("blockpool").args(&host.writer_arguments).stdin(OwnedFd::from(far_end)).stdout(Stdio::null());
+        let child = command.spawn().map_err(|error| io::Error::other(format!("can't start a writer: {error}")))?;
+
+        let answering = Answering::new(root.marks(holder.writer), mount_point.into());
+        let (writes, is_over) = Default::default();
+        let writer = Arc::new(Writer { holder, channels: Channels::new(control), writes, is_over });
+        let watched = Arc::downgrade(&writer);
+        thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, answering))?;
+        Ok(writer)
+    }
+
+    pub fn id(&self) -> WriterId {
+        self.holder.writer
+    }
+
+    pub fn writes(&self) -> &Writes {
+        &self.writes
+    }
+
+    /// Whether it has ended, and the mount says that all its sessions are fenced.
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Ordering::Relaxed)
+    }
+
+    /// Closes all its sessions. The process ends once their writes have returned.
+    pub fn finish(&self) {
+        self.writes.close_below(ALL_SESSIONS);
+        self.channels.close_control();
+    }
+
+    /// None if the session is closed, and nothing was written.
+    pub fn change(
+        &self,
+        session: u32,
+        volume: VolumeId,
+        file: &Arc<Handle>,
+        change: &Change,
+    ) -> Option<io::Result<()>> {
+        let permit = self.writes.permit(session, volume)?;
+        let (action, payload) = match *change {
+            Change::Write { offset, ref bytes } => (Action::Write { offset, length: bytes.len() }, &bytes[..]),
+            Change::Discard { offset, length } => (Action::Discard { offset, length }, &[][..]),
+            Change::Flush => (Action::Flush, &[][..]),
+        };
+        let send =
+            |channel: Arc<_>| wire::send(&channel, &Request { session, volume, action }, payload).map(|()| channel);
+        // The writer acts only on a whole request, so after an error here nothing can land.
+        let channel = match self.channels.take(file).and_then(send) {
+            Ok(channel) => channel,
+            Err(error) => return Some(Err(io::Error::other(format!("can't reach the writer process: {error}")))),
+        };
+        let Ok(reply) = wire::receive(&channel) else {
+            permit.lose();
+            self.finish();
+            return Some(Err(io::Error::other("the writer process ended in the middle of a write")));
+        };
+        self.channels.give_back(channel, file);
+        match reply {
+            Reply::Done => Some(Ok(())),
+            Reply::Closed => None,
+            Reply::Failed { errno, text } => {
+                Some(Err(errno.map_or_else(|| io::Error::other(text), io::Error::from_raw_os_error)))
+            }
+        }
+    }
+
+    /// Does what the dead process would have done. True once all its sessions are marked as fenced.
+    fn stand_in(&self, answering: &mut Answering) -> io::Result<bool> {
+        let marks = answering.marks();
+        let is_marked = marks.get(Counter::Fenced).is_ok_and(|fenced| fenced == ALL_SESSIONS);
+        if is_marked || self.holder.has_surely_ended(&marks.root) {
+            self.writes.forget_lost();
+        }
+        let is_fenced = is_marked || answering.answer(&self.writes)? == ALL_SESSIONS;
+        Ok(is_fenced && self.holder.settle(&answering.marks().root)?)
+    }
+}
+
+/// Waits for the process to end, and then answers for its sessions until they are fenced. The daemon knows which writes
+/// were never answered, so only their volumes have to wait for proof.
+fn watch(writer: &Weak<Writer>, mut child: Child, mut answering: Answering) {
+    while is_alive(&mut child) {
+        writer.upgrade().inspect(|writer| writer.channels.close_idle());
+        thread::sleep(CHECK_EVERY);
+    }
+    if let Some(writer) = writer.upgrade() {
+        tracing::warn!("the writer process has ended; another takes its place");
+        writer.finish();
+        writer.channels.break_all();
+    }
+    while let Some(writer) = writer.upgrade() {
+        match writer.stand_in(&mut answering) {
+            Ok(true) => {
+                writer.is_over.store(true, Ordering::Relaxed);
+                break;
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => break,
+            Ok(false) | Err(_) => drop(writer),
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+    drop(answering);
+    _ = child.wait();
+}
+
+/// A killed process can't be waited for while one of its threads is stuck in the kernel, but its first thread has gone.
+fn is_alive(child: &mut Child) -> bool {
+    let is_zombie = |stat: String| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('Z'));
+    matches!(child.try_wait(), Ok(None))
+        && !std::fs::read_to_string(format!("/proc/{}/stat", child.id())).is_ok_and(is_zombie)
+}

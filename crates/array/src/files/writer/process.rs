@@ -1,0 +1,81 @@
+//! The writer process itself. One thread answers other hosts, one takes new channels, and each channel has its own.
+
+use super::wire::{self, Action, Reply, Request, Start};
+use crate::files::direct::DirectFile;
+use crate::files::sessions::{ALL_SESSIONS, Answering, LOOK_EVERY, Root, Writes};
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::thread;
+
+/// A channel's thread calls little, and there may be hundreds.
+const STACK_BYTES: usize = 128 << 10;
+
+/// The whole life of a writer process, whose standard input is a socket from the daemon. It returns once the daemon has
+/// gone, every write has returned, and all sessions are marked as fenced.
+pub fn serve_writes() -> io::Result<()> {
+    let control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    control.local_addr().map_err(|_| io::Error::other("only the daemon starts this; run `blockpool host`"))?;
+    let Start { writer, mount_point } = wire::receive(&control)?;
+    let mut descriptors = wire::receive_descriptors(&control)?.into_iter();
+    let root = Root::new(descriptors.next().ok_or(io::Error::other("the daemon sent no folder"))?);
+    let _lock = descriptors.next();
+
+    let writes = Arc::new(Writes::default());
+    let (shared, answering_thread) = (writes.clone(), thread::current());
+    thread::Builder::new().spawn(move || {
+        take_channels(&control, &shared);
+        shared.close_below(ALL_SESSIONS);
+        answering_thread.unpark();
+    })?;
+    answer_until_all_is_fenced(Answering::new(root.marks(writer), mount_point), &writes)
+}
+
+fn answer_until_all_is_fenced(mut answering: Answering, writes: &Writes) -> io::Result<()> {
+    loop {
+        match answering.answer(writes) {
+            Ok(ALL_SESSIONS) => return Ok(()),
+            // Nobody can ask for these sessions any more, so they must not be used.
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                writes.close_below(ALL_SESSIONS);
+                if writes.unfinished(0..ALL_SESSIONS, LOOK_EVERY).is_empty() {
+                    // For the case that the mark itself is still there.
+                    _ = answering.answer(writes);
+                    return Err(io::Error::other(format!("the files of this host's sessions are unusable: {error}")));
+                }
+            }
+            Ok(_) | Err(_) => thread::park_timeout(LOOK_EVERY),
+        }
+    }
+}
+
+/// Returns when the daemon has gone. A channel that can't be served is closed, which fails one write.
+fn take_channels(control: &UnixStream, writes: &Arc<Writes>) {
+    while let Ok(descriptors) = wire::receive_descriptors(control) {
+        let Ok([channel, volume]) = <[OwnedFd; 2]>::try_from(descriptors) else { continue };
+        let writes = writes.clone();
+        let serve = move || serve_channel(&channel.into(), &DirectFile::received(volume.into()), &writes);
+        _ = thread::Builder::new().stack_size(STACK_BYTES).spawn(serve);
+    }
+}
+
+fn serve_channel(mut channel: &UnixStream, volume: &DirectFile, writes: &Writes) -> io::Result<()> {
+    wire::send(channel, &Reply::Done, &[])?;
+    loop {
+        let request: Request = wire::receive(channel)?;
+        let mut bytes = vec![0; if let Action::Write { length, .. } = request.action { length } else { 0 }];
+        channel.read_exact(&mut bytes)?;
+        wire::send(channel, &carry_out(&request, &bytes, volume, writes), &[])?;
+    }
+}
+
+fn carry_out(request: &Request, bytes: &[u8], volume: &DirectFile, writes: &Writes) -> Reply {
+    let Some(_permit) = writes.permit(request.session, request.volume) else { return Reply::Closed };
+    let result = match request.action {
+        Action::Write { offset, .. } => volume.write(offset, bytes),
+        Action::Discard { offset, length } => volume.discard(offset, length),
+        Action::Flush => volume.flush(),
+    };
+    result.map_or_else(|error| Reply::Failed { errno: error.raw_os_error(), text: error.to_string() }, |()| Reply::Done)
+}
