@@ -29,7 +29,8 @@ bugs! {
         PoolMapsWrongAddress, PoolServesZerosOnError, PoolSharesMapsOfImages;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
     20: SilentHostIsCopy, OrderedHostIsCopy, OrderedHostTakesLog, OrderAssumedPlaced,
-        OrderForMember, OrderDespiteAnswer, StillWritingIsSilent, FencedBeforeOff, FailedAgentEndsOrder;
+        OrderForMember, OrderDespiteAnswer, StillWritingIsSilent, FencedBeforeOff, FailedAgentEndsOrder,
+        IgnoreUnfinishedWrites, IgnoreLingeringSession;
     22: DeleteWithoutSeal, DeleteWithoutFence, DeleteAtAnyEpoch, ServeAtQuiescedEpoch, QuiesceDropsSegments,
         TombstoneKeepsSegments;
 }

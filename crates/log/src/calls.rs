@@ -65,6 +65,7 @@ pub enum Output {
 pub(crate) enum Caller {
     Nobody,
     Session,
+    Lingering(SessionId),
     Roll(Incarnation),
     PowerOff(HostId),
     Orders,

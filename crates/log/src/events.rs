@@ -165,6 +165,7 @@ impl Log {
                 self.cx.session.handle_array(result);
                 self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
             }
+            Caller::Lingering(session) => self.cx.session.handle_lingering(&mut self.cx.calls, session, result),
             Caller::Takeover(disk) | Caller::Fence { disk, .. } => {
                 if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk) {
                     takeover.handle_array(cx, view.record(), tag, result);

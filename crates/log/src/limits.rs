@@ -24,9 +24,6 @@ pub(crate) fn backoff(last: Duration) -> Duration {
 /// that they could otherwise stall the new owner for seconds.
 pub(crate) const LOG_ENTRIES: usize = 1 << 19;
 
-/// A volume that answers nothing for this long no longer holds up the host's other disks.
-pub(crate) const HUNG: Duration = Duration::from_secs(3);
-
 /// The most blocks in one message.
 pub(crate) const MESSAGE_BLOCKS: usize = 256;
 /// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.

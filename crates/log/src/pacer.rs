@@ -8,7 +8,6 @@
 //! and the queue is short unless many are waiting.
 
 use crate::idle_latency::IdleLatency;
-use crate::limits::HUNG;
 use blockpool_block::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -42,6 +41,10 @@ const SLACK: Duration = Duration::from_millis(2);
 /// However slow the array has been, it is tried again this soon.
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 
+/// A write counts as hung after this many times the usual latency, within these bounds.
+const HUNG_LATENCIES: f64 = 8.0;
+const HUNG_SECONDS: (f64, f64) = (0.8, 3.0);
+
 /// What hangs on this host's destage just now.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Need {
@@ -66,6 +69,8 @@ pub(crate) struct Pacer {
     window: f64,
     /// When each write in flight was sent, oldest first. Those that hang are forgotten.
     in_flight: VecDeque<Time>,
+    /// When the latest of the writes that have been answered was sent.
+    latest_answered: Time,
     next_send: Time,
     mean_seconds: f64,
     /// The window has held something back since the last answer, so it has been put to the test.
@@ -79,6 +84,7 @@ impl Pacer {
             idle,
             window: LEAST_WINDOW,
             in_flight: VecDeque::new(),
+            latest_answered: Time::default(),
             next_send: Time::default(),
             mean_seconds: 0.005,
             limited: false,
@@ -103,9 +109,15 @@ impl Pacer {
         }
     }
 
+    /// A volume that answers nothing for this long no longer holds up the host's other disks.
+    pub fn hung_after(&self) -> Duration {
+        Duration::from_secs_f64((HUNG_LATENCIES * self.mean_seconds).clamp(HUNG_SECONDS.0, HUNG_SECONDS.1))
+    }
+
     /// Whether one more write may go now, which is then counted.
     pub fn try_send(&mut self, now: Time) -> bool {
-        while self.in_flight.pop_front_if(|sent_at| now.since(*sent_at) >= HUNG).is_some() {}
+        let hung_after = self.hung_after();
+        while self.in_flight.pop_front_if(|sent_at| now.since(*sent_at) >= hung_after).is_some() {}
         if !self.has_room() || now < self.next_send {
             self.limited = true;
             return false;
@@ -129,9 +141,12 @@ impl Pacer {
 
     pub fn answered(&mut self, now: Time, sent_at: Time, succeeded: bool) {
         self.in_flight.binary_search(&sent_at).ok().and_then(|index| self.in_flight.remove(index));
-        if !succeeded {
+        // A write that much later ones have overtaken tells of its own volume, and not of the array's queue.
+        let was_overtaken = sent_at + self.hung_after() <= self.latest_answered;
+        if !succeeded || was_overtaken {
             return;
         }
+        self.latest_answered = self.latest_answered.max(sent_at);
         let seconds = now.since(sent_at).as_secs_f64().max(1e-5);
         self.window = self.window();
         // An answer that sat out an outage would otherwise hold the pace down long after it.

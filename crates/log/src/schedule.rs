@@ -10,9 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 /// The next pass begins while this many seconds' work is left, so that its bitmap is flushed by its turn.
 const LOOKAHEAD_SECONDS: f64 = 0.1;
 
-/// With more passes hung than this it is the whole array, and further ones would only hold memory.
-const MOST_HUNG: usize = 2;
-
 #[derive(Default)]
 pub(crate) struct Schedule {
     passes: VecDeque<DiskId>,
@@ -27,12 +24,15 @@ impl Schedule {
     }
 
     pub fn run(&mut self, cx: &mut Context, disks: &mut BTreeMap<DiskId, Disk>, images: &dyn ImageCache) {
-        let (mut unsent, mut hung) = (0, 0);
+        let (mut unsent, mut unanswered, mut hung) = (0, 0, 0);
         self.passes.retain(|id| {
             let Some(owner) = disks.get_mut(id).and_then(Disk::owner_mut) else { return false };
             let Some(extents) = owner.unsent_extents(cx) else { return false };
-            if owner.pass_is_hung(cx.now) {
+            if owner.pass_is_hung(cx) {
+                owner.cut_pass_short();
                 hung += 1
+            } else if owner.awaits_first_answer() {
+                unanswered += extents
             } else {
                 unsent += extents
             }
@@ -44,12 +44,13 @@ impl Schedule {
                 self.renewal.begun(cx.now);
                 cx.session.give_up(session);
             }
-        } else if hung <= MOST_HUNG {
-            self.begin_passes(cx, disks, images, unsent);
+        } else {
+            // Where one volume hangs others may, so no pass counts as work in hand before its volume has answered.
+            self.begin_passes(cx, disks, images, if hung > 0 { unsent } else { unsent + unanswered }, hung > 0);
         }
         let sent_all = self.passes.iter().all(|id| match disks.get_mut(id) {
-            Some(Disk { role: Role::Owner(owner), view, .. }) if !owner.pass_is_hung(cx.now) => {
-                owner.send_extents(cx, view.record())
+            Some(Disk { role: Role::Owner(owner), view, .. }) if !owner.pass_is_hung(cx) => {
+                owner.send_extents(cx, view.record(), hung > 0)
             }
             _ => true,
         });
@@ -62,6 +63,7 @@ impl Schedule {
         disks: &mut BTreeMap<DiskId, Disk>,
         images: &dyn ImageCache,
         mut unsent: usize,
+        another_hangs: bool,
     ) {
         let rate = cx.pacer.ops_per_second();
         let has_enough = |unsent: usize| unsent as f64 > rate * LOOKAHEAD_SECONDS;
@@ -79,7 +81,7 @@ impl Schedule {
             }
             let extents = if let Urgency::Arrived(extents) = urgency { extents } else { cx.pacer.pass_extents() };
             if owner.begin_pass(cx, view, images, extents) {
-                unsent += owner.unsent_extents(cx).unwrap_or(0);
+                unsent += owner.unsent_extents(cx).filter(|_| !another_hangs).unwrap_or(0);
                 if goes_first { self.passes.push_front(id) } else { self.passes.push_back(id) }
             }
             view.step(cx);

@@ -2,7 +2,9 @@
 
 use crate::calls::{Caller, Calls};
 use crate::{EtcdOp, EtcdReply};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set, VolumeId,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -23,12 +25,34 @@ pub(crate) struct Session {
     in_flight: Map<DiskId, usize>,
     /// Disks with a write or a flush of unknown outcome in the present session.
     unknown: Set<DiskId>,
+    /// Which volumes the present session has written, and for which disks.
+    written: Set<(DiskId, VolumeId)>,
+    lingering: Vec<Lingering>,
+}
+
+/// An earlier session that is closed, but can't be fenced while its writes to some volumes hang. It stays recorded,
+/// and holds up only the disks that those writes are for.
+struct Lingering {
+    session: SessionId,
+    may_land: Set<(DiskId, VolumeId)>,
+    calling: bool,
+    resting: bool,
 }
 
 impl Session {
     pub fn new(me: Incarnation) -> Session {
-        let (in_flight, unknown) = Default::default();
-        Session { me, state: State::None, calling: false, resting: false, closing: false, in_flight, unknown }
+        let (in_flight, unknown, written, lingering) = Default::default();
+        Session {
+            me,
+            state: State::None,
+            calling: false,
+            resting: false,
+            closing: false,
+            in_flight,
+            unknown,
+            written,
+            lingering,
+        }
     }
 
     /// Open and recorded. A disk must still confirm its ownership before it writes through it.
@@ -38,10 +62,19 @@ impl Session {
 
     /// Whether none of this host's writes to the disk can still land.
     pub fn is_quiet(&self, disk: DiskId) -> bool {
-        !self.in_flight.contains_key(&disk) && !self.unknown.contains(&disk)
+        !self.in_flight.contains_key(&disk) && !self.unknown.contains(&disk) && !self.lingers_for(disk)
     }
 
-    pub fn write_sent(&mut self, disk: DiskId) {
+    /// Whether a write to the disk has outlasted its session.
+    pub fn lingers_for(&self, disk: DiskId) -> bool {
+        if planted!(IgnoreLingeringSession) {
+            return false;
+        }
+        self.lingering.iter().flat_map(|earlier| &earlier.may_land).any(|(written_for, _)| *written_for == disk)
+    }
+
+    pub fn write_sent(&mut self, disk: DiskId, volume: VolumeId) {
+        self.written.insert((disk, volume));
         *self.in_flight.entry(disk).or_default() += 1;
     }
 
@@ -77,7 +110,7 @@ impl Session {
     /// A host that leaves fences itself, so that nobody else has to. True once that is done.
     pub fn close(&mut self) -> bool {
         self.closing = true;
-        self.state == State::None && !self.calling
+        self.state == State::None && !self.calling && self.lingering.is_empty()
     }
 
     pub fn stay_open(&mut self) {
@@ -86,11 +119,16 @@ impl Session {
 
     pub fn tick(&mut self) {
         self.resting = false;
+        self.lingering.iter_mut().for_each(|earlier| earlier.resting = false);
     }
 
     pub fn step(&mut self, calls: &mut Calls) {
         if let (true, State::Usable(session)) = (self.closing, self.state) {
             self.give_up(session);
+        }
+        for earlier in self.lingering.iter_mut().filter(|earlier| !earlier.calling && !earlier.resting) {
+            calls.array(Caller::Lingering(earlier.session), ArrayOp::Fence { session: earlier.session });
+            earlier.calling = true;
         }
         if self.calling || self.resting {
             return;
@@ -116,9 +154,32 @@ impl Session {
             (State::None, Ok(ArrayReply::Session(session))) => self.state = State::Recording(session),
             (State::Fencing(session), Ok(_)) => {
                 self.unknown.clear();
+                self.written.clear();
                 self.state = State::Forgetting(session);
             }
+            (State::Fencing(session), Err(ArrayError::StillWriting { volumes: Some(volumes) })) => {
+                self.unknown.clear();
+                let may_land = self.written.drain().filter(|(_, volume)| volumes.contains(volume)).collect();
+                self.lingering.push(Lingering { session, may_land, calling: false, resting: true });
+                self.state = State::None;
+            }
             _ => self.resting = true,
+        }
+    }
+
+    pub fn handle_lingering(&mut self, calls: &mut Calls, session: SessionId, result: ArrayResult) {
+        let Some(index) = self.lingering.iter().position(|earlier| earlier.session == session) else { return };
+        let earlier = &mut self.lingering[index];
+        (earlier.calling, earlier.resting) = (false, true);
+        match result {
+            Ok(_) => {
+                self.lingering.remove(index);
+                calls.etcd(Caller::Nobody, EtcdOp::ForgetSession { host: self.me, session });
+            }
+            Err(ArrayError::StillWriting { volumes: Some(volumes) }) => {
+                earlier.may_land.retain(|(_, volume)| volumes.contains(volume));
+            }
+            Err(_) => {}
         }
     }
 

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub(crate) const START: f64 = 0.6;
 /// The rest is kept for light writers.
 pub(crate) const STOP: f64 = 0.95;
+/// Those whose data can't drain get only half of that, or a few hung volumes would stop every disk of the host.
+const STOP_IF_STUCK: f64 = (STOP + 1.0) / 2.0;
 const EVEN: f64 = (START + STOP) / 2.0;
 /// The pace of destage is averaged over at most this long, so that writers don't feel its every change.
 const MEMORY_TICKS: u64 = 64;
@@ -35,6 +37,7 @@ pub(crate) struct Load {
     pub host_bytes: usize,
     pub disk_bytes: usize,
     pub is_inherited: bool,
+    pub is_stuck: bool,
 }
 
 impl Throttle {
@@ -78,7 +81,12 @@ impl Throttle {
         // The excuse keeps an inherited log from stopping its writer. It is no leave to outrun the array.
         let fullness = if load.is_inherited { excused.max(share(load.host_bytes).min(EVEN)) } else { excused };
         let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes;
-        if fullness >= if is_light { 1.0 } else { STOP } {
+        let stop = match (is_light, load.is_stuck) {
+            (false, _) => STOP,
+            (true, true) => STOP_IF_STUCK,
+            (true, false) => 1.0,
+        };
+        if fullness >= stop {
             Err(Throttled::BuffersFull)
         } else if is_light || fullness <= START {
             Ok(None)

@@ -44,7 +44,7 @@ fn harm(bug: Bug) -> &'static [Symptom] {
         SilentHostIsCopy | OrderedHostIsCopy | OrderedHostTakesLog => &[Symptom::LostByPowerOff],
         OrderAssumedPlaced | FailedAgentEndsOrder => &[Symptom::LostByPowerOff],
         OrderForMember | OrderDespiteAnswer | StillWritingIsSilent => &[Symptom::WrongPowerOff],
-        FencedBeforeOff => &[Symptom::WrongArray],
+        FencedBeforeOff | IgnoreUnfinishedWrites | IgnoreLingeringSession => &[Symptom::WrongArray],
 
         DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
         DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],

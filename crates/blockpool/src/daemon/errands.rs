@@ -44,8 +44,11 @@ impl Errands {
         let (array, operation) = (self.array.clone(), Operation::from(op));
         self.run(async move {
             let outcome = array.run(operation).await;
-            if let Outcome::Failed(error) = &outcome {
-                tracing::warn!(%error, "the array failed a request");
+            match &outcome {
+                // That is asked several times a second for as long as a volume hangs.
+                Outcome::Failed(blockpool_array::Error::StillWriting { .. }) => {}
+                Outcome::Failed(error) => tracing::warn!(%error, "the array failed a request"),
+                _ => {}
             }
             Event::Array { tag, outcome }
         });

@@ -132,6 +132,7 @@ impl Owner {
             host_bytes: cx.memory_of(cx.own.size()),
             disk_bytes: size.bytes(),
             is_inherited: self.inheritance.bytes() > 0,
+            is_stuck: self.is_stuck(cx),
         };
         // In write-through mode it would be answered only after the inherited blocks, and each move would add to them.
         let is_behind_backlog = record.write_through && self.dirty.oldest().is_some_and(|it| it.epoch < self.epoch);

@@ -8,7 +8,7 @@ use crate::bitmap::{self, Diverged, SLOT_BLOCKS};
 use crate::calls::{Caller, DestageOp};
 use crate::context::Context;
 use crate::disk::view::View;
-use crate::limits::{HUNG, backoff};
+use crate::limits::backoff;
 use crate::{Record, Throttled, Version, trims};
 use blockpool_block::{ArrayOp, ArrayResult, BLOCK_BYTES, Block, BlockAddr, SessionId, Set, Time, Volume};
 use std::collections::VecDeque;
@@ -41,6 +41,8 @@ struct Pass {
     awaited: Set<u64>,
     /// Since when it has awaited some, and had no answer.
     silent_since: Time,
+    /// The disk's own volume has answered one of its writes.
+    volume_answers: bool,
     unsent: VecDeque<Extent>,
     sent: Vec<(BlockAddr, Version)>,
     /// It holds no write later than this.
@@ -78,8 +80,8 @@ impl Pass {
         if self.awaited.is_empty() {
             self.silent_since = cx.now;
         }
-        if !matches!(kind, DestageOp::Flush) {
-            cx.session.write_sent(record.id);
+        if let ArrayOp::Write { volume, .. } | ArrayOp::Discard { volume, .. } = &op {
+            cx.session.write_sent(record.id, volume.id);
         }
         self.awaited.insert(cx.calls.array(Caller::Destage { disk: record.id, session: self.session, kind }, op));
     }
@@ -153,6 +155,7 @@ impl Owner {
             stage: Stage::Write,
             awaited,
             silent_since: cx.now,
+            volume_answers: false,
             unsent,
             sent,
             committed: self.committed,
@@ -176,16 +179,42 @@ impl Owner {
         self.destage.pass.as_ref().map(|pass| pass.unsent.len())
     }
 
-    pub fn pass_is_hung(&self, now: Time) -> bool {
-        self.destage.pass.as_ref().is_some_and(|pass| !pass.awaited.is_empty() && now.since(pass.silent_since) >= HUNG)
+    pub fn pass_is_hung(&self, cx: &Context) -> bool {
+        let is_hung =
+            |pass: &Pass| !pass.awaited.is_empty() && cx.now.since(pass.silent_since) >= cx.pacer.hung_after();
+        self.destage.pass.as_ref().is_some_and(is_hung)
     }
 
-    /// Sends what the pacer allows. False if that was not all.
-    pub fn send_extents(&mut self, cx: &mut Context, record: &Record) -> bool {
+    /// Whether its dirty data can't be expected to drain.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        self.pass_is_hung(cx) || !self.destage.backoff.is_zero() || cx.session.lingers_for(self.disk)
+    }
+
+    /// Whether its pass has written to the volume, and had no answer yet.
+    pub fn awaits_first_answer(&self) -> bool {
+        self.destage.pass.as_ref().is_some_and(|pass| !pass.sent.is_empty() && !pass.volume_answers)
+    }
+
+    /// Leaves what has not been sent to a later pass, so that blocks that are overwritten meanwhile are not kept alive.
+    pub fn cut_pass_short(&mut self) {
+        if let Some(pass) = &mut self.destage.pass {
+            pass.unsent.truncate(usize::from(pass.sent.is_empty()));
+        }
+    }
+
+    /// Sends what the pacer allows. False if that was not all. While `another_hangs`, this volume may do so too. It
+    /// then gets a single write, outside the pacer's window, until it has answered that.
+    pub fn send_extents(&mut self, cx: &mut Context, record: &Record, another_hangs: bool) -> bool {
         let Some(pass) = self.destage.pass.as_mut().filter(|pass| matches!(pass.stage, Stage::Write)) else {
             return true;
         };
-        while let Some(Extent { start, blocks, versions }) = pass.unsent.pop_front_if(|_| cx.pacer.try_send(cx.now)) {
+        let is_on_trial = another_hangs && !pass.volume_answers;
+        loop {
+            if is_on_trial && !pass.sent.is_empty() {
+                return true;
+            }
+            let may_send = |_: &mut Extent| is_on_trial || cx.pacer.try_send(cx.now);
+            let Some(Extent { start, blocks, versions }) = pass.unsent.pop_front_if(may_send) else { break };
             let kind = DestageOp::Extent { sent_at: cx.now, bytes: versions.len() * BLOCK_BYTES };
             let (session, volume) = (pass.session, record.volume.clone());
             let op = if blocks.iter().all(Block::is_zero) {
@@ -202,6 +231,7 @@ impl Owner {
     pub fn handle_destaged(&mut self, cx: &mut Context, record: &Record, tag: u64, result: ArrayResult) {
         let Some(mut pass) = self.destage.pass.take_if(|pass| pass.awaited.remove(&tag)) else { return };
         pass.silent_since = cx.now;
+        pass.volume_answers |= matches!(pass.stage, Stage::Write);
         if let Err(error) = result
             && !planted!(FailedWriteCounts)
         {

@@ -12,7 +12,7 @@ use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
 use crate::roll::Standing;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
-use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, SessionId, Time, Volume};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, SessionId, Time, Volume, VolumeId};
 use seal::Sealing;
 use std::time::Duration;
 
@@ -207,6 +207,12 @@ impl Takeover {
                     cx.calls.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
                 }
             }
+            // It stays recorded, for the disks that it can still change.
+            (Stage::Fence(sessions), Err(ArrayError::StillWriting { volumes: Some(volumes) }))
+                if !is_changed_by_writes_to(record, &volumes) =>
+            {
+                sessions.pop();
+            }
             // The operator's word that a host is off removes its sessions, so they are listed again.
             (Stage::Fence(sessions), Err(error)) => {
                 if self.unfenced.is_empty() {
@@ -256,6 +262,14 @@ impl Takeover {
             }
         }
     }
+}
+
+/// A clone's bitmap is in the metadata volume.
+fn is_changed_by_writes_to(record: &Record, volumes: &[VolumeId]) -> bool {
+    if planted!(IgnoreUnfinishedWrites) {
+        return false;
+    }
+    volumes.contains(&record.volume.id) || record.origin.is_some() && volumes.contains(&Volume::metadata().id)
 }
 
 fn maps_from_slot(record: &Record, read: ArrayResult) -> Maps {

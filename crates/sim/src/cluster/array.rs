@@ -99,7 +99,14 @@ fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
 }
 
 fn is_write(op: &ArrayOp) -> bool {
-    matches!(op, ArrayOp::Write { .. } | ArrayOp::Discard { .. })
+    write_target(op).is_some()
+}
+
+fn write_target(op: &ArrayOp) -> Option<(SessionId, VolumeId)> {
+    match op {
+        ArrayOp::Write { session, volume, .. } | ArrayOp::Discard { session, volume, .. } => Some((*session, volume.id)),
+        _ => None,
+    }
 }
 
 impl Cluster {
@@ -124,6 +131,10 @@ impl Cluster {
     }
 
     pub(super) fn call_array(&mut self, from: Incarnation, tag: u64, op: ArrayOp) {
+        if write_target(&op).is_some_and(|(session, _)| self.mount.is_closed(session)) {
+            let refusal = Input::Array { tag, result: Err(ArrayError::Fenced) };
+            return self.events.push(self.now + MILLISECOND, Event::Input(from, refusal));
+        }
         let mut ops = 1;
         if let Some((name, range)) = extent(&op) {
             let blocks =
@@ -157,7 +168,10 @@ impl Cluster {
                 _ => at = at.max(gives_up) + self.dice.span(10 * MILLISECOND, 10 * SECOND),
             }
         }
-        self.array.writes_on_their_way += u64::from(is_write(&op));
+        if let Some(write) = write_target(&op) {
+            self.array.writes_on_their_way += 1;
+            self.mount.write_sent(write);
+        }
         self.events.push(at, Event::Array(Call { op, reply_to, from }));
     }
 
@@ -189,7 +203,10 @@ impl Cluster {
         if matches!(call.op, ArrayOp::Flush { .. }) && self.dice.percent(30) {
             self.release_stragglers();
         }
-        self.array.writes_on_their_way -= u64::from(is_write(&call.op));
+        if let Some(write) = write_target(&call.op) {
+            self.array.writes_on_their_way -= 1;
+            self.mount.write_ended(write);
+        }
         let may_be_refused = is_write(&call.op) && self.weather.refused_writes > 0;
         let is_refused = may_be_refused && self.dice.percent(self.weather.refused_writes);
         let is_torn = is_refused || is_orphan && self.dice.percent(30);
@@ -237,6 +254,12 @@ impl Cluster {
                 return Ok(ArrayReply::Session(SessionId(array.sessions_opened)));
             }
             ArrayOp::Fence { session } => {
+                if self.weather.hung_writes > 0 && self.dice.percent(self.weather.hung_writes) {
+                    let volumes = self.mount.close(*session);
+                    if !volumes.is_empty() {
+                        return Err(ArrayError::StillWriting { volumes: Some(volumes) });
+                    }
+                }
                 array.end_session(*session);
                 self.mount.mark(*session);
             }

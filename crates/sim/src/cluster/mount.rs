@@ -3,8 +3,9 @@
 
 use super::{Cluster, Event, machine_of};
 use crate::queue::{MILLISECOND, Nanos};
-use blockpool_block::{ArrayError, ArrayReply, ArrayResult, Incarnation, Map, SessionId, Set};
+use blockpool_block::{ArrayError, ArrayReply, ArrayResult, Incarnation, Map, SessionId, Set, VolumeId};
 use blockpool_host::Input;
+use std::collections::BTreeMap;
 
 const LOOK_EVERY: Nanos = 200 * MILLISECOND;
 /// The holder's grace. It is far shorter than in the daemon, so that short faults lead to power-offs.
@@ -14,6 +15,9 @@ const LOOKS: u32 = 5;
 pub(super) struct Mount {
     holders: Map<SessionId, Incarnation>,
     marked: Set<SessionId>,
+    /// Sessions that take no new writes, although those on their way still land.
+    closed: Set<SessionId>,
+    on_their_way: BTreeMap<(SessionId, VolumeId), usize>,
 }
 
 /// One host waits for another to give a session up.
@@ -31,6 +35,25 @@ impl Mount {
 
     pub fn mark(&mut self, session: SessionId) {
         self.marked.insert(session);
+    }
+
+    pub fn is_closed(&self, session: SessionId) -> bool {
+        self.closed.contains(&session)
+    }
+
+    pub fn write_sent(&mut self, write: (SessionId, VolumeId)) {
+        *self.on_their_way.entry(write).or_default() += 1;
+    }
+
+    pub fn write_ended(&mut self, write: (SessionId, VolumeId)) {
+        self.on_their_way.entry(write).and_modify(|count| *count -= 1);
+        self.on_their_way.retain(|_, count| *count > 0);
+    }
+
+    /// Gives the volumes that the session can still change.
+    pub fn close(&mut self, session: SessionId) -> Vec<VolumeId> {
+        self.closed.insert(session);
+        self.on_their_way.keys().filter(|(of, _)| *of == session).map(|(_, volume)| *volume).collect()
     }
 
     pub fn holder(&self, session: SessionId) -> Option<Incarnation> {
@@ -70,7 +93,8 @@ impl Cluster {
         } else if !self.can_use_mount(holder) {
             (request.looks > LOOKS).then_some(Err(ArrayError::Silent))
         } else if self.dice.percent(self.weather.hung_writes) {
-            Some(Err(ArrayError::StillWriting))
+            let volumes = self.dice.percent(50).then(|| self.mount.close(request.session));
+            Some(Err(ArrayError::StillWriting { volumes }))
         } else {
             self.array.end_session(request.session);
             self.mount.mark(request.session);

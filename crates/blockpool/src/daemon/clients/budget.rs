@@ -1,8 +1,8 @@
 //! How much memory requests in flight may take.
 //!
-//! Reads and writes each have a budget, so throttled writes never hold up reads. A connection that holds nothing may
-//! always take one piece, so it waits only for itself: a client that sits on the host's budget slows the others'
-//! largest requests down, and stops none. Such pieces overdraw the budget, and shrink to one block once too many do.
+//! Reads and writes each have a budget, so throttled writes never hold up reads. A connection may always hold as much
+//! as one piece, so it waits only for itself: clients that sit on the host's budget, as those of a hung volume do, slow
+//! the others' large requests down, and stop none. Pieces overdraw the budget, and shrink to one block once too many do.
 
 use blockpool_block::BLOCK_BYTES;
 
@@ -59,7 +59,7 @@ impl Budget {
         // Half of the overdraft spares a connection's only request from being cut into pieces.
         let host_limit = self.limit_bytes + if share.bytes == 0 { OVERDRAFT_BYTES / 2 } else { 0 };
         let fits = share.bytes + bytes <= connection_limit && self.used_bytes + bytes <= host_limit;
-        let granted = fits || (share.bytes == 0 && bytes <= self.piece_bytes() as usize);
+        let granted = fits || share.bytes + bytes <= self.piece_bytes() as usize;
         if granted {
             share.bytes += bytes;
             self.used_bytes += bytes;
