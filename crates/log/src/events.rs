@@ -259,7 +259,8 @@ impl Log {
                     takeover.handle_etcd(cx, tag, reply);
                 }
             }
-            Caller::Nobody | Caller::Fence { .. } | Caller::Read(_) | Caller::Destage { .. } => {}
+            Caller::Nobody | Caller::Lingering(_) | Caller::Fence { .. } | Caller::Read(_) | Caller::Destage { .. } => {
+            }
         }
     }
 

@@ -30,3 +30,4 @@ mod starting;
 mod status;
 mod virtual_machines;
 mod write_buffers;
+mod writer_process;

@@ -66,7 +66,9 @@ impl PowerOffs {
     pub fn handle_fence_result(&mut self, calls: &mut Calls, now: Time, holder: HostId, result: &ArrayResult) {
         match result {
             Err(ArrayError::Silent) => self.open_case(calls, now, holder),
-            Err(ArrayError::StillWriting { .. }) if planted!(StillWritingIsSilent) => self.open_case(calls, now, holder),
+            Err(ArrayError::StillWriting { .. }) if planted!(StillWritingIsSilent) => {
+                self.open_case(calls, now, holder)
+            }
             Ok(_) | Err(ArrayError::StillWriting { .. }) => self.call_off(holder),
             Err(_) => {}
         }

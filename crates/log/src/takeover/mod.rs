@@ -12,7 +12,9 @@ use crate::message::{Cursor, SealReply, Source};
 use crate::owner::Owner;
 use crate::roll::Standing;
 use crate::{DiskStatus, Epoch, EtcdOp, EtcdReply, Record, Revised};
-use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, SessionId, Time, Volume, VolumeId};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BlockAddr, Incarnation, SessionId, Time, Volume, VolumeId,
+};
 use seal::Sealing;
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 mod failing_volumes;
 mod fences;
+mod hung_volumes;
 mod isolation;
 mod membership;
 mod moves;

@@ -33,7 +33,7 @@ pub struct Rig {
     pub missing_volume: Option<&'static str>,
     /// Writes to the volumes whose names begin with this fail with this error.
     pub failing_volumes: Option<(&'static str, ArrayError)>,
-    /// Writes to this volume wait.
+    /// Writes to the volumes whose names begin with this wait.
     pub hung_volume: Option<&'static str>,
     /// Reads and writes wait for it. Sessions and flushes don't.
     pub array_is_stopped: bool,
@@ -138,7 +138,7 @@ impl Rig {
             self.logs.iter_mut().for_each(|log| log.set_time(self.now));
             self.logs.iter_mut().for_each(Log::handle_timeout);
             let is_held = |op: &ArrayOp| {
-                matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume == Some(&volume.name))
+                matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume.is_some_and(|prefix| volume.name.starts_with(prefix)))
                     || self.array_is_stopped
                         && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
             };

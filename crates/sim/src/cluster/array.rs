@@ -104,7 +104,9 @@ fn is_write(op: &ArrayOp) -> bool {
 
 fn write_target(op: &ArrayOp) -> Option<(SessionId, VolumeId)> {
     match op {
-        ArrayOp::Write { session, volume, .. } | ArrayOp::Discard { session, volume, .. } => Some((*session, volume.id)),
+        ArrayOp::Write { session, volume, .. } | ArrayOp::Discard { session, volume, .. } => {
+            Some((*session, volume.id))
+        }
         _ => None,
     }
 }

@@ -1,0 +1,233 @@
+//! Sessions, with real writer processes. What needs a hung or full array is among the lab's tests of its mount.
+
+use crate::{bytes, create_disk, folder, host};
+use blockpool_array::{Array, Error, FenceConfig};
+use blockpool_block::SessionId;
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::Duration;
+use tempfile::TempDir;
+
+/// The array's back end never runs the agent, and takes only the grace from these settings.
+fn grace(grace_seconds: u64) -> Option<FenceConfig> {
+    let (options, hosts) = Default::default();
+    Some(FenceConfig { command: vec!["false".into()], grace_seconds, supports_status: false, options, hosts })
+}
+
+async fn eventually<T>(mut found: impl AsyncFnMut() -> Option<T>) -> T {
+    let search = async {
+        loop {
+            match found().await {
+                Some(found) => return found,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), search).await.expect("it never came about")
+}
+
+/// Asks again for as long as the holder answers, as a takeover does.
+async fn fence_patiently(array: &Array, session: SessionId) -> Result<(), Error> {
+    eventually(async || Some(array.fence(session).await).filter(|it| !matches!(it, Err(Error::StillWriting { .. }))))
+        .await
+}
+
+/// The writer that this host has started since the last call.
+async fn new_writer(folder: &TempDir, host: &str) -> Pid {
+    let file = folder.path().join(format!(".writer-{host}"));
+    let pid = eventually(async || fs::read_to_string(&file).ok()?.strip_suffix('\n')?.parse().ok()).await;
+    fs::remove_file(file).unwrap();
+    Pid::from_raw(pid).unwrap()
+}
+
+async fn wait_for_end(process: Pid) {
+    eventually(async || test_kill_process(process).err()).await;
+}
+
+/// Its daemon and its writer end at the same moment.
+async fn session_of_dead_host(folder: &TempDir, name: &str) -> SessionId {
+    let daemon = host(folder, name, None);
+    let session = daemon.open_session().await.unwrap();
+    let writer = new_writer(folder, name).await;
+    kill_process(writer, Signal::STOP).unwrap();
+    let stat = format!("/proc/{}/stat", writer.as_raw_nonzero());
+    eventually(async || fs::read_to_string(&stat).unwrap().contains(") T ").then_some(())).await;
+    drop(daemon);
+    kill_process(writer, Signal::KILL).unwrap();
+    wait_for_end(writer).await;
+    session
+}
+
+fn files_in(folder: &TempDir, kind: &str) -> Vec<PathBuf> {
+    fs::read_dir(folder.path().join(".sessions/v2").join(kind)).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Changes what the only writer so far has recorded about itself.
+fn rewrite_holder(folder: &TempDir, machine: Option<&str>, boot: Option<&str>, lock: &str) {
+    let [path] = &files_in(folder, "holders")[..] else { panic!("there should be one holder") };
+    let parts: Vec<_> = path.file_name().unwrap().to_str().unwrap().split('.').collect();
+    let name = [parts[0], machine.unwrap_or(parts[1]), boot.unwrap_or(parts[2]), lock, parts[4]].join(".");
+    fs::rename(path, path.with_file_name(name)).unwrap();
+}
+
+async fn restart(folder: &TempDir, name: &str) -> Array {
+    let daemon = host(folder, name, None);
+    daemon.open_session().await.unwrap();
+    daemon
+}
+
+#[tokio::test]
+async fn a_live_host_gives_its_session_up_and_nothing_lands_afterwards() {
+    let folder = folder();
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", grace(600)));
+    let disk = create_disk(&a, 8 << 20).await;
+    let (old, new) = (a.open_session().await.unwrap(), b.open_session().await.unwrap());
+    let same_disk = disk.clone();
+    let writing = tokio::spawn(async move {
+        loop {
+            if let Err(error) = a.write(old, &same_disk, 0, bytes(8 << 20, 1)).await {
+                return (error, a);
+            }
+        }
+    });
+    fence_patiently(&b, old).await.unwrap();
+    b.write(new, &disk, (8 << 20) - 4096, bytes(4096, 2)).await.unwrap();
+    let (error, a) = tokio::time::timeout(Duration::from_secs(60), writing).await.unwrap().unwrap();
+    assert_eq!((error, a.flush(old, &disk).await), (Error::Fenced, Err(Error::Fenced)));
+    assert_eq!(b.read(&disk, (8 << 20) - 4096, 4096).await.unwrap(), bytes(4096, 2));
+    assert_eq!(a.fence(old).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let b = host(&folder, "b", grace(0));
+    assert_eq!(host(&folder, "b", None).fence(session).await, Err(Error::Silent));
+    assert_eq!(b.fence(session).await, Err(Error::Silent));
+    assert!(matches!(b.fence(SessionId(1)).await, Err(Error::Failed(_))));
+
+    b.mark_fenced(session).await.unwrap();
+    assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
+}
+
+#[tokio::test]
+async fn a_writer_whose_daemon_has_gone_fences_its_sessions_and_ends() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let session = a.open_session().await.unwrap();
+    a.write(session, &create_disk(&a, 4096).await, 0, bytes(4096, 1)).await.unwrap();
+    let writer = new_writer(&folder, "a").await;
+    drop(a);
+    wait_for_end(writer).await;
+    assert_eq!(host(&folder, "b", None).fence(session).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_daemon_whose_writer_is_killed_fences_its_sessions_and_goes_on_with_another() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let (disk, old) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    a.write(old, &disk, 0, bytes(4096, 1)).await.unwrap();
+    kill_process(new_writer(&folder, "a").await, Signal::KILL).unwrap();
+    fence_patiently(&host(&folder, "b", grace(60)), old).await.unwrap();
+    assert_eq!(a.write(old, &disk, 0, bytes(4096, 2)).await, Err(Error::Fenced));
+    a.fence(old).await.unwrap();
+    a.write(a.open_session().await.unwrap(), &disk, 0, bytes(4096, 3)).await.unwrap();
+    assert_eq!(a.read(&disk, 0, 4096).await.unwrap(), bytes(4096, 3));
+}
+
+#[tokio::test]
+async fn a_restarted_host_settles_its_earlier_session_and_clears_its_files_away() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let _restarted = restart(&folder, "a").await;
+    host(&folder, "b", grace(60)).fence(session).await.unwrap();
+    let is_cleared =
+        || ["holders", "revoked", "pulse", "unfinished"].map(|kind| files_in(&folder, kind).len()) == [1; 4];
+    eventually(async || is_cleared().then_some(())).await;
+    assert_eq!(host(&folder, "b", None).fence(session).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_reboot_is_proof_where_the_end_of_a_process_is_not() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    rewrite_holder(&folder, None, Some("ea51e7"), "unlocked");
+    let _restarted = restart(&folder, "a").await;
+    // A machine with no identity can't tell a reboot from a namesake.
+    if fs::read_to_string("/etc/machine-id").is_ok_and(|id| !id.trim().is_empty()) {
+        assert_eq!(host(&folder, "b", grace(60)).fence(session).await, Ok(()));
+    } else {
+        assert_eq!(host(&folder, "b", None).fence(session).await, Err(Error::Silent));
+    }
+}
+
+#[tokio::test]
+async fn a_host_vouches_neither_for_another_machine_nor_for_a_killed_writer_on_nfs() {
+    for (machine, boot, lock) in [(Some("07e4"), Some("b007"), "locked"), (None, None, "unlocked")] {
+        let folder = folder();
+        let session = session_of_dead_host(&folder, "a").await;
+        rewrite_holder(&folder, machine, boot, lock);
+        assert_eq!(restart(&folder, "a").await.fence(session).await, Err(Error::Silent));
+    }
+}
+
+#[tokio::test]
+async fn a_host_does_not_vouch_for_its_earlier_writer_while_that_lives() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let (disk, session) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    a.flush(session, &disk).await.unwrap();
+    let writer = new_writer(&folder, "a").await;
+    kill_process(writer, Signal::STOP).unwrap();
+    let fenced = restart(&folder, "a").await.fence(session).await;
+    kill_process(writer, Signal::CONT).unwrap();
+    assert_eq!(fenced, Err(Error::Silent));
+}
+
+#[tokio::test]
+async fn a_session_whose_files_are_gone_is_given_up() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let lost = a.open_session().await.unwrap();
+    fs::remove_dir_all(folder.path().join(".sessions")).unwrap();
+    let disk = create_disk(&a, 4096).await;
+    eventually(async || (a.flush(lost, &disk).await == Err(Error::Fenced)).then_some(())).await;
+    a.fence(lost).await.unwrap();
+    let next = a.open_session().await.unwrap();
+    a.flush(next, &disk).await.unwrap();
+    fence_patiently(&host(&folder, "b", grace(60)), next).await.unwrap();
+}
+
+#[tokio::test]
+async fn thousands_of_sessions_take_no_space_and_all_stay_fenced() {
+    let folder = folder();
+    let unfenced = session_of_dead_host(&folder, "c").await;
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", grace(60)));
+    let mut sessions = Vec::new();
+    for _ in 0..5000 {
+        sessions.push(a.open_session().await.unwrap());
+        a.fence(sessions[sessions.len() - 1]).await.unwrap();
+    }
+    let (disk, present) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    for session in sessions.into_iter().rev() {
+        assert_eq!((a.fence(session).await, fence_patiently(&b, session).await), (Ok(()), Ok(())));
+    }
+    assert_eq!(a.flush(present, &disk).await, Ok(()), "a later session was ended too");
+    assert_eq!(host(&folder, "b", None).fence(unfenced).await, Err(Error::Silent));
+
+    let marks = ["holders", "revoked", "pulse", "fenced"].iter().flat_map(|kind| files_in(&folder, kind));
+    let blocks: Vec<_> = marks.filter_map(|path| Some(path.metadata().ok()?.blocks())).collect();
+    assert!(blocks.len() <= 12 && blocks.iter().all(|blocks| *blocks <= 1), "{blocks:?}");
+}
+
+#[tokio::test]
+async fn a_damaged_mark_is_not_taken_for_a_fence() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    fs::write(&files_in(&folder, "fenced")[0], "").unwrap();
+    assert!(matches!(host(&folder, "b", None).fence(session).await, Err(Error::Failed(_))));
+}

@@ -1,0 +1,222 @@
+//! The writer process, sessions and hung volumes, on the lab's mount, which behaves as NFS does.
+
+use crate::harness::{Background, Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
+use blockpool_array::{Array, ArrayConfig, FenceConfig};
+use blockpool_block::SessionId;
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
+use std::fs;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+const OWNER: Node = Node::Host(0);
+/// Past the end of a lease in etcd, the grace below, and the time to place a power-off order.
+const LONG_ENOUGH_TO_POWER_OFF: Duration = Duration::from_secs(8);
+
+/// Its fence agent only says that it ran, in the host's log.
+fn cluster() -> Option<Cluster> {
+    let start = || {
+        Cluster::with(|spec| {
+            spec.backend = Backend::Mount;
+            spec.settings.push("array.fence.command = ['sh', '-c', 'echo THE AGENT RAN >&2; exit 1']".into());
+            spec.settings.push("array.fence.grace_seconds = 2".into());
+        })
+    };
+    Ability::Fuse.is_here_or_skip().then(start)
+}
+
+#[track_caller]
+fn assert_no_agent_ran(cluster: &Cluster) {
+    let log = |host| fs::read_to_string(cluster.log_path(Node::Host(host))).unwrap();
+    assert!((0..3).all(|host| !log(host).contains("THE AGENT RAN")), "a host would have been powered off");
+}
+
+/// A disk that its owner has written to the array before, and that stays connected.
+fn used_disk(cluster: &Cluster, name: &str) -> nbd::Client {
+    cluster.ok(&format!("disk create {name} --size 1MiB"));
+    let mut client = cluster.connect(0, name);
+    client.write(0, &random_bytes(1, MIB));
+    cluster.ok(&format!("drain {name}"));
+    client
+}
+
+/// Leaves the owner with writes to this disk in flight, which land when the mounts are healed, even if it is dead then.
+fn hang_writes(cluster: &Cluster, name: &str, client: &mut nbd::Client, content: &[u8]) -> Background {
+    let scope = Scope { mount: Some(OWNER.to_string()), volume: Some(name.into()) };
+    cluster.break_mount(MountFault::LateWrites, scope).unwrap();
+    client.write(0, content);
+    let drain = cluster.command(&["drain", name]).start();
+    wait_until("a write hangs in the writer", || cluster.writer_pids(OWNER).into_iter().any(is_in_a_write));
+    sleep(Duration::from_millis(500));
+    drain
+}
+
+fn is_in_a_write(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut calls = threads.filter_map(|thread| fs::read_to_string(thread.path().join("syscall")).ok());
+    calls.any(|call| call.starts_with(&format!("{} ", libc::SYS_pwrite64)))
+}
+
+/// Writes through another host, which takes the disk over.
+fn start_moving(cluster: &Cluster, name: &str, content: &[u8]) -> Background {
+    tool("nbdcopy").args([cluster.file(&format!("{name}.new"), content), cluster.uri(1, name)]).start()
+}
+
+#[track_caller]
+fn assert_file_holds(cluster: &Cluster, name: &str, expected: &[u8]) {
+    cluster.ok(&format!("drain {name}"));
+    assert_same("the volume's file", &fs::read(cluster.volumes_dir().join(name)).unwrap(), expected);
+}
+
+#[test]
+fn a_daemon_killed_with_writes_in_flight_costs_no_power_and_holds_up_only_their_disk() {
+    let Some(cluster) = cluster() else { return };
+    let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    let _drain = hang_writes(&cluster, "stuck", &mut stuck, &old);
+    sound.write(0, &old);
+    // What systemd or a terminal may send to all that the daemon has started.
+    for signal in ["-TERM", "-INT", "-HUP"] {
+        tool("kill").args([signal, &cluster.writer_pids(OWNER)[0].to_string()]).succeeds();
+    }
+    cluster.kill_daemon(OWNER).unwrap();
+
+    assert_same("the sound disk", &cluster.content(&cluster.uri(1, "sound")), &old);
+    assert_file_holds(&cluster, "sound", &old);
+    let mut mover = start_moving(&cluster, "stuck", &new);
+    sleep(LONG_ENOUGH_TO_POWER_OFF);
+    assert!(mover.is_running(), "the disk was served while old writes could still land");
+
+    cluster.heal_mounts(None).unwrap();
+    mover.succeeds();
+    assert_file_holds(&cluster, "stuck", &new);
+    wait_until("the writer has ended", || cluster.writer_pids(OWNER).is_empty());
+    assert_no_agent_ran(&cluster);
+}
+
+#[test]
+fn the_writer_answers_for_a_paused_daemon() {
+    let Some(cluster) = cluster() else { return };
+    let (mut client, old, new) = (used_disk(&cluster, "vm"), random_bytes(2, MIB), random_bytes(3, MIB));
+    client.write(0, &old);
+    cluster.pause_daemon(OWNER);
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &old);
+    start_moving(&cluster, "vm", &new).succeeds();
+    assert_file_holds(&cluster, "vm", &new);
+
+    cluster.resume(OWNER);
+    used_disk(&cluster, "next");
+    assert_file_holds(&cluster, "vm", &new);
+    assert_no_agent_ran(&cluster);
+}
+
+#[test]
+fn a_killed_writers_unanswered_write_holds_up_its_disk_until_a_reboot_and_no_other() {
+    let Some(cluster) = cluster() else { return };
+    let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    let mut drain = hang_writes(&cluster, "stuck", &mut stuck, &old);
+    cluster.kill_writers(OWNER).unwrap();
+
+    sound.write(0, &old);
+    assert_file_holds(&cluster, "sound", &old);
+    cluster.heal_mounts(None).unwrap();
+    sleep(Duration::from_secs(2));
+    assert!(drain.is_running(), "the disk was written again with no proof that the lost write is over");
+    let mut mover = start_moving(&cluster, "stuck", &new);
+    sleep(Duration::from_secs(4));
+    assert!(mover.is_running(), "the disk was taken over with no proof that the lost write is over");
+    assert_no_agent_ran(&cluster);
+
+    cluster.restart(OWNER).unwrap();
+    mover.succeeds();
+    assert_file_holds(&cluster, "stuck", &new);
+}
+
+#[test]
+fn hung_volumes_with_deep_queues_stop_no_other_disk() {
+    const READ: u16 = 0;
+    let Some(cluster) = cluster() else { return };
+    let mut sound = used_disk(&cluster, "sound");
+    cluster.ok("disk create unread --size 1MiB");
+    let mut readers = Vec::new();
+    for name in ["hung-0", "hung-1", "hung-2", "hung-3"] {
+        cluster.ok(&format!("disk create {name} --size 1GiB"));
+        let mut reader = cluster.connect(0, name);
+        reader.read(0, 4096);
+        cluster.break_mount(MountFault::Hang, Scope::volume(name)).unwrap();
+        (1..1000).for_each(|mib| reader.send(&nbd::request(READ, mib << 20, 4096)).unwrap());
+        readers.push(reader);
+    }
+    sleep(Duration::from_secs(1));
+
+    assert_same("a disk that was never read", &cluster.content(&cluster.uri(0, "unread")), &vec![0; MIB]);
+    sound.write(0, &random_bytes(2, MIB));
+    assert_file_holds(&cluster, "sound", &random_bytes(2, MIB));
+    cluster.heal_mounts(None).unwrap();
+}
+
+#[test]
+fn sessions_end_and_begin_on_a_full_array() {
+    let Some(cluster) = cluster() else { return };
+    let (mut first, mut second) = (used_disk(&cluster, "first"), used_disk(&cluster, "second"));
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    first.write(0, &old);
+    cluster.pause_daemon(OWNER);
+    start_moving(&cluster, "first", &new).succeeds();
+    assert_file_holds(&cluster, "first", &new);
+
+    // Its session was fenced meanwhile.
+    cluster.resume(OWNER);
+    drop((first, std::mem::replace(&mut second, cluster.connect(0, "second"))));
+    second.write(0, &new);
+    assert_file_holds(&cluster, "second", &new);
+    assert_no_agent_ran(&cluster);
+}
+
+#[test]
+fn a_writer_whose_mount_has_vanished_fences_its_sessions_once_that_is_back() {
+    let Some(cluster) = cluster() else { return };
+    let (mut client, content) = (used_disk(&cluster, "vm"), random_bytes(2, MIB));
+    client.write(0, &content);
+    cluster.break_mount(MountFault::Vanish, Scope::mount("host-0")).unwrap();
+    cluster.kill_daemon(OWNER).unwrap();
+    sleep(Duration::from_secs(1));
+    assert_eq!(cluster.writer_pids(OWNER).len(), 1);
+    cluster.heal_mounts(None).unwrap();
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+    assert_no_agent_ran(&cluster);
+}
+
+#[test]
+fn time_in_which_the_array_hangs_is_not_held_against_a_host() {
+    let Some(cluster) = cluster() else { return };
+    used_disk(&cluster, "vm");
+    cluster.kill(OWNER).unwrap();
+    let marks = cluster.volumes_dir().join(".sessions/v2");
+    let holders = fs::read_dir(marks.join("holders")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let writer = holders.filter(|name| name.ends_with(".host-0")).last().unwrap()[..13].to_owned();
+    let session = SessionId(u64::from_str_radix(&format!("{writer}000"), 16).unwrap());
+    let request = || marks.join("revoked").join(&writer).metadata().unwrap().len();
+    let no_request = request();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let array_at = |directory: &Path| {
+        let (command, options, hosts) = Default::default();
+        let fence = Some(FenceConfig { command, grace_seconds: 4, supports_status: false, options, hosts });
+        let config = ArrayConfig::Files { directory: directory.into(), fence };
+        Array::new(&config, runtime.block_on(Array::new(&config, None).read_marker()).unwrap())
+    };
+    let (asker, server) = (array_at(&cluster.mount_point(None)), array_at(&cluster.volumes_dir()));
+    let fence = runtime.spawn(async move { asker.fence(session).await });
+    wait_until("the holder has been asked", || request() != no_request);
+    cluster.break_mount(MountFault::Hang, Scope::default()).unwrap();
+    sleep(Duration::from_secs(5));
+    cluster.heal_mounts(None).unwrap();
+    sleep(Duration::from_millis(500));
+    runtime.block_on(server.mark_fenced(session)).unwrap();
+    assert_eq!(runtime.block_on(fence).unwrap(), Ok(()));
+}
