@@ -75,7 +75,11 @@ impl Sessions {
             return Ok(session);
         }
         let root = root_of(directory).map_err(|error| self.failure(&error))?;
-        let writer = Writer::start(&root, &self.mount_point, host).map_err(|error| self.failure(&error))?;
+        let writer = Writer::start(&root, &self.mount_point, host).map_err(|error| {
+            // An array that is too full for new files still takes marks.
+            settle(&root, &host.name, &mut Holder::list(&root).unwrap_or_default());
+            self.failure(&error)
+        })?;
         let (name, successor, session) = (host.name.clone(), Arc::downgrade(&writer), writer.id().session(0));
         self.state().writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
         _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &name, &successor));
@@ -180,12 +184,17 @@ fn settle_earlier_writers(root: &Root, host: &str, successor: &Weak<Writer>) {
     while let Some(me) = successor.upgrade().filter(|it| !it.writes().are_all_closed()).map(|writer| writer.id()) {
         earlier = earlier.or_else(|| Holder::list(root).ok());
         if let Some(holders) = &mut earlier {
-            holders
-                .retain(|holder| holder.host == host && holder.writer != me && !holder.settle(root).unwrap_or(false));
+            holders.retain(|holder| holder.writer != me);
+            settle(root, host, holders);
             if holders.is_empty() {
                 return;
             }
         }
         std::thread::sleep(LOOK_EVERY);
     }
+}
+
+/// Leaves in `holders` those of this host that are still to be settled.
+fn settle(root: &Root, host: &str, holders: &mut Vec<Holder>) {
+    holders.retain(|holder| holder.host == host && !holder.settle(root).unwrap_or(false));
 }
