@@ -147,7 +147,8 @@ fn hung_volumes_with_deep_queues_stop_no_other_disk() {
         let mut reader = cluster.connect(0, name);
         reader.read(0, 4096);
         cluster.break_mount(MountFault::Hang, Scope::volume(name)).unwrap();
-        (1..1000).for_each(|mib| reader.send(&nbd::request(READ, mib << 20, 4096)).unwrap());
+        let reads: Vec<u8> = (1..1000).flat_map(|mib| nbd::request(READ, mib << 20, 4096)).collect();
+        reader.send(&reads).unwrap();
         readers.push(reader);
     }
     sleep(Duration::from_secs(1));
