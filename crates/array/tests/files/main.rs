@@ -1,10 +1,12 @@
 //! The back end for files. Several `Array`s on one folder stand for several hosts.
 
+mod identity;
 mod sessions;
 
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use bytes::Bytes;
+use std::path::Path;
 use tempfile::TempDir;
 
 const CLUSTER: ClusterId = ClusterId(1);
@@ -25,10 +27,18 @@ async fn create_disk(array: &Array, size_bytes: u64) -> Volume {
 }
 
 fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
-    let pid_file = folder.path().join(format!(".writer-{name}")).display().to_string();
+    Array::for_host(
+        &ArrayConfig::Files { directory: folder.path().into(), fence },
+        CLUSTER,
+        daemon(folder.path(), name),
+    )
+}
+
+/// Its writers leave their process ids in `folder`, if that exists.
+fn daemon(folder: &Path, name: &str) -> Host {
+    let pid_file = folder.join(format!(".writer-{name}")).display().to_string();
     let writer_arguments = ["--ignored", "--exact", "writer_process", &pid_file].map(String::from).into();
-    let config = ArrayConfig::Files { directory: folder.path().into(), fence };
-    Array::for_host(&config, CLUSTER, Host { name: name.into(), writer_arguments })
+    Host { name: name.into(), writer_arguments }
 }
 
 /// The last argument names a file for the process's id.

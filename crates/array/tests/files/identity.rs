@@ -37,7 +37,7 @@ impl Site {
     }
 
     fn host(&self) -> Array {
-        Array::for_host(&self.config(), CLUSTER, "a")
+        Array::for_host(&self.config(), CLUSTER, crate::daemon("/nonexistent".as_ref(), "a"))
     }
 
     /// A volume named `vm`, full of the byte that is its identity.
