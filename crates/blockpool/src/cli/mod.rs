@@ -58,7 +58,10 @@ async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
         ClusterCommand::Evacuate { host, disconnect } => operator.evacuate(&host, disconnect).await,
         ClusterCommand::Forget { host } => operator.forget(&host).await,
         ClusterCommand::Fence { host, powered_off } => {
-            ensure!(powered_off, "if {host} still runs, this corrupts disks; power it off, then add --powered-off");
+            ensure!(
+                powered_off,
+                "if {host} still runs, this corrupts disks; add --powered-off if it is off, and before you cut its power see `blockpool status`"
+            );
             let sessions = operator.fence(&host).await?;
             print::text(&format!("array sessions of {host} that now count as fenced: {sessions}"));
             Ok(())

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 impl Operator {
     /// The operator's word of R12: no process of this host but the one that runs now can write to the array.
-    /// Gives the number of sessions that takeovers need no longer fence.
+    /// It also ends the host's power-off order (R20). Gives the number of sessions that takeovers need no longer fence.
     pub async fn fence(&self, name: &str) -> Result<usize> {
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
@@ -20,9 +20,26 @@ impl Operator {
             "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
         );
         sessions.retain(|(host, _)| !running.contains(host));
-        ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
+        let mut orders = self.etcd.orders().await?;
+        if !running.is_empty() {
+            let (order, members) = (orders.of(entry.id.host), self.contacts.members_now().await?);
+            ensure!(order.is_some() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
+            ensure!(
+                !order.is_some_and(|order| order.issuers.iter().any(|issuer| members.contains_key(issuer))),
+                "{name} is running, but a fence agent is about to power it off; try again when that has ended"
+            );
+        }
         for (host, session) in &sessions {
             self.etcd.forget_session(*host, *session).await?;
+        }
+        // An issuer that has joined since the orders were read is not covered by the operator's word.
+        let vouched_for = orders.of(entry.id.host).map_or_else(Vec::new, |order| order.issuers.clone());
+        while let Some(order) = orders.of(entry.id.host) {
+            ensure!(
+                order.issuers.iter().all(|issuer| vouched_for.contains(issuer)),
+                "a fence agent has just been started for {name}; if it fails, run this again"
+            );
+            orders = self.etcd.swap_orders(orders.revision, &orders.without(entry.id.host), None).await?;
         }
         Ok(sessions.len())
     }

@@ -102,7 +102,7 @@ impl Wait {
     }
 
     pub fn explain(&self, disk: &str, survey: &Survey) -> String {
-        format!("{}; {}", self.cause(survey), self.next_step(disk, survey))
+        format!("{}; {}", self.cause(survey), self.next_step(disk))
     }
 
     pub fn cause(&self, survey: &Survey) -> String {
@@ -114,17 +114,13 @@ impl Wait {
         }
     }
 
-    pub fn next_step(&self, disk: &str, survey: &Survey) -> String {
+    pub fn next_step(&self, disk: &str) -> String {
         match self {
             Wait::ToSeal(_) => format!(
                 "reconnect one of those hosts without restarting it, or if all have crashed run \
                  `blockpool disk reopen {disk} --accept-data-loss`"
             ),
-            Wait::ToFence(hosts) => format!(
-                "check that the array answers; if it can't fence, make sure that the old process is dead, then run \
-                 `blockpool fence {} --powered-off`",
-                survey.names(hosts).first().map_or("HOST", String::as_str)
-            ),
+            Wait::ToFence(_) => "before you power anything off, see `blockpool status` for what that would lose".into(),
             Wait::FromBackup => "follow docs/restoring-etcd.md".into(),
         }
     }

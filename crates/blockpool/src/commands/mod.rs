@@ -11,6 +11,7 @@ mod formats;
 mod hosts;
 mod list;
 mod overlays;
+mod power_off;
 mod remove;
 mod reopen;
 mod scan;

@@ -23,6 +23,7 @@ mod monitoring;
 mod nbd_features;
 mod outages;
 mod package;
+mod power_off;
 mod records;
 mod restoring_etcd;
 mod security;

@@ -114,7 +114,8 @@ impl Operator {
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        let problems = problems::find(replicas, &hosts, &disks, &names, &survey);
+        let advice = self.power_off_advice(&survey).await?;
+        let problems = problems::find(replicas, &hosts, &disks, &names, &survey, &advice);
         Ok(Status {
             health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
             replicas,

@@ -2,12 +2,13 @@
 
 use super::{HostRow, HostState};
 use crate::commands::contacts::Survey;
-use crate::commands::list::{DiskRow, DiskState, throttle_words};
+use crate::commands::list::{DiskRow, DiskState, Wait, throttle_words};
+use crate::commands::power_off::PowerOffAdvice;
 use crate::commands::some_of;
 use blockpool_block::METADATA_VOLUME;
 use blockpool_cluster::etcd::{Name, Named};
 use blockpool_cluster::links::Trouble;
-use blockpool_log::Throttled;
+use blockpool_log::{Order, Throttled};
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,13 +65,15 @@ pub(super) fn find(
     disks: &[DiskRow],
     names: &[Name],
     survey: &Survey,
+    advice: &PowerOffAdvice,
 ) -> Vec<Problem> {
     let mut problems = Problems::default();
     of_cluster(&mut problems, replicas, hosts);
-    hosts.iter().for_each(|host| of_host(&mut problems, host));
+    hosts.iter().for_each(|host| of_host(&mut problems, host, survey, advice));
+    advice.orders().iter().for_each(|order| of_order(&mut problems, order, survey, advice));
     of_array(&mut problems, names, survey);
     of_slow_peers(&mut problems, survey);
-    disks.iter().for_each(|disk| of_disk(&mut problems, disk, survey));
+    disks.iter().for_each(|disk| of_disk(&mut problems, disk, survey, advice));
     for name in names.iter().filter(|name| matches!(name.named, Named::Claimed(_))) {
         let step = "if that command was interrupted, run `blockpool disk delete NAME`";
         problems.add(Severity::Ok, Some(&name.name), "being made or removed", step);
@@ -91,7 +94,35 @@ fn of_cluster(problems: &mut Problems, replicas: usize, hosts: &[HostRow]) {
     }
 }
 
-fn of_host(problems: &mut Problems, host: &HostRow) {
+fn of_order(problems: &mut Problems, order: &Order, survey: &Survey, advice: &PowerOffAdvice) {
+    let Some(host) = advice.latest(order.host) else { return };
+    let name = survey.name(host);
+    if order.issuers.iter().any(|issuer| survey.is_member(*issuer)) {
+        let what = "under a power-off order, and the fence agent is running";
+        return problems.add(Severity::Warning, Some(&name), what, "none, if this is over within two minutes");
+    }
+    let what = "under a power-off order that no agent has confirmed, so it can't take writes or mirror them";
+    let (severity, step) = match survey.is_member(host) {
+        true => (
+            Severity::Critical,
+            "leave it running; make sure that no command to its power switch is pending, then end the order with \
+             `blockpool fence HOST --powered-off`",
+        ),
+        false => (
+            Severity::Warning,
+            "see the other hosts' logs for why the agent failed; if the host is off, and no command to its power switch \
+             is pending, run `blockpool fence HOST --powered-off`",
+        ),
+    };
+    problems.add(severity, Some(&name), what, step);
+}
+
+fn of_host(problems: &mut Problems, host: &HostRow, survey: &Survey, advice: &PowerOffAdvice) {
+    let entry = survey.hosts.values().find(|entry| entry.name == host.name);
+    if let Some(warning) = entry.filter(|_| host.state == HostState::Down).and_then(|entry| advice.warning(entry.id)) {
+        let what = format!("{} is down, and may hold the only copy of some writes", host.name);
+        return problems.add(Severity::Critical, None, what, warning);
+    }
     let (severity, what, step) = match host.state {
         HostState::Up => return,
         HostState::Leaving => (Severity::Ok, "leaving", "wait for its daemon to end"),
@@ -142,10 +173,11 @@ fn of_slow_peers(problems: &mut Problems, survey: &Survey) {
     }
 }
 
-fn of_disk(problems: &mut Problems, disk: &DiskRow, survey: &Survey) {
+fn of_disk(problems: &mut Problems, disk: &DiskRow, survey: &Survey, advice: &PowerOffAdvice) {
     let name = Some(disk.name.as_str());
     if let Some(wait) = &disk.wait {
-        return problems.add(Severity::Critical, name, wait.cause(survey), wait.next_step("DISK", survey));
+        let step = if let Wait::ToFence(hosts) = wait { advice.to_fence(hosts) } else { wait.next_step("DISK") };
+        return problems.add(Severity::Critical, name, wait.cause(survey), step);
     }
     if disk.state == DiskState::Recovering {
         problems.add(Severity::Warning, name, "being recovered", "none, if this is over within seconds");

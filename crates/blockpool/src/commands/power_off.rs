@@ -1,0 +1,76 @@
+//! What the operator is told about powering a host off, which is held to the same test as the fence agent (R20).
+
+use super::contacts::Survey;
+use super::{Operator, some_of};
+use anyhow::Result;
+use blockpool_block::{HostId, Incarnation};
+use blockpool_log::{Order, Orders, Record};
+
+pub(super) struct PowerOffAdvice<'a> {
+    survey: &'a Survey,
+    records: Vec<Record>,
+    orders: Orders,
+}
+
+impl Operator {
+    pub(super) async fn power_off_advice<'a>(&self, survey: &'a Survey) -> Result<PowerOffAdvice<'a>> {
+        let all_answer = survey.hosts.values().all(|entry| survey.has_answered(entry.id));
+        let stored = if all_answer { Vec::new() } else { self.etcd.records().await? };
+        let records = stored.into_iter().map(|stored| stored.revised.record).collect();
+        Ok(PowerOffAdvice { survey, records, orders: self.etcd.orders().await? })
+    }
+}
+
+impl PowerOffAdvice<'_> {
+    pub fn orders(&self) -> &[Order] {
+        &self.orders.list
+    }
+
+    /// The latest incarnation, the only one that anything relies on.
+    pub fn latest(&self, host: HostId) -> Option<Incarnation> {
+        self.survey.hosts.get(&host).map(|entry| entry.id)
+    }
+
+    /// For a host that doesn't answer: what ending it would lose, if anything. No such host counts as a copy, so all
+    /// those with nothing to lose may be powered off together.
+    pub fn warning(&self, host: Incarnation) -> Option<String> {
+        let is_copy = |other| self.survey.has_answered(other) && !self.orders.cover(other);
+        let at_risk = self.records.iter().filter(|record| record.is_lost_without(host, is_copy));
+        let mut disks: Vec<&str> = at_risk.map(|record| &*record.volume.name).collect();
+        disks.sort_unstable();
+        let name = self.survey.name(host);
+        (!disks.is_empty()).then(|| {
+            format!(
+                "don't power off or restart {name} if it may still be running: that could lose the latest writes to {}, \
+                 which no host that answers holds. Reconnect or resume it instead",
+                some_of(&disks)
+            )
+        })
+    }
+
+    /// The next step for disks that wait until these former owners can't write any more.
+    pub fn to_fence(&self, former_owners: &[Incarnation]) -> String {
+        let mut steps: Vec<String> = former_owners.iter().map(|former| self.to_fence_one(*former)).collect();
+        steps.dedup();
+        steps.join(". Also: ")
+    }
+
+    fn to_fence_one(&self, former: Incarnation) -> String {
+        let (host, name) = (self.latest(former.host).unwrap_or(former), self.survey.name(former));
+        let vouch = format!("`blockpool fence {name} --powered-off`");
+        if self.survey.is_member(former) {
+            format!("{name} is alive, but its writes have not ended: leave it running, and check its path to the array")
+        } else if self.survey.is_member(host) {
+            format!(
+                "{name} has restarted, but writes of its earlier daemon may still land: check its path to the array. If \
+                 this lasts, migrate its VMs, run `blockpool evacuate {name}`, and only then reboot it"
+            )
+        } else if let Some(warning) = self.warning(host) {
+            format!("{warning}. Only if it has lost its power already, run {vouch}")
+        } else {
+            format!(
+                "hosts that answer hold all the writes that {name} holds; make sure that it is off, then run {vouch}"
+            )
+        }
+    }
+}
