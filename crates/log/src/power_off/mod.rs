@@ -134,3 +134,40 @@ impl PowerOffs {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Output, Revision};
+    use blockpool_block::SessionId;
+
+    const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
+    const SILENT: Incarnation = Incarnation { host: HostId(1), run: 1 };
+
+    /// The simulator seldom hits the race that this condition closes.
+    #[test]
+    fn an_order_holds_only_if_its_host_is_unchanged_since_the_facts_were_read() {
+        let (mut power_offs, calls) = (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Calls::new(ME));
+        let now = Time::default();
+        power_offs.handle_fence_result(calls, now, SILENT.host, &Err(ArrayError::Silent));
+        let facts = HostFacts {
+            revision: Revision(7),
+            host: SILENT,
+            name: "silent".into(),
+            sessions: vec![(SILENT, SessionId(1))],
+            records: Vec::new(),
+            members: vec![ME],
+            orders: Orders::default(),
+        };
+        power_offs.handle_etcd(calls, now, SILENT.host, EtcdReply::HostFacts(Box::new(facts)));
+        (0..20).for_each(|_| power_offs.tick(calls, now));
+        let Some(Output::Etcd { op: EtcdOp::SwapOrders { unless_changed, .. }, .. }) = calls.outputs.pop_back() else {
+            panic!("no order was proposed")
+        };
+        assert_eq!(unless_changed, Some((SILENT.host, Revision(7))));
+
+        power_offs.handle_etcd(calls, now, SILENT.host, EtcdReply::Orders(Orders::default()));
+        power_offs.step(calls, now);
+        assert!(!calls.outputs.iter().any(|output| matches!(output, Output::RunAgent { .. })));
+    }
+}
