@@ -14,13 +14,14 @@ unread bytes and 4,096 replies on top. 3,000 abusive connections (`floods.rs`) t
   so nobody is locked out. Closing stalled clients after 5 s then only has to restore speed. The number of connections still
   has a limit, at which the export with the most gives way.
 
-The same flood now peaks at 80 MiB, and at 100 MiB if the cache was full before. An abuser who uses a guest's own export can
+The same flood now peaks at 80 MiB, and at 100 to 102 MiB if the cache was full before. An abuser who uses a guest's own export can
 still have that guest's connection closed at the limit; whoever can open the socket is [trusted](../docs/security.md) with
 the disk anyway.
 
 The metrics port had no limit at all. The other listeners had one of 512 handshakes, which was itself a way to lock guests out,
 for 60 s at a time. All now share one acceptor, in which the oldest gives way. 4,000 half-sent requests of 400 kB leave a
-daemon 2 MiB larger after 45 s.
+daemon 2 MiB larger after 45 s. The limit on an NBD option was lowered with this, and at first also for the answers that our own
+client reads, which broke the lab's long ones (mended in 4148181).
 
 ## An error in a long read
 

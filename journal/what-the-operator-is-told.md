@@ -46,5 +46,5 @@ mount together after 10.0 s.
 ## A slow peer
 
 It takes ten late heartbeats to tell one, and an idle host sent one a second. `status` named a stuttering host after 12.1 s
-(e9036e7), which leaves Prometheus too little. Idle hosts now send two a second. A peer that only loses a packet now and then
-still shows only under load, as there are too few heartbeats to lose.
+(e9036e7), which leaves Prometheus too little. Idle hosts now send two a second, and it takes 6.3 s (4148181). A peer that only
+loses a packet now and then still shows only under load, as there are too few heartbeats to lose.
