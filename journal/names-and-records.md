@@ -22,8 +22,8 @@ The first plan put claims under a lease, and had the next command clear up an ex
 after a crash between claim and create, someone may have put a real volume there. So claims have no lease, and stay until
 `disk delete` is run, which the error message and `status` both say.
 
-One hole remains. The array can't fence a *delete*. A command that is paused just before it deletes a volume, while the
-operator finishes the job with a second one and makes a new disk of that name, would delete the new volume when it wakes.
+That left one hole. The array can't fence a *delete*: a command that was paused just before it deleted a volume would delete
+the next volume of that name when it woke. [identity.md](identity.md) closes it.
 
 ## Deleting what may be in use
 
@@ -49,8 +49,8 @@ peers' addresses, so a restore with the old token keeps it, as `restoring_etcd.r
 process that sees the revision go back confirms that with a write, and then deletes the identity. That can miss, so
 [restoring-etcd.md](../docs/restoring-etcd.md) makes the new token a step, and has the operator check the result.
 
-Deleting or releasing a clone erases its bitmap. Otherwise its record, back from a backup, would find a bitmap that looks right
-beside a volume that has since been written by someone else.
+Deleting or releasing a clone had to erase its bitmap. Otherwise its record, back from a backup, would have found a bitmap that
+looked right beside a volume that someone else had written since. Now that record's [identity](identity.md) leads to no volume.
 
 ## N and the number of hosts
 

@@ -11,6 +11,7 @@ pub enum Operation {
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
     Discard { session: SessionId, volume: Volume, bytes: Range<u64> },
     Flush { session: SessionId, volume: Volume },
+    Close { volume: Volume },
     OpenSession,
     Fence { session: SessionId },
     MarkFenced { session: SessionId },
@@ -41,6 +42,7 @@ impl From<ArrayOp> for Operation {
                 Operation::Discard { session, volume, bytes: in_bytes(range) }
             }
             ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
+            ArrayOp::Close { volume } => Operation::Close { volume },
             ArrayOp::OpenSession => Operation::OpenSession,
             ArrayOp::Fence { session } => Operation::Fence { session },
             ArrayOp::MarkFenced { session } => Operation::MarkFenced { session },
@@ -74,6 +76,7 @@ impl Array {
                 self.discard(session, &volume, bytes.start, length(&bytes)).await.map(done)
             }
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
+            Operation::Close { volume } => self.close(&[volume.to_string()]).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),
             Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),

@@ -20,6 +20,8 @@ pub enum ArrayOp {
     Discard { session: SessionId, volume: Volume, range: BlockRange },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
+    /// The host has no more use for the volume, and lets go of its handle (R19).
+    Close { volume: Volume },
     /// Gives `Session`.
     OpenSession,
     /// Succeeds once none of the session's writes can land any more, also if it was fenced before. Where the array

@@ -254,7 +254,7 @@ fn a_lun_is_known_by_what_it_is_and_not_by_its_path() {
 }
 
 #[test]
-fn no_host_keeps_a_volume_open_that_is_no_longer_blockpools() {
+fn no_host_keeps_a_volume_open_once_it_is_deleted_moved_or_released() {
     let cluster = on_files();
     cluster.import("gold", &random_bytes(1, MIB));
     cluster.ok("disk create vm --size 1MiB");
@@ -267,14 +267,22 @@ fn no_host_keeps_a_volume_open_that_is_no_longer_blockpools() {
         let targets = folders.flat_map(|fds| fs::read_dir(fds).unwrap()).flat_map(|fd| fs::read_link(fd?.path()));
         targets.filter(|target| target.to_string_lossy().contains(".blockpool/volumes/")).count()
     };
-    assert!(open_volumes() >= 2);
-    drop(client);
-    cluster.ok("disk release vm");
-    cluster.ok("image delete gold");
     // Sooner than the handles would be closed for being idle.
-    let is_closed = (0..400).any(|_| {
-        std::thread::sleep(Duration::from_millis(50));
-        open_volumes() == 0
-    });
-    assert!(is_closed, "{} are still open", open_volumes());
+    let falls_to = |count| {
+        (0..400).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            open_volumes() == count
+        })
+    };
+    assert!(open_volumes() >= 2);
+    cluster.ok("image delete gold");
+    assert!(falls_to(1), "the deleted image is still open");
+    drop(client);
+    let mut moved = cluster.connect(1, "vm");
+    moved.write(0, &[2; 4096]);
+    cluster.ok("drain");
+    assert!(falls_to(1), "the former owner still has the disk open");
+    drop(moved);
+    cluster.ok("disk release vm");
+    assert!(falls_to(0), "the released disk is still open");
 }

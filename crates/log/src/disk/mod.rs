@@ -7,7 +7,7 @@ mod quiesce;
 pub(crate) mod view;
 pub(crate) mod writes;
 
-use crate::calls::Output;
+use crate::calls::{Caller, Output};
 use crate::context::Context;
 use crate::holder::Stopped;
 use crate::limits::MESSAGE_BLOCKS;
@@ -15,7 +15,7 @@ use crate::message::Forwarded;
 use crate::owner::{Demand, Owner};
 use crate::takeover::{Purpose, Takeover};
 use crate::{ConnectionId, DiskStatus, Epoch, Message, Record, Reply, Request, RequestId, Revised, blocks_of};
-use blockpool_block::{BlockRange, DiskId, Incarnation};
+use blockpool_block::{ArrayOp, BlockRange, DiskId, Incarnation};
 use claim::Claim;
 use drain::Drain;
 use forward::Forwards;
@@ -124,6 +124,9 @@ impl Disk {
     fn resign(&mut self, cx: &mut Context) -> Option<Stopped> {
         self.restart_drains();
         self.reads.iter_mut().for_each(|(_, ticket)| *ticket = None);
+        if !matches!(self.role, Role::None) {
+            cx.calls.array(Caller::Nobody, ArrayOp::Close { volume: self.view.record().volume.clone() });
+        }
         let Role::Owner(owner) = std::mem::replace(&mut self.role, Role::None) else { return None };
         tracing::info!(disk = %self.view.record().volume, epoch = owner.epoch.0, "no longer the owner");
         let (stopped, reads) = owner.stop(cx, &mut self.writes);

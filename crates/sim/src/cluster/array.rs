@@ -1,5 +1,6 @@
 //! The array. A write may land, whole or torn, at any time until its session is fenced, and is safe only once flushed.
 
+use super::identity::Route;
 use super::{Cluster, Event, Notice, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{
@@ -94,7 +95,11 @@ fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
     match op {
         ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((&volume.name, range.clone())),
         ArrayOp::Write { volume, start, blocks, .. } => Some((&volume.name, *start..start + blocks.len() as u64)),
-        ArrayOp::Flush { .. } | ArrayOp::OpenSession | ArrayOp::Fence { .. } | ArrayOp::MarkFenced { .. } => None,
+        ArrayOp::Flush { .. }
+        | ArrayOp::Close { .. }
+        | ArrayOp::OpenSession
+        | ArrayOp::Fence { .. }
+        | ArrayOp::MarkFenced { .. } => None,
     }
 }
 
@@ -136,6 +141,10 @@ impl Cluster {
         if write_target(&op).is_some_and(|(session, _)| self.mount.is_closed(session)) {
             let refusal = Input::Array { tag, result: Err(ArrayError::Fenced) };
             return self.events.push(self.now + MILLISECOND, Event::Input(from, refusal));
+        }
+        // It never leaves the host.
+        if matches!(op, ArrayOp::Close { .. }) {
+            return self.events.push(self.now, Event::Input(from, Input::Array { tag, result: Ok(ArrayReply::Done) }));
         }
         let mut ops = 1;
         if let Some((name, range)) = extent(&op) {
@@ -198,6 +207,11 @@ impl Cluster {
         {
             return call.reply_to.into_iter().for_each(|(asker, tag)| self.ask_to_give_up(asker, tag, session));
         }
+        match self.route(machine_of(call.from), &call.op) {
+            Route::ToVolume => {}
+            Route::WaitsForMount(until) => return self.events.push(until, Event::Array(call)),
+            Route::Answered(result) => return self.turn_away(call, result),
+        }
         let is_orphan = call.reply_to.is_none() || !self.is_alive(call.from);
         if is_orphan && is_write(&call.op) && self.dice.percent(self.weather.stragglers) {
             return self.array.stragglers.push(call);
@@ -226,6 +240,17 @@ impl Cluster {
             let at = self.now + self.array_delay();
             self.events.push(at, Event::Input(host, Input::Array { tag, result }));
         }
+    }
+
+    /// Answers a call that doesn't reach its volume.
+    fn turn_away(&mut self, call: Call, result: ArrayResult) {
+        self.array.writes_on_their_way -= u64::from(is_write(&call.op));
+        let Some((host, tag)) = call.reply_to else { return };
+        if let (ArrayOp::Read { volume, range }, Err(_)) = (call.op, &result) {
+            self.array.failed_reads.insert((host, tag), (volume.name, range));
+        }
+        let at = self.now + self.array_delay();
+        self.events.push(at, Event::Input(host, Input::Array { tag, result }));
     }
 
     fn perform(&mut self, op: &ArrayOp, is_torn: bool) -> ArrayResult {
@@ -265,6 +290,7 @@ impl Cluster {
                 array.end_session(*session);
                 self.mount.mark(*session);
             }
+            ArrayOp::Close { .. } => {}
             ArrayOp::MarkFenced { session } => self.mount.mark(*session),
         }
         Ok(ArrayReply::Done)

@@ -3,6 +3,7 @@
 mod array;
 mod clients;
 mod etcd;
+mod identity;
 mod members;
 mod mount;
 mod network;
@@ -141,6 +142,7 @@ pub struct Cluster {
     pub events_run: u64,
     members: members::Membership,
     mount: mount::Mount,
+    identities: identity::Identities,
     links: Map<(usize, usize), network::Link>,
     connections_made: u64,
     events: Queue<Event>,
@@ -159,6 +161,7 @@ impl Cluster {
             array: Array::default(),
             power: power::Power::default(),
             mount: mount::Mount::default(),
+            identities: identity::Identities::default(),
             traps: Vec::new(),
             tamperer: None,
             is_tapped: false,

@@ -120,6 +120,9 @@ impl Trial {
         // What has landed by now is settled, so any later change is a write.
         self.cluster.array.flush(&self.disks[disk].volume);
         self.cluster.array.flush(&METADATA_VOLUME.into());
+        if self.plan.reuses_names {
+            self.cluster.reuse_name(&self.disks[disk].volume, None);
+        }
         self.disks[disk].deleted = Some(Deleted { at: self.next_moment(), silent: deletion.silent, was_sealable });
         Ok(())
     }

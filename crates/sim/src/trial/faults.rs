@@ -19,6 +19,10 @@ pub enum Fault {
     CutFromEtcd,
     StopEtcd,
     CutFromArray,
+    /// The host is left with a bare mount point.
+    Unmount,
+    /// Somebody moves a disk's volume aside, puts another under its name, and later undoes that.
+    ReplaceVolume,
     RestartArray,
     Trap,
     /// The owner takes a peer for dead, again and again, and is trapped when it has caught up.
@@ -121,6 +125,8 @@ impl Trial {
             CutFromEtcd => cluster.cut_from_etcd(victim, span),
             StopEtcd => cluster.stop_etcd(span),
             CutFromArray => cluster.cut_from_array(victim, span),
+            Unmount => cluster.unmount(victim, span),
+            ReplaceVolume => cluster.reuse_name(&self.disks[disk].volume, Some(span)),
             RestartArray => cluster.restart_array(span / 8),
             Trap => cluster.set_trap(),
             Churn => self.churn(disk),

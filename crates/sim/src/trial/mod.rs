@@ -12,7 +12,7 @@ mod search;
 mod violation;
 
 pub use delete::DELETING_SEEDS;
-pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS};
+pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS};
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
 
@@ -120,6 +120,7 @@ impl Trial {
         let mut dice = Dice::new(seed);
         let plan = plan::Plan::new(seed, &mut dice);
         let plan = if seed & DELETING_SEEDS != 0 { plan.deleting(&mut dice) } else { plan };
+        let plan = if IDENTITY_SEEDS.contains(&seed) { plan.with_mistakable_volumes(&mut dice) } else { plan };
         let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
         cluster.weather = plan.weather.clone();
         Trial {

@@ -8,6 +8,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
+/// The seeds in which mounts go missing, and disks' names are given to new volumes.
+pub const IDENTITY_SEEDS: std::ops::Range<u64> = 1 << 30..1 << 31;
 /// From this seed on, the array can't fence and the hosts have a fence agent (R20).
 pub const FENCE_AGENT_SEEDS: u64 = 1 << 32;
 /// From this one on, the only fault is that a host or a rack dies for good, and no operator helps.
@@ -30,6 +32,8 @@ pub struct Plan {
     pub drain_percent: u64,
     /// How often a handshake has only an old reading of the record.
     pub old_handshake_percent: u64,
+    /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
+    pub reuses_names: bool,
     pub disks: usize,
     pub extent_blocks: u64,
     pub longest_request_blocks: u64,
@@ -72,6 +76,7 @@ impl Plan {
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
+            reuses_names: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
             longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
@@ -156,6 +161,14 @@ impl Plan {
             loses_too_many,
             ..self
         }
+    }
+
+    /// Mounts go missing and volumes are replaced. In half of the seeds disks are deleted and their names used again (R19).
+    pub fn with_mistakable_volumes(self, dice: &mut Dice) -> Plan {
+        let mut plan = if dice.percent(50) { self.deleting(dice) } else { self };
+        let share = plan.faults.len().div_ceil(5);
+        plan.faults.extend([Fault::Unmount, Fault::ReplaceVolume].repeat(share));
+        Plan { reuses_names: true, ..plan }
     }
 
     /// Many hosts and mostly reads, so that the pool has homes, deputies and holders to lose.
