@@ -78,9 +78,7 @@ impl Operator {
             let (clients, members) = (self.withdraw(&names).await?, self.contacts.members_now().await?);
             let advance = async |(deletion, target): (&mut Deletion<'_>, Result<Option<Target>>)| {
                 let Some(target) = target? else { return Ok(Progress::Deleted) };
-                // A claim may be that of an image whose deletion was interrupted before its last check.
-                let kind = if matches!(target, Target::Claim(..)) { Kind::Image } else { Kind::Disk };
-                let verdict = clients.ensure_none(kind, deletion.name);
+                let verdict = clients.ensure_none(Kind::Disk, deletion.name);
                 let patience = if clients.has_silent_member() { WAITING_FOR_GOOD } else { HANG_UP_WITHIN };
                 match (deletion.in_use.note(verdict.is_err()), verdict) {
                     (_, Ok(())) => self.advance(deletion, target, &members).await,
