@@ -13,7 +13,7 @@ the rules, not from a measurement.
 2. Skip the fence when etcd shows a later incarnation of the host. Wrong: it shows that a new process runs, not that
    the old one's writes are over. On NFS, a killed process leaves its requests to the kernel, which goes on sending
    them. Not built.
-3. Ask first, through the mount itself. Chosen; `crates/array/src/files/sessions.rs`.
+3. Ask first, through the mount itself. Chosen. [writer-process.md](writer-process.md) has since replaced the files and the crash of a daemon as described below.
 
 A session is a folder under `.sessions` on the mount, which names its host, machine and boot. It is marked fenced by the
 first of:

@@ -76,3 +76,18 @@ impl Budget {
         self.give_back(share, share.bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_requests_still_go_side_by_side_when_hung_connections_hold_the_whole_budget() {
+        let mut budget = Budget::new(4 << 20);
+        let mut requests_granted = || {
+            let mut share = Share::default();
+            std::iter::from_fn(|| budget.try_take(&mut share, BLOCK_BYTES).then_some(())).count()
+        };
+        assert_eq!([(); 4].map(|()| requests_granted()), [512, 512, 32, 32]);
+    }
+}
