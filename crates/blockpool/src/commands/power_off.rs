@@ -58,12 +58,10 @@ impl PowerOffAdvice<'_> {
     fn to_fence_one(&self, former: Incarnation) -> String {
         let (host, name) = (self.latest(former.host).unwrap_or(former), self.survey.name(former));
         let vouch = format!("`blockpool fence {name} --powered-off`");
-        if self.survey.is_member(former) {
-            format!("{name} is alive, but its writes have not ended: leave it running, and check its path to the array")
-        } else if self.survey.is_member(host) {
+        if self.survey.is_member(host) {
             format!(
-                "{name} has restarted, but writes of its earlier daemon may still land: check its path to the array. If \
-                 this lasts, migrate its VMs, run `blockpool evacuate {name}`, and only then reboot it"
+                "{name} is alive, but some of its writes may still land: leave it running, and check its path to the \
+                 array. If only a reboot can end them, migrate its VMs and run `blockpool evacuate {name}` first"
             )
         } else if let Some(warning) = self.warning(host) {
             format!("{warning}. Only if it has lost its power already, run {vouch}")

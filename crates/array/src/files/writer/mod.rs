@@ -113,7 +113,7 @@ impl Writer {
         };
         let Ok(reply) = wire::receive(&channel) else {
             permit.lose();
-            tracing::error!(%volume, "a write may still land; on NFS its disk waits until this machine is rebooted");
+            tracing::error!(%volume, "a write may still land; on NFS its disk waits for a reboot, but see `blockpool status` first");
             self.finish();
             return Some(Err(io::Error::other("the writer process ended in the middle of a write")));
         };
