@@ -22,6 +22,16 @@ enum Command {
         #[arg(long, default_value_t = 20)]
         enough: usize,
     },
+    /// Hashes all that happens in seeds of every kind. A change that alters no behaviour leaves the output the same.
+    Digest {
+        #[arg(long, default_value_t = 2_000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 8)]
+        threads: usize,
+        /// Print a line for each seed, to find one that differs.
+        #[arg(long)]
+        each: bool,
+    },
     /// Prints all that happens in one seed.
     Replay { seed: u64 },
     /// Plants each known bug in turn, and says how soon it is found.
@@ -53,6 +63,7 @@ enum Command {
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Search { seeds, first, threads, enough } => search(first..first + seeds, threads, enough),
+        Command::Digest { seeds, threads, each } => digest(seeds, threads, each),
         Command::Replay { seed } => replay(seed),
         #[cfg(debug_assertions)]
         Command::Planted { bugs, seeds, threads, enough } => planted(&bugs, seeds, threads, enough),
@@ -98,6 +109,16 @@ fn planted(names: &[String], seeds: u64, threads: Option<usize>, enough: usize) 
     };
     let named = BUGS.iter().filter(|(_, bug)| names.is_empty() || names.contains(&format!("{bug:?}")));
     named.filter(is_found).count() == if names.is_empty() { BUGS.len() } else { names.len() }
+}
+
+fn digest(seeds: u64, threads: usize, lists_each: bool) -> bool {
+    let digests = blockpool_sim::digests(seeds, threads);
+    for group in digests.chunk_by(|one, next| !lists_each && one.kind == next.kind) {
+        let digest = group.iter().fold(0, |sum, seed| blockpool_block::mix(sum ^ seed.digest));
+        let failed = group.iter().filter(|seed| !seed.has_passed).count();
+        println!("{digest:016x}  {} from seed {} ({}), {failed} failed", group.len(), group[0].seed, group[0].kind);
+    }
+    digests.iter().all(|seed| seed.has_passed)
 }
 
 fn replay(seed: u64) -> bool {

@@ -2,6 +2,7 @@
 
 mod array;
 mod clients;
+mod digest;
 mod etcd;
 mod identity;
 mod members;
@@ -13,6 +14,7 @@ mod tamper;
 mod trap;
 
 pub use array::{Array, Blocks};
+pub use digest::Digest;
 pub use etcd::Etcd;
 pub use process::Machine;
 pub use tamper::Tamperer;
@@ -139,6 +141,7 @@ pub struct Cluster {
     pub tamperer: Option<Tamperer>,
     pub is_tapped: bool,
     pub trace: Option<String>,
+    pub digest: Option<Digest>,
     pub events_run: u64,
     members: members::Membership,
     mount: mount::Mount,
@@ -166,6 +169,7 @@ impl Cluster {
             tamperer: None,
             is_tapped: false,
             trace,
+            digest: None,
             events_run: 0,
             members: members::Membership::default(),
             links: Map::default(),
@@ -198,10 +202,21 @@ impl Cluster {
         self.notices.pop_front()
     }
 
-    /// Adds a line to the trace, if one is kept.
+    /// Adds a line to the trace and to the digest, if they are kept.
     pub fn note(&mut self, line: std::fmt::Arguments) {
+        if let Some(digest) = &mut self.digest {
+            digest.add_text(self.now, line);
+        }
         if let Some(trace) = &mut self.trace {
             let _ = writeln!(trace, "{:10.6} {}", self.now as f64 / 1e9, abridge(&line.to_string()));
+        }
+    }
+
+    /// Adds what each host reports of itself to the digest, if one is kept.
+    pub fn digest_statuses(&mut self) {
+        let Some(digest) = &mut self.digest else { return };
+        for status in self.machines.iter().filter_map(Machine::status) {
+            digest.add_text(self.now, format_args!("{status:?}"));
         }
     }
 

@@ -259,6 +259,9 @@ impl Cluster {
         if let Output::Close { connection } = &output {
             process.connections.remove(connection);
         }
+        if let Some(digest) = &mut self.digest {
+            digest.add_output(&output);
+        }
         match &output {
             Output::Send { .. } => {} // Traced on arrival.
             _ => self.note(format_args!("{from:?} -> {output:?}")),

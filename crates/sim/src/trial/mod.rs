@@ -2,6 +2,7 @@
 
 mod checks;
 mod delete;
+mod digest;
 mod disk;
 mod ending;
 mod faults;
@@ -12,6 +13,7 @@ mod search;
 mod violation;
 
 pub use delete::DELETING_SEEDS;
+pub use digest::{SeedDigest, digests};
 pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS};
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
@@ -89,10 +91,7 @@ struct Trial {
 /// The same seed always gives the same outcome. A panic in a host is a failure like any other.
 pub fn run(seed: u64, is_traced: bool) -> Outcome {
     let mut trial = Trial::new(seed, is_traced);
-    let verdict = catch_unwind(AssertUnwindSafe(|| trial.run())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Symptom::Panic.because(text.unwrap_or_default()))
-    });
+    let verdict = trial.run_catching_panics();
     let verdict = verdict.map_err(|it| it.symptom.because(abridge(&it.details)));
     Outcome {
         verdict,
@@ -152,6 +151,13 @@ impl Trial {
         }
     }
 
+    fn run_catching_panics(&mut self) -> Checked {
+        catch_unwind(AssertUnwindSafe(|| self.run())).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Symptom::Panic.because(text.unwrap_or_default()))
+        })
+    }
+
     fn run(&mut self) -> Checked {
         self.begin();
         while self.phase != Phase::Done {
@@ -191,6 +197,7 @@ impl Trial {
         match self.steps.pop().expect("there is always a next tick") {
             Step::Tick => {
                 self.after(TICK, Step::Tick);
+                self.cluster.digest_statuses();
                 self.check_memory()?;
                 self.advance()?;
             }

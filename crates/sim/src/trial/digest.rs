@@ -1,0 +1,44 @@
+//! Digests of many seeds, to compare before and after a change that should alter no behaviour.
+
+use super::{DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, Trial};
+use crate::cluster::Digest;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Each kind of trial: its name, its first seed, and the percentage of a digest's seeds that it gets.
+const KINDS: [(&str, u64, u64); 6] = [
+    ("ordinary", 0, 60),
+    ("identity", IDENTITY_SEEDS.start, 10),
+    ("delete", DELETING_SEEDS, 10),
+    ("fence agent", FENCE_AGENT_SEEDS, 10),
+    ("delete, fence agent", DELETING_SEEDS + FENCE_AGENT_SEEDS, 5),
+    ("dead rack", DEAD_RACK_SEEDS, 5),
+];
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SeedDigest {
+    pub seed: u64,
+    pub kind: &'static str,
+    pub digest: u64,
+    pub has_passed: bool,
+}
+
+/// Runs about this many seeds, of every kind. The digests are in order of seed.
+pub fn digests(seeds: u64, threads: usize) -> Vec<SeedDigest> {
+    let of_kind = |(kind, first, percent)| (first..first + seeds * percent / 100).map(move |seed| (kind, seed));
+    let seeds: Vec<(&str, u64)> = KINDS.into_iter().flat_map(of_kind).collect();
+    let (next, digests) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
+    let work = || {
+        while let Some(&(kind, seed)) = seeds.get(next.fetch_add(1, Relaxed)) {
+            let mut trial = Trial::new(seed, false);
+            trial.cluster.digest = Some(Digest::default());
+            let has_passed = trial.run_catching_panics().is_ok();
+            let digest = trial.cluster.digest.map_or(0, |digest| digest.finish());
+            digests.lock().expect("a trial catches its panics").push(SeedDigest { seed, kind, digest, has_passed });
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let mut digests = digests.into_inner().expect("a trial catches its panics");
+    digests.sort();
+    digests
+}
