@@ -123,7 +123,14 @@ impl Lab {
         self.cut_one_way(other_side, side)
     }
 
-    /// Ends every cut.
+    /// Loses this share of the packets between the two sides, at random and in both directions.
+    pub fn lose_packets(&self, side: &[Node], other_side: &[Node], percent: u32) -> Result<()> {
+        let network = self.network()?;
+        side.iter().try_for_each(|node| network.lose(other_side, *node, percent))?;
+        other_side.iter().try_for_each(|node| network.lose(side, *node, percent))
+    }
+
+    /// Ends every cut, and all loss.
     pub fn heal(&self) -> Result<()> {
         let network = self.network()?;
         self.nodes().into_iter().try_for_each(|node| network.heal(node))

@@ -20,6 +20,7 @@ const HUB_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
 const FILTER: &str = "table ip lab {
     set cut { type ipv4_addr; }
     chain input { type filter hook input priority 0; ip saddr @cut drop; }
+    chain lossy { type filter hook input priority 0; }
 }
 ";
 
@@ -77,8 +78,14 @@ impl Network {
         self.filter(to, &from.iter().map(add).collect::<String>())
     }
 
+    pub fn lose(&self, from: &[Node], to: Node, percent: u32) -> Result<()> {
+        let chance = format!("numgen random mod 100 < {percent}");
+        let add = |node: &Node| format!("add rule ip lab lossy ip saddr {} {chance} drop\n", address(*node));
+        self.filter(to, &from.iter().map(add).collect::<String>())
+    }
+
     pub fn heal(&self, node: Node) -> Result<()> {
-        self.filter(node, "flush set ip lab cut\n")
+        self.filter(node, "flush set ip lab cut\nflush chain ip lab lossy\n")
     }
 
     /// Makes `command` run in a node's namespace, or in the hub.

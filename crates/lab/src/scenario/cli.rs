@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use super::isolation::{self, Trouble};
 use super::{Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 use crate::torture;
@@ -34,6 +35,9 @@ pub struct Run {
     /// How many processes run the desktops [default: one for every four cores]
     #[arg(long)]
     generators: Option<usize>,
+    /// In `isolation`, play only this. May be given more than once [default: all]
+    #[arg(long = "trouble", value_enum)]
+    troubles: Vec<Trouble>,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -44,6 +48,8 @@ impl Run {
             self.backend != Backend::Files,
             "bare files have no speed to measure against; use --backend mount"
         );
+        let takes_troubles = self.scenario == Scenario::Isolation;
+        anyhow::ensure!(takes_troubles || self.troubles.is_empty(), "--trouble is only for `run isolation`");
         let usual = Setup::new(self.scenario, self.against, self.overrides.scale(self.scenario)?);
         let setup = Setup {
             seed: self.seed.unwrap_or(usual.seed),
@@ -56,6 +62,7 @@ impl Run {
         };
         match self.scenario {
             Scenario::Move | Scenario::BacklogCrash => torture::cli::run_scenario(&setup, self.out.as_deref()),
+            Scenario::Isolation => isolation::run(&setup, &self.troubles)?.publish(self.out.as_deref()),
             _ => super::run(&setup)?.publish(self.out.as_deref()),
         }
     }

@@ -6,6 +6,7 @@ pub mod demo;
 mod faults;
 pub mod figures;
 pub mod generators;
+pub mod isolation;
 pub mod progress;
 mod report;
 mod rig;
@@ -64,6 +65,8 @@ pub enum Scenario {
     StormCut,
     /// Disks with 64 MiB dirty move to another host
     Handover,
+    /// What a bad volume, a greedy guest or a troubled host costs the other disks. Needs root
+    Isolation,
     /// Disks hop between hosts, and back, while their blocks are overwritten and read
     Move,
     /// With buffers full, an owner is killed and then its successor; with N = 1, then N = 2
@@ -103,6 +106,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::StormPause => |rig: &Rig| faults::storm(rig, Fault::Pause),
         Scenario::StormCut => |rig: &Rig| faults::storm(rig, Fault::Cut),
         Scenario::Handover => faults::handover,
+        Scenario::Isolation => return isolation::run(setup, &[]),
         Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is played by the torture module"),
     };
     Rig::with(setup, play)

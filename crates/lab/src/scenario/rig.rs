@@ -59,7 +59,7 @@ impl Setup {
             array,
             backend: self.backend,
             sharing: self.against != Rival::PerHost,
-            namespaces: self.scenario == Scenario::StormCut,
+            namespaces: matches!(self.scenario, Scenario::StormCut | Scenario::Isolation),
             settings: self.settings.clone(),
             programs: self.programs.clone(),
             ..LabSpec::default()
@@ -94,7 +94,7 @@ pub struct Rig<'a> {
 
 impl Rig<'_> {
     /// Starts a cluster with the images on it, and lets `play` use it.
-    pub fn with(setup: &Setup, play: fn(&Rig) -> Result<Findings>) -> Result<Report> {
+    pub fn with(setup: &Setup, play: impl FnOnce(&Rig) -> Result<Findings> + Send) -> Result<Report> {
         let scratch = tempfile::Builder::new().prefix("blockpool-run-").tempdir()?;
         let bar = spinner("starting the cluster");
         let lab = Lab::up(setup.dir.as_deref().unwrap_or(scratch.path()), &setup.lab_spec())?;

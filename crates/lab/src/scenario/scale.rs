@@ -64,6 +64,7 @@ impl Scale {
                 Scale { spread_s: 120.0, ..small }
             }
             Scenario::BurstWide => Scale { spread_s: 120.0, ..wide },
+            Scenario::Isolation => Scale { hosts: 4, desktops: 12, array_iops: 20_000, spread_s: 20.0, ..small },
             _ => small,
         }
     }
