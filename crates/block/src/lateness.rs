@@ -31,13 +31,15 @@ struct Round {
     asked_at: Time,
     due: Time,
     is_answered: bool,
+    has_late_request: bool,
 }
 
 impl Lateness {
     /// Ends the last round, and begins one in which an answer is late after `allowance`.
     pub fn asked(&mut self, now: Time, allowance: Duration) {
-        if let Some(last) = self.open.replace(Round { asked_at: now, due: now + allowance, is_answered: false }) {
-            let was_late = !last.is_answered && now > last.due;
+        let round = Round { asked_at: now, due: now + allowance, is_answered: false, has_late_request: false };
+        if let Some(last) = self.open.replace(round) {
+            let was_late = last.has_late_request || !last.is_answered && now > last.due;
             self.history = self.history << 1 | u64::from(was_late);
             self.rounds = u64::BITS.min(self.rounds + 1);
         }
@@ -46,6 +48,14 @@ impl Lateness {
     pub fn answered(&mut self, now: Time, asked_at: Time) {
         if let Some(round) = &mut self.open {
             round.is_answered |= asked_at >= round.asked_at && now <= round.due;
+        }
+    }
+
+    /// Real work was answered late, which makes the open round late too. The rounds' own questions miss most packet
+    /// loss: each is the very packet that makes TCP notice what was lost before it, and is then answered at once.
+    pub fn request_was_late(&mut self) {
+        if let Some(round) = &mut self.open {
+            round.has_late_request = true;
         }
     }
 

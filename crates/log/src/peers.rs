@@ -10,8 +10,9 @@ use std::time::Duration;
 const SPARES: usize = 2;
 /// How long a broken link or a refusal for want of room is held against a host.
 const GRUDGE: Duration = Duration::from_secs(1);
-/// The answer to a heartbeat is late after this long, plus the time for what was sent ahead of it.
-const ANSWER_WITHIN: Duration = Duration::from_millis(10);
+/// An answer is late after this long, plus the time for what was sent ahead of it.
+const HEARTBEAT_WITHIN: Duration = Duration::from_millis(10);
+const APPEND_WITHIN: Duration = Duration::from_millis(25);
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
 const LEAST_BYTES_PER_SECOND: f64 = 50e6;
 /// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.
@@ -40,8 +41,8 @@ pub(crate) struct Peers {
 pub(crate) struct Link {
     unanswered: u32,
     lateness: Lateness,
-    /// Of logs, since the last tick.
-    pub sent_bytes: usize,
+    /// Of logs, in this tick and in the one before.
+    sent_bytes: [usize; 2],
     /// When the newest heartbeat that it answered was sent.
     pub answered: Time,
     full_until: Time,
@@ -50,6 +51,23 @@ pub(crate) struct Link {
     /// Both count up for ever, so that a lost or repeated message can't put them out of step.
     pub spent: u64,
     pub credit: u64,
+}
+
+impl Link {
+    pub fn append_sent(&mut self, bytes: usize) {
+        self.sent_bytes[0] += bytes;
+    }
+
+    pub fn append_answered(&mut self, took: Duration) {
+        if took > APPEND_WITHIN + self.longest_queue() {
+            self.lateness.request_was_late();
+        }
+    }
+
+    /// How long our own messages may keep the next one waiting.
+    fn longest_queue(&self) -> Duration {
+        Duration::from_secs_f64(self.sent_bytes[0].max(self.sent_bytes[1]) as f64 / LEAST_BYTES_PER_SECOND)
+    }
 }
 
 impl Peers {
@@ -177,9 +195,9 @@ impl Peers {
     fn time_heartbeats(&mut self, now: Time, beaten: &[Incarnation]) {
         let mut answering = Vec::new();
         for (host, link) in &mut self.links {
-            let queue = Duration::from_secs_f64(std::mem::take(&mut link.sent_bytes) as f64 / LEAST_BYTES_PER_SECOND);
+            link.sent_bytes = [0, link.sent_bytes[0]];
             if beaten.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
-                link.lateness.asked(now, ANSWER_WITHIN + queue);
+                link.lateness.asked(now, HEARTBEAT_WITHIN + link.longest_queue());
                 answering.push((*host, link.lateness));
             } else {
                 link.lateness.excuse();

@@ -19,6 +19,7 @@ pub struct OpenAsk {
     to: Incarnation,
     route: Route,
     is_ahead: bool,
+    sent_at: Time,
     ticks: u32,
 }
 
@@ -140,7 +141,7 @@ impl Pool {
             return self.load(page, mask);
         }
         let is_ahead = open.waiters.iter().all(|waiter| waiter.is_ahead || waiter.missing & mask == 0);
-        let (image, ask) = (open.image.clone(), OpenAsk { mask, to, route, is_ahead, ticks: 0 });
+        let (image, ask) = (open.image.clone(), OpenAsk { mask, to, route, is_ahead, sent_at: self.now, ticks: 0 });
         open.asks.push(ask);
         self.send_ask(image, page, ask);
     }
@@ -155,8 +156,10 @@ impl Pool {
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer) {
         let Answer { page, mask, blocks, from_array, .. } = answer;
         let Some(open) = self.open_pages.get(&page) else { return };
-        if !open.asks.iter().any(|ask| ask.to == from && ask.mask & mask != 0) {
-            return;
+        let Some(&ask) = open.asks.iter().find(|ask| ask.to == from && ask.mask & mask != 0) else { return };
+        // A prefetch travels by a slower way, and a deputy waits for the home.
+        if !ask.is_ahead && ask.route != Route::ToDeputy {
+            self.time_answer(from, ask.sent_at);
         }
         if !self.accept(page, mask, &blocks, from_array) {
             self.handle_refuse(from, page, mask);

@@ -119,7 +119,7 @@ impl Pool {
     /// How long a read of this host's own would probably take. A slow answer says less the longer ago it came.
     pub(crate) fn expected_array_wait(&self) -> Duration {
         let (took, at) = self.last_array_read;
-        self.array_wait().max(took.saturating_sub(self.now.since(at) / 2))
+        self.array_wait().max(took.saturating_sub(self.now.since(at) / 8))
     }
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 /// How long a late request keeps its host under watch.
 const WATCH_TICKS: u32 = 30;
-/// A ping is late after this long. That is several reads of the array, which is what passing a home by costs.
-const ANSWER_WITHIN: Duration = Duration::from_millis(30);
+/// A ping is late after this long. That is a few reads of the array, which is what passing a home by costs.
+const ANSWER_WITHIN: Duration = Duration::from_millis(15);
 /// A home has lost the array if a read of its own has waited this long,
 const STALLED: Duration = Duration::from_millis(250);
 /// and this many times as long as this host's reads wait.
@@ -51,6 +51,15 @@ impl Laggards {
 
     pub fn watch(&mut self, host: Incarnation) {
         self.watched.entry(host).or_default().ticks_left = WATCH_TICKS;
+    }
+
+    /// A home's answer may have waited for the array, which here takes `own_wait`.
+    pub fn ask_answered(&mut self, home: Incarnation, took: Duration, own_wait: Duration) {
+        if took > ANSWER_WITHIN + 2 * own_wait {
+            let watch = self.watched.entry(home).or_default();
+            watch.ticks_left = WATCH_TICKS;
+            watch.lateness.request_was_late();
+        }
     }
 
     pub fn keep_only(&mut self, members: &Set<Incarnation>) {

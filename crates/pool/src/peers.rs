@@ -125,6 +125,11 @@ impl Pool {
         }
     }
 
+    pub(crate) fn time_answer(&mut self, home: Incarnation, asked_at: Time) {
+        let own_wait = self.expected_array_wait();
+        self.peers.laggards.ask_answered(home, self.now.since(asked_at), own_wait);
+    }
+
     fn ping(&mut self, peer: Incarnation) {
         self.send(peer, Message::Ping { asked_at: self.now });
     }

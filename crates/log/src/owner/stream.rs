@@ -125,6 +125,7 @@ impl Stream {
         let Some(bit) = self.index_of(peer).map(|index| 1 << index) else { return };
         let batch = write.or_else(|| self.copies.iter_mut().find(|batch| batch.number == number));
         let Some(batch) = batch.filter(|batch| batch.awaited & bit != 0) else { return };
+        cx.peers.link(peer).append_answered(cx.now.since(batch.sent_at));
         match outcome {
             Outcome::Held if planted!(CommitOnOnePeer) => batch.awaited = 0,
             Outcome::Held => batch.awaited &= !bit,
@@ -147,7 +148,7 @@ fn send_to(
     is_known: impl Fn(usize) -> bool,
 ) {
     batch.sent_at = cx.now;
-    cx.peers.link(peer).sent_bytes += batch.entries.iter().map(|entry| Size::of(&entry.block).bytes()).sum::<usize>();
+    cx.peers.link(peer).append_sent(batch.entries.iter().map(|entry| Size::of(&entry.block).bytes()).sum());
     let entries = batch.entries.iter().enumerate().map(|(index, Entry { addr, version, block })| {
         let content = if is_known(index) && !block.is_zero() {
             cx.stats.blocks_mirrored_by_fingerprint += 1;

@@ -66,6 +66,16 @@ fn lossy(host: usize) -> Option<Network> {
     troubling(host, move |now| if random.below(50) == 0 { now + 200 * MILLISECOND } else { now })
 }
 
+/// As it goes with few messages on the way: the next one reveals a loss, and so heartbeats are seldom held up.
+fn lossy_between_heartbeats(host: usize) -> Option<Network> {
+    let mut random = Random::new(1);
+    troubling(host, move |now| {
+        // The first tick comes with the rig's first step.
+        let next_heartbeat = Time { nanos: (now.nanos - 10_000_000).next_multiple_of(100_000_000) + 10_000_000 };
+        if random.below(20) == 0 { next_heartbeat } else { now }
+    })
+}
+
 fn distant(host: usize) -> Option<Network> {
     troubling(host, |now| now + 20 * MILLISECOND)
 }
@@ -97,6 +107,15 @@ fn an_idle_host_reports_a_slow_peer_within_ten_seconds() {
         rig.run(10);
         assert_eq!(slow_peers(&rig), [1]);
     }
+}
+
+#[test]
+fn a_peer_is_left_for_loss_that_only_writes_feel() {
+    let mut rig = Rig::new(4, MEMORY);
+    let mut guest = Guest::start(&mut rig, "desktop");
+    rig.network = lossy_between_heartbeats(guest.peer(&rig));
+    assert!(guest.longest_wait(&mut rig, 5, |_| ()) > 50);
+    assert_eq!(guest.longest_wait(&mut rig, 20, |_| ()), 10);
 }
 
 #[test]

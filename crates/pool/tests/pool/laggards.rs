@@ -37,16 +37,19 @@ fn a_home_without_the_array_costs_one_short_wait_and_is_used_again_when_its_path
 
 #[test]
 fn a_slow_home_is_passed_by_until_it_is_quick_again() {
-    let mut cluster = Cluster::new(4, 8192);
-    cluster.bed.hosts[1].lag = 150 * MILLISECOND;
-    let began = cluster.bed.now;
-    assert!(cluster.cold_reads(0, 2, 0..40).iter().all(|wait| *wait < SECOND / 2));
-    assert!(cluster.bed.now.since(began) < 5 * SECOND);
-    assert!(cluster.cold_reads(0, 2, 40..1000).iter().all(|wait| *wait < 15 * MILLISECOND));
+    // Even the shorter lag, with which no ask is ever repeated or probed for.
+    for lag in [150 * MILLISECOND, 15 * MILLISECOND] {
+        let mut cluster = Cluster::new(4, 8192);
+        cluster.bed.hosts[1].lag = lag;
+        let began = cluster.bed.now;
+        assert!(cluster.cold_reads(0, 2, 0..40).iter().all(|wait| *wait < SECOND / 2));
+        assert!(cluster.bed.now.since(began) < 5 * SECOND);
+        assert!(cluster.cold_reads(0, 2, 40..1000).iter().all(|wait| *wait < 15 * MILLISECOND));
 
-    cluster.bed.hosts[1].lag = Duration::ZERO;
-    cluster.bed.run_for(20 * SECOND);
-    assert!(cluster.is_asked(1, 3));
+        cluster.bed.hosts[1].lag = Duration::ZERO;
+        cluster.bed.run_for(20 * SECOND);
+        assert!(cluster.is_asked(1, 3));
+    }
 }
 
 #[test]
