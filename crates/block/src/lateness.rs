@@ -7,12 +7,15 @@
 use crate::Time;
 use std::time::Duration;
 
-/// Late rounds, of the last 64, that make a host slow. One pause that is too short to count as a failure has fewer.
-const LATE_TO_BECOME_SLOW: u32 = 10;
-/// A lossy host is late less often once traffic avoids it, so fewer are enough to keep it slow.
-const LATE_TO_STAY_SLOW: u32 = 3;
-/// How many times as often as another host it must have been late.
-const TIMES_AS_OFTEN: u32 = 4;
+/// Of the last 64 rounds each late one scores a point, and each unbroken run of them this many more. Packet loss makes
+/// short runs, and would otherwise take too long to show.
+const POINTS_PER_RUN: u32 = 2;
+/// Ten late rounds in a row, or four apart. One pause that is too short to count as a failure scores less.
+const SCORE_TO_BECOME_SLOW: u32 = 12;
+/// A lossy host is late less often once traffic avoids it.
+const SCORE_TO_STAY_SLOW: u32 = 6;
+/// How many times another host's score it must have.
+const TIMES_OTHERS_SCORE: u32 = 4;
 /// After its last late round.
 const SLOW_FOR: Duration = Duration::from_secs(15);
 
@@ -67,11 +70,11 @@ impl Lateness {
     /// Finds the host slow if it was late in the last round, and far more often than `quorum` of the others.
     pub fn judge<'a>(&mut self, now: Time, others: impl Iterator<Item = &'a Lateness>, quorum: usize) {
         let was_just_late = self.open.is_some() && self.history & 1 == 1;
-        let least = if self.is_slow(now) { LATE_TO_STAY_SLOW } else { LATE_TO_BECOME_SLOW };
+        let least = if self.is_slow(now) { SCORE_TO_STAY_SLOW } else { SCORE_TO_BECOME_SLOW };
         let is_far_better = |other: &&Lateness| {
             let rounds = self.rounds.min(other.rounds);
             let is_fair_match = other.open.is_some() && !other.is_slow(now);
-            is_fair_match && self.late_in(rounds) >= least.max(TIMES_AS_OFTEN * other.late_in(rounds))
+            is_fair_match && self.score_in(rounds) >= least.max(TIMES_OTHERS_SCORE * other.score_in(rounds))
         };
         if was_just_late && others.filter(is_far_better).count() >= quorum.max(1) {
             self.slow_until = now + SLOW_FOR;
@@ -84,11 +87,13 @@ impl Lateness {
 
     /// Often enough to be slow, if others did better.
     pub fn is_often_late(&self) -> bool {
-        self.late_in(self.rounds) >= LATE_TO_BECOME_SLOW
+        self.score_in(self.rounds) >= SCORE_TO_BECOME_SLOW
     }
 
-    fn late_in(&self, last_rounds: u32) -> u32 {
-        self.history.unbounded_shl(u64::BITS - last_rounds).count_ones()
+    fn score_in(&self, last_rounds: u32) -> u32 {
+        let late = self.history.unbounded_shl(u64::BITS - last_rounds);
+        let runs = (late & !(late >> 1)).count_ones();
+        late.count_ones() + POINTS_PER_RUN * runs
     }
 }
 
@@ -116,6 +121,11 @@ mod tests {
     #[test]
     fn a_host_is_slow_from_its_tenth_late_round_until_15_seconds_after_its_last() {
         assert_eq!(slow_rounds(|host, round| host == 0 && (100..200).contains(&round)), Vec::from_iter(110..350));
+    }
+
+    #[test]
+    fn four_separate_late_rounds_make_a_host_slow() {
+        assert_eq!(slow_rounds(|host, round| host == 0 && [100, 110, 120, 130].contains(&round))[0], 131);
     }
 
     #[test]

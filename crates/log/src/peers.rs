@@ -12,7 +12,7 @@ const SPARES: usize = 2;
 const GRUDGE: Duration = Duration::from_secs(1);
 /// An answer is late after this long, plus the time for what was sent ahead of it.
 const HEARTBEAT_WITHIN: Duration = Duration::from_millis(10);
-const APPEND_WITHIN: Duration = Duration::from_millis(25);
+const APPEND_WITHIN: Duration = Duration::from_millis(15);
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
 const LEAST_BYTES_PER_SECOND: f64 = 50e6;
 /// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.

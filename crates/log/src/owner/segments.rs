@@ -174,7 +174,8 @@ impl Owner {
 
         if let Some(Stream { segment, .. }) = self.candidate.take_if(|candidate| candidate.is_known_to_peers()) {
             if self.stream.is_some() {
-                tracing::info!(disk = %view.record().volume, from = ?self.peers(), to = ?segment.peers, "replacing peers");
+                let (from, slow) = (self.peers(), cx.peers.slow(cx.now));
+                tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?slow, "replacing peers");
                 cx.stats.peers_replaced += 1;
             }
             if planted!(AppendAssumedDone) {
