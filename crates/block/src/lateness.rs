@@ -1,30 +1,35 @@
 //! Tells a host that is slow, or on a lossy path, from one that is no slower than the rest.
 //!
-//! The asker questions several hosts at the same moments, in rounds, and counts the answers that come late. A late
-//! answer alone proves nothing: the asker may be slow itself, or every host busy. So a host is judged only against
-//! others that were asked in the same rounds.
+//! The asker questions several hosts at the same moments, in rounds, and keeps each round's longest delay. Delay alone
+//! proves nothing: the asker may be slow itself, or every host busy. So a host is slow only if it is late again and
+//! again, and has also cost several times as much time as others did in the same rounds.
 
 use crate::Time;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Of the last 64 rounds each late one scores a point, and each unbroken run of them this many more. Packet loss makes
-/// short runs, and would otherwise take too long to show.
-const POINTS_PER_RUN: u32 = 2;
+const ROUNDS: usize = 64;
+/// A round with a longer delay is late.
+const LATE: Duration = Duration::from_millis(10);
+/// Each late round scores a point, and each unbroken run of them this many more. Packet loss makes short runs, and
+/// would otherwise take too long to show.
+const POINTS_PER_RUN: usize = 2;
 /// Ten late rounds in a row, or four apart. One pause that is too short to count as a failure scores less.
-const SCORE_TO_BECOME_SLOW: u32 = 12;
+const SCORE_TO_BECOME_SLOW: usize = 12;
 /// A lossy host is late less often once traffic avoids it.
-const SCORE_TO_STAY_SLOW: u32 = 6;
-/// How many times another host's score it must have.
-const TIMES_OTHERS_SCORE: u32 = 4;
+const SCORE_TO_STAY_SLOW: usize = 6;
+/// A slow host's delays add up to this many times another's,
+const TIMES_OTHERS_DELAY: u32 = 5;
+/// and to no less than this, which a move must be worth.
+const LEAST_DELAY: Duration = Duration::from_millis(200);
 /// After its last late round.
 const SLOW_FOR: Duration = Duration::from_secs(15);
 
 /// One host's record.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Lateness {
-    /// A bit for each finished round, set if it was late. The lowest is the newest.
-    history: u64,
-    rounds: u32,
+    /// Of the finished rounds, the newest first.
+    delays: VecDeque<Duration>,
     open: Option<Round>,
     slow_until: Time,
 }
@@ -32,33 +37,35 @@ pub struct Lateness {
 #[derive(Clone, Copy, Debug)]
 struct Round {
     asked_at: Time,
+    /// Delay counts from here.
     due: Time,
     is_answered: bool,
-    has_late_request: bool,
+    longest_delay: Duration,
 }
 
 impl Lateness {
-    /// Ends the last round, and begins one in which an answer is late after `allowance`.
-    pub fn asked(&mut self, now: Time, allowance: Duration) {
-        let round = Round { asked_at: now, due: now + allowance, is_answered: false, has_late_request: false };
+    /// Ends the last round, and begins one. `queue` is how long the asker's own traffic may hold the question up.
+    pub fn asked(&mut self, now: Time, queue: Duration) {
+        let round = Round { asked_at: now, due: now + queue, is_answered: false, longest_delay: Duration::ZERO };
         if let Some(last) = self.open.replace(round) {
-            let was_late = last.has_late_request || !last.is_answered && now > last.due;
-            self.history = self.history << 1 | u64::from(was_late);
-            self.rounds = u64::BITS.min(self.rounds + 1);
+            let unanswered = if last.is_answered { Duration::ZERO } else { now.since(last.due) };
+            self.delays.truncate(ROUNDS - 1);
+            self.delays.push_front(last.longest_delay.max(unanswered));
         }
     }
 
     pub fn answered(&mut self, now: Time, asked_at: Time) {
-        if let Some(round) = &mut self.open {
-            round.is_answered |= asked_at >= round.asked_at && now <= round.due;
+        if let Some(round) = self.open.as_mut().filter(|round| !round.is_answered && asked_at >= round.asked_at) {
+            round.is_answered = true;
+            round.longest_delay = round.longest_delay.max(now.since(round.due));
         }
     }
 
-    /// Real work was answered late, which makes the open round late too. The rounds' own questions miss most packet
-    /// loss: each is the very packet that makes TCP notice what was lost before it, and is then answered at once.
-    pub fn request_was_late(&mut self) {
+    /// Real work counts too, since the rounds' own questions miss most packet loss: each is the very packet that makes
+    /// TCP notice what was lost before it, and is then answered at once.
+    pub fn request_delayed(&mut self, delay: Duration) {
         if let Some(round) = &mut self.open {
-            round.has_late_request = true;
+            round.longest_delay = round.longest_delay.max(delay);
         }
     }
 
@@ -67,33 +74,43 @@ impl Lateness {
         self.open = None;
     }
 
-    /// Finds the host slow if it was late in the last round, and far more often than `quorum` of the others.
-    pub fn judge<'a>(&mut self, now: Time, others: impl Iterator<Item = &'a Lateness>, quorum: usize) {
-        let was_just_late = self.open.is_some() && self.history & 1 == 1;
-        let least = if self.is_slow(now) { SCORE_TO_STAY_SLOW } else { SCORE_TO_BECOME_SLOW };
+    /// Whether the last round shows the host to be slow beside `quorum` of the others.
+    pub fn stands_out<'a>(&self, now: Time, others: impl Iterator<Item = &'a Lateness>, quorum: usize) -> bool {
+        let was_just_late = self.open.is_some() && self.delays.front().is_some_and(|delay| *delay > LATE);
+        let least_score = if self.is_slow(now) { SCORE_TO_STAY_SLOW } else { SCORE_TO_BECOME_SLOW };
         let is_far_better = |other: &&Lateness| {
-            let rounds = self.rounds.min(other.rounds);
+            let rounds = self.delays.len().min(other.delays.len());
             let is_fair_match = other.open.is_some() && !other.is_slow(now);
-            is_fair_match && self.score_in(rounds) >= least.max(TIMES_OTHERS_SCORE * other.score_in(rounds))
+            let least_delay = LEAST_DELAY.max(other.delay_in(rounds).saturating_mul(TIMES_OTHERS_DELAY));
+            is_fair_match && self.score_in(rounds) >= least_score && self.delay_in(rounds) >= least_delay
         };
-        if was_just_late && others.filter(is_far_better).count() >= quorum.max(1) {
-            self.slow_until = now + SLOW_FOR;
-        }
+        was_just_late && others.filter(is_far_better).count() >= quorum.max(1)
+    }
+
+    pub fn mark_slow(&mut self, now: Time) {
+        self.slow_until = now + SLOW_FOR;
     }
 
     pub fn is_slow(&self, now: Time) -> bool {
         now < self.slow_until
     }
 
-    /// Often enough to be slow, if others did better.
+    /// Enough to be slow, if others did better.
     pub fn is_often_late(&self) -> bool {
-        self.score_in(self.rounds) >= SCORE_TO_BECOME_SLOW
+        self.score_in(ROUNDS) >= SCORE_TO_BECOME_SLOW && self.delay_in(ROUNDS) >= LEAST_DELAY
     }
 
-    fn score_in(&self, last_rounds: u32) -> u32 {
-        let late = self.history.unbounded_shl(u64::BITS - last_rounds);
-        let runs = (late & !(late >> 1)).count_ones();
-        late.count_ones() + POINTS_PER_RUN * runs
+    fn delay_in(&self, last_rounds: usize) -> Duration {
+        self.delays.iter().take(last_rounds).sum()
+    }
+
+    fn score_in(&self, last_rounds: usize) -> usize {
+        let (mut score, mut is_in_run) = (0, false);
+        for is_late in self.delays.iter().take(last_rounds).map(|delay| *delay > LATE) {
+            score += usize::from(is_late) + if is_late && !is_in_run { POINTS_PER_RUN } else { 0 };
+            is_in_run = is_late;
+        }
+        score
     }
 }
 
@@ -103,16 +120,18 @@ mod tests {
 
     /// The rounds in which the first of two hosts counts as slow. `is_late` gets the host and the round.
     fn slow_rounds(is_late: impl Fn(usize, u64) -> bool) -> Vec<u64> {
-        let mut hosts = [Lateness::default(); 2];
+        let mut hosts = [Lateness::default(), Lateness::default()];
         let mut slow = Vec::new();
         for round in 0..600 {
             let now = Time::default() + Duration::from_millis(100 * round);
             for (index, host) in hosts.iter_mut().enumerate() {
-                host.asked(now, Duration::from_millis(10));
-                host.answered(now + Duration::from_millis(if is_late(index, round) { 50 } else { 1 }), now);
+                host.asked(now, Duration::ZERO);
+                host.answered(now + Duration::from_millis(if is_late(index, round) { 90 } else { 1 }), now);
             }
             let [first, second] = &mut hosts;
-            first.judge(now, [&*second].into_iter(), 1);
+            if first.stands_out(now, [&*second].into_iter(), 1) {
+                first.mark_slow(now);
+            }
             slow.extend(first.is_slow(now).then_some(round));
         }
         slow

@@ -135,7 +135,7 @@ pub struct Stats {
     pub takeovers: u64,
     pub handovers: u64,
     pub peers_replaced: u64,
-    /// Peers and spares that answer heartbeats late far more often than the others do. Disks move away from them.
+    /// Peers and spares that answer far more slowly than the others do. Disks move away from them.
     pub slow_peers: Vec<Incarnation>,
     pub sessions_opened: u64,
     pub etcd_ops: u64,

@@ -10,9 +10,6 @@ use std::time::Duration;
 const SPARES: usize = 2;
 /// How long a broken link or a refusal for want of room is held against a host.
 const GRUDGE: Duration = Duration::from_secs(1);
-/// An answer is late after this long, plus the time for what was sent ahead of it.
-const HEARTBEAT_WITHIN: Duration = Duration::from_millis(10);
-const APPEND_WITHIN: Duration = Duration::from_millis(15);
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
 const LEAST_BYTES_PER_SECOND: f64 = 50e6;
 /// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.
@@ -59,9 +56,7 @@ impl Link {
     }
 
     pub fn append_answered(&mut self, took: Duration) {
-        if took > APPEND_WITHIN + self.longest_queue() {
-            self.lateness.request_was_late();
-        }
+        self.lateness.request_delayed(took.saturating_sub(self.longest_queue()));
     }
 
     /// How long our own messages may keep the next one waiting.
@@ -136,7 +131,7 @@ impl Peers {
         is_silent || self.is_leaving(host) || self.is_under_order(host)
     }
 
-    /// It answers, but is late far more often than the other hosts that we send heartbeats to.
+    /// It answers, but takes far longer than the other hosts that we send heartbeats to.
     fn is_slow(&self, now: Time, host: Incarnation) -> bool {
         self.links.get(&host).is_some_and(|link| link.lateness.is_slow(now))
     }
@@ -197,19 +192,21 @@ impl Peers {
         for (host, link) in &mut self.links {
             link.sent_bytes = [0, link.sent_bytes[0]];
             if beaten.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
-                link.lateness.asked(now, HEARTBEAT_WITHIN + link.longest_queue());
-                answering.push((*host, link.lateness));
+                link.lateness.asked(now, link.longest_queue());
+                answering.push(*host);
             } else {
                 link.lateness.excuse();
             }
         }
         let quorum = self.replicas.min(answering.len().saturating_sub(1));
-        for (host, _) in &answering {
-            let others = answering.iter().filter(|(other, _)| other != host).map(|(_, lateness)| lateness);
-            self.link(*host).lateness.judge(now, others, quorum);
+        for host in &answering {
+            let others = answering.iter().filter(|other| *other != host).map(|other| &self.links[other].lateness);
+            if self.links[host].lateness.stands_out(now, others, quorum) {
+                self.link(*host).lateness.mark_slow(now);
+            }
         }
 
-        let records = || answering.iter().map(|(_, lateness)| lateness);
+        let records = || answering.iter().map(|host| &self.links[host].lateness);
         let rest = || records().filter(|lateness| !lateness.is_slow(now));
         let has_tried_all = rest().count() < answering.len() && rest().count() <= self.replicas;
         if !records().any(Lateness::is_often_late) {

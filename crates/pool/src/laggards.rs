@@ -9,8 +9,8 @@ use std::time::Duration;
 
 /// How long a late request keeps its host under watch.
 const WATCH_TICKS: u32 = 30;
-/// A ping is late after this long. That is a few reads of the array, which is what passing a home by costs.
-const ANSWER_WITHIN: Duration = Duration::from_millis(15);
+/// An ask is late if it is delayed by this: a few reads of the array, which is what passing a home by costs.
+const LATE_ASK: Duration = Duration::from_millis(15);
 /// A home has lost the array if a read of its own has waited this long,
 const STALLED: Duration = Duration::from_millis(250);
 /// and this many times as long as this host's reads wait.
@@ -21,6 +21,7 @@ pub struct Laggards {
     watched: BTreeMap<Incarnation, Watch>,
     /// As of the last review.
     lagging: Set<Incarnation>,
+    times_found: u64,
 }
 
 #[derive(Default)]
@@ -45,6 +46,10 @@ impl Laggards {
         self.lagging.contains(&host)
     }
 
+    pub fn times_found(&self) -> u64 {
+        self.times_found
+    }
+
     pub fn is_idle(&self) -> bool {
         self.watched.is_empty()
     }
@@ -55,10 +60,12 @@ impl Laggards {
 
     /// A home's answer may have waited for the array, which here takes `own_wait`.
     pub fn ask_answered(&mut self, home: Incarnation, took: Duration, own_wait: Duration) {
-        if took > ANSWER_WITHIN + 2 * own_wait {
-            let watch = self.watched.entry(home).or_default();
-            watch.ticks_left = WATCH_TICKS;
-            watch.lateness.request_was_late();
+        let delay = took.saturating_sub(2 * own_wait);
+        if delay > LATE_ASK {
+            self.watch(home);
+        }
+        if let Some(watch) = self.watched.get_mut(&home) {
+            watch.lateness.request_delayed(delay);
         }
     }
 
@@ -93,12 +100,16 @@ impl Laggards {
             if is_absent(*host) {
                 watch.lateness.excuse();
             } else {
-                watch.lateness.asked(now, ANSWER_WITHIN);
+                watch.lateness.asked(now, Duration::ZERO);
                 pinged.push(*host);
             }
         }
-        let records: Vec<Lateness> = witnesses.iter().map(|host| self.watched[host].lateness).collect();
-        self.watched.values_mut().for_each(|watch| watch.lateness.judge(now, records.iter(), 1));
+        for host in &pinged {
+            let others = witnesses.iter().map(|witness| &self.watched[witness].lateness);
+            if self.watched[host].lateness.stands_out(now, others, 1) {
+                self.watched.entry(*host).or_default().lateness.mark_slow(now);
+            }
+        }
         pinged
     }
 
@@ -106,6 +117,7 @@ impl Laggards {
     pub fn review(&mut self, now: Time) -> Option<Vec<Incarnation>> {
         let lagging = self.watched.iter().filter(|(_, watch)| watch.lags(now)).map(|(host, _)| *host).collect();
         let before = std::mem::replace(&mut self.lagging, lagging);
+        self.times_found += self.lagging.difference(&before).count() as u64;
         (before != self.lagging).then(|| before.difference(&self.lagging).copied().collect())
     }
 }

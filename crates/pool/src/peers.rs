@@ -67,6 +67,10 @@ impl Peers {
         self.is_absent(host) || self.laggards.contains(host)
     }
 
+    pub fn homes_passed_by(&self) -> u64 {
+        self.laggards.times_found()
+    }
+
     pub fn is_probing(&self) -> bool {
         !self.probes.is_empty() || !self.to_greet.is_empty() || !self.laggards.is_idle()
     }

@@ -22,6 +22,8 @@ pub struct Stats {
     pub requests_served: u64,
     /// Directory and fetch requests that got no answer in time.
     pub requests_abandoned: u64,
+    /// Times that another host's pages were given other homes because it was slow, or had lost the array.
+    pub homes_passed_by: u64,
     /// Answers that were malformed or contradicted the map. Any at all means a faulty host, or an image that changed.
     pub answers_rejected: u64,
     /// Blocks of which this host has the cluster's one kept copy.
@@ -51,6 +53,7 @@ impl Stats {
 impl Pool {
     pub fn stats(&self) -> Stats {
         Stats {
+            homes_passed_by: self.peers.homes_passed_by(),
             kept_bytes: self.store.clean_bytes(Role::Kept) as u64,
             local_copy_bytes: self.store.clean_bytes(Role::Copy) as u64,
             map_bytes: (self.maps.bytes() + self.orders.bytes()) as u64,

@@ -119,9 +119,14 @@ fn a_peer_is_left_for_loss_that_only_writes_feel() {
 }
 
 #[test]
-fn an_owner_that_is_slow_itself_keeps_its_peers() {
+fn an_owner_that_is_slow_itself_or_in_a_busy_cluster_keeps_its_peers() {
     let everywhere: Network = Box::new(|_, _, now| now + 30 * MILLISECOND);
-    for network in [stuttering(0), distant(0), Some(everywhere)] {
+    // One host is late in most rounds, and the others only just on time.
+    let mut random = Random::new(1);
+    let unevenly_busy: Network = Box::new(move |_, to, now| {
+        now + MILLISECOND * if to == 2 { 10 * random.below(4) as u32 } else { 10 * u32::from(to != 0) }
+    });
+    for network in [stuttering(0), distant(0), Some(everywhere), Some(unevenly_busy)] {
         let mut rig = Rig::new(4, MEMORY);
         let mut guest = Guest::start(&mut rig, "desktop");
         rig.network = network;
