@@ -56,6 +56,22 @@ fn a_storm_runs_on_the_mount_and_is_counted_by_the_array() {
     assert!(report.figure("array/read_ops") > Some(0.0) && report.figure("array/write_ops") > Some(0.0));
 }
 
+/// Only that the instrument works, and that every answer is right: the figures are a benchmark's.
+#[test]
+fn isolation_is_measured_beside_a_hung_volume_and_a_lossy_peer() {
+    if !Ability::Fuse.is_here_or_skip() || !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let options = "run isolation --trouble hung-volume --trouble lossy-peer --hosts 3 --desktops 3 --spread 6s";
+    let output = Command::new(LAB).args(options.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Report =
+        serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap();
+    assert!(report.figure("hung-volume/culprits_mib") > Some(0.0));
+    assert!(report.figure("hung-volume/write/p99_ms") > Some(0.0));
+    assert!(report.figure("lossy-peer/cold_read/p99_ms") > Some(0.0));
+}
+
 /// One desktop's disk on a bare array, which the test can reach behind the desktop's back.
 struct Disk {
     dir: tempfile::TempDir,

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use anyhow::Result;
 use serde_json::{Value, json};
 
 use super::report::{Findings, four_digits};
 use super::watch::{Measure, Readings};
 use super::{Observation, Scale};
+use crate::cluster::{Lab, Node};
 use crate::desktops::{DesktopOutcome, Group, Kind, Latencies, Outcome};
 
 pub const MIB: f64 = (1 << 20) as f64;
@@ -49,6 +51,13 @@ pub fn restarts(outcome: &Outcome) -> Value {
         "restarted_wait_s": waits(restarted()),
         "serving_again_s": restarted().filter_map(|desktop| desktop.restarted).max().map(|time| time.as_secs_f64()),
     })
+}
+
+/// How often, since the hosts started, disks have left their peers and pages their homes.
+pub fn changes(lab: &Lab) -> Result<Value> {
+    let hosts = (0..lab.spec().hosts).map(|host| lab.metrics(Node::Host(host))).collect::<Result<Vec<_>>>()?;
+    let sum = |name| hosts.iter().map(|host| host.sum(name)).sum::<f64>();
+    Ok(json!({ "peers": sum("blockpool_peers_replaced_total"), "homes": sum("blockpool_homes_passed_by_total") }))
 }
 
 pub fn nearest_rank(values: &[f64], percent: usize) -> Option<f64> {

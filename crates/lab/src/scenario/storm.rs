@@ -42,7 +42,8 @@ pub fn popular_image(random: &mut Random) -> u32 {
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
     let desktops = fleet(rig.scale(), rig.setup.seed);
     rig.create_disks(&desktops)?;
-    Ok(findings(&rig.play("boot storm", desktops, Then::Drain)?, rig.scale()))
+    let seen = rig.play("boot storm", desktops, Then::Drain)?;
+    Ok(findings(&seen, rig.scale()).with("changes", figures::changes(rig.lab)?))
 }
 
 pub fn findings(seen: &Observation, scale: &Scale) -> Findings {

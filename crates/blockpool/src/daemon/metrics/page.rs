@@ -54,6 +54,11 @@ impl Snapshot {
         page.counters("read_bytes", help, "source", sources.map(|(source, blocks)| (source, blocks * BLOCK)))?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
         page.counter(
+            "homes_passed_by",
+            "Times that a host was found too slow to ask for blocks",
+            pool.homes_passed_by,
+        )?;
+        page.counter(
             "directory_entries_moved",
             "Sent to a new owner, as hosts came and went",
             pool.blocks_claimed_again,

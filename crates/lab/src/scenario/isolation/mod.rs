@@ -15,7 +15,7 @@ use super::figures::nearest_rank;
 use super::report::four_digits;
 use super::rig::Rig;
 use super::{Findings, Report, Rival, Setup, name};
-use crate::cluster::{Backend, Node};
+use crate::cluster::Backend;
 use crate::content::Image;
 use crate::desktops::{Assignment, Group};
 use guest::{Guest, Habit, Kind, Log, Wait};
@@ -77,8 +77,7 @@ fn play(rig: &Rig, trouble: Trouble) -> Result<Findings> {
     let bystanders = guests.iter().zip(&logs).filter(|(guest, _)| is_bystander(guest));
     let disks: Vec<&[Wait]> = bystanders.map(|(_, log)| &log.waits[..]).collect();
     let mut figures = judge(&disks, schedule);
-    let hosts = (0..scale.hosts).map(|host| rig.lab.metrics(Node::Host(host))).collect::<Result<Vec<_>>>()?;
-    figures["peer_changes"] = hosts.iter().map(|host| host.sum("blockpool_peers_replaced_total")).sum::<f64>().into();
+    figures["changes"] = super::figures::changes(rig.lab)?;
     let culprits = &logs[scale.desktops as usize..];
     figures["culprits_mib"] = (culprits.iter().map(|log| log.flooded_bytes).sum::<u64>() >> 20).into();
     let mut findings = Findings::default().with(&name(&trouble), figures);
