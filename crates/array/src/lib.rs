@@ -166,8 +166,12 @@ impl Array {
     }
 
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
-        let _turn = self.wait_for_turn(volume).await;
-        until_reachable(|| async { backend!(self, read(volume; offset, length)) }).await
+        let turn = self.wait_for_turn(volume).await;
+        let result = until_reachable(|| async { backend!(self, read(volume; offset, length)) }).await;
+        if let Some(turn) = turn.filter(|_| result.is_err()) {
+            turn.pace_failure().await;
+        }
+        result
     }
 
     /// `offset` is a multiple of the block size. After an error the write may still land, until the session is fenced.
@@ -275,7 +279,7 @@ impl Array {
         backend!(self, change(volume; session, change))
     }
 
-    async fn wait_for_turn(&self, volume: &Volume) -> Option<impl Sized> {
+    async fn wait_for_turn(&self, volume: &Volume) -> Option<files::Turn> {
         match self.backend {
             Backend::StandIn(_) => None,
             Backend::Files(_) => Some(self.threads.wait_for_turn(volume.id).await),

@@ -10,7 +10,7 @@ mod sessions;
 mod threads;
 mod writer;
 
-pub use threads::{MOST_FILE_THREADS, Threads};
+pub use threads::{MOST_FILE_THREADS, Threads, Turn};
 pub use writer::serve_writes;
 
 use crate::{Access, Adoption, Change, Error, FenceConfig, Host, check_name};

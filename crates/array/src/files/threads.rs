@@ -4,6 +4,7 @@
 use blockpool_block::VolumeId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A volume can always have this many, whatever the others do: more than a desktop's queue is deep.
@@ -16,6 +17,10 @@ const SHARED: usize = 1024;
 /// The limit for a runtime's blocking threads. It is not reached before 200 volumes hang with full queues.
 pub const MOST_FILE_THREADS: usize = SHARED + 200 * RESERVED;
 
+/// A volume's failed reads are answered at most this often. Each costs the array several ops, to open the volume and
+/// to look for the marker again, so a guest that tried again at once would fill the array's queue for all.
+const FAILURE_GAP: Duration = Duration::from_millis(4);
+
 pub struct Threads {
     volumes: Mutex<HashMap<VolumeId, Weak<Allowance>>>,
     shared: Arc<Semaphore>,
@@ -24,12 +29,21 @@ pub struct Threads {
 struct Allowance {
     reserved: Arc<Semaphore>,
     borrowed: Arc<Semaphore>,
+    /// Held for a moment by each failed read.
+    failures: tokio::sync::Mutex<()>,
 }
 
 /// The right to one thread, until it is dropped.
 pub struct Turn {
-    _allowance: Arc<Allowance>,
+    allowance: Arc<Allowance>,
     _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
+}
+
+impl Turn {
+    pub async fn pace_failure(self) {
+        let _one_at_a_time = self.allowance.failures.lock().await;
+        tokio::time::sleep(FAILURE_GAP).await;
+    }
 }
 
 impl Default for Threads {
@@ -48,14 +62,14 @@ impl Threads {
             reserved = take(&allowance.reserved) => (reserved, None),
             borrowed = borrow => borrowed,
         };
-        Turn { _allowance: allowance, _permits: permits }
+        Turn { allowance, _permits: permits }
     }
 
     fn allowance(&self, volume: VolumeId) -> Arc<Allowance> {
         let mut volumes = self.volumes.lock().expect("not poisoned");
         volumes.get(&volume).and_then(Weak::upgrade).unwrap_or_else(|| {
             let [reserved, borrowed] = [RESERVED, MOST_BORROWED].map(|count| Arc::new(Semaphore::new(count)));
-            let allowance = Arc::new(Allowance { reserved, borrowed });
+            let allowance = Arc::new(Allowance { reserved, borrowed, failures: Default::default() });
             volumes.retain(|_, allowance| allowance.strong_count() > 0);
             volumes.insert(volume, Arc::downgrade(&allowance));
             allowance
@@ -77,6 +91,17 @@ mod tests {
             Poll::Pending => None,
         };
         std::iter::from_fn(try_turn).collect()
+    }
+
+    #[tokio::test]
+    async fn one_volumes_failures_are_answered_one_after_another() {
+        let (threads, began) = (Threads::default(), std::time::Instant::now());
+        let mut failures = tokio::task::JoinSet::new();
+        for _ in 0..50 {
+            failures.spawn(threads.wait_for_turn(VolumeId(1)).await.pace_failure());
+        }
+        failures.join_all().await;
+        assert!(began.elapsed() >= 50 * FAILURE_GAP);
     }
 
     #[test]
