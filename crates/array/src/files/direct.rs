@@ -36,7 +36,7 @@ impl DirectFile {
         let direct = OFlags::DIRECT.bits().cast_signed();
         match File::options().read(true).write(is_writable).custom_flags(direct).open(path) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                Err(io::Error::other("this file system has no direct I/O"))
+                Err(io::Error::new(ErrorKind::Unsupported, "this file system has no direct I/O"))
             }
             file => Ok(DirectFile { file: file?, is_writable }),
         }

@@ -93,7 +93,12 @@ impl Mount {
     }
 
     fn read_marker_in(&self, directory: &Directory) -> Result<Option<ClusterId>, Error> {
-        let read = || DirectFile::open_read_only(&directory.join(MARKER))?.read_up_to(BLOCK_BYTES);
+        let path = directory.join(MARKER);
+        let read = || match DirectFile::open_read_only(&path) {
+            // No volume can be used there, and opening one says so. That is no reason to take the array for silent.
+            Err(error) if error.kind() == ErrorKind::Unsupported => fs::read(&path),
+            file => file?.read_up_to(BLOCK_BYTES),
+        };
         let bytes = if_present(read()).map_err(|error| self.failure(&error))?;
         bytes.map(|bytes| marker::decode(&bytes)).transpose()
     }

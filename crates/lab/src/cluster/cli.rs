@@ -115,6 +115,7 @@ impl Restart {
     pub fn run(self) -> Result<()> {
         let lab = Lab::open(&self.dir)?;
         let node = lab.node(&self.host)?;
+        lab.follow_moved_array(node)?;
         if self.daemon_only {
             return lab.restart_daemon(node);
         }

@@ -1,7 +1,10 @@
 //! The operator's commands, run against a lab as a person would run them.
 
-use super::Lab;
+use super::{Backend, Lab, Node};
 use anyhow::{Context, Result, ensure};
+use blockpool::config::Config;
+use blockpool_array::ArrayConfig;
+use blockpool_block::METADATA_VOLUME;
 use serde::{Deserialize, Serialize};
 use std::process::{Command, Stdio};
 
@@ -35,6 +38,24 @@ impl Lab {
         let error = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`blockpool {}` failed: {}", arguments.join(" "), error.trim());
         Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Lets a new lab be tried on other storage, by editing its hosts' `array.directory`. Once the lab has a volume,
+    /// marking another folder is left to the operator.
+    pub(super) fn follow_moved_array(&self, host: Node) -> Result<()> {
+        if !matches!(host, Node::Host(_)) || self.spec().backend != Backend::Files {
+            return Ok(());
+        }
+        let path = self.layout.host_config(host);
+        let ArrayConfig::Files { directory, .. } = Config::load(&path)?.array else { return Ok(()) };
+        let is_blockpools_own = |name: &str| name.starts_with('.') || name == METADATA_VOLUME;
+        let has_no_volume = std::fs::read_dir(self.volumes_dir()).is_ok_and(|entries| {
+            entries.flatten().all(|entry| is_blockpools_own(&entry.file_name().to_string_lossy()))
+        });
+        if directory != self.mount_point(Some(host)) && has_no_volume && self.disks()?.is_empty() {
+            self.run(&["--config", &path.to_string_lossy(), "array", "init", "--take-over"])?;
+        }
+        Ok(())
     }
 
     pub fn disks(&self) -> Result<Vec<DiskStatus>> {

@@ -1,11 +1,12 @@
 //! A bare mount point is never taken for the array, and a volume never for another (R19).
 
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use crate::harness::{Cluster, MIB, Run, assert_same, program, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 fn on_files() -> Cluster {
@@ -119,6 +120,24 @@ fn a_new_cluster_gets_the_array_only_when_the_operator_says_so() {
         cluster.ok("disk adopt vm --scan-against gold");
         assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
     }
+}
+
+#[test]
+fn a_new_lab_can_be_pointed_at_other_storage() {
+    let cluster = on_files();
+    let (old, new) = (cluster.volumes_dir().display().to_string(), cluster.path("other"));
+    fs::create_dir(&new).unwrap();
+    let repoint =
+        |config: PathBuf| fs::write(&config, fs::read_to_string(&config).unwrap().replace(&old, &new)).unwrap();
+    repoint(cluster.config_path());
+    for host in ["host-0", "host-1", "host-2"] {
+        repoint(cluster.dir().join(format!("config/{host}.toml")));
+        Command::new(program("blockpool-lab")).arg("restart").arg(cluster.dir()).arg(host).succeeds();
+    }
+    cluster.ok("disk create vm --size 4KiB");
+    cluster.connect(0, "vm").write(0, &[1; 4096]);
+    cluster.ok("drain");
+    assert_eq!(fs::read(format!("{new}/vm")).unwrap(), [1; 4096]);
 }
 
 #[test]
