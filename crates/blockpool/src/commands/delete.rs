@@ -43,6 +43,7 @@ impl Operator {
     /// Discards all that these disks hold. One that is in use is refused, and the others are still deleted. This also
     /// clears what an interrupted command has left, and passes over names that it has deleted already.
     pub async fn delete_disks(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.ensure_array_is_there().await?;
         let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect::<BTreeSet<_>>().into_iter().collect();
         for names in names.chunks(DISKS_AT_ONCE) {
             first_failure(join_all(names.iter().map(|name| self.ensure_deletable(name))).await)?;

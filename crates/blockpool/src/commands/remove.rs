@@ -29,6 +29,7 @@ pub enum Removal {
 impl Operator {
     /// Refused while it has clones, overlays or clients.
     pub async fn remove_image(&self, name: &str, removal: Removal, overlays: Overlays) -> Result<()> {
+        self.ensure_array_is_there().await?;
         if overlays == Overlays::Protect
             && let Some(Named::Image(image)) = self.etcd.name(name).await?.map(|found| found.named)
         {
@@ -39,7 +40,13 @@ impl Operator {
 
     /// Drains the disk, and leaves its volume. Refused while it has clients.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
+        self.ensure_array_is_there().await?;
         self.remove(Kind::Disk, name, Removal::Release).await
+    }
+
+    /// Comes first in every removal, which would otherwise fail only after it had taken the name away for good.
+    pub(super) async fn ensure_array_is_there(&self) -> Result<()> {
+        Ok(self.array.probe().await?)
     }
 
     /// This also clears what an interrupted command has left, whatever its kind.

@@ -305,3 +305,17 @@ fn no_host_keeps_a_volume_open_once_it_is_deleted_moved_or_released() {
     cluster.ok("disk release vm");
     assert!(falls_to(0), "the released disk is still open");
 }
+
+#[test]
+fn a_removal_that_finds_a_bare_mount_point_changes_nothing() {
+    let cluster = on_files();
+    cluster.import("gold", &[1; 4096]);
+    cluster.ok("disk create vm --size 1MiB");
+    unmount(&cluster);
+    for command in ["disk delete vm", "disk release vm", "image delete gold", "image release gold"] {
+        assert!(cluster.fails(command).contains("marker"), "{command}");
+    }
+    mount(&cluster);
+    assert_eq!(cluster.connect(0, "vm").read(0, 4096), [0; 4096]);
+    assert_eq!(cluster.connect(0, "gold").read(0, 4096), [1; 4096]);
+}
