@@ -65,3 +65,20 @@ fn the_promises_hold_on_files_with_the_operators_word_for_a_fence() {
     let report = passes("torture --seconds 30 --faults 8 --seed 5 --backend files");
     assert_checked(&report, &["writes_survive", "reads_are_latest", "clean_data_is_expendable"]);
 }
+
+fn crowd(seed: u64, backend: &str) {
+    let report = passes(&format!("torture --crowd --seconds 20 --faults 8 --seed {seed} --backend {backend}"));
+    assert_checked(&report, &["writes_survive", "reads_are_latest", "array_never_goes_back"]);
+    assert_checked(&report, &["clean_data_is_expendable", "no_ghost_writes", "works_without_etcd"]);
+    assert!(report["cell_splits"].as_u64() > Some(0), "the cells never split: {report}");
+}
+
+#[test]
+fn the_promises_hold_while_a_crowd_boots_and_cells_split() {
+    crowd(7, "stand-in");
+}
+
+#[test]
+fn the_promises_hold_while_a_crowd_boots_on_files() {
+    crowd(9, "files");
+}
