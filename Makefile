@@ -27,7 +27,8 @@ lint:
 deb: build
 	packaging/build-deb $(TARGET)/release/blockpool $(TARGET)/debian
 
-# The small Linux guest that the tests boot under QEMU.
+# The Linux guests that the tests boot under QEMU: a small VM, and a machine with an NFS server.
 guest:
 	@scripts/install-tools test
 	@[ $(TARGET)/guest/disk.raw -nt scripts/build-guest ] || scripts/build-guest small $(TARGET)/guest
+	@[ $(TARGET)/nfs-guest/tools -nt scripts/build-guest ] || scripts/build-guest nfs $(TARGET)/nfs-guest

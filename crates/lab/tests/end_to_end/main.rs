@@ -21,6 +21,7 @@ mod long_reads;
 mod membership_costs;
 mod monitoring;
 mod nbd_features;
+mod nfs;
 mod outages;
 mod package;
 mod power_off;

@@ -4,6 +4,7 @@ use super::{assert_same, nbd::Client, wait_until};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 /// The same for the same seed, and with no two blocks alike.
 pub fn random_bytes(seed: u64, length: usize) -> Vec<u8> {
@@ -25,13 +26,19 @@ pub struct Workload {
 
 impl Workload {
     /// `content` is what the disk holds now.
-    pub fn start(mut client: Client, mut content: Vec<u8>, seed: u64) -> Workload {
+    pub fn start(client: Client, content: Vec<u8>, seed: u64) -> Workload {
+        Workload::with_pauses(client, content, seed, Duration::ZERO)
+    }
+
+    /// Rests after each write and read, to leave a slow machine time for other things.
+    pub fn with_pauses(mut client: Client, mut content: Vec<u8>, seed: u64, pause: Duration) -> Workload {
         let progress = Arc::new(Progress::default());
         let shared = progress.clone();
         let thread = std::thread::spawn(move || {
             while !shared.stop.load(Relaxed) {
                 round(&mut client, &mut content, seed << 32 | shared.rounds.load(Relaxed));
                 shared.rounds.fetch_add(1, Relaxed);
+                std::thread::sleep(pause);
             }
             content
         });
@@ -41,7 +48,12 @@ impl Workload {
     /// Returns once 200 more writes and reads have been answered rightly.
     #[track_caller]
     pub fn goes_on(&self) {
-        let goal = self.progress.rounds.load(Relaxed) + 200;
+        self.goes_on_for(200);
+    }
+
+    #[track_caller]
+    pub fn goes_on_for(&self, rounds: u64) {
+        let goal = self.progress.rounds.load(Relaxed) + rounds;
         wait_until("the workload goes on", || {
             assert!(!self.thread.as_ref().unwrap().is_finished(), "the workload failed");
             self.progress.rounds.load(Relaxed) >= goal

@@ -1,0 +1,6 @@
+//! What happens inside the machine. A scene is an ignored test that starts a `Site` and ends with `finish`.
+
+mod crashes;
+mod moves;
+mod names;
+mod outages;

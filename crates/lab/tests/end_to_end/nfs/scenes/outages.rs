@@ -1,0 +1,144 @@
+//! The storage goes away, wholly or for one host, or has no room.
+
+use crate::harness::{MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
+use crate::nfs::site::{GRACE, HOSTS, Site, nfsctl};
+use blockpool_lab::cluster::Node;
+use std::time::Duration;
+use std::{fs, thread};
+
+/// For how long a scene gives the hosts the chance to do something wrong.
+const A_WHILE: Duration = Duration::from_secs(4);
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn the_server_loses_power_under_load() {
+    let site = Site::start();
+    let golden = random_bytes(1, 4 * MIB);
+    site.import("golden", &golden);
+    let disks = ["vm-0", "vm-1", "vm-2"];
+    for disk in disks.iter().chain(&["moving"]) {
+        site.ok(&format!("disk clone {disk} --from golden"));
+    }
+    // Every write to this one goes to the server at once.
+    site.ok("disk write-through vm-0 on");
+    let pause = Duration::from_millis(50);
+    let start =
+        |host: usize| Workload::with_pauses(site.connect(host, disks[host]), golden.clone(), host as u64, pause);
+    let workloads: Vec<Workload> = (0..HOSTS).map(start).collect();
+    workloads.iter().for_each(|workload| workload.goes_on_for(30));
+
+    // What a drain has reported must outlive the server's memory.
+    let mut moving = random_bytes(2, 4 * MIB);
+    site.connect(1, "moving").write(0, &moving);
+    site.ok("drain moving");
+    nfsctl("crash");
+
+    // A disk changes hands while the server is away for longer than hosts wait for each other.
+    moving[..MIB].fill(7);
+    let mut mover = tool("qemu-io").args(["-f", "raw", "-c", "write -P 7 0 1M", &site.uri(2, "moving")]).start();
+    thread::sleep(GRACE + A_WHILE);
+    nfsctl("start");
+    mover.succeeds();
+
+    workloads.iter().for_each(|workload| workload.goes_on_for(30));
+    let contents: Vec<Vec<u8>> = workloads.into_iter().map(Workload::stop).collect();
+    for (host, content) in contents.iter().enumerate() {
+        site.assert_holds((host + 1) % HOSTS, disks[host], content);
+    }
+    site.assert_holds(0, "moving", &moving);
+    site.assert_exports("golden", &golden);
+    site.finish();
+}
+
+/// Checks that nothing was made or changed under a bare mount point, where there is only an old copy of a volume.
+#[track_caller]
+fn assert_untouched(mount_point: &str, old_copy: &[u8]) {
+    let names: Vec<_> = fs::read_dir(mount_point).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert_eq!(names, ["vm"], "what is under the bare {mount_point}");
+    assert_same("the file under the mount point", &fs::read(format!("{mount_point}/vm")).unwrap(), old_copy);
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_mount_goes_missing_and_comes_back() {
+    let site = Site::start();
+    site.ok("disk create vm --size 2MiB");
+    let mut content = random_bytes(1, 2 * MIB);
+    let mut guest = site.connect(0, "vm");
+    guest.write(0, &content);
+    site.ok("drain");
+
+    let old_copy = vec![0xee; 2 * MIB];
+    let unmount = |client: &str| {
+        nfsctl(&format!("unmount {client}"));
+        fs::write(format!("/nfs/{client}/vm"), &old_copy).unwrap();
+    };
+    let mount = |client: &str| {
+        assert_untouched(&format!("/nfs/{client}"), &old_copy);
+        nfsctl(&format!("mount {client}"));
+    };
+
+    // Under a host that is in use. A drain may wait for the mount, but must not report writes to the wrong file.
+    unmount("host-0");
+    content[..MIB].copy_from_slice(&random_bytes(2, MIB));
+    guest.write(0, &content[..MIB]);
+    let mut drain = site.command(&["drain"]).start();
+    thread::sleep(A_WHILE);
+    mount("host-0");
+    drain.succeeds();
+    site.assert_exports("vm", &content);
+    drop(guest);
+
+    // Under a host that starts, as after a boot at which the server was away. Its guest tries until it is served.
+    site.terminate(Node::Host(1)).unwrap();
+    unmount("host-1");
+    site.start(Node::Host(1)).unwrap();
+    content[MIB..].fill(7);
+    thread::scope(|scope| {
+        let write = || tool("qemu-io").args(["-f", "raw", "-c", "write -P 7 1M 1M", &site.uri(1, "vm")]).start();
+        scope.spawn(move || wait_until("host 1 serves", || write().finish().status.success()));
+        thread::sleep(2 * A_WHILE);
+        mount("host-1");
+        // As systemd would.
+        if !site.is_running(Node::Host(1)) {
+            site.start(Node::Host(1)).unwrap();
+        }
+    });
+    site.assert_holds(1, "vm", &content);
+
+    // Under the operator.
+    unmount("operator");
+    site.fails("disk create other --size 1MiB");
+    site.fails("disk delete vm");
+    mount("operator");
+    site.assert_holds(2, "vm", &content);
+    site.finish();
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn the_export_fills_up() {
+    let site = Site::start();
+    site.ok("disk create junk --size 16MiB");
+    site.ok("disk create vm --size 4MiB");
+    site.connect(1, "junk").write(0, &random_bytes(1, 8 * MIB));
+    let mut guest = site.connect(0, "vm");
+    guest.write(0, &[1; 4096]);
+    site.ok("drain");
+
+    nfsctl("fill");
+    let content = random_bytes(2, 4 * MIB);
+    guest.write(0, &content);
+    site.connect(1, "junk").write(8 * MIB, &random_bytes(3, MIB));
+    let mut drain = site.command(&["drain", "vm"]).start();
+    site.fails(&format!("image import golden {}", site.file("golden.raw", &content)));
+    thread::sleep(A_WHILE);
+    assert!(drain.is_running() || !drain.finish().status.success(), "a drain succeeded with no room for its data");
+    site.assert_serves(0, "vm", &content);
+
+    // The only way to make room, and this disk too has dirty data that can't be written.
+    site.ok("disk delete junk");
+    site.assert_holds(2, "vm", &content);
+    assert!(!site.exported("golden").exists());
+    site.finish();
+}
