@@ -1,18 +1,18 @@
 //! What all of a host's disks share.
 
-use crate::Stats;
-use crate::calls::Calls;
-use crate::idle_latency::IdleLatency;
-use crate::limits::Limits;
-use crate::pacer::Pacer;
-use crate::peers::Peers;
-use crate::power_off::{FenceAgent, PowerOffs};
-use crate::roll::Roll;
-use crate::session::Session;
-use crate::split::Split;
-use crate::tally::{Size, Tally};
-use crate::throttle::Throttle;
-use crate::trims;
+use crate::interface::client::Stats;
+use crate::interface::io::Io;
+use crate::policy::backpressure::limits::Limits;
+use crate::policy::backpressure::memory_split::MemorySplit;
+use crate::policy::backpressure::throttle::Throttle;
+use crate::policy::backpressure::trims;
+use crate::policy::backpressure::usage::{LogSize, Usage};
+use crate::policy::members::liveness::FailureDetector;
+use crate::policy::members::peers::PeerSet;
+use crate::policy::pacing::idle_latency::IdleLatency;
+use crate::policy::pacing::pacer::Pacer;
+use crate::safety::destage::session::Session;
+use crate::safety::power_off::{FenceAgent, PowerOffs};
 use blockpool_block::{Block, DiskId, Incarnation, Random, Store, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,30 +27,30 @@ pub struct Config {
     pub replicas: usize,
     pub fence_agent: Option<FenceAgent>,
     pub seed: u64,
-    /// Since 1970, at the start. It only times the lulls in destage.
+    /// Since 1970, at the start. It only times the latency probes in destage.
     pub time_of_day: Duration,
 }
 
 pub(crate) struct Context {
     pub me: Incarnation,
     pub limits: Limits,
-    pub split: Split,
+    pub split: MemorySplit,
     pub now: Time,
     pub leaving: bool,
     pub random: Random,
     pub store: Store,
-    pub calls: Calls,
-    pub roll: Roll,
-    pub peers: Peers,
+    pub io: Io,
+    pub failure_detector: FailureDetector,
+    pub peers: PeerSet,
     pub power_offs: PowerOffs,
     pub session: Session,
     pub pacer: Pacer,
     pub throttle: Throttle,
-    pub trim_pace: trims::Pace,
+    pub trim_pace: trims::TrimPace,
     /// The logs of the disks that this host owns, recovers, or has yet to hand over.
-    pub own: Tally,
+    pub own: Usage,
     /// What this host holds for others, as of the last change.
-    pub mirrored: Size,
+    pub mirrored: LogSize,
     /// Disks that want a step before the next tick.
     pub alarms: BTreeSet<(Time, DiskId)>,
     /// Something happened that may let more be destaged.
@@ -70,21 +70,21 @@ impl Context {
         Context {
             me: config.me,
             limits,
-            split: Split::new(&limits),
+            split: MemorySplit::new(&limits),
             now,
             leaving: false,
             random: Random::new(config.seed),
             store,
-            calls: Calls::new(config.me),
-            roll: Roll::default(),
-            peers: Peers::new(config.me, config.replicas),
+            io: Io::new(config.me),
+            failure_detector: FailureDetector::default(),
+            peers: PeerSet::new(config.me, config.replicas),
             power_offs: PowerOffs::new(config.me, config.fence_agent),
             session: Session::new(config.me),
             pacer: Pacer::new(IdleLatency::new(now, config.time_of_day)),
             throttle: Throttle::default(),
-            trim_pace: trims::Pace::for_numbering(),
-            own: Tally::default(),
-            mirrored: Size::default(),
+            trim_pace: trims::TrimPace::for_numbering(),
+            own: Usage::default(),
+            mirrored: LogSize::default(),
             alarms: BTreeSet::new(),
             destage_wanted: false,
             has_dirty_blocks: false,
@@ -95,7 +95,7 @@ impl Context {
     }
 
     /// What some logs take at most. Where blocks are shared, that is less than their size.
-    pub fn memory_of(&self, size: Size) -> usize {
+    pub fn memory_of(&self, size: LogSize) -> usize {
         size.bytes().min(self.store.pinned_bytes() + size.overhead_bytes())
     }
 
@@ -111,7 +111,8 @@ impl Context {
     /// Whether the logs can take these blocks too. Those that are pinned already cost next to nothing.
     pub fn fits<'a>(&self, blocks: impl Iterator<Item = &'a Block> + Clone) -> bool {
         let entries = blocks.clone().count();
-        let fits = |new: usize| self.log_bytes() + Size { entries, blocks: new }.bytes() <= self.limits.ceiling_bytes;
+        let fits =
+            |new: usize| self.log_bytes() + LogSize { entries, blocks: new }.bytes() <= self.limits.ceiling_bytes;
         fits(entries) || fits(blocks.filter(|it| !it.is_zero() && !self.store.is_pinned(&it.fingerprint())).count())
     }
 

@@ -1,9 +1,12 @@
 //! Hands each event to the part of the log that it is for.
 
-use crate::calls::{Caller, DestageOp};
-use crate::disk::{Disk, Role};
-use crate::message::{Forwarded, Outcome};
-use crate::{ConnectionId, EtcdReply, Log, Message, Request, RequestId, Revised};
+use crate::interface::client::{ConnectionId, Request, RequestId};
+use crate::interface::etcd::EtcdReply;
+use crate::interface::io::{Caller, DestageOp};
+use crate::interface::message::{AppendOutcome, Forwarded, Message};
+use crate::log::Log;
+use crate::safety::disk::{Disk, Ownership};
+use crate::safety::metadata::record::Revised;
 use blockpool_block::{ArrayError, ArrayResult, Block, DiskId, Incarnation, Members, SessionId};
 
 impl Log {
@@ -41,24 +44,24 @@ impl Log {
     }
 
     pub fn handle_members(&mut self, members: Members) {
-        self.cx.roll.handle_members(&mut self.cx.calls, members);
-        self.follow_roll();
+        self.cx.failure_detector.handle_members(&mut self.cx.io, members);
+        self.follow_liveness();
     }
 
     /// Acts on any change in who is alive.
-    pub(crate) fn follow_roll(&mut self) {
-        if !std::mem::take(&mut self.cx.roll.has_changed) {
+    pub(crate) fn follow_liveness(&mut self) {
+        if !std::mem::take(&mut self.cx.failure_detector.has_changed) {
             return;
         }
-        self.cx.peers.set_members(self.new_members.insert(self.cx.roll.members()));
-        self.holder.read_silent_records(&mut self.cx, true);
+        self.cx.peers.set_members(self.new_members.insert(self.cx.failure_detector.members()));
+        self.replicas.read_silent_records(&mut self.cx, true);
         self.touch_where(|_| true);
     }
 
     pub fn handle_link_down(&mut self, host: Incarnation) {
         self.cx.peers.link_down(self.cx.now, host);
-        self.cx.roll.handle_link_down(host);
-        self.follow_roll();
+        self.cx.failure_detector.handle_link_down(host);
+        self.follow_liveness();
         self.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
     }
 
@@ -67,21 +70,21 @@ impl Log {
         match message {
             // The process is about to end, so it must not be taken for a peer.
             _ if self.has_left => {}
-            Message::Append { head, batch, spent, entries } => {
-                self.holder.handle_append(&mut self.cx, from, head, batch, spent, entries);
+            Message::Append { head, append, spent, entries } => {
+                self.replicas.handle_append(&mut self.cx, from, head, append, spent, entries);
             }
-            Message::Appended { disk, segment, batch, outcome, credit } => {
+            Message::Appended { disk, segment, append, outcome, credit } => {
                 self.credit_granted(from, credit);
                 let Some((disk, cx)) = self.touch(disk) else { return };
-                if outcome == Outcome::Refused {
+                if outcome == AppendOutcome::Refused {
                     disk.view.read_again();
                 } else if let Some(owner) = disk.owner_mut() {
-                    owner.handle_appended(cx, from, segment, batch, outcome);
+                    owner.handle_appended(cx, from, segment, append, outcome);
                 }
             }
             Message::Heartbeat { asked_at, spent, segments, idle } => {
                 self.cx.pacer.idle.hear(self.cx.now, idle);
-                self.holder.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
+                self.replicas.handle_heartbeat(&mut self.cx, from, asked_at, spent, segments);
             }
             Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused } => {
                 let asked_at = if planted!(LeaseFromAnswer) { self.cx.now } else { asked_at.min(self.cx.now) };
@@ -99,10 +102,10 @@ impl Log {
             }
             Message::Seal { record, source, cursor } => {
                 self.observe(&record);
-                self.holder.handle_seal(&mut self.cx, from, &record.record, source, cursor);
+                self.replicas.handle_seal(&mut self.cx, from, &record.record, source, cursor);
             }
             Message::Sealed { disk, epoch, source, cursor, reply } => {
-                if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
+                if let Some((Disk { ownership: Ownership::Recovering(takeover), view, .. }, cx)) = self.touch(disk)
                     && takeover.epoch == epoch
                 {
                     takeover.handle_sealed(cx, view, (from, source, cursor), reply);
@@ -114,7 +117,7 @@ impl Log {
             Message::Read { disk: id, tag, range } => {
                 let refusal = self.touch(id).map(|(disk, _)| disk.handle_forwarded(from, tag, range));
                 if let Some(reply) = refusal.unwrap_or(Some(Forwarded::NotOwner)) {
-                    self.cx.calls.send(from, Message::ReadReply { disk: id, tag, reply });
+                    self.cx.io.send(from, Message::ReadReply { disk: id, tag, reply });
                 }
             }
             Message::ReadReply { disk, tag, reply } => {
@@ -124,14 +127,14 @@ impl Log {
             }
             // If it is out of etcd it can't say that it is leaving, and must not be kept on as a peer.
             Message::Probe if self.cx.leaving => {}
-            Message::Probe => self.cx.calls.send(from, Message::ProbeReply),
-            Message::RollCall { number } => self.cx.calls.send(from, Message::RollCallReply { number }),
+            Message::Probe => self.cx.io.send(from, Message::ProbeReply),
+            Message::RollCall { number } => self.cx.io.send(from, Message::RollCallReply { number }),
             Message::RollCallReply { number } => {
-                self.cx.power_offs.handle_roll_call_reply(&mut self.cx.calls, self.cx.now, from, number);
+                self.cx.power_offs.handle_roll_call_reply(&mut self.cx.io, self.cx.now, from, number);
             }
             Message::ProbeReply => {
-                self.cx.roll.handle_probe_reply(from);
-                self.follow_roll();
+                self.cx.failure_detector.handle_probe_reply(from);
+                self.follow_liveness();
             }
         }
     }
@@ -147,45 +150,45 @@ impl Log {
 
     /// The pool's answer to `ReadImage` or `Fetch`.
     pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
-        if let Caller::Read(disk) = self.cx.calls.answered(tag)
-            && let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk)
+        if let Caller::Read(disk) = self.cx.io.answered(tag)
+            && let Some((Disk { ownership: Ownership::Owner(owner), view, .. }, cx)) = self.touch(disk)
         {
             owner.handle_found(cx, view.record(), tag, blocks);
         }
     }
 
     pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
-        let caller = self.cx.calls.answered(tag);
+        let caller = self.cx.io.answered(tag);
         // What it says of the holder is news even if the takeover has been abandoned.
-        if let Caller::Fence { holder, .. } = caller {
-            self.cx.power_offs.handle_fence_result(&mut self.cx.calls, self.cx.now, holder, &result);
+        if let Caller::Fence { host, .. } = caller {
+            self.cx.power_offs.handle_fence_result(&mut self.cx.io, self.cx.now, host, &result);
         }
         match caller {
             Caller::Session => {
                 self.cx.session.handle_array(result);
-                self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
+                self.touch_where(|disk| matches!(disk.ownership, Ownership::Recovering(_)));
             }
-            Caller::Lingering(session) => self.cx.session.handle_lingering(&mut self.cx.calls, session, result),
+            Caller::Lingering(session) => self.cx.session.handle_lingering(&mut self.cx.io, session, result),
             Caller::Takeover(disk) | Caller::Fence { disk, .. } => {
-                if let Some((Disk { role: Role::Recovering(takeover), view, .. }, cx)) = self.touch(disk) {
+                if let Some((Disk { ownership: Ownership::Recovering(takeover), view, .. }, cx)) = self.touch(disk) {
                     takeover.handle_array(cx, view.record(), tag, result);
                 }
             }
             Caller::Read(disk) => {
-                if let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk) {
+                if let Some((Disk { ownership: Ownership::Owner(owner), view, .. }, cx)) = self.touch(disk) {
                     owner.handle_array_read(cx, view.record(), tag, result);
                 }
             }
             Caller::Destage { disk, session, kind } => self.handle_destaged(disk, session, kind, tag, result),
-            Caller::Nobody | Caller::Roll(_) | Caller::Holder(_) | Caller::Record(_) => {}
+            Caller::Nobody | Caller::FailureDetector(_) | Caller::Replicas(_) | Caller::Record(_) => {}
             Caller::PowerOff(_) | Caller::Orders => {}
         }
     }
 
     /// The fence agent has ended, and has either said that the host is off or not.
     pub fn handle_agent(&mut self, tag: u64, is_off: bool) {
-        if let Caller::PowerOff(host) = self.cx.calls.answered(tag) {
-            self.cx.power_offs.handle_agent(&mut self.cx.calls, self.cx.now, host, is_off);
+        if let Caller::PowerOff(host) = self.cx.io.answered(tag) {
+            self.cx.power_offs.handle_agent(&mut self.cx.io, self.cx.now, host, is_off);
         }
     }
 
@@ -210,19 +213,19 @@ impl Log {
         } else {
             cx.session.write_ended(disk);
         }
-        if let Some((Disk { role: Role::Owner(owner), view, .. }, cx)) = self.touch(disk) {
+        if let Some((Disk { ownership: Ownership::Owner(owner), view, .. }, cx)) = self.touch(disk) {
             owner.handle_destaged(cx, view.record(), tag, result);
         }
     }
 
     pub fn handle_etcd(&mut self, tag: u64, reply: EtcdReply) {
-        let caller = self.cx.calls.answered(tag);
+        let caller = self.cx.io.answered(tag);
         if self.cx.power_offs.observe(&reply) {
             self.cx.peers.set_under_order(self.cx.power_offs.orders());
             self.touch_where(|_| true);
         }
         let found = match (&reply, caller) {
-            (EtcdReply::Record(found), Caller::Record(disk) | Caller::Holder(disk)) if found.record.id == disk => {
+            (EtcdReply::Record(found), Caller::Record(disk) | Caller::Replicas(disk)) if found.record.id == disk => {
                 self.observe(found);
                 Some(&**found)
             }
@@ -233,7 +236,7 @@ impl Log {
                 if self.cx.session.handle_etcd(&reply) {
                     self.cx.stats.sessions_opened += 1;
                     self.cx.destage_wanted = true;
-                    self.touch_where(|disk| matches!(disk.role, Role::Recovering(_)));
+                    self.touch_where(|disk| matches!(disk.ownership, Ownership::Recovering(_)));
                 }
             }
             Caller::Record(disk) => {
@@ -242,20 +245,20 @@ impl Log {
                     cx.destage_wanted = true;
                 }
             }
-            Caller::Roll(host) => {
-                self.cx.roll.handle_etcd(&mut self.cx.calls, self.cx.now, host, &reply);
-                self.follow_roll();
+            Caller::FailureDetector(host) => {
+                self.cx.failure_detector.handle_etcd(&mut self.cx.io, self.cx.now, host, &reply);
+                self.follow_liveness();
             }
-            Caller::PowerOff(host) => self.cx.power_offs.handle_etcd(&mut self.cx.calls, self.cx.now, host, reply),
+            Caller::PowerOff(host) => self.cx.power_offs.handle_etcd(&mut self.cx.io, self.cx.now, host, reply),
             Caller::Orders => self.cx.power_offs.orders_were_read(self.cx.now),
-            Caller::Holder(disk) => {
-                let is_silent = self.holder.record_was_read(self.cx.now, disk);
+            Caller::Replicas(disk) => {
+                let is_silent = self.replicas.record_was_read(self.cx.now, disk);
                 if let Some(found) = found.filter(|_| is_silent) {
                     self.adopt_if_orphaned(found);
                 }
             }
             Caller::Takeover(disk) => {
-                if let Some((Disk { role: Role::Recovering(takeover), .. }, cx)) = self.touch(disk) {
+                if let Some((Disk { ownership: Ownership::Recovering(takeover), .. }, cx)) = self.touch(disk) {
                     takeover.handle_etcd(cx, tag, reply);
                 }
             }
@@ -269,8 +272,8 @@ impl Log {
     fn adopt_if_orphaned(&mut self, known: &Revised) {
         let cx = &mut self.cx;
         if let Some(owner) = known.record.owner {
-            cx.roll.look_up(&mut cx.calls, cx.now, owner);
-            if cx.roll.standing(owner).seems_alive() {
+            cx.failure_detector.look_up(&mut cx.io, cx.now, owner);
+            if cx.failure_detector.liveness(owner).seems_alive() {
                 return;
             }
         }

@@ -1,11 +1,14 @@
 //! What the log does as time passes: heartbeats, retries, trimming maps, leaving, and telling how it is.
 
-use crate::disk::Disk;
-use crate::limits::TICK;
-use crate::message::SegmentHead;
-use crate::owner::Owner;
-use crate::pacer::Need;
-use crate::{DiskStatus, FirstBlock, Log, Message, Output, SegmentId, Stats};
+use crate::interface::client::{DiskStatus, FirstBlock, Stats};
+use crate::interface::io::Output;
+use crate::interface::message::{Message, SegmentHead};
+use crate::log::Log;
+use crate::policy::backpressure::limits::TICK;
+use crate::policy::pacing::pacer::DestageNeed;
+use crate::safety::disk::Disk;
+use crate::safety::metadata::record::SegmentId;
+use crate::safety::owner::Owner;
 use blockpool_block::{BLOCK_BYTES, DiskId, Incarnation};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +24,7 @@ impl Log {
             self.cx.alarms.remove(&(at, disk));
             self.touch(disk);
         }
-        self.cx.destage_wanted |= self.schedule.wake_at.is_some_and(|at| at <= now);
+        self.cx.destage_wanted |= self.scheduler.wake_at.is_some_and(|at| at <= now);
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.tick();
@@ -36,10 +39,10 @@ impl Log {
         self.cx.destage_wanted = true;
         self.disks.values_mut().filter_map(Disk::owner_mut).for_each(Owner::tick);
         self.cx.session.tick();
-        self.cx.roll.tick(&mut self.cx.calls, self.cx.now);
-        self.follow_roll();
-        self.cx.power_offs.tick(&mut self.cx.calls, self.cx.now);
-        self.holder.read_silent_records(&mut self.cx, false);
+        self.cx.failure_detector.tick(&mut self.cx.io, self.cx.now);
+        self.follow_liveness();
+        self.cx.power_offs.tick(&mut self.cx.io, self.cx.now);
+        self.replicas.read_silent_records(&mut self.cx, false);
 
         self.weigh_load();
 
@@ -59,14 +62,15 @@ impl Log {
         cx.has_dirty_blocks = writers > 0;
         let heavy_writers = owners().filter(|owner| owner.is_heavy_writer(cx.now)).count();
         let host_bytes = cx.memory_of(cx.own.size());
-        // A lull is too short for writers to need to feel it.
-        let is_at_full_pace = self.schedule.is_busy() && !cx.pacer.idle.is_lull(cx.now);
+        // A latency probe is too short for writers to need to feel it.
+        let is_at_full_pace = self.scheduler.is_busy() && !cx.pacer.idle.is_probing(cx.now);
         cx.throttle.tick(is_at_full_pace, host_bytes, writers, heavy_writers);
 
         let is_awaited = |disk: &Disk| disk.owner().is_some_and(|owner| owner.is_awaited(cx, disk.demand()));
         let is_awaited = self.disks.values().any(is_awaited);
         let oldest_dirty = owners().map(|owner| owner.oldest_dirty(cx.now)).max().unwrap_or_default();
-        cx.pacer.need = Need { heavy_writers, is_awaited, oldest_dirty, hosts: cx.roll.cluster_hosts() };
+        cx.pacer.need =
+            DestageNeed { heavy_writers, is_awaited, oldest_dirty, hosts: cx.failure_detector.cluster_hosts() };
         cx.misses_per_second *= 1.0 - TICK.as_secs_f64();
         cx.split.sample(&cx.store, &mut cx.random);
         cx.split.adjust(&cx.limits, host_bytes, cx.throttle.bytes_per_second() * TICK.as_secs_f64());
@@ -88,7 +92,7 @@ impl Log {
         let beaten = heads.keys().copied().collect();
         for (peer, segments) in heads {
             let spent = cx.peers.link(peer).spent;
-            cx.calls.send(peer, Message::Heartbeat { asked_at: cx.now, spent, segments, idle: cx.pacer.idle.rounds });
+            cx.io.send(peer, Message::Heartbeat { asked_at: cx.now, spent, segments, idle: cx.pacer.idle.rounds });
         }
         beaten
     }
@@ -100,7 +104,7 @@ impl Log {
         let (mut room, mut left) = (self.cx.limits.map_bytes, owners.len());
         self.map_bytes = 0;
         for owner in owners {
-            owner.own_map().shrink_to(room / left);
+            owner.fingerprint_map().shrink_to(room / left);
             let (own, diverged) = owner.map_bytes();
             (room, left) = (room - own, left - 1);
             self.map_bytes += own + diverged;
@@ -108,11 +112,11 @@ impl Log {
     }
 
     pub(crate) fn try_to_leave(&mut self) {
-        let is_needed = self.holder.is_needed() && !planted!(LeaveWhileNeeded) || self.cx.power_offs.is_busy();
+        let is_needed = self.replicas.is_needed() && !planted!(LeaveWhileNeeded) || self.cx.power_offs.is_busy();
         if is_needed || !self.disks.values().all(Disk::is_dispensable) {
             self.cx.session.stay_open();
         } else if self.cx.session.close() && !std::mem::replace(&mut self.has_left, true) {
-            self.cx.calls.output(Output::Left);
+            self.cx.io.output(Output::Left);
         }
     }
 
@@ -123,7 +127,7 @@ impl Log {
 
     /// The segments that this host holds as a peer.
     pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
-        self.holder.mirrored_segments()
+        self.replicas.mirrored_segments()
     }
 
     pub fn first_block(&self, disk: DiskId) -> FirstBlock {
@@ -137,7 +141,7 @@ impl Log {
 
     /// Destage that is only biding its time has shown little of its pace, but would write at least a block an op.
     fn drain_bytes_per_second(&self) -> f64 {
-        let ops = if self.schedule.is_busy() { 0.0 } else { self.cx.pacer.ops_per_second() };
+        let ops = if self.scheduler.is_busy() { 0.0 } else { self.cx.pacer.ops_per_second() };
         self.cx.throttle.bytes_per_second().max(ops * BLOCK_BYTES as f64)
     }
 
@@ -145,7 +149,7 @@ impl Log {
         let (cx, disks) = (&self.cx, self.disks());
         let dirty_bytes = disks.iter().map(|disk| disk.dirty_bytes).sum();
         Stats {
-            etcd_ops: cx.calls.etcd_ops,
+            etcd_ops: cx.io.etcd_ops,
             slow_peers: cx.peers.slow(cx.now),
             dirty_bytes,
             mirrored_bytes: (cx.mirrored.entries * BLOCK_BYTES) as u64,

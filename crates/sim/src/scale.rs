@@ -11,7 +11,7 @@ use blockpool_block::{
     VolumeId, mix,
 };
 use blockpool_host::{Export, Input};
-use blockpool_log::{ConnectionId, Origin, Record, Reply, Request, RequestId, bitmap};
+use blockpool_log::{CloneOrigin, ConnectionId, Record, Reply, Request, RequestId, bitmap};
 use std::rc::Rc;
 
 const DESKTOPS_PER_HOST: usize = 33;
@@ -150,7 +150,7 @@ impl Fleet {
             array.create(&image.volume.name, IMAGE_BYTES, base.clone());
             let volume = array.create(&volume, IMAGE_BYTES, base.clone());
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(Block::split(&bitmap::encode(id, std::iter::empty()))));
-            let origin = Origin { image, bitmap_slot: number as u32 };
+            let origin = CloneOrigin { image, bitmap_slot: number as u32 };
             self.cluster.etcd.put(Record::new(id, volume, Some(origin)));
         }
         array.create(METADATA_VOLUME, count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));

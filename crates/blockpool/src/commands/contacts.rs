@@ -5,7 +5,7 @@ use blockpool_block::{DiskId, HostId, Incarnation};
 use blockpool_cluster::etcd::{Etcd, HostEntry, LiveHost};
 use blockpool_cluster::links::{HostClient, HostStatus};
 use blockpool_cluster::tls::Credentials;
-use blockpool_log::{DiskStatus, Orders};
+use blockpool_log::{DiskStatus, PowerOffOrders};
 use futures::future::join_all;
 use std::collections::{BTreeMap, HashMap};
 use std::io::ErrorKind;
@@ -45,7 +45,7 @@ pub struct Survey {
     pub members: Arc<Members>,
     pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
     /// To power hosts off (R20).
-    pub orders: Orders,
+    pub orders: PowerOffOrders,
 }
 
 impl Contacts {

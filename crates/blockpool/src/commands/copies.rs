@@ -6,14 +6,14 @@
 
 use super::contacts::Survey;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_log::{DiskStatus, Orders, Record, SegmentId};
+use blockpool_log::{DiskStatus, PowerOffOrders, Record, SegmentId};
 use std::collections::{HashMap, HashSet};
 
 /// What the hosts of one survey say that they hold.
 pub(super) struct Holdings<'a> {
     owned: HashMap<(Incarnation, DiskId), &'a DiskStatus>,
     mirrored: HashSet<(Incarnation, DiskId, SegmentId)>,
-    orders: &'a Orders,
+    orders: &'a PowerOffOrders,
 }
 
 /// Of one disk's log. A clean disk has no log, and lacks nothing.
@@ -89,7 +89,8 @@ mod tests {
         };
         let by_owner = DiskStatus { whole_segment: owners_segment.map(segment), ..DiskStatus::new(DISK, Epoch(1)) };
         let mirrored = mirrors.iter().map(|(peer, index)| (*peer, DISK, segment(*index))).collect();
-        Holdings { owned: [((OWNER, DISK), &by_owner)].into(), mirrored, orders: &Orders::default() }.copies(&record)
+        Holdings { owned: [((OWNER, DISK), &by_owner)].into(), mirrored, orders: &PowerOffOrders::default() }
+            .copies(&record)
     }
 
     #[test]

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::{Access, Adoption};
 use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME, Volume};
 use blockpool_cluster::etcd::{Claimed, Named};
-use blockpool_log::{Origin, Record, bitmap};
+use blockpool_log::{CloneOrigin, Record, bitmap};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -225,10 +225,10 @@ impl Operator {
         delete_volume: bool,
         image: &Image,
         mut slot: u32,
-    ) -> Result<(Claimed, Origin)> {
+    ) -> Result<(Claimed, CloneOrigin)> {
         loop {
             if let Some(claimed) = self.etcd.claim_with_slot(name, delete_volume, slot, image).await? {
-                return Ok((claimed, Origin { image: image.clone(), bitmap_slot: slot }));
+                return Ok((claimed, CloneOrigin { image: image.clone(), bitmap_slot: slot }));
             }
             self.ensure_name_is_free(name).await?;
             ensure!(self.image(&image.volume.name).await? == *image, "image {} has just been replaced", image.volume);

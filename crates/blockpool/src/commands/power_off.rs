@@ -4,12 +4,12 @@ use super::contacts::Survey;
 use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::{HostId, Incarnation};
-use blockpool_log::{Order, Orders, Record};
+use blockpool_log::{PowerOffOrder, PowerOffOrders, Record};
 
 pub(super) struct PowerOffAdvice<'a> {
     survey: &'a Survey,
     records: Vec<Record>,
-    orders: Orders,
+    orders: PowerOffOrders,
 }
 
 impl Operator {
@@ -22,7 +22,7 @@ impl Operator {
 }
 
 impl PowerOffAdvice<'_> {
-    pub fn orders(&self) -> &[Order] {
+    pub fn orders(&self) -> &[PowerOffOrder] {
         &self.orders.list
     }
 

@@ -7,11 +7,11 @@
 use super::client::{Outcome, Stamped, decode, encode, get, get_all, put, unchanged};
 use super::{Etcd, EtcdError, HostEntry, keys};
 use blockpool_block::HostId;
-use blockpool_log::{EtcdReply, HostFacts, NewLog, Order, Orders, Record, Revision};
+use blockpool_log::{EtcdReply, HostFacts, NewLog, PowerOffOrder, PowerOffOrders, Record, Revision};
 use etcd_client::{Compare, CompareOp};
 
 impl Etcd {
-    pub async fn orders(&self) -> Result<Orders, EtcdError> {
+    pub async fn orders(&self) -> Result<PowerOffOrders, EtcdError> {
         decode_orders(&self.read(vec![get(keys::ORDERS)]).await?, 0)
     }
 
@@ -19,9 +19,9 @@ impl Etcd {
     pub async fn swap_orders(
         &self,
         expected: Revision,
-        list: &[Order],
+        list: &[PowerOffOrder],
         unless_changed: Option<(HostId, Revision)>,
-    ) -> Result<Orders, EtcdError> {
+    ) -> Result<PowerOffOrders, EtcdError> {
         let mut when = vec![unchanged(keys::ORDERS, expected.0.cast_signed())];
         let mut then = vec![put(keys::ORDERS, encode(&list)), get(keys::ORDERS)];
         if let Some((host, since)) = unless_changed {
@@ -85,7 +85,7 @@ impl Etcd {
     }
 }
 
-fn decode_orders(outcome: &Outcome, get: usize) -> Result<Orders, EtcdError> {
-    let Some(stored) = outcome.first(get) else { return Ok(Orders::default()) };
-    Ok(Orders { revision: Revision(stored.mod_revision().cast_unsigned()), list: decode(stored)? })
+fn decode_orders(outcome: &Outcome, get: usize) -> Result<PowerOffOrders, EtcdError> {
+    let Some(stored) = outcome.first(get) else { return Ok(PowerOffOrders::default()) };
+    Ok(PowerOffOrders { revision: Revision(stored.mod_revision().cast_unsigned()), list: decode(stored)? })
 }

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, Run, nbd, wait_until};
 use blockpool_lab::cluster::Node;
-use blockpool_log::{Order, Revision};
+use blockpool_log::{PowerOffOrder, Revision};
 use serde_json::{Value, json};
 
 /// With the array paused, nothing can take the disk from host 0. Gives its client and the name of its peer.
@@ -59,7 +59,7 @@ fn a_host_under_a_power_off_order_is_no_copy_although_it_answers() {
         runtime.block_on(async {
             let etcd = cluster.connect_etcd().await;
             let host = etcd.hosts().await.unwrap().into_iter().find(|host| host.entry.name == name).unwrap().entry.id;
-            let order = Order { host: host.host, issuers: Vec::new(), failed_at: Some(Revision(1)) };
+            let order = PowerOffOrder { host: host.host, issuers: Vec::new(), failed_at: Some(Revision(1)) };
             etcd.swap_orders(etcd.orders().await.unwrap().revision, &[order], None).await.unwrap();
         });
         let row = cluster.disk("vm");

@@ -7,7 +7,7 @@ use blockpool_host::Export;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, LabSpec, Node};
-use blockpool_log::{EtcdOp, EtcdReply, NewLog, Order, Revision};
+use blockpool_log::{EtcdOp, EtcdReply, NewLog, PowerOffOrder, Revision};
 use std::fs;
 use std::time::Duration;
 use tempfile::TempDir;
@@ -247,7 +247,7 @@ fn a_daemon_whose_fence_agent_is_missing_does_not_start() {
 /// Whether etcd accepts an order for the host, on facts that were read at `since`.
 async fn is_order_placed(etcd: &Etcd, host: HostId, since: Revision) -> bool {
     let before = etcd.orders().await.unwrap();
-    let order = Order { host, issuers: vec![Incarnation { host: HostId(99), run: 1 }], failed_at: None };
+    let order = PowerOffOrder { host, issuers: vec![Incarnation { host: HostId(99), run: 1 }], failed_at: None };
     etcd.swap_orders(before.revision, &[order], Some((host, since))).await.unwrap().revision != before.revision
 }
 

@@ -6,7 +6,7 @@ use super::{Cluster, Event, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{DiskId, HostId, Incarnation, Map, SessionId, Set};
 use blockpool_host::Input;
-use blockpool_log::{EtcdOp, EtcdReply, HostFacts, NewLog, Order, Orders, Record, Revised, Revision};
+use blockpool_log::{EtcdOp, EtcdReply, HostFacts, NewLog, PowerOffOrder, PowerOffOrders, Record, Revised, Revision};
 use std::collections::{BTreeMap, BTreeSet};
 
 const TIMEOUT: Nanos = 2 * SECOND;
@@ -16,7 +16,7 @@ pub struct Etcd {
     revision: u64,
     records: BTreeMap<DiskId, Revised>,
     sessions: BTreeMap<Incarnation, BTreeSet<SessionId>>,
-    orders: Orders,
+    orders: PowerOffOrders,
     /// Each host's latest incarnation.
     hosts: Map<HostId, Incarnation>,
     /// When each host last restarted, or was given a new log or an issuer.
@@ -42,13 +42,13 @@ impl Etcd {
         self.records.insert(record.id, Revised { revision: Revision(self.revision), record });
     }
 
-    pub fn orders(&self) -> &Orders {
+    pub fn orders(&self) -> &PowerOffOrders {
         &self.orders
     }
 
-    pub fn put_orders(&mut self, list: Vec<Order>) {
+    pub fn put_orders(&mut self, list: Vec<PowerOffOrder>) {
         self.revision += 1;
-        self.orders = Orders { revision: Revision(self.revision), list };
+        self.orders = PowerOffOrders { revision: Revision(self.revision), list };
     }
 
     pub(super) fn register(&mut self, host: Incarnation) {

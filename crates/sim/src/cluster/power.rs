@@ -150,7 +150,7 @@ impl Cluster {
             |host| self.power.crashed_at.get(&host).is_some_and(|at| at + OLDEST_EVIDENCE >= run.decided_at);
         let is_lost = |record: &&Record| has_lost_log(record, victim, |host| self.is_alive(host));
         let lost: Vec<&Record> = self.etcd.records().filter(is_lost).collect();
-        match lost.iter().find(|record| !record.holders().any(crashed_unseen)) {
+        match lost.iter().find(|record| !record.replica_hosts().any(crashed_unseen)) {
             Some(record) => self.notices.push_back(Notice::LostByPowerOff(format!("{victim:?} held {record:?}"))),
             None => self.power.has_excused_loss |= !lost.is_empty(),
         }

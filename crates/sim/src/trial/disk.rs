@@ -7,7 +7,7 @@ use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
 use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, VolumeName};
-use blockpool_log::{Origin, Record, Revised, bitmap};
+use blockpool_log::{CloneOrigin, Record, Revised, bitmap};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -83,7 +83,7 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             let bitmap = Block::split(&bitmap::encode(id, std::iter::empty()));
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
         }
-        let origin = image.map(|image| Origin { image, bitmap_slot: number as u32 });
+        let origin = image.map(|image| CloneOrigin { image, bitmap_slot: number as u32 });
         let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
         cluster.etcd.put(Record::new(id, volume, origin));
         disks.push(Disk::new(cluster.etcd.get(id), layout));

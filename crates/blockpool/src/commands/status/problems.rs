@@ -8,7 +8,7 @@ use crate::commands::some_of;
 use blockpool_block::METADATA_VOLUME;
 use blockpool_cluster::etcd::{Name, Named};
 use blockpool_cluster::links::Trouble;
-use blockpool_log::{Order, Throttled};
+use blockpool_log::{PowerOffOrder, Throttled};
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,7 +94,7 @@ fn of_cluster(problems: &mut Problems, replicas: usize, hosts: &[HostRow]) {
     }
 }
 
-fn of_order(problems: &mut Problems, order: &Order, survey: &Survey, advice: &PowerOffAdvice) {
+fn of_order(problems: &mut Problems, order: &PowerOffOrder, survey: &Survey, advice: &PowerOffAdvice) {
     let Some(host) = advice.latest(order.host) else { return };
     let name = survey.name(host);
     if order.issuers.iter().any(|issuer| survey.is_member(*issuer)) {

@@ -1,0 +1,158 @@
+//! What clients and operators ask of a disk, and what they are told.
+
+use crate::safety::metadata::record::{Epoch, SegmentId};
+use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Incarnation};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Chosen by the driver, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// `cookie` is the driver's own, and only comes back in the reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestId {
+    pub connection: ConnectionId,
+    pub cookie: u64,
+}
+
+/// Offsets and lengths are in bytes, with any alignment. The driver has checked that they are not empty and lie
+/// inside the export. A flush is not here: every acknowledged write is committed, so the driver answers it (R1).
+#[derive(Clone, Debug)]
+pub enum Request {
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// Trim and write-zeroes.
+    Zero {
+        offset: u64,
+        length: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The whole blocks that the read touches. Its bytes begin `offset % BLOCK_BYTES` into the first.
+    Blocks(Vec<Block>),
+    Written,
+    /// The array could not be read.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DrainError {
+    #[error("another host owns the disk")]
+    OwnedBy(Incarnation),
+    #[error("the disk has been deleted")]
+    Deleted,
+}
+
+/// Why a disk that is to be deleted doesn't stand still (R22).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QuiesceError {
+    /// Sealing or fencing goes on, for as long as the request is repeated.
+    NotYet,
+    /// The disk has a client, has been taken over, or is deleted already.
+    Interrupted,
+}
+
+/// Where the newest content of a disk's first block is, by the word of one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FirstBlock {
+    Dirty(Vec<u8>),
+    OnTheArray,
+    /// The host isn't serving the disk.
+    Unknown,
+}
+
+/// A disk as its owner sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub id: DiskId,
+    pub epoch: Epoch,
+    /// Otherwise it is being recovered.
+    pub serving: bool,
+    pub clients: usize,
+    pub dirty_bytes: u64,
+    pub oldest_dirty: Duration,
+    /// Some dirty data is on fewer than N peers that answer.
+    pub short_of_copies: bool,
+    /// The one segment whose peers have acknowledged the whole log. None while peers are being replaced.
+    pub whole_segment: Option<SegmentId>,
+    /// A takeover has been stuck for a while on sealing one of these (R8).
+    pub waits_to_seal: Vec<Incarnation>,
+    /// A takeover has been stuck for a while on fencing these (R12).
+    pub waits_to_fence: Vec<Incarnation>,
+    pub throttled: Option<Throttled>,
+}
+
+impl DiskStatus {
+    /// Of a disk that is not yet served, and has nothing else to report.
+    pub fn new(id: DiskId, epoch: Epoch) -> DiskStatus {
+        DiskStatus {
+            id,
+            epoch,
+            serving: false,
+            clients: 0,
+            dirty_bytes: 0,
+            oldest_dirty: Duration::ZERO,
+            short_of_copies: false,
+            whole_segment: None,
+            waits_to_seal: Vec::new(),
+            waits_to_fence: Vec::new(),
+            throttled: None,
+        }
+    }
+}
+
+/// Why a disk's writes are waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Throttled {
+    /// Buffers are filling, and this is one of the heavier writers.
+    HeavyWriter,
+    BuffersFull,
+    PeerFull,
+    NoPeers,
+}
+
+/// Counts since the start, and sizes now.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    pub blocks_from_log: u64,
+    /// A disk's own blocks. The pool counts those of images.
+    pub blocks_from_array: u64,
+    pub reads_forwarded: u64,
+    pub blocks_written: u64,
+    pub blocks_mirrored_whole: u64,
+    pub blocks_mirrored_by_fingerprint: u64,
+    pub blocks_destaged: u64,
+    pub takeovers: u64,
+    pub handovers: u64,
+    pub peers_replaced: u64,
+    /// Peers and spares that answer far more slowly than the others do. Disks move away from them.
+    pub slow_peers: Vec<Incarnation>,
+    pub sessions_opened: u64,
+    pub etcd_ops: u64,
+    /// Not yet flushed on the array, before deduplication.
+    pub dirty_bytes: u64,
+    /// Held for other hosts, before deduplication.
+    pub mirrored_bytes: u64,
+    /// What dirty and mirrored blocks really take.
+    pub pinned_bytes: u64,
+    pub dirty_limit_bytes: u64,
+    pub oldest_dirty: Duration,
+    /// At the recent pace.
+    pub drain_estimate: Duration,
+    pub destage_ops_per_second: f64,
+}
+
+/// The blocks that a range of bytes touches.
+pub fn blocks_of(offset: u64, length: u64) -> BlockRange {
+    offset / BLOCK_BYTES as u64..(offset + length).div_ceil(BLOCK_BYTES as u64)
+}

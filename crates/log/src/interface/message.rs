@@ -1,0 +1,166 @@
+//! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
+
+use crate::policy::pacing::idle_latency::MinLatency;
+use crate::safety::contents::entries::Version;
+use crate::safety::metadata::record::{Epoch, Revised, Revision, SegmentId};
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, Time};
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Owner to peer: hold these writes (R1), or these copies of older ones (R3, R7).
+    Append {
+        head: SegmentHead,
+        append: u64,
+        /// The credit that the owner has used at this peer so far. None for a copy, which draws on the reserve.
+        spent: Option<u64>,
+        entries: Vec<(BlockAddr, Version, Content)>,
+    },
+    Appended {
+        disk: DiskId,
+        segment: SegmentId,
+        append: u64,
+        outcome: AppendOutcome,
+        credit: u64,
+    },
+
+    /// Owner to peer: asks for a read lease on each segment (R9), and for credit.
+    Heartbeat {
+        asked_at: Time,
+        spent: u64,
+        segments: Vec<SegmentHead>,
+        /// The array's, for the pacer.
+        idle: MinLatency,
+    },
+    HeartbeatReply {
+        asked_at: Time,
+        credit: u64,
+        /// How much more the peer could mirror within its limit.
+        room_bytes: u64,
+        leased: Vec<(DiskId, SegmentId)>,
+        refused: Vec<DiskId>,
+    },
+
+    /// New owner to peer or writer: step 2 of a takeover, a few pages at a time. `record` is as step 1 left it.
+    Seal {
+        record: Box<Revised>,
+        source: SealSource,
+        cursor: SealCursor,
+    },
+    Sealed {
+        disk: DiskId,
+        epoch: Epoch,
+        source: SealSource,
+        cursor: SealCursor,
+        reply: SealReply,
+    },
+
+    /// News of a change, so that hosts it no longer names can let go without asking etcd (R4).
+    Record(Box<Revised>),
+    /// A leaving owner to a peer: take this disk over.
+    Adopt(Box<Revised>),
+
+    /// To the owner, for a client of another host.
+    Read {
+        disk: DiskId,
+        tag: u64,
+        range: BlockRange,
+    },
+    ReadReply {
+        disk: DiskId,
+        tag: u64,
+        reply: Forwarded,
+    },
+
+    /// To a host that etcd has dropped from the membership: is it still there?
+    Probe,
+    ProbeReply,
+
+    /// Before a power-off (R20): is this host alive? Only an answer with the same number is known to be fresh.
+    RollCall {
+        number: u64,
+    },
+    RollCallReply {
+        number: u64,
+    },
+}
+
+/// All that a peer needs to begin or to trim a segment's log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SegmentHead {
+    pub disk: DiskId,
+    pub segment: SegmentId,
+    pub stamp: Revision,
+    pub watermark: Version,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Content {
+    Whole(Block),
+    /// The peer probably has this block already.
+    Known(Fingerprint),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendOutcome {
+    Held,
+    /// A block that was sent as `Known` is not.
+    SendWhole,
+    /// Even the reserve is used up.
+    NoRoom,
+    /// The peer has seen a later epoch, or dropped the segment.
+    Refused,
+}
+
+/// Which of a host's logs a seal is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealSource {
+    Writer,
+    Segment(SegmentId),
+}
+
+/// Where a page begins. A peer has only entries; the writer also has the disk's maps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SealCursor {
+    Entries(BlockAddr),
+    Diverged(u32),
+    Fingerprints(BlockAddr),
+}
+
+impl SealCursor {
+    /// Past all that a holder has, for a seal that wants none of it.
+    pub const END: SealCursor = SealCursor::Entries(BlockAddr::MAX);
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SealReply {
+    Page(Box<SealPage>),
+    /// A read lease is running out, or array writes are landing.
+    AskAgainIn(Duration),
+    Refused,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SealPage {
+    pub watermark: Version,
+    pub entries: Vec<(BlockAddr, Version, Block)>,
+    pub diverged: Vec<RangeInclusive<u32>>,
+    pub fingerprints: Vec<(BlockAddr, Fingerprint)>,
+    /// None on the last page.
+    pub next: Option<SealCursor>,
+    /// That page is on its way without being asked for.
+    pub next_follows: bool,
+    /// The sender has no array write to this disk in flight or of unknown outcome.
+    pub quiet: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Forwarded {
+    Blocks(Vec<Block>),
+    Failed,
+    NotOwner,
+    /// The owner has no client of its own, so the asker should take the disk over.
+    NoClient,
+}

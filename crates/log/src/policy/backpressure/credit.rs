@@ -1,0 +1,68 @@
+//! Space that a peer grants to owners in advance, so that a write it is sent always has room.
+
+use super::usage::{LogSize, Usage};
+use crate::context::Context;
+use blockpool_block::{Incarnation, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Enough to keep a fast link busy.
+const GREATEST_GRANT: usize = 4 << 20;
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct CreditAccounts {
+    by_owner: BTreeMap<Incarnation, Account>,
+    /// By how much copies have raised the limit. They need no credit, and may take the logs far beyond it. Counted at
+    /// once, they would stop every writer that is mirrored here until that much had drained.
+    overdraft_bytes: usize,
+    /// As of the last grant.
+    held_bytes: usize,
+}
+
+#[derive(Default)]
+struct Account {
+    held: Usage,
+    spent: u64,
+    heard: Time,
+}
+
+impl CreditAccounts {
+    pub fn usage(&mut self, owner: Incarnation) -> &Usage {
+        &self.by_owner.entry(owner).or_default().held
+    }
+
+    pub fn total(&self) -> LogSize {
+        self.by_owner.values().fold(LogSize::default(), |sum, account| sum.plus(account.held.size()))
+    }
+
+    /// The sum that the owner may spend up to. Unused grants can't be taken back, so together they are kept small
+    /// enough for the reserve to cover.
+    /// `spent` is None after a copy.
+    pub fn credit(&mut self, cx: &Context, owner: Incarnation, spent: Option<u64>) -> u64 {
+        let limit = cx.limits.mirrored_bytes;
+        self.settle(cx.memory_of(cx.mirrored), limit, spent.is_none());
+        let reserve = cx.limits.recovery_bytes.saturating_sub(cx.log_bytes());
+        let free = (limit + self.overdraft_bytes).saturating_sub(self.held_bytes).min(reserve);
+        let account = self.by_owner.entry(owner).or_default();
+        (account.spent, account.heard) = (account.spent.max(spent.unwrap_or(0)), cx.now);
+        // Others' logs may be stuck here for long (R8), so an owner with nothing here can always send one piece.
+        let least = usize::from(account.held.size().entries == 0 && cx.has_reserve());
+        let spent = account.spent;
+        let grant = (free.min(limit / 8) / self.by_owner.len()).clamp(least, GREATEST_GRANT);
+        spent.saturating_add(grant as u64)
+    }
+
+    /// A copy leaves the last eighth of the limit to writers. Half of what drains pays the overdraft off.
+    fn settle(&mut self, held_bytes: usize, limit: usize, is_copy: bool) {
+        let before = std::mem::replace(&mut self.held_bytes, held_bytes);
+        let copied = if is_copy { held_bytes.saturating_sub(before) } else { 0 };
+        let owed = (self.overdraft_bytes + copied).saturating_sub(before.saturating_sub(held_bytes) / 2);
+        self.overdraft_bytes = owed.min((held_bytes + limit / 8).saturating_sub(limit));
+    }
+
+    /// `holds_for` says whether any log is still charged to that owner.
+    pub fn forget_idle(&mut self, now: Time, holds_for: impl Fn(Incarnation) -> bool) {
+        self.by_owner.retain(|owner, account| now.since(account.heard) < FORGET_AFTER || holds_for(*owner));
+    }
+}

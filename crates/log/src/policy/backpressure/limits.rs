@@ -1,0 +1,70 @@
+//! How memory is shared out, and how long things may take.
+
+use crate::safety::contents::entries::FULL_ENTRY_BYTES;
+use std::time::Duration;
+
+/// Heartbeats and retries happen at this beat.
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+
+/// A peer that leaves this many heartbeats unanswered is replaced. Counting them, not the time, keeps an owner that
+/// was itself paused from blaming its peers.
+pub(crate) const MISSED_HEARTBEATS: u32 = 7;
+
+/// How long the giver of a read lease waits before it answers a seal (R9).
+pub(crate) const LEASE_GIVEN: Duration = Duration::from_millis(1000);
+/// How long its holder relies on it. The difference covers clocks whose rates differ by a tenth.
+pub(crate) const LEASE_HELD: Duration = Duration::from_millis(900);
+
+/// The wait after one more failure of the array in a row.
+pub(crate) fn backoff(last: Duration) -> Duration {
+    (last * 2).clamp(TICK / 2, Duration::from_secs(5))
+}
+
+/// The most entries in one disk's log: 2 GiB. A takeover indexes them all at once, and trims take so little memory
+/// that they could otherwise stall the new owner for seconds.
+pub(crate) const LOG_ENTRIES: usize = 1 << 19;
+
+/// The most blocks in one message.
+pub(crate) const MESSAGE_BLOCKS: usize = 256;
+/// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.
+pub(crate) const MESSAGE_ENTRIES: usize = 4096;
+
+/// Shares of a host's memory. They are ceilings: whatever the log doesn't use is the read cache's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    pub memory_bytes: usize,
+    /// Of each dirty block: N + 1.
+    pub copies: usize,
+    /// For the logs of the disks that this host owns. `MemorySplit` allows less while the cache needs the room.
+    pub dirty_bytes: usize,
+    /// For what other owners send on credit. Above N times `dirty_bytes`, so that credit binds only when the load
+    /// on peers is uneven.
+    pub mirrored_bytes: usize,
+    /// For all logs. What the two above leave of it is the reserve for takeovers and for replacing peers.
+    pub recovery_bytes: usize,
+    /// Takeovers that have begun, and credit that is out, may take the logs this far.
+    pub ceiling_bytes: usize,
+    /// And slices this far, which are sure to be destaged and dropped. The rest is for maps.
+    pub slice_bytes: usize,
+    /// For disks' own fingerprints.
+    pub map_bytes: usize,
+    /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
+    pub piece_bytes: usize,
+}
+
+impl Limits {
+    pub fn new(memory_bytes: usize, replicas: usize) -> Limits {
+        let dirty_bytes = memory_bytes * 6 / 10 / (1 + replicas);
+        Limits {
+            memory_bytes,
+            copies: 1 + replicas,
+            dirty_bytes,
+            mirrored_bytes: dirty_bytes * replicas * 3 / 2,
+            recovery_bytes: memory_bytes * 88 / 100,
+            ceiling_bytes: memory_bytes * 92 / 100,
+            slice_bytes: memory_bytes * 95 / 100,
+            map_bytes: memory_bytes / 10,
+            piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! How much memory logs may take, and which writers wait when it runs short.
+
+pub mod credit;
+pub mod inheritance;
+pub mod limits;
+pub mod memory_split;
+pub mod throttle;
+pub mod trims;
+pub mod usage;

@@ -1,0 +1,359 @@
+//! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
+
+use crate::policy::backpressure::limits::MISSED_HEARTBEATS;
+use crate::safety::power_off::orders::PowerOffOrders;
+use blockpool_block::{HostId, Incarnation, Lateness, Map, Member, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Hosts in the fixed set beyond N. They spread a dead host's load, and stand ready to replace a peer.
+const SPARES: usize = 2;
+/// How long a broken link or a refusal for want of room is held against a host.
+const AVOID_FOR: Duration = Duration::from_secs(1);
+/// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
+const LEAST_BYTES_PER_SECOND: f64 = 50e6;
+/// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.
+/// Logs then stay where they are for this long, or until the lateness ends.
+const STAY_FOR: Duration = Duration::from_secs(120);
+
+pub(crate) struct PeerSet {
+    me: Incarnation,
+    replicas: usize,
+    members: BTreeMap<Incarnation, Member>,
+    /// The other members that aren't leaving, in order of preference.
+    ring: Vec<Incarnation>,
+    links: BTreeMap<Incarnation, Link>,
+    down_at: Map<Incarnation, Time>,
+    /// These may lose their power at any moment, so they take no new log (R20).
+    under_order: Vec<HostId>,
+    turn: usize,
+    /// No log leaves a slow peer before this.
+    stay_until: Time,
+    /// Send heartbeats without waiting for the tick.
+    pub beat_wanted: bool,
+}
+
+/// A host that we send heartbeats to.
+#[derive(Default)]
+pub(crate) struct Link {
+    unanswered: u32,
+    lateness: Lateness,
+    /// Of logs, in this tick and in the one before.
+    sent_bytes: [usize; 2],
+    /// When the newest heartbeat that it answered was sent.
+    pub answered: Time,
+    full_until: Time,
+    /// As it last said, less the logs that it has been chosen for since.
+    pub room_bytes: Option<u64>,
+    /// Both count up for ever, so that a lost or repeated message can't put them out of step.
+    pub spent: u64,
+    pub credit: u64,
+}
+
+impl Link {
+    pub fn append_sent(&mut self, bytes: usize) {
+        self.sent_bytes[0] += bytes;
+    }
+
+    pub fn append_answered(&mut self, took: Duration) {
+        self.lateness.request_delayed(took.saturating_sub(self.longest_queue()));
+    }
+
+    /// How long our own messages may keep the next one waiting.
+    fn longest_queue(&self) -> Duration {
+        Duration::from_secs_f64(self.sent_bytes[0].max(self.sent_bytes[1]) as f64 / LEAST_BYTES_PER_SECOND)
+    }
+}
+
+impl PeerSet {
+    pub fn new(me: Incarnation, replicas: usize) -> PeerSet {
+        let (members, ring, links, down_at, under_order, stay_until) = Default::default();
+        PeerSet { me, replicas, members, ring, links, down_at, under_order, turn: 0, stay_until, beat_wanted: false }
+    }
+
+    /// Deals the hosts into a ring one domain after another, so that each host's successors are in other domains
+    /// and each is the successor of equally many.
+    pub fn set_members(&mut self, members: &[Member]) {
+        self.members = members.iter().map(|member| (member.id, member.clone())).collect();
+        let mut dealt: Map<&str, usize> = Map::default();
+        let mut ring = Vec::new();
+        for member in self.members.values().filter(|member| !member.leaving || member.id == self.me) {
+            let round = dealt.entry(&member.domain).or_default();
+            ring.push((*round, &member.domain, member.id));
+            *round += 1;
+        }
+        ring.sort();
+        let after_me = ring.iter().position(|(.., id)| *id == self.me).map_or(0, |index| index + 1);
+        ring.rotate_left(after_me);
+        let mut ring: Vec<Incarnation> = ring.into_iter().map(|(.., id)| id).filter(|id| *id != self.me).collect();
+        ring.sort_by_key(|id| self.same_domain(*id, self.me));
+        let watched: Vec<Incarnation> = self.watched().collect();
+        self.ring = ring;
+        // Most changes in a large cluster are far away, and heartbeats must not grow with its size.
+        self.beat_wanted |= !self.watched().eq(watched);
+    }
+
+    pub fn set_under_order(&mut self, orders: &PowerOffOrders) {
+        if planted!(OrderedHostTakesLog) {
+            return;
+        }
+        self.under_order = orders.list.iter().map(|order| order.host).collect();
+    }
+
+    fn is_under_order(&self, host: Incarnation) -> bool {
+        self.under_order.contains(&host.host)
+    }
+
+    fn same_domain(&self, a: Incarnation, b: Incarnation) -> bool {
+        let domain = |id| self.members.get(&id).map(|member| &member.domain);
+        domain(a) == domain(b)
+    }
+
+    /// Of this cell, where all peers should be.
+    pub fn is_member(&self, host: Incarnation) -> bool {
+        self.members.contains_key(&host)
+    }
+
+    pub fn link_down(&mut self, now: Time, host: Incarnation) {
+        self.down_at.insert(host, now);
+        if let Some(link) = self.links.get_mut(&host) {
+            link.unanswered = MISSED_HEARTBEATS + 1;
+        }
+    }
+
+    pub fn is_down(&self, now: Time, host: Incarnation) -> bool {
+        self.down_at.get(&host).is_some_and(|at| now.since(*at) < AVOID_FOR)
+    }
+
+    /// It doesn't answer, or is about to stop or to be powered off.
+    pub fn is_failing(&self, host: Incarnation) -> bool {
+        let is_silent = self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS);
+        is_silent || self.is_leaving(host) || self.is_under_order(host)
+    }
+
+    /// It answers, but takes far longer than the other hosts that we send heartbeats to.
+    fn is_slow(&self, now: Time, host: Incarnation) -> bool {
+        self.links.get(&host).is_some_and(|link| link.lateness.is_slow(now))
+    }
+
+    pub fn slow(&self, now: Time) -> Vec<Incarnation> {
+        self.links.keys().copied().filter(|host| self.is_member(*host) && self.is_slow(now, *host)).collect()
+    }
+
+    pub fn is_leaving(&self, host: Incarnation) -> bool {
+        self.members.get(&host).is_some_and(|member| member.leaving)
+    }
+
+    pub fn has_no_room(&mut self, now: Time, host: Incarnation) {
+        self.link(host).full_until = now + AVOID_FOR;
+    }
+
+    pub fn link(&mut self, host: Incarnation) -> &mut Link {
+        self.links.entry(host).or_default()
+    }
+
+    pub fn heartbeat_answered(&mut self, now: Time, host: Incarnation, asked_at: Time) {
+        self.down_at.remove(&host);
+        let link = self.link(host);
+        link.unanswered = 0;
+        link.lateness.answered(now, asked_at);
+        link.answered = link.answered.max(asked_at);
+    }
+
+    /// The fixed set, and the failing hosts that would be in it, so that we notice when they are back.
+    pub fn watched(&self) -> impl Iterator<Item = Incarnation> {
+        let mut healthy = 0;
+        self.ring.iter().copied().take_while(move |host| {
+            let wanted = healthy < self.replicas + SPARES;
+            healthy += usize::from(!self.is_failing(*host));
+            wanted
+        })
+    }
+
+    /// Counts a heartbeat to each of these as unanswered, and forgets hosts that are gone.
+    pub fn tick(&mut self, now: Time, beaten: &[Incarnation]) {
+        self.down_at.retain(|_, at| now.since(*at) < AVOID_FOR);
+        // One that has only dropped out of the membership may be back, and would remember what we have spent.
+        let has_restarted = |host: &Incarnation| {
+            let runs = *host..=Incarnation { run: u32::MAX, ..*host };
+            self.members.range(runs).any(|(member, _)| member != host)
+        };
+        self.links.retain(|host, _| beaten.contains(host) || !has_restarted(host));
+        for host in beaten {
+            let link = self.link(*host);
+            link.unanswered = link.unanswered.saturating_add(1);
+        }
+        self.time_heartbeats(now, beaten);
+    }
+
+    /// A host is slow if N others do far better, or all others where there are fewer.
+    fn time_heartbeats(&mut self, now: Time, beaten: &[Incarnation]) {
+        let mut answering = Vec::new();
+        for (host, link) in &mut self.links {
+            link.sent_bytes = [0, link.sent_bytes[0]];
+            if beaten.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
+                link.lateness.asked(now, link.longest_queue());
+                answering.push(*host);
+            } else {
+                link.lateness.excuse();
+            }
+        }
+        let quorum = self.replicas.min(answering.len().saturating_sub(1));
+        for host in &answering {
+            let others = answering.iter().filter(|other| *other != host).map(|other| &self.links[other].lateness);
+            if self.links[host].lateness.stands_out(now, others, quorum) {
+                self.link(*host).lateness.mark_slow(now);
+            }
+        }
+
+        let records = || answering.iter().map(|host| &self.links[host].lateness);
+        let rest = || records().filter(|lateness| !lateness.is_slow(now));
+        let has_tried_all = rest().count() < answering.len() && rest().count() <= self.replicas;
+        if !records().any(Lateness::is_often_late) {
+            self.stay_until = now;
+        } else if has_tried_all && rest().any(Lateness::is_often_late) && now >= self.stay_until {
+            self.stay_until = now + STAY_FOR;
+        }
+    }
+
+    fn usable(&self, now: Time) -> impl Iterator<Item = Incarnation> {
+        let has_room = move |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
+        let ring = if self.is_under_order(self.me) { &[][..] } else { &self.ring };
+        ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room)
+    }
+
+    /// N of these hosts, if they would do as peers for a while, although they may not be in the fixed set.
+    pub fn choose_among(&self, now: Time, hosts: &[Incarnation]) -> Option<Vec<Incarnation>> {
+        let fits = |host: &Incarnation| hosts.contains(host) && !self.is_down(now, *host) && !self.is_slow(now, *host);
+        let chosen: Vec<_> = self.usable(now).filter(fits).take(self.replicas).collect();
+        (chosen.len() == self.replicas && !self.are_too_near(now, &chosen)).then_some(chosen)
+    }
+
+    /// Whether more of these share our failure domain than need to, as after a time when no other domain answered.
+    pub fn are_too_near(&self, now: Time, peers: &[Incarnation]) -> bool {
+        let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
+        let far = peers.iter().filter(|peer| is_far(peer)).count();
+        far < peers.len() && self.usable(now).take(far + 1).filter(is_far).count() > far
+    }
+
+    /// Whether `choose` would find fewer slow hosts than are among these. Another failure domain comes before speed.
+    pub fn are_too_slow(&self, now: Time, peers: &[Incarnation]) -> bool {
+        let count_slow = |hosts: &[Incarnation]| hosts.iter().filter(|host| self.is_slow(now, **host)).count();
+        if count_slow(peers) == 0 || now < self.stay_until {
+            return false;
+        }
+        let mut best: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
+        best.sort_by_key(|host| self.drawbacks(now, *host));
+        best.get(..self.replicas).is_some_and(|best| count_slow(best) < count_slow(peers))
+    }
+
+    /// What speaks against a host as a peer, the weightier first.
+    fn drawbacks(&self, now: Time, host: Incarnation) -> (bool, bool) {
+        (self.same_domain(host, self.me), self.is_slow(now, host))
+    }
+
+    /// With as much again to spare, since other owners may be choosing it too.
+    fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
+        self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
+    }
+
+    /// Whether one of these has reached its limit, while N others, neither nearer nor slow, have room for the log.
+    pub fn are_too_full(&self, now: Time, peers: &[Incarnation], log_bytes: u64) -> bool {
+        let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
+        let is_better = |host: &Incarnation| {
+            let is_no_nearer = is_far(host) || !peers.iter().any(is_far);
+            self.has_room_for(*host, log_bytes) && is_no_nearer && !self.is_slow(now, *host)
+        };
+        peers.iter().any(|peer| !self.has_room_for(*peer, 0))
+            && self.usable(now).take(self.replicas + SPARES).filter(is_better).count() >= self.replicas
+    }
+
+    /// N peers for a new segment: from the fixed set in turn, not slow, and in different domains where that is
+    /// possible. One that the log would leave with little room comes last, since a full peer holds up every disk that
+    /// it mirrors.
+    pub fn choose(&mut self, now: Time, log_bytes: u64) -> Option<Vec<Incarnation>> {
+        let mut set: Vec<Incarnation> = self.usable(now).take(self.replicas + SPARES).collect();
+        if set.len() < self.replicas {
+            return None;
+        }
+        self.turn += 1;
+        let first = self.turn % set.len().max(1);
+        set.rotate_left(first);
+        let mut chosen = Vec::new();
+        while chosen.len() < self.replicas {
+            let rank = |host| {
+                let shares_domain = chosen.iter().any(|other| self.same_domain(host, *other));
+                (self.drawbacks(now, host), shares_domain, !self.has_room_for(host, log_bytes))
+            };
+            let best = (0..set.len()).min_by_key(|index| rank(set[*index]))?;
+            let peer = set.remove(best);
+            if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
+                *room_bytes = room_bytes.saturating_sub(log_bytes);
+            }
+            chosen.push(peer);
+        }
+        Some(chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::HostId;
+
+    fn racks(hosts: u32, per_rack: u32) -> Vec<Member> {
+        let member = |n| Member {
+            id: Incarnation { host: HostId(n), run: 1 },
+            domain: format!("rack-{}", n / per_rack),
+            memory_bytes: 1,
+            leaving: false,
+        };
+        (0..hosts).map(member).collect()
+    }
+
+    #[test]
+    fn peers_are_few_in_other_racks_and_evenly_loaded() {
+        let members = racks(120, 20);
+        let mut load: BTreeMap<Incarnation, usize> = BTreeMap::new();
+        for member in &members {
+            let mut peers = PeerSet::new(member.id, 2);
+            peers.set_members(&members);
+            let segments: Vec<_> = (0..32).map(|_| peers.choose(Time::default(), 0).unwrap()).collect();
+            for chosen in &segments {
+                assert!(!peers.same_domain(chosen[0], chosen[1]));
+                assert!(chosen.iter().all(|peer| !peers.same_domain(*peer, member.id)));
+                assert!(chosen.iter().all(|peer| peers.watched().any(|watched| watched == *peer)));
+                chosen.iter().for_each(|peer| *load.entry(*peer).or_default() += 1);
+            }
+            assert_eq!(peers.watched().count(), 4);
+        }
+        assert!(load.len() == 120 && load.values().all(|segments| *segments == 64));
+    }
+
+    #[test]
+    fn spent_credit_outlasts_a_lapse_of_membership_but_not_a_restart() {
+        let mut members = racks(2, 1);
+        let (mut peers, peer) = (PeerSet::new(members[0].id, 1), members[1].id);
+        peers.link(peer).spent = 7;
+        peers.set_members(&members[..1]);
+        peers.tick(Time::default(), &[]);
+        assert_eq!(peers.link(peer).spent, 7);
+        members[1].id.run += 1;
+        peers.set_members(&members);
+        peers.tick(Time::default(), &[]);
+        assert!(peers.links.is_empty());
+    }
+
+    #[test]
+    fn a_host_of_the_same_rack_is_used_only_when_no_other_answers() {
+        let members = racks(3, 2);
+        let mut peers = PeerSet::new(members[0].id, 1);
+        peers.set_members(&members);
+        assert!((0..4).all(|_| peers.choose(Time::default(), 0) == Some(vec![members[2].id])));
+        (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
+        assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
+        assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
+        peers.heartbeat_answered(Time::default(), members[2].id, Time::default());
+        assert!(peers.are_too_near(Time::default(), &[members[1].id]));
+    }
+}

@@ -1,0 +1,122 @@
+//! What a write to the array takes when nothing is queued, which the pacer measures the queue against.
+//!
+//! It is a mean and not the least ever seen: an array's latency varies by itself, and a pacer that takes that for a
+//! queue starves. And under a steady overload there is always a queue, so all hosts make a short latency probe together, by the
+//! time of day. Clocks that disagree cost fairness, and nothing else.
+//!
+//! A host that thinks it higher than the others do takes more than its share, so hosts pass the lowest finding on
+//! with their heartbeats.
+
+use blockpool_block::Time;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const ROUND_ANSWERS: f64 = 16.0;
+const PROBE_EVERY: Duration = Duration::from_secs(150);
+const PROBE_LASTS: Duration = Duration::from_millis(1500);
+/// Of the window. The rate falls by less, since latency does too.
+const PROBE_SHARE: f64 = 0.33;
+
+const PERIODS: usize = 4;
+
+/// The lowest of something in each of the last periods between latency probes. Older ones are forgotten, so that an array
+/// that has become slower is in time accepted as such.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MinLatency {
+    period: u64,
+    /// The newest first.
+    micros: [Option<u32>; PERIODS],
+}
+
+impl MinLatency {
+    fn seconds(&self) -> Option<f64> {
+        self.micros.into_iter().flatten().min().map(|micros| f64::from(micros) / 1e6)
+    }
+
+    fn add(&mut self, period: u64, seconds: f64) {
+        self.advance(period);
+        self.lower(0, (seconds * 1e6) as u32);
+    }
+
+    fn advance(&mut self, period: u64) {
+        let passed = period.abs_diff(std::mem::replace(&mut self.period, period)).min(PERIODS as u64) as usize;
+        self.micros.rotate_right(passed);
+        self.micros[..passed].fill(None);
+    }
+
+    /// A finding keeps its age, or it would be passed around for ever.
+    fn merge(&mut self, period: u64, other: MinLatency) {
+        self.advance(period);
+        for (age, micros) in (0..).zip(other.micros) {
+            let age = other.period.checked_sub(age).and_then(|its_period| self.period.checked_sub(its_period));
+            if let (Some(age), Some(micros)) = (age.filter(|age| *age < PERIODS as u64), micros) {
+                self.lower(age as usize, micros);
+            }
+        }
+    }
+
+    fn lower(&mut self, age: usize, micros: u32) {
+        self.micros[age] = Some(self.micros[age].map_or(micros, |lowest| lowest.min(micros)));
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct IdleLatency {
+    /// Added to a reading of this host's clock, it gives the time of day.
+    clock_offset_nanos: u64,
+    answers: f64,
+    sum: f64,
+    sum_of_squares: f64,
+    /// Of any host.
+    pub rounds: MinLatency,
+    /// Of this host, which may be farther from the array than the others.
+    single_answers: MinLatency,
+}
+
+impl IdleLatency {
+    pub fn new(now: Time, time_of_day: Duration) -> IdleLatency {
+        let clock_offset_nanos = (time_of_day.as_nanos() as u64).wrapping_sub(now.nanos);
+        IdleLatency { clock_offset_nanos, ..IdleLatency::default() }
+    }
+
+    /// None until this host has had an answer, and some host a whole round of them.
+    pub fn seconds(&self) -> Option<f64> {
+        Some(self.rounds.seconds()?.max(self.single_answers.seconds()?))
+    }
+
+    pub fn add(&mut self, now: Time, seconds: f64) {
+        let period = self.period(now);
+        self.single_answers.add(period, seconds);
+        self.answers += 1.0;
+        self.sum += seconds;
+        self.sum_of_squares += seconds * seconds;
+        if self.answers < ROUND_ANSWERS {
+            return;
+        }
+        let mean = self.sum / self.answers;
+        let standard_error = ((self.sum_of_squares / self.answers - mean * mean).max(0.0) / self.answers).sqrt();
+        (self.answers, self.sum, self.sum_of_squares) = (0.0, 0.0, 0.0);
+        // The luckiest of many rounds lies about three standard errors below the true mean.
+        self.rounds.add(period, mean + 3.0 * standard_error);
+    }
+
+    pub fn hear(&mut self, now: Time, rounds: MinLatency) {
+        self.rounds.merge(self.period(now), rounds);
+    }
+
+    fn period(&self, now: Time) -> u64 {
+        self.time_of_day_nanos(now) / PROBE_EVERY.as_nanos() as u64
+    }
+
+    pub fn is_probing(&self, now: Time) -> bool {
+        self.time_of_day_nanos(now) % (PROBE_EVERY.as_nanos() as u64) < PROBE_LASTS.as_nanos() as u64
+    }
+
+    pub fn share_of_pace(&self, now: Time) -> f64 {
+        if self.is_probing(now) { PROBE_SHARE } else { 1.0 }
+    }
+
+    fn time_of_day_nanos(&self, now: Time) -> u64 {
+        now.nanos.wrapping_add(self.clock_offset_nanos)
+    }
+}

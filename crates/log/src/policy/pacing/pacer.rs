@@ -1,0 +1,197 @@
+//! Paces this host's destage by the array's latency, with no coordinator.
+//!
+//! The rate is a window divided by the recent latency, so it falls as soon as the array's queue grows. The window is
+//! fractional, because the array is full with fewer requests in flight than there are hosts.
+//!
+//! The queue is a price that all hosts see alike. Each steers its window to where the queue equals what it is willing
+//! to bear, and is willing to bear more the fewer ops it gets per writer. So all end up with the same rate per writer,
+//! and the queue is short unless many are waiting.
+
+use super::idle_latency::IdleLatency;
+use blockpool_block::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const LEAST_WINDOW: f64 = 0.02;
+const GREATEST_WINDOW: f64 = 128.0;
+
+/// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
+const QUEUE_SECONDS: f64 = 0.009;
+/// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
+const GREATEST_ERROR: f64 = 0.25;
+const GAIN_PER_ANSWER: f64 = 0.04;
+const GAIN_PER_SECOND: f64 = 1.0;
+const GAIN_PER_ROUND_TRIP: f64 = 0.3;
+/// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
+const CLUSTER_WINDOW: f64 = 8.0;
+/// More hosts than this have a larger array, and a floor that went on falling would make them slow to start.
+const FLOOR_HOSTS: usize = 128;
+/// Somebody who waits for a drain counts for this many writers.
+const DRAIN_WRITERS: f64 = 16.0;
+/// Where no writer is slowed, a backlog counts for one writer up to this age, for four at twice that, and so on. So a
+/// host catches up even if its path to the array is long or noisy, and it takes that for a queue.
+const PATIENCE: Duration = Duration::from_secs(20);
+const MOST_BACKLOG_WRITERS: f64 = 100.0;
+
+/// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
+const PASS_EXTENTS: (usize, usize) = (48, 512);
+
+/// Sending may catch up by this much, since timers are coarse.
+const SLACK: Duration = Duration::from_millis(2);
+/// However slow the array has been, it is tried again this soon.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+
+/// A write counts as hung after this many times the usual latency, within these bounds.
+const HUNG_LATENCIES: f64 = 8.0;
+const HUNG_SECONDS: (f64, f64) = (0.8, 3.0);
+
+/// What hangs on this host's destage just now.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DestageNeed {
+    pub heavy_writers: usize,
+    /// A drain, a write-through disk, or data that can't be mirrored.
+    pub is_awaited: bool,
+    pub oldest_dirty: Duration,
+    pub hosts: usize,
+}
+
+impl DestageNeed {
+    fn writers(&self) -> f64 {
+        let by_age = self.oldest_dirty.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
+        let writers = if self.heavy_writers > 0 { self.heavy_writers as f64 } else { by_age };
+        if self.is_awaited { writers.max(DRAIN_WRITERS) } else { writers }
+    }
+}
+
+pub(crate) struct Pacer {
+    pub need: DestageNeed,
+    pub idle: IdleLatency,
+    window: f64,
+    /// When each write in flight was sent, oldest first. Those that hang are forgotten.
+    in_flight: VecDeque<Time>,
+    /// When the latest of the writes that have been answered was sent.
+    latest_answered: Time,
+    next_send: Time,
+    mean_seconds: f64,
+    /// The window has held something back since the last answer, so it has been put to the test.
+    limited: bool,
+}
+
+impl Pacer {
+    pub fn new(idle: IdleLatency) -> Pacer {
+        Pacer {
+            need: DestageNeed::default(),
+            idle,
+            window: LEAST_WINDOW,
+            in_flight: VecDeque::new(),
+            latest_answered: Time::default(),
+            next_send: Time::default(),
+            mean_seconds: 0.005,
+            limited: false,
+        }
+    }
+
+    pub fn ops_per_second(&self) -> f64 {
+        self.window() / self.mean_seconds
+    }
+
+    pub fn pass_extents(&self) -> usize {
+        (self.ops_per_second() as usize).clamp(PASS_EXTENTS.0, PASS_EXTENTS.1)
+    }
+
+    /// Until the idle latency is known it is the floor, which is low enough for all hosts to learn that at once.
+    fn window(&self) -> f64 {
+        let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
+        match self.idle.seconds() {
+            None => floor,
+            Some(_) if self.need.heavy_writers > 0 || self.need.writers() > 1.0 => self.window.max(floor),
+            Some(_) => self.window,
+        }
+    }
+
+    /// A volume that answers nothing for this long no longer holds up the host's other disks.
+    pub fn hung_after(&self) -> Duration {
+        Duration::from_secs_f64((HUNG_LATENCIES * self.mean_seconds).clamp(HUNG_SECONDS.0, HUNG_SECONDS.1))
+    }
+
+    /// Whether one more write may go now, which is then counted.
+    pub fn try_send(&mut self, now: Time) -> bool {
+        let hung_after = self.hung_after();
+        while self.in_flight.pop_front_if(|sent_at| now.since(*sent_at) >= hung_after).is_some() {}
+        if !self.has_room() || now < self.next_send {
+            self.limited = true;
+            return false;
+        }
+        let window = self.window() * self.idle.share_of_pace(now);
+        let gap = Duration::from_secs_f64(self.mean_seconds / window).min(LONGEST_GAP);
+        let earliest = Time { nanos: now.nanos.saturating_sub(SLACK.as_nanos() as u64) };
+        self.next_send = self.next_send.max(earliest) + gap;
+        self.in_flight.push_back(now);
+        true
+    }
+
+    fn has_room(&self) -> bool {
+        (self.in_flight.len() as f64) < self.window() + 1.0
+    }
+
+    /// When `try_send` will agree, unless it waits for an answer.
+    pub fn next_send(&self) -> Option<Time> {
+        self.has_room().then_some(self.next_send)
+    }
+
+    pub fn answered(&mut self, now: Time, sent_at: Time, succeeded: bool) {
+        self.in_flight.binary_search(&sent_at).ok().and_then(|index| self.in_flight.remove(index));
+        // A write that much later ones have overtaken tells of its own volume, and not of the array's queue.
+        let was_overtaken = sent_at + self.hung_after() <= self.latest_answered;
+        if !succeeded || was_overtaken {
+            return;
+        }
+        self.latest_answered = self.latest_answered.max(sent_at);
+        let seconds = now.since(sent_at).as_secs_f64().max(1e-5);
+        self.window = self.window();
+        // An answer that sat out an outage would otherwise hold the pace down long after it.
+        self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
+        self.idle.add(now, seconds);
+        if let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) {
+            self.steer(seconds, idle_seconds);
+        }
+    }
+
+    fn steer(&mut self, seconds: f64, idle_seconds: f64) {
+        let bearable = QUEUE_SECONDS * (self.need.writers() / self.ops_per_second()).sqrt();
+        let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        if std::mem::take(&mut self.limited) || error < 0.0 {
+            let is_wasted = self.need.is_awaited && seconds < 1.05 * idle_seconds;
+            self.window = (self.window * (self.gain(is_wasted) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+        }
+    }
+
+    /// How much of the error one answer makes good. A low gain keeps shares steady, but a host with few answers must
+    /// learn more from each, and a drain should not wait while the array is empty.
+    fn gain(&self, is_wasted: bool) -> f64 {
+        let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
+        (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pace_returns_soon_after_an_outage() {
+        let mut pacer = Pacer::new(IdleLatency::new(Time::default(), Duration::from_secs(10)));
+        let mut now = Time::default();
+        let mut answer = |millis| {
+            assert!(pacer.try_send(now));
+            let sent_at = now;
+            now = now + Duration::from_millis(millis);
+            pacer.answered(now, sent_at, true);
+            now = now.max(pacer.next_send().unwrap());
+            pacer.ops_per_second()
+        };
+        let before = (0..50).map(|_| answer(5)).last().unwrap();
+        answer(60_000);
+        assert!((0..20).map(|_| answer(5)).last().unwrap() > 0.8 * before);
+    }
+}

@@ -1,0 +1,101 @@
+//! The fingerprints of a disk's own blocks. Any of them may be forgotten at any time.
+
+use super::bitmap::Diverged;
+use blockpool_block::{BlockAddr, Fingerprint};
+use std::collections::BTreeMap;
+
+const CHUNK_BLOCKS: u64 = 32;
+const CHUNK_BYTES: usize = 96;
+
+#[derive(Default)]
+pub(crate) struct FingerprintMap {
+    chunks: BTreeMap<u64, Chunk>,
+    fingerprints: usize,
+    /// Where eviction goes on.
+    hand: u64,
+}
+
+/// Packed, so that scattered and dense writes both cost little more than their fingerprints.
+#[derive(Default)]
+struct Chunk {
+    present: u32,
+    used: bool,
+    fingerprints: Vec<Fingerprint>,
+}
+
+impl Chunk {
+    /// Whether the block is here, and where it is or belongs.
+    fn find(&self, addr: BlockAddr) -> (bool, usize) {
+        let bit = bit(addr);
+        (self.present & bit != 0, (self.present & (bit - 1)).count_ones() as usize)
+    }
+}
+
+fn bit(addr: BlockAddr) -> u32 {
+    1 << (addr % CHUNK_BLOCKS)
+}
+
+impl FingerprintMap {
+    pub fn bytes(&self) -> usize {
+        self.chunks.len() * CHUNK_BYTES + self.fingerprints * size_of::<Fingerprint>()
+    }
+
+    pub fn get(&mut self, addr: BlockAddr) -> Option<Fingerprint> {
+        let chunk = self.chunks.get_mut(&(addr / CHUNK_BLOCKS))?;
+        chunk.used = true;
+        let (found, index) = chunk.find(addr);
+        found.then(|| chunk.fingerprints[index])
+    }
+
+    pub fn insert(&mut self, addr: BlockAddr, fingerprint: Fingerprint) {
+        let chunk = self.chunks.entry(addr / CHUNK_BLOCKS).or_default();
+        match chunk.find(addr) {
+            (true, index) => chunk.fingerprints[index] = fingerprint,
+            (false, index) => {
+                chunk.fingerprints.reserve_exact(1);
+                chunk.fingerprints.insert(index, fingerprint);
+                chunk.present |= bit(addr);
+                self.fingerprints += 1;
+            }
+        }
+    }
+
+    pub fn remove(&mut self, addr: BlockAddr) -> Option<Fingerprint> {
+        let chunk = self.chunks.get_mut(&(addr / CHUNK_BLOCKS))?;
+        let (true, index) = chunk.find(addr) else { return None };
+        chunk.present &= !bit(addr);
+        self.fingerprints -= 1;
+        Some(chunk.fingerprints.remove(index))
+    }
+
+    /// Gives chunks that were read since the hand last passed a second chance.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        while self.bytes() > bytes {
+            let Some((&key, chunk)) = self.chunks.range_mut(self.hand..).next() else {
+                self.hand = 0;
+                continue;
+            };
+            self.hand = key + 1;
+            if !std::mem::take(&mut chunk.used) {
+                self.fingerprints -= chunk.fingerprints.len();
+                self.chunks.remove(&key);
+            }
+        }
+    }
+
+    pub fn starting_at(&self, start: BlockAddr) -> impl Iterator<Item = (BlockAddr, Fingerprint)> {
+        let chunks = self.chunks.range(start / CHUNK_BLOCKS..).flat_map(|(key, chunk)| {
+            let addrs = (0..CHUNK_BLOCKS).map(move |index| key * CHUNK_BLOCKS + index);
+            addrs.filter(|addr| chunk.present & bit(*addr) != 0).zip(chunk.fingerprints.iter().copied())
+        });
+        chunks.filter(move |(addr, _)| *addr >= start)
+    }
+}
+
+/// All that says where a disk's clean blocks are. It travels with a handover (R11).
+#[derive(Default)]
+pub(crate) struct DiskMaps {
+    pub own: FingerprintMap,
+    /// Unused unless the disk is a clone.
+    pub diverged: Diverged,
+}

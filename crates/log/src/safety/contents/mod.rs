@@ -1,0 +1,6 @@
+//! The tables that say where the newest content of each of a disk's blocks is.
+
+pub mod bitmap;
+pub mod dirty;
+pub mod entries;
+pub mod maps;

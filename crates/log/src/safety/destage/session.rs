@@ -1,0 +1,199 @@
+//! This host's session at the array (R12), and its writes that may yet land (R6).
+
+use crate::interface::etcd::{EtcdOp, EtcdReply};
+use crate::interface::io::{Caller, Io};
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set, VolumeId,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    None,
+    Recording(SessionId),
+    Usable(SessionId),
+    Fencing(SessionId),
+    Forgetting(SessionId),
+}
+
+pub(crate) struct Session {
+    me: Incarnation,
+    state: State,
+    calling: bool,
+    /// The last call failed, so the next waits for a tick.
+    resting: bool,
+    closing: bool,
+    in_flight: Map<DiskId, usize>,
+    /// Disks with a write or a flush of unknown outcome in the present session.
+    unknown: Set<DiskId>,
+    /// Which volumes the present session has written, and for which disks.
+    written: Set<(DiskId, VolumeId)>,
+    lingering: Vec<Lingering>,
+}
+
+/// An earlier session that is closed, but can't be fenced while its writes to some volumes hang. It stays recorded,
+/// and holds up only the disks that those writes are for.
+struct Lingering {
+    session: SessionId,
+    may_land: Set<(DiskId, VolumeId)>,
+    calling: bool,
+    resting: bool,
+}
+
+impl Session {
+    pub fn new(me: Incarnation) -> Session {
+        let (in_flight, unknown, written, lingering) = Default::default();
+        Session {
+            me,
+            state: State::None,
+            calling: false,
+            resting: false,
+            closing: false,
+            in_flight,
+            unknown,
+            written,
+            lingering,
+        }
+    }
+
+    /// Open and recorded. A disk must still confirm its ownership before it writes through it.
+    pub fn usable(&self) -> Option<SessionId> {
+        if let State::Usable(session) = self.state { Some(session) } else { None }
+    }
+
+    /// Whether none of this host's writes to the disk can still land.
+    pub fn is_quiet(&self, disk: DiskId) -> bool {
+        !self.in_flight.contains_key(&disk) && !self.unknown.contains(&disk) && !self.lingers_for(disk)
+    }
+
+    /// Whether a write to the disk has outlasted its session.
+    pub fn lingers_for(&self, disk: DiskId) -> bool {
+        if planted!(IgnoreLingeringSession) {
+            return false;
+        }
+        self.lingering.iter().flat_map(|earlier| &earlier.may_land).any(|(written_for, _)| *written_for == disk)
+    }
+
+    pub fn write_sent(&mut self, disk: DiskId, volume: VolumeId) {
+        self.written.insert((disk, volume));
+        *self.in_flight.entry(disk).or_default() += 1;
+    }
+
+    pub fn write_ended(&mut self, disk: DiskId) {
+        match self.in_flight.get_mut(&disk) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(self.in_flight.remove(&disk)),
+        }
+    }
+
+    /// The disk is not written again until the session has been fenced. Other disks may go on using it.
+    pub fn outcome_unknown(&mut self, disk: DiskId, session: SessionId) {
+        if planted!(RewriteWithoutFence) {
+            return;
+        }
+        if [State::Usable(session), State::Fencing(session)].contains(&self.state) {
+            self.unknown.insert(disk);
+        }
+    }
+
+    /// The usable session, if a disk is waiting for it to be fenced.
+    pub fn spoiled(&self) -> Option<SessionId> {
+        self.usable().filter(|_| !self.unknown.is_empty())
+    }
+
+    /// Fences the session, if it is still the present one, and then opens another.
+    pub fn give_up(&mut self, session: SessionId) {
+        if self.state == State::Usable(session) {
+            self.state = State::Fencing(session);
+        }
+    }
+
+    /// A host that leaves fences itself, so that nobody else has to. True once that is done.
+    pub fn close(&mut self) -> bool {
+        self.closing = true;
+        self.state == State::None && !self.calling && self.lingering.is_empty()
+    }
+
+    pub fn stay_open(&mut self) {
+        self.closing = false;
+    }
+
+    pub fn tick(&mut self) {
+        self.resting = false;
+        self.lingering.iter_mut().for_each(|earlier| earlier.resting = false);
+    }
+
+    pub fn step(&mut self, io: &mut Io) {
+        if let (true, State::Usable(session)) = (self.closing, self.state) {
+            self.give_up(session);
+        }
+        for earlier in self.lingering.iter_mut().filter(|earlier| !earlier.calling && !earlier.resting) {
+            io.array(Caller::Lingering(earlier.session), ArrayOp::Fence { session: earlier.session });
+            earlier.calling = true;
+        }
+        if self.calling || self.resting {
+            return;
+        }
+        let host = self.me;
+        match self.state {
+            State::Usable(_) => return,
+            State::None if self.closing => return,
+            State::None => io.array(Caller::Session, ArrayOp::OpenSession),
+            State::Recording(session) => io.etcd(Caller::Session, EtcdOp::RecordSession { host, session }),
+            State::Fencing(session) => io.array(Caller::Session, ArrayOp::Fence { session }),
+            State::Forgetting(session) => io.etcd(Caller::Session, EtcdOp::ForgetSession { host, session }),
+        };
+        self.calling = true;
+    }
+
+    pub fn handle_array(&mut self, result: ArrayResult) {
+        self.calling = false;
+        match (self.state, result) {
+            (State::None, Ok(ArrayReply::Session(session))) if planted!(SessionNotRecorded) => {
+                self.state = State::Usable(session)
+            }
+            (State::None, Ok(ArrayReply::Session(session))) => self.state = State::Recording(session),
+            (State::Fencing(session), Ok(_)) => {
+                self.unknown.clear();
+                self.written.clear();
+                self.state = State::Forgetting(session);
+            }
+            (State::Fencing(session), Err(ArrayError::StillWriting { volumes: Some(volumes) })) => {
+                self.unknown.clear();
+                let may_land = self.written.drain().filter(|(_, volume)| volumes.contains(volume)).collect();
+                self.lingering.push(Lingering { session, may_land, calling: false, resting: true });
+                self.state = State::None;
+            }
+            _ => self.resting = true,
+        }
+    }
+
+    pub fn handle_lingering(&mut self, io: &mut Io, session: SessionId, result: ArrayResult) {
+        let Some(index) = self.lingering.iter().position(|earlier| earlier.session == session) else { return };
+        let earlier = &mut self.lingering[index];
+        (earlier.calling, earlier.resting) = (false, true);
+        match result {
+            Ok(_) => {
+                self.lingering.remove(index);
+                io.etcd(Caller::Nobody, EtcdOp::ForgetSession { host: self.me, session });
+            }
+            Err(ArrayError::StillWriting { volumes: Some(volumes) }) => {
+                earlier.may_land.retain(|(_, volume)| volumes.contains(volume));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// True if a session has just become usable.
+    pub fn handle_etcd(&mut self, reply: &EtcdReply) -> bool {
+        self.calling = false;
+        match (self.state, reply) {
+            (State::Recording(session), EtcdReply::Done) => self.state = State::Usable(session),
+            // Nothing was written through it, and etcd must not keep a leaving host.
+            (State::Recording(session), _) if self.closing => self.state = State::Fencing(session),
+            // A fenced session that stays recorded only costs someone a needless fence.
+            (State::Forgetting(_), _) => self.state = State::None,
+            _ => self.resting = true,
+        }
+        self.usable().is_some()
+    }
+}

@@ -1,0 +1,4 @@
+//! What etcd holds about a disk, and how a host reads and changes that.
+
+pub mod record;
+pub mod view;

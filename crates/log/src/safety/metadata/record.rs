@@ -1,0 +1,200 @@
+//! A disk's record in etcd, which changes only by compare-and-swap.
+
+use crate::interface::client::blocks_of;
+use blockpool_block::{DiskId, HostId, Image, Incarnation, Volume};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Counts a disk's changes of owner. A disk that never had one is in epoch 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+/// etcd's revision of a record's last change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub epoch: Epoch,
+    pub index: u32,
+}
+
+/// A stretch of a disk's log with one fixed set of peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: SegmentId,
+    /// The revision that it was proposed against (R4).
+    pub stamp: Revision,
+    pub peers: Vec<Incarnation>,
+}
+
+/// The owner that wrote the record's segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    pub host: Incarnation,
+    pub epoch: Epoch,
+}
+
+/// What a clone began as.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloneOrigin {
+    pub image: Image,
+    /// Which slot of the metadata volume holds the diverged bitmap.
+    pub bitmap_slot: u32,
+}
+
+/// Counts connections' first writes, to tell a ghost from a live client (R10).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstWrites {
+    pub count: u64,
+    pub last_host: Option<Incarnation>,
+    /// The count when a host other than `last_host` was last counted.
+    pub count_before_host: u64,
+}
+
+impl FirstWrites {
+    /// Whether no other host has been counted since a handshake that saw this count.
+    pub fn allows(&self, host: Incarnation, count_at_handshake: u64) -> bool {
+        let by_another = if self.last_host == Some(host) { self.count_before_host } else { self.count };
+        by_another <= count_at_handshake || planted!(GhostsMayWrite)
+    }
+
+    pub(crate) fn add(&mut self, host: Incarnation) {
+        if self.last_host.replace(host) != Some(host) {
+            self.count_before_host = self.count;
+        }
+        self.count += 1;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub id: DiskId,
+    pub volume: Volume,
+    pub origin: Option<CloneOrigin>,
+    /// Set by the operator: acknowledge a write only once it is flushed on the array.
+    pub write_through: bool,
+    /// Set by [`Record::tombstone`]. The record stays, so that stragglers learn to let go (R4).
+    pub deleted: bool,
+
+    pub epoch: Epoch,
+    pub owner: Option<Incarnation>,
+    pub writer: Option<Writer>,
+    /// Oldest first.
+    pub segments: Vec<Segment>,
+    /// Not yet fenced.
+    pub former_owners: Vec<Incarnation>,
+    pub first_writes: FirstWrites,
+}
+
+/// A record as it was at one revision. That stays true, whoever passes it on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revised {
+    pub revision: Revision,
+    pub record: Record,
+}
+
+impl Record {
+    pub fn new(id: DiskId, volume: Volume, origin: Option<CloneOrigin>) -> Record {
+        Record {
+            id,
+            volume,
+            origin,
+            write_through: false,
+            deleted: false,
+            epoch: Epoch::default(),
+            owner: None,
+            writer: None,
+            segments: Vec::new(),
+            former_owners: Vec::new(),
+            first_writes: FirstWrites::default(),
+        }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        blocks_of(0, self.volume.size_bytes).end
+    }
+
+    /// Whether a takeover has begun and not ended.
+    pub fn is_recovering(&self) -> bool {
+        self.epoch != self.writer.map_or(Epoch::default(), |writer| writer.epoch)
+    }
+
+    /// How many takeovers in a row have begun before the present one, and never ended.
+    pub(crate) fn abandoned_takeovers(&self) -> u32 {
+        self.epoch.0.saturating_sub(self.writer.map_or(0, |writer| writer.epoch.0)).saturating_sub(1)
+    }
+
+    /// Whether the array's volume is the disk, with no log needed and nobody left to fence.
+    pub fn is_clean(&self) -> bool {
+        self.segments.is_empty() && !self.is_recovering()
+    }
+
+    /// The hosts of which some must come back before the disk can be recovered (R8). Empty if it can be now.
+    pub fn waits_for(&self, alive: impl Fn(Incarnation) -> bool) -> Vec<Incarnation> {
+        let writer = self.writer.map(|writer| writer.host);
+        let lost = self.segments.iter().filter(|segment| !segment.peers.iter().any(|peer| alive(*peer)));
+        let mut hosts: Vec<Incarnation> = lost.flat_map(|segment| segment.peers.iter().copied()).collect();
+        if hosts.is_empty() || writer.is_some_and(&alive) {
+            return Vec::new();
+        }
+        hosts.extend(writer);
+        hosts.sort();
+        hosts.dedup();
+        hosts
+    }
+
+    /// The hosts whose memory holds its log: the writer and all peers. A record with no segments has none.
+    pub fn replica_hosts(&self) -> impl Iterator<Item = Incarnation> {
+        let writer = self.writer.filter(|_| !self.segments.is_empty()).map(|writer| writer.host);
+        writer.into_iter().chain(self.segments.iter().flat_map(|segment| segment.peers.iter().copied()))
+    }
+
+    pub fn relies_on(&self, host: Incarnation) -> bool {
+        self.replica_hosts().any(|replica| replica == host)
+    }
+
+    /// Whether it relies on the host, and the other hosts that count as copies don't hold its whole log (R20).
+    pub fn is_lost_without(&self, host: Incarnation, is_copy: impl Fn(Incarnation) -> bool) -> bool {
+        self.relies_on(host) && !self.waits_for(|other| other != host && is_copy(other)).is_empty()
+    }
+
+    /// The writer and peers of the segments that `before` doesn't have.
+    pub(crate) fn new_replica_hosts(&self, before: &Record) -> Vec<HostId> {
+        let writer = self.writer.map(|writer| writer.host);
+        let added = self.segments.iter().filter(|segment| !before.segments.contains(segment));
+        let replica_hosts = added.flat_map(|segment| segment.peers.iter().copied().chain(writer));
+        Vec::from_iter(BTreeSet::from_iter(replica_hosts.map(|replica| replica.host)))
+    }
+
+    /// The operator's word of R8: gives up the segments that no live host holds. Those before them go too, or their
+    /// older versions would be replayed over what the lost ones destaged. A drain then completes the takeover.
+    pub fn accept_data_loss(&mut self, alive: impl Fn(Incarnation) -> bool) {
+        let last_lost = self.segments.iter().rposition(|segment| !segment.peers.iter().any(|peer| alive(*peer)));
+        self.segments.drain(..last_lost.map_or(0, |index| index + 1));
+        self.writer = None;
+        self.raise_epoch(None);
+    }
+
+    /// Whether no host can write to the disk or its volume without changing this record first (R22). `quiesced` is the
+    /// epoch at which a host has quiesced it, if any.
+    pub fn may_be_retired(&self, quiesced: Option<Epoch>) -> bool {
+        if planted!(DeleteAtAnyEpoch) && quiesced.is_some() {
+            return true;
+        }
+        self.is_clean() || quiesced == Some(self.epoch)
+    }
+
+    /// What replaces the record of a disk that is deleted or released. It names no holder, so each drops its log.
+    pub fn tombstone(&self) -> Record {
+        let segments = if planted!(TombstoneKeepsSegments) { self.segments.clone() } else { Vec::new() };
+        Record { deleted: true, owner: None, writer: None, segments, former_owners: Vec::new(), ..self.clone() }
+    }
+
+    /// Step 1 of a takeover (R7).
+    pub(crate) fn raise_epoch(&mut self, owner: Option<Incarnation>) {
+        self.epoch.0 += 1;
+        let former = std::mem::replace(&mut self.owner, owner);
+        self.former_owners.extend(former.filter(|former| !self.former_owners.contains(former)));
+    }
+}

@@ -1,0 +1,10 @@
+//! The code that keeps the rules of docs/design.md. A mistake here can lose a write or serve a stale read.
+
+pub mod contents;
+pub mod destage;
+pub mod disk;
+pub mod metadata;
+pub mod owner;
+pub mod power_off;
+pub mod replica;
+pub mod takeover;

@@ -1,0 +1,88 @@
+//! The test that comes before a power-off: does every disk that relies on the host have its whole log elsewhere?
+
+use super::orders::PowerOffOrders;
+use crate::interface::io::Io;
+use crate::interface::message::Message;
+use crate::safety::metadata::record::{Record, Revision};
+use blockpool_block::{Incarnation, SessionId};
+use std::collections::BTreeSet;
+
+/// What etcd holds about a host that may have to be powered off, all at one revision.
+#[derive(Clone, Debug)]
+pub struct HostFacts {
+    pub revision: Revision,
+    /// Its latest incarnation. Nothing relies on an earlier one.
+    pub host: Incarnation,
+    /// What the fence agent knows it by.
+    pub name: String,
+    /// Those of all its incarnations.
+    pub sessions: Vec<(Incarnation, SessionId)>,
+    /// The records that rely on it.
+    pub records: Vec<Record>,
+    /// Of all cells.
+    pub members: Vec<Incarnation>,
+    pub orders: PowerOffOrders,
+}
+
+/// The facts, and which holders have answered since the orders in them were read. An earlier answer proves nothing,
+/// since a whole order for that holder may have come and gone after it.
+pub(crate) struct Evidence {
+    facts: Box<HostFacts>,
+    roll_call: u64,
+    answered: BTreeSet<Incarnation>,
+}
+
+impl Evidence {
+    /// Begins the roll call.
+    pub fn new(io: &mut Io, facts: Box<HostFacts>) -> Evidence {
+        let evidence = Evidence { facts, roll_call: io.serial(), answered: BTreeSet::new() };
+        evidence.call_the_silent(io);
+        evidence
+    }
+
+    /// Begins again, because the orders have changed.
+    pub fn renew(mut self, io: &mut Io, orders: PowerOffOrders) -> Evidence {
+        self.facts.orders = orders;
+        Evidence::new(io, self.facts)
+    }
+
+    pub fn facts(&self) -> &HostFacts {
+        &self.facts
+    }
+
+    /// Calls the host itself, and the other holders that have yet to answer.
+    pub fn call_the_silent(&self, io: &mut Io) {
+        let replica_hosts = self.facts.records.iter().flat_map(Record::replica_hosts);
+        let hosts: BTreeSet<_> = replica_hosts.chain([self.facts.host]).collect();
+        for host in hosts.difference(&self.answered) {
+            io.send(*host, Message::RollCall { number: self.roll_call });
+        }
+    }
+
+    pub fn handle_answer(&mut self, from: Incarnation, number: u64) {
+        if number == self.roll_call {
+            self.answered.insert(from);
+        }
+    }
+
+    /// The disks whose log a power-off might destroy.
+    pub fn at_risk(&self) -> impl Iterator<Item = &Record> {
+        self.facts.records.iter().filter(|record| record.is_lost_without(self.facts.host, |host| self.is_copy(host)))
+    }
+
+    fn is_copy(&self, host: Incarnation) -> bool {
+        let (has_answered, is_under_order) = (self.answered.contains(&host), self.facts.orders.cover(host));
+        if planted!(SilentHostIsCopy) {
+            return !is_under_order;
+        } else if planted!(OrderedHostIsCopy) {
+            return has_answered;
+        }
+        has_answered && !is_under_order
+    }
+
+    /// Whether a live host is running an agent for it already. Power switches often allow only one login.
+    pub fn is_in_other_hands(&self) -> bool {
+        let HostFacts { orders, host, members, .. } = &*self.facts;
+        orders.issuers(host.host).iter().any(|issuer| members.contains(issuer))
+    }
+}
