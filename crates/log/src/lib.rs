@@ -32,3 +32,4 @@ pub use safety::power_off::case::EVIDENCE_LASTS;
 pub use safety::power_off::evidence::HostFacts;
 pub use safety::power_off::orders::{PowerOffOrder, PowerOffOrders};
 pub use safety::power_off::{AgentAction, FenceAgent};
+pub use safety::redo;

@@ -6,5 +6,6 @@ pub mod disk;
 pub mod metadata;
 pub mod owner;
 pub mod power_off;
+pub mod redo;
 pub mod replica;
 pub mod takeover;

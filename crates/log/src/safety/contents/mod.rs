@@ -4,3 +4,4 @@ pub mod bitmap;
 pub mod dirty;
 pub mod entries;
 pub mod maps;
+pub mod runs;

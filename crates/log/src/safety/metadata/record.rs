@@ -71,9 +71,15 @@ impl FirstWrites {
 pub struct Record {
     pub id: DiskId,
     pub volume: Volume,
+    /// None only in a record that an older version of blockpool made.
+    #[serde(default)]
+    pub redo_log: Option<Volume>,
     pub origin: Option<CloneOrigin>,
     /// Set by the operator: acknowledge a write only once it is flushed on the array.
     pub write_through: bool,
+    /// Set by the operator: answer a guest's flush only once all that was acknowledged before it is logged.
+    #[serde(default)]
+    pub durable_flush: bool,
     /// Set by [`Record::tombstone`]. The record stays, so that stragglers learn to let go (R4).
     pub deleted: bool,
 
@@ -99,8 +105,10 @@ impl Record {
         Record {
             id,
             volume,
+            redo_log: None,
             origin,
             write_through: false,
+            durable_flush: false,
             deleted: false,
             epoch: Epoch::default(),
             owner: None,

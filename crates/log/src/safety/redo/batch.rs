@@ -1,0 +1,144 @@
+//! Batches, and the parts that they are made of (R14).
+//!
+//! A part is a header block followed by its data blocks, as the guest wrote them. The header begins with a keyed hash
+//! of the rest of its block, which holds each data block's fingerprint and the hash of the header before.
+
+use super::layout::LONGEST_STRIPE_BLOCKS;
+use super::{Key, Layout, Place, Position};
+use crate::Version;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
+use serde::{Deserialize, Serialize};
+
+type Hash = [u8; blake3::OUT_LEN];
+
+/// An entry takes at most 41 bytes, since no disk has 2^56 blocks.
+const HEADER_ENTRIES: usize = LONGEST_STRIPE_BLOCKS as usize - 1;
+
+/// A place between two parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub position: Position,
+    /// Of the header before it.
+    pub(super) hash: Hash,
+    /// The whole batches before it hold every write up to this one, or a later write of the same block.
+    pub version: Version,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    pub position: Position,
+    pub previous: Hash,
+    /// The last write that the batch stands for.
+    pub through: Version,
+    pub ends_batch: bool,
+    entries: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// Its content is the part's next data block.
+    Block {
+        addr: BlockAddr,
+        fingerprint: Fingerprint,
+    },
+    Zeros {
+        start: BlockAddr,
+        blocks: u64,
+    },
+}
+
+/// Some parts, ready to be written.
+pub struct Encoded {
+    pub start: Position,
+    /// What goes to the ring from there on.
+    pub blocks: Vec<Block>,
+    pub entries: Vec<(BlockRange, Place)>,
+    pub end: Point,
+}
+
+impl Header {
+    fn encode(&self, key: &Key) -> (Block, Hash) {
+        let mut bytes = [0; BLOCK_BYTES];
+        let (hash, body) = bytes.split_first_chunk_mut().expect("a block is longer than a hash");
+        postcard::to_slice(self, body).expect("a header has room for its entries");
+        *hash = blake3::keyed_hash(&key.0, body).into();
+        let hash = *hash;
+        (Block::new(&bytes), hash)
+    }
+
+    /// None unless the block is a header that was written for this very position, with this key.
+    pub fn decode(key: &Key, layout: Layout, position: Position, block: &Block) -> Option<(Header, Hash)> {
+        let (hash, body): (&Hash, _) = block.split_first_chunk()?;
+        if blake3::keyed_hash(&key.0, body) != *hash {
+            return None;
+        }
+        let header: Header = postcard::from_bytes(body).ok()?;
+        (header.position == position && header.end() <= layout.stripe_end(position)).then_some((header, *hash))
+    }
+
+    /// Of its data blocks, in order.
+    pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.entries.iter().filter_map(|entry| match entry {
+            Entry::Block { fingerprint, .. } => Some(*fingerprint),
+            Entry::Zeros { .. } => None,
+        })
+    }
+
+    /// Where the next header is.
+    pub fn end(&self) -> Position {
+        self.position + 1 + self.fingerprints().count() as u64
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (BlockRange, Place)> {
+        let mut last_data = self.position;
+        self.entries.iter().map(move |entry| match *entry {
+            Entry::Block { addr, fingerprint } => {
+                last_data += 1;
+                (addr..addr.saturating_add(1), Place { position: last_data, fingerprint })
+            }
+            Entry::Zeros { start, blocks } => {
+                (start..start.saturating_add(blocks), Place { position: self.position, fingerprint: Fingerprint::ZERO })
+            }
+        })
+    }
+}
+
+/// Makes the parts that follow `from`, and at least one. `changes` are in order of address, and only zeros may span
+/// more than a block. Without `ends_batch` they are a slice, and more parts must follow for any of them to count.
+pub(super) fn encode<'a>(
+    (key, layout): (&Key, Layout),
+    from: Point,
+    changes: impl Iterator<Item = (BlockRange, &'a Block)>,
+    (through, ends_batch): (Version, bool),
+) -> Encoded {
+    let mut encoded = Encoded { start: from.position, blocks: Vec::new(), entries: Vec::new(), end: from };
+    let mut changes = changes.peekable();
+    loop {
+        let Point { position, hash: previous, .. } = encoded.end;
+        let room = (layout.stripe_end(position) - position - 1) as usize;
+        let (mut entries, mut data) = (Vec::new(), Vec::new());
+        while entries.len() < HEADER_ENTRIES
+            && let Some((range, block)) = changes.next_if(|(_, block)| block.is_zero() || data.len() < room)
+        {
+            match entries.last_mut() {
+                _ if !block.is_zero() => {
+                    entries.push(Entry::Block { addr: range.start, fingerprint: block.fingerprint() });
+                    data.push(block.clone());
+                }
+                Some(Entry::Zeros { start, blocks }) if *start + *blocks == range.start => *blocks = range.end - *start,
+                _ => entries.push(Entry::Zeros { start: range.start, blocks: range.end - range.start }),
+            }
+        }
+        let is_last = changes.peek().is_none();
+        let header = Header { position, previous, through, ends_batch: is_last && ends_batch, entries };
+        let (block, hash) = header.encode(key);
+        encoded.blocks.push(block);
+        encoded.blocks.append(&mut data);
+        encoded.entries.extend(header.entries());
+        let version = if header.ends_batch { through } else { from.version };
+        encoded.end = Point { position: header.end(), hash, version };
+        if is_last {
+            return encoded;
+        }
+    }
+}

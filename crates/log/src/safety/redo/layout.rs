@@ -1,0 +1,74 @@
+//! Where things are in a redo log's volume.
+
+use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange};
+use std::ops::Range;
+
+/// Counts the blocks that have ever been written to a ring, so it tells one lap from another.
+pub type Position = u64;
+
+/// Far enough apart not to share a page of the array's, and near enough for one read.
+pub(super) const NOTE_SLOTS: [BlockAddr; 2] = [0, 8];
+const RING_START: BlockAddr = 16;
+
+/// One header has room to list the rest of a stripe this long.
+pub(super) const LONGEST_STRIPE_BLOCKS: u64 = 96;
+const LEAST_STRIPES: u64 = 8;
+const SHORTEST_RING_BLOCKS: u64 = 32;
+/// A disk gets a ring of four times its size, within these bounds. Only the chain takes space on the array.
+const USUAL_RING_BYTES: (u64, u64) = (24 << 20, 1536 << 20);
+
+/// The ring is cut into *stripes*, and no part crosses from one into the next. So every stripe of the chain begins
+/// with a header, and a reader can follow many at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    ring_blocks: u64,
+    stripe_blocks: u64,
+}
+
+impl Layout {
+    /// For a new redo log.
+    pub fn for_disk(disk_bytes: u64) -> Layout {
+        let ring_bytes = disk_bytes.saturating_mul(4).clamp(USUAL_RING_BYTES.0, USUAL_RING_BYTES.1);
+        Layout::with_ring(ring_bytes / BLOCK_BYTES as u64).expect("the usual rings are long enough")
+    }
+
+    /// Rounds down to whole stripes. None if that is too short a ring.
+    pub fn with_ring(blocks: u64) -> Option<Layout> {
+        let stripe_blocks = (blocks / LEAST_STRIPES).min(LONGEST_STRIPE_BLOCKS);
+        (blocks >= SHORTEST_RING_BLOCKS).then(|| Layout { ring_blocks: blocks - blocks % stripe_blocks, stripe_blocks })
+    }
+
+    /// Of an existing redo log.
+    pub fn of_volume(size_bytes: u64) -> Option<Layout> {
+        Layout::with_ring((size_bytes / BLOCK_BYTES as u64).checked_sub(RING_START)?)
+    }
+
+    pub fn volume_bytes(self) -> u64 {
+        (RING_START + self.ring_blocks) * BLOCK_BYTES as u64
+    }
+
+    pub fn ring_blocks(self) -> u64 {
+        self.ring_blocks
+    }
+
+    /// The most of the ring that a batch with this many entries takes, wherever it starts.
+    pub fn batch_blocks(self, entries: u64) -> u64 {
+        entries + entries / (self.stripe_blocks - 1) + 2
+    }
+
+    /// Where a position is in the volume.
+    pub fn address(self, position: Position) -> BlockAddr {
+        RING_START + position % self.ring_blocks
+    }
+
+    /// The same for up to a lap of positions: one range, or two if they wrap round.
+    pub fn addresses(self, positions: Range<Position>) -> impl Iterator<Item = BlockRange> {
+        let lap_end = (positions.start + 1).next_multiple_of(self.ring_blocks).min(positions.end);
+        let pieces = [positions.start..lap_end, lap_end..positions.end].into_iter().filter(|piece| !piece.is_empty());
+        pieces.map(move |piece| self.address(piece.start)..self.address(piece.end - 1) + 1)
+    }
+
+    pub(super) fn stripe_end(self, position: Position) -> Position {
+        (position + 1).next_multiple_of(self.stripe_blocks)
+    }
+}

@@ -1,0 +1,47 @@
+//! A disk's redo log on the array (R14 to R18): its format, and what is known of one after reading it. No I/O.
+//!
+//! A redo log is a sparse volume with two slots for *notes*, and then a *ring*. Writes go to the ring in *batches*,
+//! each of which is one or more *parts*: a header block, and the data blocks that it lists. Each header has a keyed
+//! hash that covers the one before it. The *chain* is the whole batches that follow from where the newest note says.
+
+mod batch;
+mod layout;
+mod note;
+mod reader;
+mod ring;
+#[cfg(test)]
+mod tests;
+mod unapplied;
+
+pub use batch::{Encoded, Point};
+pub use layout::{Layout, Position};
+pub use note::{Key, Note};
+pub use reader::{Chain, ChainReader, read_chain};
+pub use ring::Ring;
+pub use unapplied::{Place, Unapplied};
+
+use blockpool_block::{Block, BlockAddr};
+use serde::{Deserialize, Serialize};
+
+/// Why a redo log can't be used. Its disk waits for the operator (R8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Damage {
+    #[error("the disk has no redo log")]
+    Missing,
+    #[error("the redo log has no readable note")]
+    NoNote,
+    #[error("the redo log has format {0}, which this version of blockpool doesn't know")]
+    UnknownFormat(u32),
+    #[error("the redo log's size is not the one that it was made with")]
+    WrongSize,
+    #[error("the redo log ends before writes that are known to have been logged")]
+    EndsEarly,
+    #[error("the redo log has writes beyond the end of the disk")]
+    OutsideDisk,
+}
+
+/// The one block that turns a volume of zeros into an empty redo log, and where to write it. The key must be random,
+/// and used for no other redo log.
+pub fn first_note(layout: Layout, key: Key) -> (BlockAddr, Block) {
+    (layout::NOTE_SLOTS[0], Note::first(layout, key).encode())
+}

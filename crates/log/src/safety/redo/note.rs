@@ -1,0 +1,68 @@
+//! Notes, which say where the chain starts (R15).
+//!
+//! In every format a note's block is a signature, a checksum of the rest, the format's number, and then the body.
+
+use super::{Damage, Layout, Point};
+use crate::Version;
+use blockpool_block::{BLOCK_BYTES, Block};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+const SIGNATURE: &[u8; 16] = b"blockpool redo\n\0";
+/// Of the whole redo log, batches included.
+const FORMAT: u32 = 1;
+const CHECKED_FROM: usize = SIGNATURE.len() + blake3::OUT_LEN;
+/// No ring gets this far, and sums of numbers below it can't overflow.
+const GREATEST_COUNT: u64 = 1 << 62;
+
+/// Keys the batches' hashes. A guest chooses what its blocks in the ring hold, but without this it can't make a header.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key(pub [u8; 32]);
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Key(..)")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub(super) number: u64,
+    pub(super) key: Key,
+    pub(super) ring_blocks: u64,
+    pub(super) start: Point,
+    /// The logged mark when it was written. A chain that ends before this is damaged.
+    pub(super) logged: Version,
+}
+
+impl Note {
+    pub(super) fn first(layout: Layout, key: Key) -> Note {
+        Note { number: 0, key, ring_blocks: layout.ring_blocks(), start: Point::default(), logged: Version::default() }
+    }
+
+    pub fn encode(&self) -> Block {
+        seal(FORMAT, self)
+    }
+
+    /// None if the block is not a whole note, as after a torn write.
+    pub(super) fn decode(block: &Block) -> Result<Option<Note>, Damage> {
+        let (head, checked) = block.split_at(CHECKED_FROM);
+        if head.strip_prefix(SIGNATURE) != Some(blake3::hash(checked).as_bytes()) {
+            return Ok(None);
+        }
+        let (format, body) = checked.split_first_chunk().expect("a block is longer than that");
+        let is_sane = |note: &Note| note.number.max(note.start.position) < GREATEST_COUNT;
+        match u32::from_le_bytes(*format) {
+            FORMAT => Ok(postcard::from_bytes(body).ok().filter(is_sane)),
+            unknown => Err(Damage::UnknownFormat(unknown)),
+        }
+    }
+}
+
+pub(super) fn seal(format: u32, note: &Note) -> Block {
+    let mut bytes = [0; BLOCK_BYTES];
+    let (head, checked) = bytes.split_at_mut(CHECKED_FROM);
+    postcard::to_slice(&(format.to_le_bytes(), note), checked).expect("a note is far shorter than a block");
+    head.copy_from_slice(&[SIGNATURE, &blake3::hash(checked).as_bytes()[..]].concat());
+    Block::new(&bytes)
+}

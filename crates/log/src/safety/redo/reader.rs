@@ -1,0 +1,225 @@
+//! Follows a chain from its note to its end (R17). The caller makes the reads, and may have many in flight.
+
+mod stripe;
+
+use super::batch::Header;
+use super::layout::NOTE_SLOTS;
+use super::{Damage, Layout, Note, Place, Point, Ring, Unapplied};
+use crate::Version;
+use crate::safety::contents::runs::overlap;
+use blockpool_block::{Block, BlockRange};
+use std::collections::VecDeque;
+use stripe::{Part, Stripe};
+
+const NOTES: BlockRange = NOTE_SLOTS[0]..NOTE_SLOTS[1] + 1;
+/// For each stripe that turns out to be part of the chain, this many more are read ahead, up to a limit.
+const STRIPES_AHEAD_EACH: usize = 4;
+const MOST_STRIPES_AHEAD: usize = 128;
+/// Checking data blocks takes memory, so it is done for only this many stripes at once.
+const MOST_STRIPES_CHECKED: usize = 4;
+
+/// What a redo log holds.
+#[derive(Debug)]
+pub struct Chain {
+    pub ring: Ring,
+    /// The newest version of each block in `covers`.
+    pub unapplied: Unapplied,
+    /// Short of the disk's end if there was no room for all entries. The rest takes another reading.
+    pub covers: BlockRange,
+}
+
+/// Nothing may write to the redo log meanwhile, so its former owners must be fenced, and it must be flushed.
+pub struct ChainReader {
+    layout: Layout,
+    disk_blocks: u64,
+    covers: BlockRange,
+    most_entries: usize,
+    /// Batches up to here are known to have been flushed whole, so their data blocks need no reading.
+    logged: Version,
+    notes_are_asked: bool,
+    /// None until the notes have been read.
+    ring: Option<Ring>,
+    stripes: VecDeque<Stripe>,
+    stripes_passed: usize,
+    unapplied: Unapplied,
+    /// The entries of the batch whose last part is still to come, in order of address.
+    staged: Vec<(BlockRange, Place)>,
+}
+
+impl ChainReader {
+    /// Takes the entries of `covers`, which ends where the disk does. `logged` is the highest watermark known, if any.
+    pub fn new(layout: Layout, covers: BlockRange, logged: Version) -> ChainReader {
+        ChainReader {
+            layout,
+            disk_blocks: covers.end,
+            covers,
+            most_entries: usize::MAX,
+            logged,
+            notes_are_asked: false,
+            ring: None,
+            stripes: VecDeque::new(),
+            stripes_passed: 0,
+            unapplied: Unapplied::default(),
+            staged: Vec::new(),
+        }
+    }
+
+    /// How many it holds now.
+    pub fn entries(&self) -> usize {
+        self.unapplied.len() + self.staged.len()
+    }
+
+    /// Beyond this many, it gives up the highest addresses.
+    pub fn limit_entries(&mut self, most: usize) {
+        self.most_entries = most;
+    }
+
+    /// Blocks of the redo log's volume to read. None if all that is wanted has been asked for.
+    pub fn poll_read(&mut self) -> Option<BlockRange> {
+        if self.ring.is_none() {
+            return (!std::mem::replace(&mut self.notes_are_asked, true)).then_some(NOTES);
+        }
+        let mut stripes = self.stripes.iter_mut().enumerate();
+        stripes.find_map(|(index, stripe)| stripe.poll_read(self.layout, index < MOST_STRIPES_CHECKED))
+    }
+
+    /// `poll_read` will give the range again.
+    pub fn read_failed(&mut self, range: &BlockRange) {
+        self.notes_are_asked &= *range != NOTES;
+        self.stripes.iter_mut().for_each(|stripe| _ = stripe.take_read(self.layout, range));
+    }
+
+    /// Gives the outcome once it is known. Reads that are still in flight then don't matter.
+    pub fn handle_read(&mut self, range: &BlockRange, blocks: &[Block]) -> Option<Result<Chain, Damage>> {
+        if blocks.len() as u64 != range.end - range.start {
+            self.read_failed(range);
+            return None;
+        }
+        let has_ended = match &self.ring {
+            None if *range == NOTES => self.read_notes(blocks).and_then(|()| self.follow()),
+            None => Ok(false),
+            Some(ring) => {
+                for stripe in &mut self.stripes {
+                    if let Some(start) = stripe.take_read(self.layout, range) {
+                        stripe.parse(ring, self.logged, start, blocks);
+                    }
+                }
+                self.follow()
+            }
+        };
+        has_ended.and_then(|has_ended| has_ended.then(|| self.finish()).transpose()).transpose()
+    }
+
+    fn read_notes(&mut self, blocks: &[Block]) -> Result<(), Damage> {
+        let mut notes = Vec::new();
+        for (slot, addr) in NOTE_SLOTS.into_iter().enumerate() {
+            notes.extend(Note::decode(&blocks[addr as usize])?.map(|note| (note, slot)));
+        }
+        let (note, slot) = notes.into_iter().max_by_key(|(note, _)| note.number).ok_or(Damage::NoNote)?;
+        if note.ring_blocks != self.layout.ring_blocks() {
+            return Err(Damage::WrongSize);
+        }
+        self.logged = self.logged.max(note.logged);
+        self.stripes.push_back(Stripe::new(self.layout, note.start.position));
+        self.ring = Some(Ring::new(self.layout, note, slot));
+        Ok(())
+    }
+
+    /// Links the parts that have been read, in order. True if the chain has ended.
+    fn follow(&mut self) -> Result<bool, Damage> {
+        while let Some(stripe) = self.stripes.front_mut() {
+            if let Some(part) = stripe.take_part() {
+                if !self.link(part)? {
+                    return Ok(true);
+                }
+            } else if stripe.is_whole() {
+                self.stripes_passed += 1;
+                self.read_ahead();
+                self.stripes.pop_front();
+            } else {
+                return Ok(stripe.has_ended());
+            }
+        }
+        Ok(true)
+    }
+
+    fn read_ahead(&mut self) {
+        let lap_end = self.ring.as_ref().map_or(0, |ring| ring.start().position + self.layout.ring_blocks());
+        let wanted = (STRIPES_AHEAD_EACH * (self.stripes_passed - 1) + 1).min(MOST_STRIPES_AHEAD);
+        while self.stripes.len() <= wanted
+            && let Some(start) = self.stripes.back().map(Stripe::end).filter(|start| *start < lap_end)
+        {
+            self.stripes.push_back(Stripe::new(self.layout, start));
+        }
+    }
+
+    /// False if the part doesn't continue the chain.
+    fn link(&mut self, Part { header, hash, is_whole }: Part) -> Result<bool, Damage> {
+        let ring = self.ring.as_mut().expect("parts are read after the notes");
+        let after = ring.end().version;
+        if header.previous != ring.tip().hash || header.through <= after {
+            return Ok(false);
+        } else if !is_whole {
+            ring.tear_tail();
+            return Ok(false);
+        }
+        let version = if header.ends_batch { header.through } else { after };
+        ring.extend_to(Point { position: header.end(), hash, version });
+        self.stage(&header)?;
+        if header.ends_batch {
+            self.staged.drain(..).for_each(|(range, place)| self.unapplied.insert(range, place, after));
+        }
+        self.shed();
+        Ok(true)
+    }
+
+    fn stage(&mut self, header: &Header) -> Result<(), Damage> {
+        for (range, place) in header.entries() {
+            if range.is_empty() || range.end > self.disk_blocks {
+                return Err(Damage::OutsideDisk);
+            }
+            let wanted = overlap(&range, &self.covers);
+            self.staged.extend((!wanted.is_empty()).then_some((wanted, place)));
+        }
+        Ok(())
+    }
+
+    /// Lowers the end of `covers` until the entries fit. Some block is always left, so that every reading gets further.
+    fn shed(&mut self) {
+        while self.entries() > self.most_entries {
+            let last_whole = self.unapplied.last_before(self.covers.end).map(|(run, _)| run.start);
+            let last = last_whole.max(self.staged.last().map(|(run, _)| run.start));
+            let Some(end) = last.filter(|end| *end > self.covers.start) else { return };
+            self.covers.end = end;
+            self.unapplied.truncate(end);
+            self.staged.pop_if(|(run, _)| run.start >= end);
+            self.staged.last_mut().into_iter().for_each(|(run, _)| run.end = run.end.min(end));
+        }
+    }
+
+    fn finish(&mut self) -> Result<Chain, Damage> {
+        let mut ring = self.ring.take().expect("a chain ends only after its note is read");
+        if ring.end().version < self.logged {
+            return Err(Damage::EndsEarly);
+        }
+        if ring.tip() != ring.end() {
+            ring.tear_tail();
+        }
+        Ok(Chain { ring, unapplied: std::mem::take(&mut self.unapplied), covers: self.covers.clone() })
+    }
+}
+
+/// Reads a whole chain, for a caller whose reads neither wait nor fail.
+pub fn read_chain(
+    layout: Layout,
+    disk_blocks: u64,
+    mut read: impl FnMut(BlockRange) -> Vec<Block>,
+) -> Result<Chain, Damage> {
+    let mut reader = ChainReader::new(layout, 0..disk_blocks, Version::default());
+    loop {
+        let range = reader.poll_read().expect("a reader that has not ended wants something");
+        if let Some(outcome) = reader.handle_read(&range, &read(range.clone())) {
+            return outcome;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What is durable in a redo log: its newest note, and the extent of its chain (R14, R15).
+
+use super::layout::NOTE_SLOTS;
+use super::{Encoded, Layout, Note, Point, batch};
+use crate::Version;
+use blockpool_block::{Block, BlockAddr, BlockRange};
+use std::collections::VecDeque;
+
+/// Of the boundaries between batches, about this many are remembered for each lap. So tiny batches cost no memory.
+const BOUNDARIES_PER_LAP: u64 = 1024;
+
+#[derive(Clone, Debug)]
+pub struct Ring {
+    layout: Layout,
+    note: Note,
+    /// Which of the two slots holds that note.
+    slot: usize,
+    /// Where a later note may start the chain, in order. The first is where this one does.
+    boundaries: VecDeque<Point>,
+    /// Of the last whole batch.
+    end: Point,
+    /// The next part goes here. It is past `end` while a batch is being written in slices.
+    tip: Point,
+    has_torn_tail: bool,
+}
+
+impl Ring {
+    pub(super) fn new(layout: Layout, note: Note, slot: usize) -> Ring {
+        let start = note.start;
+        Ring { layout, note, slot, boundaries: [start].into(), end: start, tip: start, has_torn_tail: false }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    pub(super) fn note(&self) -> &Note {
+        &self.note
+    }
+
+    pub fn start(&self) -> Point {
+        self.note.start
+    }
+
+    /// Its version is the logged mark.
+    pub fn end(&self) -> Point {
+        self.end
+    }
+
+    pub(super) fn tip(&self) -> Point {
+        self.tip
+    }
+
+    /// Whether the note says that the chain is empty.
+    pub fn is_empty(&self) -> bool {
+        self.note.start == self.end
+    }
+
+    /// Whether the chain is followed by the beginning of a batch that doesn't count. A later write to the ring could
+    /// complete it by chance, so another batch must take its place before the disk is served (R17).
+    pub fn has_torn_tail(&self) -> bool {
+        self.has_torn_tail
+    }
+
+    /// How much may be written without touching the chain.
+    pub fn free_blocks(&self) -> u64 {
+        (self.note.start.position + self.layout.ring_blocks()).saturating_sub(self.tip.position)
+    }
+
+    /// The parts that come next. `changes` are in order of address, and only zeros may span more than a block. Without
+    /// `ends_batch` they are a slice, and count only once the rest has followed.
+    pub fn encode<'a>(
+        &self,
+        changes: impl Iterator<Item = (BlockRange, &'a Block)>,
+        through: Version,
+        ends_batch: bool,
+    ) -> Encoded {
+        batch::encode((&self.note.key, self.layout), self.tip, changes, (through, ends_batch))
+    }
+
+    /// The parts up to this point are flushed.
+    pub fn extend_to(&mut self, tip: Point) {
+        (self.tip, self.has_torn_tail) = (tip, false);
+        if tip.version > self.end.version {
+            self.end = tip;
+            let last = self.boundaries.back().expect("the start is one");
+            if tip.position - last.position > self.layout.ring_blocks() / BOUNDARIES_PER_LAP {
+                self.boundaries.push_back(tip);
+            }
+        }
+    }
+
+    /// What follows the last whole batch doesn't count, and is to be overwritten.
+    pub(super) fn tear_tail(&mut self) {
+        (self.tip, self.has_torn_tail) = (self.end, true);
+    }
+
+    /// The note that frees most of the ring, if every write up to `applied` is flushed on the volume.
+    pub fn next_note(&self, applied: Version) -> Note {
+        let passed = self.boundaries.partition_point(|boundary| boundary.version <= applied);
+        let start = if self.end.version <= applied { self.end } else { self.boundaries[passed.saturating_sub(1)] };
+        Note { number: self.note.number + 1, start, logged: self.end.version, ..self.note }
+    }
+
+    /// How much of the ring a later note frees.
+    pub fn blocks_freed_by(&self, note: &Note) -> u64 {
+        note.start.position - self.note.start.position
+    }
+
+    /// Never the slot of the durable note, which a torn write would destroy.
+    pub fn next_note_address(&self) -> BlockAddr {
+        NOTE_SLOTS[1 - self.slot]
+    }
+
+    /// The note from `next_note` is flushed at `next_note_address`.
+    pub fn note_flushed(&mut self, note: Note) {
+        (self.note, self.slot) = (note, 1 - self.slot);
+        while self.boundaries.pop_front_if(|boundary| boundary.position <= note.start.position).is_some() {}
+        self.boundaries.push_front(note.start);
+    }
+}

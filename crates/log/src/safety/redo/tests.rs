@@ -1,0 +1,250 @@
+//! Properties of the format, over random histories of one redo log.
+
+use super::*;
+use crate::{Epoch, Version};
+use blockpool_block::{BlockRange, Fingerprint, Map};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use std::collections::BTreeMap;
+
+const DISK_BLOCKS: u64 = 300;
+const KEY: Key = Key([7; 32]);
+
+/// Each block that has been written, and what it holds.
+type Contents = BTreeMap<BlockAddr, Fingerprint>;
+/// An address, and either a block's content or a number of zeros.
+type Write = (BlockAddr, Result<u64, u64>);
+
+fn block(number: u64) -> Block {
+    Block::split(&(number + 1).to_le_bytes()).remove(0)
+}
+
+fn version(sequence: u64) -> Version {
+    Version { epoch: Epoch(1), sequence }
+}
+
+fn contents_of(unapplied: &Unapplied) -> Contents {
+    unapplied.starting_at(0).flat_map(|(run, place)| run.map(move |addr| (addr, place.fingerprint))).collect()
+}
+
+struct TestLog {
+    layout: Layout,
+    volume: Map<BlockAddr, Block>,
+    ring: Ring,
+    /// Of the batches since the note.
+    contents: Contents,
+}
+
+impl TestLog {
+    fn new(ring_blocks: u64, key: Key) -> TestLog {
+        let layout = Layout::with_ring(ring_blocks).unwrap();
+        let ring = Ring::new(layout, Note::first(layout, key), 0);
+        TestLog { layout, volume: Map::from_iter([first_note(layout, key)]), ring, contents: Contents::new() }
+    }
+
+    fn blocks(&self, range: BlockRange) -> Vec<Block> {
+        assert!(!range.is_empty() && range.end * 4096 <= self.layout.volume_bytes());
+        range.map(|addr| self.volume.get(&addr).cloned().unwrap_or(Block::ZERO)).collect()
+    }
+
+    fn read(&self) -> Result<Chain, Damage> {
+        read_chain(self.layout, DISK_BLOCKS, |range| self.blocks(range))
+    }
+
+    /// Answers all reads that are wanted, last first. Returns the chain and the number of such rounds and of reads.
+    fn read_with(&self, mut reader: ChainReader) -> (Result<Chain, Damage>, usize, usize) {
+        let (mut rounds, mut reads) = (0, 0);
+        loop {
+            let wanted: Vec<BlockRange> = std::iter::from_fn(|| reader.poll_read()).collect();
+            assert!(!wanted.is_empty(), "the reader is stuck");
+            (rounds, reads) = (rounds + 1, reads + wanted.len());
+            for range in wanted.into_iter().rev() {
+                if let Some(outcome) = reader.handle_read(&range, &self.blocks(range.clone())) {
+                    return (outcome, rounds, reads);
+                }
+            }
+        }
+    }
+
+    /// Cuts a batch that fits half the ring, and empties the chain if that has no room for it.
+    fn cut(&mut self, writes: &[Write]) -> Encoded {
+        let mut changes = BTreeMap::new();
+        for &(addr, content) in writes {
+            match content {
+                Ok(number) => changes.extend([(addr, block(number))]),
+                Err(zeros) => changes.extend((addr..DISK_BLOCKS.min(addr + zeros)).map(|addr| (addr, Block::ZERO))),
+            }
+        }
+        while self.layout.batch_blocks(changes.len() as u64) > self.layout.ring_blocks() / 2 {
+            changes.pop_last();
+        }
+        let through = version(self.ring.end().version.sequence + 1);
+        let batch = self.ring.encode(changes.iter().map(|(addr, block)| (*addr..addr + 1, block)), through, true);
+        assert!(batch.blocks.len() as u64 <= self.layout.batch_blocks(changes.len() as u64));
+        if batch.blocks.len() as u64 > self.ring.free_blocks() {
+            self.empty();
+        }
+        batch
+    }
+
+    fn empty(&mut self) {
+        let note = self.ring.next_note(self.ring.end().version);
+        self.volume.insert(self.ring.next_note_address(), note.encode());
+        self.ring.note_flushed(note);
+        self.contents.clear();
+    }
+
+    fn land(&mut self, parts: &Encoded, lands: impl Fn(usize) -> bool) {
+        for (index, block) in parts.blocks.iter().enumerate().filter(|(index, _)| lands(*index)) {
+            self.volume.insert(self.layout.address(parts.start + index as u64), block.clone());
+        }
+    }
+
+    fn commit(&mut self, parts: &Encoded) {
+        self.land(parts, |_| true);
+        self.ring.extend_to(parts.end);
+        for (run, place) in &parts.entries {
+            self.contents.extend(run.clone().map(|addr| (addr, place.fingerprint)));
+        }
+    }
+
+    fn log(&mut self, writes: &[Write]) {
+        let batch = self.cut(writes);
+        self.commit(&batch);
+    }
+}
+
+fn writes() -> impl Strategy<Value = Vec<Write>> {
+    let content = prop_oneof![9 => any::<u32>().prop_map(|number| Ok(number.into())), 1 => (1..40u64).prop_map(Err)];
+    prop_oneof![vec((0..DISK_BLOCKS, content.clone()), 0..4), vec((0..DISK_BLOCKS, content), 0..250)]
+}
+
+/// Its ring has often been round several times.
+fn used_log() -> impl Strategy<Value = TestLog> {
+    (prop_oneof![32..200u64, 700..1200u64], vec(writes(), 0..30)).prop_map(|(ring_blocks, batches)| {
+        let mut log = TestLog::new(ring_blocks, KEY);
+        batches.iter().for_each(|writes| log.log(writes));
+        log
+    })
+}
+
+impl std::fmt::Debug for TestLog {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.ring.fmt(formatter)
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_chain_reads_back_as_it_was_written(log in used_log(), is_trusted: bool) {
+        let logged = if is_trusted { log.ring.end().version } else { Version::default() };
+        let chain = log.read_with(ChainReader::new(log.layout, 0..DISK_BLOCKS, logged)).0.unwrap();
+        prop_assert_eq!(Layout::of_volume(log.layout.volume_bytes()), Some(log.layout));
+        prop_assert_eq!((chain.ring.start(), chain.ring.end()), (log.ring.start(), log.ring.end()));
+        prop_assert_eq!(chain.ring.next_note_address(), log.ring.next_note_address());
+        prop_assert!(!chain.ring.has_torn_tail());
+        prop_assert_eq!(&contents_of(&chain.unapplied), &log.contents);
+        for (_, place) in chain.unapplied.starting_at(0).filter(|(_, place)| !place.is_zeros()) {
+            prop_assert_eq!(log.volume[&log.layout.address(place.position)].fingerprint(), place.fingerprint);
+        }
+    }
+
+    #[test]
+    fn a_batch_that_lacks_any_block_does_not_count(mut log in used_log(), writes in writes(), lost: usize) {
+        let batch = log.cut(&writes);
+        let lost = lost % batch.blocks.len();
+        log.land(&batch, |index| index != lost);
+        let chain = log.read().unwrap();
+        prop_assert_eq!((chain.ring.end(), chain.ring.has_torn_tail()), (log.ring.end(), lost > 0));
+        prop_assert_eq!(contents_of(&chain.unapplied), log.contents);
+    }
+
+    #[test]
+    fn a_batch_counts_only_after_the_one_that_it_was_cut_after(mut log in used_log(), addr in 0..DISK_BLOCKS) {
+        log.empty();
+        let (first, other) = (log.cut(&[(addr, Ok(1))]), log.cut(&[(addr, Ok(2))]));
+        log.commit(&first);
+        log.log(&[(addr, Ok(3))]);
+        log.land(&other, |_| true);
+        prop_assert_eq!(log.read().unwrap().ring.end(), other.end);
+    }
+
+    #[test]
+    fn a_guest_that_knows_all_but_the_key_cannot_forge_a_batch(mut log in used_log(), writes in writes(), key: [u8; 32]) {
+        let genuine = log.cut(&writes);
+        let mut guess = TestLog::new(log.layout.ring_blocks(), Key(key));
+        guess.ring = Ring::new(log.layout, Note { key: Key(key), start: log.ring.end(), ..*log.ring.note() }, 0);
+        let forged = guess.cut(&writes);
+        prop_assert_eq!((forged.start, &forged.entries), (genuine.start, &genuine.entries));
+        log.land(&forged, |_| true);
+        prop_assert_eq!(log.read().unwrap().ring.end(), log.ring.end());
+    }
+
+    #[test]
+    fn the_ranges_of_a_chain_that_does_not_fit_add_up_to_it(log in used_log(), most_entries in 0..60usize) {
+        let (mut start, mut contents) = (0, Contents::new());
+        while start < DISK_BLOCKS {
+            let mut reader = ChainReader::new(log.layout, start..DISK_BLOCKS, log.ring.end().version);
+            reader.limit_entries(most_entries);
+            let chain = log.read_with(reader).0.unwrap();
+            prop_assert!(chain.covers.end > start && chain.unapplied.len() <= most_entries.max(1));
+            contents.extend(contents_of(&chain.unapplied));
+            start = chain.covers.end;
+        }
+        prop_assert_eq!(contents, log.contents);
+    }
+}
+
+#[test]
+fn slices_count_only_once_the_last_is_there() {
+    let mut log = TestLog::new(64, KEY);
+    for (addr, is_last) in [(1, false), (2, false), (3, true)] {
+        assert!(log.read().unwrap().unapplied.is_empty());
+        log.commit(&log.ring.encode([(addr..addr + 1, &block(addr))].into_iter(), version(1), is_last));
+        assert_eq!(log.read().unwrap().ring.has_torn_tail(), !is_last);
+    }
+    assert_eq!(contents_of(&log.read().unwrap().unapplied), log.contents);
+}
+
+#[test]
+fn a_torn_note_leaves_the_one_before_and_an_unknown_format_is_refused() {
+    let mut log = TestLog::new(64, KEY);
+    log.log(&[(1, Ok(1))]);
+    let (note, addr) = (log.ring.next_note(version(1)), log.ring.next_note_address());
+    log.volume.insert(addr, Block::split(&note.encode()[..60]).remove(0));
+    assert_eq!(log.read().unwrap().unapplied.len(), 1);
+    log.volume.insert(addr, note::seal(2, &note));
+    assert_eq!(log.read().err(), Some(Damage::UnknownFormat(2)));
+    log.volume.clear();
+    assert_eq!(log.read().err(), Some(Damage::NoNote));
+}
+
+#[test]
+fn a_chain_that_ends_before_a_known_mark_is_damaged() {
+    let mut log = TestLog::new(64, KEY);
+    log.log(&[(1, Ok(1))]);
+    log.volume.insert(log.ring.next_note_address(), log.ring.next_note(Version::default()).encode());
+    let reader = ChainReader::new(log.layout, 0..DISK_BLOCKS, version(2));
+    assert_eq!(log.read_with(reader).0.err(), Some(Damage::EndsEarly));
+    log.volume.remove(&log.layout.address(0));
+    assert_eq!(log.read().err(), Some(Damage::EndsEarly));
+}
+
+#[test]
+fn a_header_has_room_for_the_largest_numbers() {
+    let layout = Layout::for_disk(u64::MAX);
+    let start = Point { position: (1 << 61) / 96 * 96, ..Point::default() };
+    let (data, through) = (block(1), Version { epoch: Epoch(u32::MAX), sequence: u64::MAX });
+    let changes = (1..=95).map(|index| ((1 << 52) - index..(1 << 52) - index + 1, &data));
+    assert_eq!(batch::encode((&KEY, layout), start, changes, (through, true)).blocks.len(), 96);
+}
+
+#[test]
+fn a_long_chain_is_followed_in_a_few_round_trips_without_reading_its_data() {
+    let mut log = TestLog::new(1 << 16, KEY);
+    let writes: Vec<Write> = (0..250).map(|addr| (addr, Ok(addr))).collect();
+    (0..100).for_each(|_| log.log(&writes));
+    let (chain, rounds, reads) = log.read_with(ChainReader::new(log.layout, 0..DISK_BLOCKS, version(100)));
+    assert_eq!(chain.unwrap().ring.end(), log.ring.end());
+    assert!(rounds <= 12 && reads <= 500, "100 MB took {reads} reads in {rounds} rounds");
+}

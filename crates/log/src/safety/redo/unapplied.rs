@@ -1,0 +1,114 @@
+//! The entries of a chain: where the newest logged version of each block is, until it is flushed on the volume (R15).
+
+use super::{Point, Position};
+use crate::Version;
+use crate::safety::contents::runs::{Runs, overlap, remainders};
+use blockpool_block::{BlockAddr, BlockRange, Fingerprint};
+use std::collections::BTreeSet;
+
+/// Where a logged block is, and what must be found there (R16).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// For zeros, that of the header which lists them.
+    pub position: Position,
+    pub fingerprint: Fingerprint,
+}
+
+impl Place {
+    /// Zeros need no reading, and only they can span more than a block.
+    pub fn is_zeros(&self) -> bool {
+        self.fingerprint == Fingerprint::ZERO
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    place: Place,
+    /// The volume has these blocks as of this version, or later. It outlasts the entry's replacement: otherwise a block
+    /// that is written again and again would never be applied, and a drain could end with none of its versions there.
+    behind: Version,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Unapplied {
+    entries: Runs<Entry>,
+    by_age: BTreeSet<(Version, BlockAddr)>,
+}
+
+impl Unapplied {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The entry that covers this block.
+    pub fn get(&self, addr: BlockAddr) -> Option<(BlockRange, Place)> {
+        self.entries.get(addr).map(|(run, entry)| (run, entry.place))
+    }
+
+    /// The last entry that starts before this block.
+    pub fn last_before(&self, addr: BlockAddr) -> Option<(BlockRange, Place)> {
+        self.entries.last_before(addr).map(|(run, entry)| (run, entry.place))
+    }
+
+    /// In order of address. The first is clipped if it starts earlier.
+    pub fn starting_at(&self, addr: BlockAddr) -> impl Iterator<Item = (BlockRange, Place)> {
+        self.entries.starting_at(addr).map(|(run, entry)| (run, entry.place))
+    }
+
+    /// The first block of each entry, beginning with those that the volume has lacked longest.
+    pub fn oldest_first(&self) -> impl Iterator<Item = BlockAddr> {
+        self.by_age.iter().map(|(_, addr)| *addr)
+    }
+
+    /// Each write up to this one is flushed on the volume, or a later write of the same block is. None if all are.
+    pub fn applied_mark(&self) -> Option<Version> {
+        self.by_age.first().map(|(behind, _)| *behind)
+    }
+
+    /// Adds an entry of the batch that follows the logged mark `after`.
+    pub fn insert(&mut self, range: BlockRange, place: Place, after: Version) {
+        let mut behind = after;
+        while let Some((_, replaced)) = self.cut(&range) {
+            behind = behind.min(replaced.behind);
+        }
+        self.add(range, Entry { place, behind });
+    }
+
+    /// The volume has flushed these blocks as they were when the chain ended at `as_of`. Hands each entry that has not
+    /// been replaced since to `removed`.
+    pub fn applied(&mut self, range: &BlockRange, as_of: Point, mut removed: impl FnMut(BlockRange, Place)) {
+        let mut rest = range.clone();
+        while !rest.is_empty()
+            && let Some((piece, entry)) = self.cut(&rest)
+        {
+            rest.end = piece.start;
+            if entry.place.position < as_of.position {
+                removed(piece, entry.place);
+            } else {
+                self.add(piece, Entry { behind: as_of.version, ..entry });
+            }
+        }
+    }
+
+    /// Forgets the entries from this block on, for a chain that is taken in ranges of addresses.
+    pub(super) fn truncate(&mut self, end: BlockAddr) {
+        while self.cut(&(end..BlockAddr::MAX)).is_some() {}
+    }
+
+    /// Removes the last piece of an entry that lies in the range.
+    fn cut(&mut self, range: &BlockRange) -> Option<(BlockRange, Entry)> {
+        let (run, entry) = self.entries.pop_overlapping(range)?;
+        self.by_age.remove(&(entry.behind, run.start));
+        remainders(&run, range).for_each(|rest| self.add(rest, entry));
+        Some((overlap(&run, range), entry))
+    }
+
+    fn add(&mut self, range: BlockRange, entry: Entry) {
+        self.by_age.insert((entry.behind, range.start));
+        self.entries.insert(range, entry);
+    }
+}
