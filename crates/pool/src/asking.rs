@@ -174,7 +174,6 @@ impl Pool {
             return false;
         }
         self.maps.learn(page, Origin::Borrowed, mask, blocks);
-        self.charge_overhead();
         for block in blocks {
             self.store.insert(block, Role::Copy);
         }

@@ -78,7 +78,6 @@ impl Pool {
             }
         }
         overwritten.into_iter().for_each(|(holder, keys)| self.send(holder, Message::Overwritten { keys }));
-        self.charge_overhead();
         self.note_room(from, room);
         for (giver, duplicates) in displaced {
             self.send(giver, Message::Updated { duplicates, room: self.room() });

@@ -66,6 +66,5 @@ impl Pool {
         if self.orders.adopt(image, steps.into_iter().take(MAX_STEPS)) >= WORTHWHILE_STEPS {
             reader.novelties = Novelties::default();
         }
-        self.charge_overhead();
     }
 }

@@ -134,7 +134,6 @@ impl Pool {
         };
         self.stats.blocks_loaded += blocks.len() as u64;
         self.maps.learn(page, Origin::Own, mask, &blocks);
-        self.charge_overhead();
         blocks.iter().for_each(|block| self.keep_block(block, Change::Claim));
         self.deliver(page, mask, &blocks, mask);
     }

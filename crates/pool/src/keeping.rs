@@ -164,7 +164,6 @@ impl Pool {
         let (peers, me) = (&self.peers, self.config.me);
         self.directory.retain(|key, holder| peers.directory.owner(key) == me && peers.is_member(holder));
         self.keeping.room.retain(|host, _| peers.directory.hosts().contains(host));
-        self.charge_overhead();
         let rebuild = self.keeping.rebuild.get_or_insert_default();
         rebuild.next_slot = 0;
         if rebuild.former.len() <= MAX_FORMER_PLACEMENTS {

@@ -97,6 +97,7 @@ pub struct Pool {
     last_array_read: (Duration, Time),
     /// How many of the open pages' waiters are other hosts.
     waiting_hosts: usize,
+    overhead_bytes: usize,
 
     outputs: VecDeque<Output>,
     to_self: VecDeque<Message>,
@@ -125,6 +126,7 @@ impl Pool {
             array_reads: BTreeMap::new(),
             last_array_read: Default::default(),
             waiting_hosts: 0,
+            overhead_bytes: 0,
             outputs: VecDeque::new(),
             to_self: VecDeque::new(),
             now: Time::default(),
@@ -192,6 +194,7 @@ impl Pool {
     /// Call it also after the log has used the store, whose pins may have evicted kept blocks.
     pub fn poll_output(&mut self) -> Option<Output> {
         while self.outputs.is_empty() {
+            self.charge_overhead();
             self.collect_evicted();
             let Some(message) = self.to_self.pop_front() else { break };
             self.handle_message(self.now, self.config.me, message);
@@ -224,7 +227,10 @@ impl Pool {
         self.store.set_time(now);
     }
 
-    fn charge_overhead(&self) {
-        self.store.set_pool_overhead_bytes(self.maps.bytes() + self.orders.bytes() + self.directory.bytes());
+    fn charge_overhead(&mut self) {
+        let bytes = self.maps.bytes() + self.orders.bytes() + self.directory.bytes();
+        if std::mem::replace(&mut self.overhead_bytes, bytes) != bytes {
+            self.store.set_pool_overhead_bytes(bytes);
+        }
     }
 }
