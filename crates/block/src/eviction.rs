@@ -22,10 +22,10 @@ pub(crate) struct Policy {
 }
 
 impl Policy {
-    pub const KEPT: Policy = Policy { probation_share: 10, readmit_share: 1 };
+    pub const PRIMARY: Policy = Policy { probation_share: 10, readmit_share: 1 };
     /// A prefetched copy waits on probation for its first use. And the copies of every image come back at every boot:
     /// readmitted slowly, those of the popular images prevail, where otherwise all would push each other out.
-    pub const COPIES: Policy = Policy { probation_share: 6, readmit_share: 4 };
+    pub const CACHED: Policy = Policy { probation_share: 6, readmit_share: 4 };
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

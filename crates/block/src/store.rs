@@ -12,10 +12,10 @@ pub const STORED_BLOCK_BYTES: usize = BLOCK_BYTES + 128;
 /// Why a clean block is in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// The cluster's one kept copy, as far as this host knows.
-    Kept,
-    /// A disposable copy of a block that is kept elsewhere.
-    Copy,
+    /// The pool's one copy that the directory lists, as far as this host knows.
+    Primary,
+    /// A disposable copy of a block whose primary is elsewhere.
+    Cached,
 }
 
 /// A handle on one host's store. The pool and the log each hold one.
@@ -71,12 +71,12 @@ impl Store {
         Some(table.block(slot).clone())
     }
 
-    /// Adds a clean block. Returns whether it has just become kept. A kept block stays kept.
+    /// Adds a clean block. Returns whether it has just become a primary. A primary stays one.
     pub fn insert(&self, block: &Block, role: Role) -> bool {
         !block.is_zero() && self.0.borrow_mut().insert(block, role)
     }
 
-    /// Makes a kept block a disposable copy.
+    /// Makes a primary a cached copy.
     pub fn demote(&self, key: u64) {
         self.0.borrow_mut().demote(key);
     }
@@ -92,14 +92,14 @@ impl Store {
         self.0.borrow().warm(fingerprints);
     }
 
-    /// The kept blocks that were evicted since the last call. Whoever inserts kept blocks must keep calling this.
+    /// The primaries that were evicted since the last call. Whoever inserts primaries must keep calling this.
     pub fn take_evicted(&self) -> Vec<Block> {
         std::mem::take(&mut self.0.borrow_mut().evicted)
     }
 
-    /// Walks the store in steps: the keys of the kept blocks in `count` slots from `start`. `None` is the end.
-    pub fn kept_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
-        self.0.borrow().kept_keys(start, count)
+    /// Walks the store in steps: the keys of the primaries in `count` slots from `start`. `None` is the end.
+    pub fn primary_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
+        self.0.borrow().primary_keys(start, count)
     }
 
     /// Holds the block until the pin is dropped. Never fails: clean blocks make way, and the log limits its pins.
@@ -133,7 +133,7 @@ impl Store {
         self.0.borrow().dedup_ratio()
     }
 
-    /// The memory of kept blocks that have been used more than once, from this many slots drawn at random.
+    /// The memory of primaries that have been used more than once, from this many slots drawn at random.
     pub fn estimate_popular_bytes(&self, samples: usize, random: &mut Random) -> usize {
         self.0.borrow().estimate_popular(samples, random) * STORED_BLOCK_BYTES
     }
@@ -143,7 +143,7 @@ impl Store {
         self.0.borrow().used_bytes()
     }
 
-    /// How many more blocks could be kept before a kept one is evicted.
+    /// How many more primaries would fit before one is evicted.
     pub fn room_blocks(&self) -> usize {
         self.0.borrow().room_blocks()
     }

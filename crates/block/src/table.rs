@@ -61,7 +61,7 @@ impl Table {
             entries: Vec::with_capacity(slots),
             standings: Vec::with_capacity(slots),
             free: Vec::new(),
-            queues: [Eviction::new(slots, Policy::KEPT), Eviction::new(slots, Policy::COPIES)],
+            queues: [Eviction::new(slots, Policy::PRIMARY), Eviction::new(slots, Policy::CACHED)],
         }
     }
 
@@ -108,12 +108,12 @@ impl Table {
         let Entry { role: before, key, .. } = self.entries[slot as usize];
         match before {
             None => self.standings[slot as usize] = self.queues[role as usize].welcome(key),
-            Some(Role::Copy) if role == Role::Kept => {}
+            Some(Role::Cached) if role == Role::Primary => {}
             Some(_) => return false,
         }
         self.set_role(slot, role);
         self.make_way();
-        role == Role::Kept
+        role == Role::Primary
     }
 
     pub fn count_reader(&mut self, slot: Slot, reader: u64) {
@@ -132,8 +132,8 @@ impl Table {
     }
 
     pub fn demote(&mut self, key: u64) {
-        if let Some(slot) = self.find_key(key).filter(|slot| self.entries[*slot as usize].role == Some(Role::Kept)) {
-            self.set_role(slot, Role::Copy);
+        if let Some(slot) = self.find_key(key).filter(|slot| self.entries[*slot as usize].role == Some(Role::Primary)) {
+            self.set_role(slot, Role::Cached);
         }
     }
 
@@ -182,9 +182,9 @@ impl Table {
         }
     }
 
-    pub fn kept_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
+    pub fn primary_keys(&self, start: usize, count: usize) -> Option<Vec<u64>> {
         let entries = self.entries.get(start..).filter(|rest| !rest.is_empty())?.iter().take(count);
-        Some(entries.filter(|entry| entry.role == Some(Role::Kept)).map(|entry| entry.key).collect())
+        Some(entries.filter(|entry| entry.role == Some(Role::Primary)).map(|entry| entry.key).collect())
     }
 
     pub fn clean(&self, role: Role) -> usize {
@@ -193,7 +193,8 @@ impl Table {
 
     pub fn estimate_popular(&self, samples: usize, random: &mut Random) -> usize {
         let slots = self.entries.len();
-        let is_popular = |slot: usize| self.entries[slot].role == Some(Role::Kept) && self.standings[slot].is_popular();
+        let is_popular =
+            |slot: usize| self.entries[slot].role == Some(Role::Primary) && self.standings[slot].is_popular();
         (0..samples).filter(|_| slots > 0 && is_popular(random.below(slots as u64) as usize)).count() * slots / samples
     }
 
@@ -203,27 +204,27 @@ impl Table {
 
     pub fn room_blocks(&self) -> usize {
         let limit = self.clean_limit();
-        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Kept))
+        (limit - limit / COPY_SHARE).saturating_sub(self.clean(Role::Primary))
     }
 
     pub fn copy_probation_blocks(&self) -> usize {
-        self.copy_limit() / Policy::COPIES.probation_share
+        self.copy_limit() / Policy::CACHED.probation_share
     }
 
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
         let limit = self.clean_limit();
-        while self.clean(Role::Kept) + self.clean(Role::Copy) > limit {
-            let role = if self.clean(Role::Copy) > limit / COPY_SHARE { Role::Copy } else { Role::Kept };
+        while self.clean(Role::Primary) + self.clean(Role::Cached) > limit {
+            let role = if self.clean(Role::Cached) > limit / COPY_SHARE { Role::Cached } else { Role::Primary };
             let slot = self.queues[role as usize]
                 .choose(&mut self.standings, self.minute, |slot| self.entries[slot as usize].key);
             self.dequeue(slot);
             let block = self.release(slot);
-            if role == Role::Kept {
+            if role == Role::Primary {
                 self.evicted.push(block);
             }
         }
-        for (role, limit) in [(Role::Kept, limit - limit / COPY_SHARE), (Role::Copy, self.copy_limit())] {
+        for (role, limit) in [(Role::Primary, limit - limit / COPY_SHARE), (Role::Cached, self.copy_limit())] {
             self.queues[role as usize].use_room(&mut self.standings, self.minute, limit);
         }
     }

@@ -26,7 +26,7 @@ fn equal_pins_share_a_block_that_goes_with_the_last() {
 
 #[test]
 fn a_scan_that_reads_each_block_in_halves_evicts_only_itself() {
-    for role in [Role::Kept, Role::Copy] {
+    for role in [Role::Primary, Role::Cached] {
         let store = Store::new(100 * STORED_BLOCK_BYTES);
         for number in 0..2000 {
             store.insert(&block(number), role);
@@ -40,12 +40,12 @@ fn a_scan_that_reads_each_block_in_halves_evicts_only_itself() {
 #[test]
 fn copies_fill_free_memory_and_give_it_back() {
     let store = Store::new(800 * STORED_BLOCK_BYTES);
-    (0..2000).for_each(|number| _ = store.insert(&block(number), Role::Copy));
-    assert_eq!(store.clean_bytes(Role::Copy), 800 * BLOCK_BYTES);
-    (2000..2700).for_each(|number| _ = store.insert(&block(number), Role::Kept));
-    assert_eq!((store.clean_bytes(Role::Copy), store.room_blocks()), (100 * BLOCK_BYTES, 0));
+    (0..2000).for_each(|number| _ = store.insert(&block(number), Role::Cached));
+    assert_eq!(store.clean_bytes(Role::Cached), 800 * BLOCK_BYTES);
+    (2000..2700).for_each(|number| _ = store.insert(&block(number), Role::Primary));
+    assert_eq!((store.clean_bytes(Role::Cached), store.room_blocks()), (100 * BLOCK_BYTES, 0));
     assert!(store.take_evicted().is_empty());
-    store.insert(&block(2700), Role::Kept);
+    store.insert(&block(2700), Role::Primary);
     assert_eq!(store.take_evicted().len(), 1);
 }
 
@@ -56,8 +56,8 @@ fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
     for user in 0..100_000 {
         let block = &blocks[random.below(blocks.len() as u64) as usize];
         match random.below(7) {
-            0 => _ = store.insert(block, Role::Kept),
-            1 => _ = store.insert(block, Role::Copy),
+            0 => _ = store.insert(block, Role::Primary),
+            1 => _ = store.insert(block, Role::Cached),
             2 => store.demote(block.fingerprint().key()),
             3 => assert!(store.get(&block.fingerprint(), user).is_none_or(|found| found == *block)),
             4 => store.set_log_overhead_bytes(random.below(50_000) as usize),
@@ -72,7 +72,8 @@ fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
 #[test]
 fn blocks_used_once_outlast_a_scan_but_not_for_ever() {
     let store = Store::new(1000 * STORED_BLOCK_BYTES);
-    let scan = |numbers: std::ops::Range<u64>| numbers.for_each(|number| _ = store.insert(&block(number), Role::Kept));
+    let scan =
+        |numbers: std::ops::Range<u64>| numbers.for_each(|number| _ = store.insert(&block(number), Role::Primary));
     scan(0..5000);
     assert!((0..500).all(|number| has(&store, number)));
     store.set_time(Time::default() + Duration::from_secs(2 * 3600));

@@ -7,7 +7,7 @@ use std::ops::Range;
 /// 512 KiB: most reads fall within one page, so one host answers them.
 pub const PAGE_BLOCKS: u32 = Mask::BITS;
 
-/// The array charges as much for one block as for this many.
+/// A *window* is an aligned run of this many blocks. The array charges as much for one block as for a window.
 pub const WINDOW_BLOCKS: u32 = 16;
 
 /// Some of a page's blocks, one bit each.
@@ -52,6 +52,7 @@ pub fn split(image: ImageId, mut range: BlockRange) -> impl Iterator<Item = (Pag
     })
 }
 
+/// The blocks with these indices. Those beyond the page are left out.
 pub fn span(range: Range<u32>) -> Mask {
     let below = |end: u32| Mask::MAX.checked_shl(end).map_or(Mask::MAX, |above| !above);
     below(range.end) & !below(range.start)
@@ -96,4 +97,46 @@ pub fn runs(mut mask: Mask) -> impl Iterator<Item = Range<u32>> {
         mask &= !span(run.clone());
         Some(run)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    /// Evenly drawn bits would touch every window, and have no long runs.
+    fn masks() -> impl Strategy<Value = Mask> {
+        let spans = prop::collection::vec((0..PAGE_BLOCKS, 0..40_u32), 0..5);
+        spans.prop_map(|spans| spans.into_iter().fold(0, |all, (start, length)| all | span(start..start + length)))
+    }
+
+    proptest! {
+        #[test]
+        fn indices_and_ranks_number_the_same_blocks(mask in masks()) {
+            let expected: Vec<u32> = (0..PAGE_BLOCKS).filter(|index| mask >> index & 1 == 1).collect();
+            prop_assert_eq!(&indices(mask).collect::<Vec<_>>(), &expected);
+            prop_assert!(expected.iter().enumerate().all(|(place, index)| rank(mask, *index) == place));
+        }
+
+        #[test]
+        fn runs_cover_the_mask_and_never_touch(mask in masks()) {
+            let runs: Vec<_> = runs(mask).collect();
+            prop_assert!(runs.iter().cloned().flatten().eq(indices(mask)));
+            prop_assert!(runs.windows(2).all(|pair| pair[0].end < pair[1].start));
+        }
+
+        #[test]
+        fn windows_hold_exactly_the_blocks_that_share_one_with_the_mask(mask in masks()) {
+            let shares = |index: &u32| indices(mask).any(|other| other / WINDOW_BLOCKS == index / WINDOW_BLOCKS);
+            prop_assert!(indices(windows(mask)).eq((0..PAGE_BLOCKS).filter(shares)));
+            prop_assert_eq!(by_window(mask).map(|(_, part)| part).sum::<Mask>(), mask);
+        }
+
+        #[test]
+        fn a_split_range_has_each_address_once(start in 0..1_u64 << 52, length in 0..600_u64) {
+            let parts = split(ImageId(0), start..start + length);
+            let addresses = parts.flat_map(|(page, mask)| indices(mask).map(move |index| page.addr(index)));
+            prop_assert!(addresses.eq(start..start + length));
+        }
+    }
 }

@@ -1,7 +1,6 @@
 //! What a pool tells of itself.
 
-use crate::Pool;
-use blockpool_block::{Block, Role};
+use blockpool_block::Block;
 use serde::{Deserialize, Serialize};
 
 /// Counts since the start, and sizes now.
@@ -14,7 +13,7 @@ pub struct Stats {
     pub blocks_zero: u64,
     /// Images' blocks that this host read from the array, for whatever host and reason.
     pub blocks_loaded: u64,
-    /// Kept blocks given to hosts with more room.
+    /// Primaries spilled to hosts with more room.
     pub blocks_passed: u64,
     /// Directory entries sent again after a change of membership.
     pub blocks_claimed_again: u64,
@@ -26,9 +25,9 @@ pub struct Stats {
     pub homes_passed_by: u64,
     /// Answers that were malformed or contradicted the map. Any at all means a faulty host, or an image that changed.
     pub answers_rejected: u64,
-    /// Blocks of which this host has the cluster's one kept copy.
+    /// Primaries.
     pub kept_bytes: u64,
-    /// Disposable copies of blocks that are kept elsewhere.
+    /// Cached copies of blocks whose primaries are elsewhere.
     pub local_copy_bytes: u64,
     pub map_bytes: u64,
     pub directory_bytes: u64,
@@ -47,19 +46,5 @@ impl Stats {
             (false, true) => &mut self.blocks_zero,
             (false, false) => &mut self.blocks_from_remote,
         } += 1;
-    }
-}
-
-impl Pool {
-    pub fn stats(&self) -> Stats {
-        Stats {
-            homes_passed_by: self.peers.homes_passed_by(),
-            kept_bytes: self.store.clean_bytes(Role::Kept) as u64,
-            local_copy_bytes: self.store.clean_bytes(Role::Copy) as u64,
-            map_bytes: (self.maps.bytes() + self.orders.bytes()) as u64,
-            directory_bytes: self.directory.bytes() as u64,
-            dedup_ratio: self.store.dedup_ratio(),
-            ..self.stats.clone()
-        }
     }
 }

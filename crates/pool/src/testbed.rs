@@ -170,7 +170,7 @@ impl Testbed {
         let blocks = match &message {
             Message::Extras(extras) => extras.blocks.len(),
             Message::Answer(answer) => answer.blocks.len(),
-            Message::Fetched { blocks, .. } | Message::Pass { blocks, .. } => blocks.len(),
+            Message::Fetched { blocks, .. } | Message::Spill { blocks, .. } => blocks.len(),
             _ => 0,
         };
         self.blocks_sent += blocks as u64;

@@ -1,4 +1,4 @@
-//! Hints may be wrong or absurd, and hosts may disagree about who is whose deputy. Neither may spoil or hang a read.
+//! Hints may be wrong or absurd, and hosts may disagree about who is whose relay. Neither may spoil or hang a read.
 
 use super::*;
 use blockpool_block::Random;

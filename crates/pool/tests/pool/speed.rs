@@ -1,4 +1,4 @@
-//! Read-ahead, prefetch and deputies, judged by counts and virtual time.
+//! Read-ahead, prefetch and relays, judged by counts and virtual time.
 
 use super::*;
 use blockpool_block::Random;

@@ -55,7 +55,7 @@ mod tests {
         let (store, limits, mut random) = (Store::new(MEMORY), Limits::new(MEMORY, 1), Random::new(1));
         for number in 1..(MEMORY / BLOCK_BYTES * 3 / 4) as u64 {
             let block = Block::split(&number.to_le_bytes()).remove(0);
-            store.insert(&block, Role::Kept);
+            store.insert(&block, Role::Primary);
             (0..readers).for_each(|reader| drop(store.get(&block.fingerprint(), reader)));
         }
         let mut split = MemorySplit::new(&limits);

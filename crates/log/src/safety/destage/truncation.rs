@@ -88,7 +88,7 @@ impl Owner {
     fn cache(&self, cx: &mut Context, clean: Vec<Block>) {
         if self.is_heavy_writer(cx.now) {
             // A flood of writes must not wash out what desktops read.
-            clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Copy));
+            clean.iter().for_each(|block| _ = cx.store.insert(block, Role::Cached));
         } else if !clean.is_empty() {
             cx.io.output(Output::Keep(clean));
         }

@@ -1,7 +1,7 @@
 //! Hosts that answer, but not well enough to be asked for blocks: they are slow, or their path to the array is.
 //!
-//! A late request puts its host under watch for a while, in which it is pinged at every tick. It is then judged
-//! against what this host could do instead, so that an array or a cluster that is slow for all moves no pages.
+//! A late request puts its host under watch for a while, in which it is pinged at every tick. It is then compared
+//! with a few other hosts, and its array reads with this host's own. So what is slow for all moves no pages.
 
 use blockpool_block::{Incarnation, Lateness, Set, Time};
 use std::collections::BTreeMap;

@@ -7,18 +7,24 @@ use crate::page::{Mask, PageId, bit, indices, rank};
 use blockpool_block::{Block, Fingerprint, Map};
 use std::collections::VecDeque;
 
-/// A page's place in the table and the queues, at their emptiest.
+/// The memory that a page takes in the table and the queues, at worst.
 const PAGE_OVERHEAD_BYTES: usize = 384;
 const MAX_USES: u8 = 4;
 const PROBATION_SHARE: usize = 10;
 
-#[derive(Default)]
-pub struct MapPage {
-    pub known: Mask,
+/// Notes for prefetching, which are forgotten with the page's map. No read depends on them.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
     /// The blocks that have been read on this host, and if it is the home, on any.
     pub used: Mask,
     /// The blocks that came here by read-ahead.
     pub guessed: Mask,
+}
+
+#[derive(Default)]
+pub struct MapPage {
+    known: Mask,
+    usage: Usage,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
     uses: u8,
@@ -26,6 +32,11 @@ pub struct MapPage {
 }
 
 impl MapPage {
+    /// The blocks whose fingerprints are here.
+    pub fn known(&self) -> Mask {
+        self.known
+    }
+
     pub fn fingerprint(&self, index: u32) -> Option<&Fingerprint> {
         (self.known & bit(index) != 0).then(|| &self.fingerprints[rank(self.known, index)])
     }
@@ -78,7 +89,7 @@ impl Maps {
     }
 
     /// Like `peek`, and counts as a use.
-    pub fn get(&mut self, id: PageId, user: u64) -> Option<&mut MapPage> {
+    pub fn get(&mut self, id: PageId, user: u64) -> Option<&MapPage> {
         let page = self.pages.get_mut(&id)?;
         if std::mem::replace(&mut page.last_user, user) != user {
             page.uses = (page.uses + 1).min(MAX_USES);
@@ -94,7 +105,23 @@ impl Maps {
             .all(|(index, block)| page.fingerprint(index).is_none_or(|f| *f == block.fingerprint()))
     }
 
-    pub fn open(&mut self, id: PageId, origin: Origin) -> &mut MapPage {
+    pub fn known(&self, id: PageId) -> Mask {
+        self.peek(id).map_or(0, MapPage::known)
+    }
+
+    pub fn usage(&self, id: PageId) -> Usage {
+        self.peek(id).map(|page| page.usage).unwrap_or_default()
+    }
+
+    pub fn usage_mut(&mut self, id: PageId, origin: Origin) -> &mut Usage {
+        &mut self.open(id, origin).usage
+    }
+
+    pub fn set_usage(&mut self, id: PageId, usage: Usage) {
+        self.pages.entry(id).and_modify(|page| page.usage = usage);
+    }
+
+    fn open(&mut self, id: PageId, origin: Origin) -> &mut MapPage {
         self.make_way();
         self.pages.entry(id).or_insert_with(|| {
             self.queues[origin as usize].probation.push_back(id);
@@ -102,7 +129,9 @@ impl Maps {
         })
     }
 
+    /// Enters the fingerprints of blocks, one for each of the mask.
     pub fn learn(&mut self, id: PageId, origin: Origin, mask: Mask, blocks: &[Block]) {
+        debug_assert_eq!(blocks.len(), mask.count_ones() as usize);
         let mask = if planted!(PoolMapsWrongAddress) { mask.rotate_left(1) } else { mask };
         let page = self.open(id, origin);
         let before = page.bytes();
@@ -116,6 +145,7 @@ impl Maps {
                 page.fingerprints[place] = block.fingerprint();
             }
         }
+        debug_assert_eq!(page.fingerprints.len(), page.known.count_ones() as usize);
         self.fingerprint_bytes += page.bytes() - before;
     }
 
@@ -134,6 +164,31 @@ impl Maps {
             } else {
                 self.fingerprint_bytes -= page.bytes();
                 self.pages.remove(&id);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::{BLOCK_BYTES, ImageId};
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn a_page_gives_back_what_it_learned_in_any_order(masks: Vec<Mask>) {
+            let page = PageId { image: ImageId(0), number: 0 };
+            let blocks: Vec<Block> = (1..=128).map(|byte| Block::new(&[byte; BLOCK_BYTES])).collect();
+            let (mut maps, mut known) = (Maps::new(1 << 20), 0);
+            for mask in masks.into_iter().take(4) {
+                let learned: Vec<Block> = indices(mask).map(|index| blocks[index as usize].clone()).collect();
+                maps.learn(page, Origin::Own, mask, &learned);
+                known |= mask;
+                for (index, block) in (0..).zip(&blocks) {
+                    let expected = (known & bit(index) != 0).then(|| block.fingerprint());
+                    prop_assert_eq!(maps.peek(page).unwrap().fingerprint(index).copied(), expected);
+                }
             }
         }
     }

@@ -3,8 +3,8 @@
 //! The more of a page has been used, the likelier the blocks around are to be. A wrong guess costs an op, which
 //! matters only while the array has a queue. So the reach shrinks fast when reads slow down, and grows back slowly.
 
-use crate::credit::Credit;
-use crate::maps::MapPage;
+use super::credit::Credit;
+use crate::image::Usage;
 use crate::page::{Mask, PAGE_BLOCKS, WINDOW_BLOCKS, span, windows};
 use blockpool_block::Time;
 use std::time::Duration;
@@ -76,7 +76,7 @@ impl Ahead {
 
     /// Notes that a host which has read `used` now reads `asked`. Returns which of the candidates to read ahead:
     /// forwards from there, and half as far backwards.
-    pub fn guess(&mut self, map: &mut MapPage, asked: Mask, used: Mask, candidates: Mask) -> Mask {
+    pub fn guess(&mut self, map: &mut Usage, asked: Mask, used: Mask, candidates: Mask) -> Mask {
         let is_news = asked & !map.used != 0;
         let entered = windows(asked | used) & !windows(map.used);
         map.used |= asked | used;
@@ -88,7 +88,7 @@ impl Ahead {
         let reach = (self.boldness * f64::from(map.used.count_ones())) as u32;
         let around =
             span(asked.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - asked.leading_zeros() + reach);
-        let guess = windows(around) & !windows(asked) & candidates & !map.known;
+        let guess = windows(around) & !windows(asked) & candidates;
         if !self.credit.covers(guess) {
             return 0;
         }

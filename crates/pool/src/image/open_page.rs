@@ -1,0 +1,115 @@
+//! A page with anything in flight: who waits for which of its blocks, and from where those are coming.
+
+use super::waiter::{Client, Waiter};
+use crate::message::Route;
+use crate::page::Mask;
+use blockpool_block::{Image, Incarnation, Time};
+
+/// An ask that has not been answered in full.
+#[derive(Clone, Copy)]
+pub struct OpenAsk {
+    pub mask: Mask,
+    pub to: Incarnation,
+    pub route: Route,
+    pub is_ahead: bool,
+    pub sent_at: Time,
+    pub ticks: u32,
+}
+
+/// Extras that have been asked for.
+pub struct AwaitedExtras {
+    pub home: Incarnation,
+    /// Who pays for them.
+    pub reader: u64,
+    pub ticks: u32,
+}
+
+pub struct OpenPage {
+    image: Image,
+    waiters: Vec<Waiter>,
+    /// Sent to the page's home, or to a relay.
+    asks: Vec<OpenAsk>,
+    pub extras: Option<AwaitedExtras>,
+    /// Being looked up, or read from the array, by this host.
+    loading: Mask,
+}
+
+impl OpenPage {
+    pub fn new(image: Image) -> OpenPage {
+        OpenPage { image, waiters: Vec::new(), asks: Vec::new(), extras: None, loading: 0 }
+    }
+
+    pub fn image(&self) -> &Image {
+        &self.image
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.waiters.is_empty() && self.asks.is_empty() && self.extras.is_none() && self.loading == 0
+    }
+
+    pub fn loading(&self) -> Mask {
+        self.loading
+    }
+
+    pub fn begin_loading(&mut self, mask: Mask) {
+        debug_assert_eq!(self.loading & mask, 0, "a block is loaded once at a time");
+        self.loading |= mask;
+    }
+
+    pub fn end_loading(&mut self, mask: Mask) {
+        debug_assert_eq!(self.loading & mask, mask);
+        self.loading &= !mask;
+    }
+
+    pub fn waiters(&self) -> &[Waiter] {
+        &self.waiters
+    }
+
+    pub fn waiters_mut(&mut self) -> &mut [Waiter] {
+        &mut self.waiters
+    }
+
+    pub fn add_waiter(&mut self, waiter: Waiter) {
+        debug_assert_ne!(waiter.missing(), 0);
+        self.waiters.push(waiter);
+    }
+
+    pub fn take_satisfied_waiters(&mut self) -> Vec<Waiter> {
+        self.waiters.extract_if(.., |waiter| waiter.missing() == 0).collect()
+    }
+
+    /// Whether a guest, on this host or another, is waiting for any of these blocks.
+    pub fn is_urgent(&self, mask: Mask) -> bool {
+        let is_ahead = |waiter: &Waiter| matches!(waiter.client(), Client::Host { is_ahead: true, .. });
+        self.waiters.iter().any(|waiter| !is_ahead(waiter) && waiter.missing() & mask != 0)
+    }
+
+    pub fn asks(&self) -> &[OpenAsk] {
+        &self.asks
+    }
+
+    pub fn asked(&self) -> Mask {
+        self.asks.iter().fold(0, |all, ask| all | ask.mask)
+    }
+
+    pub fn add_ask(&mut self, ask: OpenAsk) {
+        debug_assert_ne!(ask.mask, 0);
+        self.asks.push(ask);
+    }
+
+    pub fn take_asks(&mut self, which: impl Fn(&OpenAsk) -> bool) -> impl Iterator<Item = OpenAsk> {
+        self.asks.extract_if(.., move |ask| which(ask))
+    }
+
+    /// These blocks have come, so no ask is for them any more.
+    pub fn strike_from_asks(&mut self, mask: Mask) {
+        self.asks.retain_mut(|ask| {
+            ask.mask &= !mask;
+            ask.mask != 0
+        });
+    }
+
+    pub fn tick_asks(&mut self) {
+        self.asks.iter_mut().for_each(|ask| ask.ticks += 1);
+    }
+}

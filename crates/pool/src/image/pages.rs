@@ -1,0 +1,200 @@
+//! What this host has of images' pages, and who is waiting for more. Every block reaches its reader through here.
+
+use super::map::{Maps, Origin};
+use super::open_page::OpenPage;
+use super::reads::Reads;
+use super::waiter::{Client, Waiter};
+use crate::io::Io;
+use crate::message::{Answer, Extras, Message};
+use crate::page::{self, Mask, PageId, bit, indices, windows};
+use blockpool_block::{Block, BlockRange, Image, Map, Role, Store};
+
+/// Maps take at most one part in this many of the host's memory.
+const MAP_SHARE: usize = 16;
+const MAX_REMOTE_WAITERS: usize = 8192;
+
+pub struct Pages {
+    store: Store,
+    maps: Maps,
+    open: Map<PageId, OpenPage>,
+    reads: Reads,
+    /// How many of the open pages' waiters are other hosts.
+    remote_waiters: usize,
+}
+
+impl Pages {
+    pub fn new(store: Store) -> Pages {
+        let maps = Maps::new(store.capacity_bytes() / MAP_SHARE);
+        Pages { store, maps, open: Map::default(), reads: Reads::default(), remote_waiters: 0 }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn maps(&self) -> &Maps {
+        &self.maps
+    }
+
+    pub fn maps_mut(&mut self) -> &mut Maps {
+        &mut self.maps
+    }
+
+    pub fn is_idle(&self) -> bool {
+        debug_assert!(!self.open.is_empty() || self.remote_waiters == 0);
+        self.open.is_empty()
+    }
+
+    pub fn get(&self, page: PageId) -> Option<&OpenPage> {
+        self.open.get(&page)
+    }
+
+    pub fn get_mut(&mut self, page: PageId) -> Option<&mut OpenPage> {
+        self.open.get_mut(&page)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (PageId, &mut OpenPage)> {
+        self.open.iter_mut().map(|(page, open)| (*page, open))
+    }
+
+    /// The caller must put something in flight, since only [`Pages::settle`] closes the page again.
+    pub fn open(&mut self, image: &Image, page: PageId) -> &mut OpenPage {
+        self.open.entry(page).or_insert_with(|| OpenPage::new(image.clone()))
+    }
+
+    /// Answers a guest's read at once if all its blocks are here. Otherwise it waits, for the blocks that are returned.
+    pub fn read(
+        &mut self,
+        io: &mut Io,
+        tag: u64,
+        reader: u64,
+        image: &Image,
+        range: BlockRange,
+    ) -> Vec<(PageId, Mask)> {
+        let (id, start) = (io.next_id(), range.start);
+        let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
+        for (page, mask) in page::split(image.id, range) {
+            let mut waiter = self.gather(page, mask, Client::Read(id), reader);
+            waiter.blocks().iter().flatten().for_each(|block| io.stats.count_local(block));
+            // What lies past the image's end is an error, and nothing to wait for.
+            waiter.give_up(!page.extent(image));
+            if waiter.missing() != 0 {
+                blocks.resize(blocks.len() + waiter.blocks().len(), None);
+                lacking.push((page, waiter.missing()));
+                self.open(image, page).add_waiter(waiter);
+            } else if blocks.is_empty() {
+                blocks = waiter.into_blocks();
+            } else {
+                blocks.append(&mut waiter.into_blocks());
+            }
+        }
+        if lacking.is_empty() {
+            io.reply(tag, blocks);
+        } else {
+            self.reads.begin(id, tag, start, blocks, lacking.len());
+        }
+        lacking
+    }
+
+    /// Whether another host's request makes sense, and there is room for it to wait.
+    pub fn can_serve(&self, image: &Image, page: PageId, mask: Mask) -> bool {
+        let is_same_image = self.get(page).is_none_or(|open| open.image() == image);
+        let is_within_image = mask != 0 && mask & !page.extent(image) == 0;
+        is_same_image && is_within_image && self.remote_waiters < MAX_REMOTE_WAITERS
+    }
+
+    pub fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
+        Waiter::gather(&self.store, self.maps.get(page, user), mask, client, user)
+    }
+
+    /// Answers another host now, or once the missing blocks have come.
+    pub fn serve(&mut self, io: &mut Io, image: &Image, page: PageId, waiter: Waiter) {
+        debug_assert!(waiter.client().is_remote());
+        if waiter.missing() == 0 {
+            return self.answer(io, page, waiter);
+        }
+        self.remote_waiters += 1;
+        self.open(image, page).add_waiter(waiter);
+    }
+
+    /// Those of the blocks that this host doesn't have. The others count as used now, or they might be evicted
+    /// to make way for the very blocks that are fetched to join them.
+    pub fn lacking(&self, page: PageId, mask: Mask, user: u64) -> Mask {
+        let Some(map) = self.maps.peek(page) else { return mask };
+        let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.touch(it, user));
+        indices(mask).filter(is_here).fold(mask, |rest, index| rest & !bit(index))
+    }
+
+    /// Takes in blocks of an open page from a host that was asked for them, unless they can't be right.
+    pub fn accept(&mut self, io: &mut Io, page: PageId, mask: Mask, blocks: &[Block], from_array: Mask) -> bool {
+        let is_within_image = mask & !page.extent(self.open[&page].image()) == 0;
+        let is_well_formed = is_within_image && blocks.len() == mask.count_ones() as usize;
+        if !is_well_formed || !self.maps.agrees(page, mask, blocks) {
+            io.stats.answers_rejected += 1;
+            return false;
+        }
+        self.maps.learn(page, Origin::Borrowed, mask, blocks);
+        for block in blocks {
+            self.store.insert(block, Role::Cached);
+        }
+        self.deliver(io, page, mask, blocks, from_array);
+        true
+    }
+
+    /// Hands blocks, one for each of the mask, to all who wait for them.
+    pub fn deliver(&mut self, io: &mut Io, page: PageId, mask: Mask, blocks: &[Block], from_array: Mask) {
+        let Some(open) = self.open.get_mut(&page) else { return };
+        for waiter in open.waiters_mut() {
+            waiter.fill(&self.store, &mut io.stats, mask, blocks, from_array);
+        }
+        open.strike_from_asks(mask);
+        self.settle(io, page);
+    }
+
+    /// The array would not give these blocks.
+    pub fn fail(&mut self, io: &mut Io, page: PageId, mask: Mask) {
+        let Some(open) = self.open.get_mut(&page) else { return };
+        // A guest goes on waiting for what a home may still give. If that refuses, the array is tried again.
+        let asked = open.asked();
+        for waiter in open.waiters_mut() {
+            waiter.give_up(if waiter.client().is_remote() { mask } else { mask & !asked });
+        }
+        self.settle(io, page);
+    }
+
+    /// Answers those who wait for nothing more, and closes the page if nothing is left in flight.
+    pub fn settle(&mut self, io: &mut Io, page: PageId) {
+        let Some(open) = self.open.get_mut(&page) else { return };
+        let satisfied = open.take_satisfied_waiters();
+        if open.is_finished() {
+            self.open.remove(&page);
+        }
+        for waiter in satisfied {
+            self.remote_waiters -= usize::from(waiter.client().is_remote());
+            self.answer(io, page, waiter);
+        }
+    }
+
+    fn answer(&mut self, io: &mut Io, page: PageId, waiter: Waiter) {
+        let (client, mask, from_array) = (waiter.client(), waiter.wanted(), waiter.waited_for_array());
+        let blocks = waiter.into_blocks();
+        match client {
+            Client::Read(id) => {
+                if let Some((tag, blocks)) = self.reads.finish_part(id, page.addr(mask.trailing_zeros()), blocks) {
+                    io.reply(tag, blocks);
+                }
+            }
+            Client::Host { host, is_ahead } => match blocks.into_iter().collect() {
+                Some(blocks) => io.send(host, Message::Answer(Answer { page, mask, blocks, from_array, is_ahead })),
+                None => io.send(host, Message::Refuse { page, mask }),
+            },
+            Client::Extras(host) => {
+                let present = indices(mask).zip(&blocks).filter(|(_, block)| block.is_some());
+                let mask = present.fold(0, |all, (index, _)| all | bit(index));
+                let guessed = mask & !windows(self.maps.usage(page).used);
+                let blocks = blocks.into_iter().flatten().collect();
+                io.send(host, Message::Extras(Extras { page, mask, blocks, guessed }));
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! One client's wait for some blocks of one page.
+
+use super::map::MapPage;
+use crate::page::{Mask, bit, indices, rank};
+use crate::stats::Stats;
+use blockpool_block::{Block, Fingerprint, Incarnation, Store};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Client {
+    /// A guest on this host, by the number of its read.
+    Read(u64),
+    /// A host that has asked for exactly these blocks. `is_ahead` is as in its ask.
+    Host { host: Incarnation, is_ahead: bool },
+    /// A host that takes whichever of the blocks can be had.
+    Extras(Incarnation),
+}
+
+impl Client {
+    pub fn is_remote(self) -> bool {
+        !matches!(self, Client::Read(_))
+    }
+
+    /// Gets a block from the store, which counts as a use of it.
+    fn take(self, store: &Store, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
+        if self.is_remote() { store.get_for_search(fingerprint, user) } else { store.get(fingerprint, user) }
+    }
+}
+
+pub struct Waiter {
+    client: Client,
+    /// Whose use of the blocks this is, for eviction.
+    user: u64,
+    wanted: Mask,
+    /// The wanted blocks that have neither come nor been given up on.
+    missing: Mask,
+    from_array: Mask,
+    /// One for each that is wanted. They are held here, since the store may evict them at any moment.
+    blocks: Vec<Option<Block>>,
+}
+
+impl Waiter {
+    /// Starts with all the wanted blocks that this host has.
+    pub fn gather(store: &Store, map: Option<&MapPage>, wanted: Mask, client: Client, user: u64) -> Waiter {
+        if let Some(map) = map.filter(|_| wanted.count_ones() > 1) {
+            store.warm(indices(wanted).filter_map(|index| map.fingerprint(index)));
+        }
+        let mut missing = 0;
+        let find = |index| {
+            let block = map.and_then(|map| client.take(store, map.fingerprint(index)?, user));
+            missing |= if block.is_none() { bit(index) } else { 0 };
+            block
+        };
+        let mut blocks = Vec::with_capacity(wanted.count_ones() as usize);
+        blocks.extend(indices(wanted).map(find));
+        Waiter { client, user, wanted, missing, from_array: 0, blocks }
+    }
+
+    pub fn client(&self) -> Client {
+        self.client
+    }
+
+    pub fn wanted(&self) -> Mask {
+        self.wanted
+    }
+
+    pub fn missing(&self) -> Mask {
+        self.missing
+    }
+
+    /// The blocks for which it had to wait for the array.
+    pub fn waited_for_array(&self) -> Mask {
+        self.from_array
+    }
+
+    pub fn blocks(&self) -> &[Option<Block>] {
+        &self.blocks
+    }
+
+    pub fn into_blocks(self) -> Vec<Option<Block>> {
+        self.blocks
+    }
+
+    /// Takes what it is missing of these blocks, which are one for each of the mask.
+    pub fn fill(&mut self, store: &Store, stats: &mut Stats, mask: Mask, blocks: &[Block], from_array: Mask) {
+        debug_assert_eq!(blocks.len(), mask.count_ones() as usize);
+        for index in indices(self.missing & mask) {
+            let block = &blocks[rank(mask, index)];
+            self.client.take(store, &block.fingerprint(), self.user);
+            self.blocks[rank(self.wanted, index)] = Some(block.clone());
+            if !self.client.is_remote() {
+                stats.count_awaited(block, from_array & bit(index) != 0);
+            }
+        }
+        self.from_array |= self.missing & mask & from_array;
+        self.missing &= !mask;
+    }
+
+    /// Those of these blocks that it is missing stay `None`.
+    pub fn give_up(&mut self, mask: Mask) {
+        self.missing &= !mask;
+    }
+}

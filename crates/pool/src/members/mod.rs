@@ -1,0 +1,237 @@
+//! The hosts of the pool: which of them answer, and which is responsible for a page or a directory entry.
+//!
+//! A late answer proves nothing, since a home may be waiting for the array. It only starts a probe, and a host is
+//! judged by how long it leaves that unanswered. One that does answer may still turn out to be among the `laggards`.
+
+mod laggards;
+mod placement;
+mod relays;
+
+pub use placement::Placement;
+pub use relays::{Relays, relay_for};
+
+use crate::io::Io;
+use crate::message::Message;
+use crate::page::PageId;
+use blockpool_block::{Incarnation, Member, Set, Time};
+use laggards::Laggards;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A request this old starts a probe.
+pub const PROBE_AFTER_TICKS: u32 = 2;
+/// Lookups skip a host that has left a probe unanswered for this long. A mistake costs one array read at most.
+const SILENT_TICKS: u32 = 2;
+/// After this long its pages move to other homes. A mistake costs many array reads, hence the longer wait.
+const ABSENT_TICKS: u32 = 5;
+const GREETINGS_PER_TICK: usize = 8;
+/// How many hosts a suspected laggard is compared with.
+const WITNESSES: usize = 2;
+
+pub struct Members {
+    me: Incarnation,
+    members: Set<Incarnation>,
+    /// Over the members that aren't leaving.
+    directory: Placement,
+    /// Over those of them that aren't avoided.
+    homes: Placement,
+    /// For how many ticks each probe has gone unanswered.
+    probes: BTreeMap<Incarnation, u32>,
+    laggards: Laggards,
+    /// New members. Telling them of this host's room also makes the links, which a storm's first reads would wait for.
+    to_greet: Vec<Incarnation>,
+}
+
+/// What a tick has found out.
+pub struct News {
+    pub homes_have_moved: bool,
+    /// Hosts that have stopped lagging.
+    pub recovered: Vec<Incarnation>,
+}
+
+impl Members {
+    pub fn new(me: Incarnation) -> Members {
+        let alone = || Placement::new(std::iter::empty(), me);
+        Members {
+            me,
+            members: Set::default(),
+            directory: alone(),
+            homes: alone(),
+            probes: BTreeMap::new(),
+            laggards: Laggards::default(),
+            to_greet: Vec::new(),
+        }
+    }
+
+    pub fn me(&self) -> Incarnation {
+        self.me
+    }
+
+    pub fn home_of(&self, page: PageId) -> Incarnation {
+        self.homes.owner(page.key())
+    }
+
+    pub fn homes(&self) -> &[Incarnation] {
+        self.homes.hosts()
+    }
+
+    /// Which host has the directory's entry for each key.
+    pub fn directory(&self) -> &Placement {
+        &self.directory
+    }
+
+    pub fn is_member(&self, host: Incarnation) -> bool {
+        host == self.me || self.members.contains(&host)
+    }
+
+    /// Whether a lookup should wait for this host.
+    pub fn answers(&self, host: Incarnation) -> bool {
+        self.is_member(host) && self.unanswered_ticks(host) < SILENT_TICKS && !self.laggards.contains(host)
+    }
+
+    pub fn is_absent(&self, host: Incarnation) -> bool {
+        !self.is_member(host) || self.unanswered_ticks(host) >= ABSENT_TICKS
+    }
+
+    /// Whether its pages have other homes for now.
+    pub fn is_avoided(&self, host: Incarnation) -> bool {
+        self.is_absent(host) || self.laggards.contains(host)
+    }
+
+    pub fn homes_passed_by(&self) -> u64 {
+        self.laggards.times_found()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.probes.is_empty() && self.to_greet.is_empty() && self.laggards.is_idle()
+    }
+
+    /// Takes in a new list of members. If that moves directory entries, it returns where they were.
+    pub fn replace(&mut self, cell: &[Member]) -> Option<Placement> {
+        let hosts = || cell.iter().map(|member| member.id);
+        self.to_greet.extend(hosts().filter(|host| *host != self.me && !self.members.contains(host)));
+        self.members = hosts().collect();
+        self.to_greet.retain(|host| self.members.contains(host));
+        self.probes.retain(|host, _| self.members.contains(host));
+        self.laggards.keep_only(&self.members);
+
+        let staying = cell.iter().filter(|member| !member.leaving);
+        let directory = Placement::new(staying.map(|member| member.id), self.me);
+        let has_changed = directory.hosts() != self.directory.hosts();
+        let former = has_changed.then(|| std::mem::replace(&mut self.directory, directory));
+        self.place_homes();
+        former
+    }
+
+    /// Returns whether that has moved the host's pages.
+    pub fn handle_link_down(&mut self, io: &mut Io, host: Incarnation) -> bool {
+        if host == self.me || self.is_absent(host) {
+            return false;
+        }
+        self.probes.insert(host, ABSENT_TICKS);
+        // The link may be back at once, and until then the host's pages are read from the array again.
+        ping(io, host);
+        self.place_homes();
+        true
+    }
+
+    /// A request to this host is late.
+    pub fn probe(&mut self, io: &mut Io, host: Incarnation) {
+        let is_peer = host != self.me && self.is_member(host);
+        if is_peer && !self.probes.contains_key(&host) {
+            self.probes.insert(host, 0);
+            self.laggards.watch(host);
+            ping(io, host);
+        }
+    }
+
+    /// A home has answered an ask. `own_wait` is how long this host's own reads of the array take.
+    pub fn note_answer(&mut self, home: Incarnation, took: Duration, own_wait: Duration) {
+        self.laggards.ask_answered(home, took, own_wait);
+    }
+
+    /// Returns whether the host had counted as absent.
+    pub fn handle_pong(
+        &mut self,
+        now: Time,
+        from: Incarnation,
+        asked_at: Time,
+        its_wait: Duration,
+        own_wait: Duration,
+    ) -> bool {
+        self.laggards.answered(now, from, asked_at, its_wait, own_wait);
+        let was_absent = self.probes.remove(&from).is_some_and(|ticks| ticks >= ABSENT_TICKS);
+        if was_absent {
+            self.place_homes();
+        }
+        was_absent
+    }
+
+    /// `room` and `array_wait` are this host's, for greeting new members.
+    pub fn tick(&mut self, io: &mut Io, room: u32, array_wait: Duration) -> News {
+        for _ in 0..GREETINGS_PER_TICK.min(self.to_greet.len()) {
+            let host = self.to_greet.swap_remove(io.random_below(self.to_greet.len()));
+            io.send(host, Message::Update { changes: Vec::new(), room });
+            // The update makes only the bulk lane's link.
+            io.send(host, Message::Pong { asked_at: Time::default(), array_wait });
+        }
+
+        self.probes.values_mut().for_each(|ticks| *ticks += 1);
+        let witnesses = self.witnesses();
+        let is_absent = |host| self.probes.get(&host).is_some_and(|ticks| *ticks >= ABSENT_TICKS);
+        let mut to_ping = BTreeSet::from_iter(self.laggards.begin_round(io.now(), &witnesses, is_absent));
+        let is_due = |ticks: u32| ticks < ABSENT_TICKS || ticks.is_multiple_of(ABSENT_TICKS);
+        to_ping.extend(self.probes.iter().filter(|(_, ticks)| is_due(**ticks)).map(|(host, _)| *host));
+        to_ping.into_iter().for_each(|host| ping(io, host));
+
+        let recovered = self.laggards.review(io.now());
+        let has_just_lost_one = self.probes.values().any(|ticks| *ticks == ABSENT_TICKS);
+        let homes_have_moved = recovered.is_some() || has_just_lost_one;
+        if homes_have_moved {
+            self.place_homes();
+        }
+        News { homes_have_moved, recovered: recovered.unwrap_or_default() }
+    }
+
+    fn unanswered_ticks(&self, host: Incarnation) -> u32 {
+        self.probes.get(&host).copied().unwrap_or(0)
+    }
+
+    /// The homes that follow this host, so that each is a witness for equally many.
+    fn witnesses(&self) -> Vec<Incarnation> {
+        let homes = self.homes();
+        let (before, after) = homes.split_at(homes.iter().position(|host| *host == self.me).unwrap_or(0));
+        after.iter().chain(before).copied().filter(|host| *host != self.me).take(WITNESSES).collect()
+    }
+
+    fn place_homes(&mut self) {
+        let present = self.directory.hosts().iter().copied().filter(|host| !self.is_avoided(*host));
+        self.homes = Placement::new(present, self.me);
+    }
+}
+
+fn ping(io: &mut Io, host: Incarnation) {
+    io.send(host, Message::Ping { asked_at: io.now() });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::HostId;
+
+    #[test]
+    fn a_silent_host_is_first_skipped_by_lookups_then_loses_its_pages_and_gets_them_back_when_it_answers() {
+        let [me, other] = [0, 1].map(|host| Incarnation { host: HostId(host), run: 1 });
+        let (mut members, mut io) = (Members::new(me), Io::new(me, 0));
+        members.replace(&[me, other].map(|id| Member { id, domain: String::new(), memory_bytes: 0, leaving: false }));
+        members.probe(&mut io, other);
+        for tick in 1..=ABSENT_TICKS {
+            let news = members.tick(&mut io, 0, Duration::ZERO);
+            assert_eq!(members.answers(other), tick < SILENT_TICKS);
+            assert_eq!(news.homes_have_moved, tick == ABSENT_TICKS);
+        }
+        assert_eq!(members.homes(), [me]);
+        assert!(members.handle_pong(io.now(), other, io.now(), Duration::ZERO, Duration::ZERO));
+        assert_eq!(members.homes(), [me, other]);
+    }
+}

@@ -1,0 +1,259 @@
+//! Hands each event to the part that it concerns, and carries results from one part to another.
+
+use crate::directory::{Directory, Finished, Purpose};
+use crate::image::Images;
+use crate::io::{Io, Output};
+use crate::members::{Members, Relays};
+use crate::message::Message;
+use crate::page::PageId;
+use crate::prefetch::Prefetcher;
+use crate::services::Services;
+use crate::stats::Stats;
+use blockpool_block::{
+    ArrayResult, Block, BlockAddr, BlockRange, Fingerprint, Image, ImageId, Incarnation, Member, Role, Store, Time,
+};
+use std::time::Duration;
+
+/// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
+const TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Incarnation,
+    /// Off, each host caches for itself alone: the `per-host` rival.
+    pub sharing: bool,
+    pub seed: u64,
+}
+
+pub struct Pool {
+    sharing: bool,
+    store: Store,
+    services: Services,
+    images: Images,
+    prefetcher: Prefetcher,
+    next_tick: Option<Time>,
+    /// The size of the parts' tables, as the store was last told.
+    overhead_bytes: usize,
+}
+
+impl Pool {
+    pub fn new(Config { me, sharing, seed }: Config, store: Store) -> Pool {
+        Pool {
+            sharing,
+            services: Services {
+                io: Io::new(me, seed),
+                members: Members::new(me),
+                relays: Relays::default(),
+                directory: Directory::new(store.clone(), sharing),
+            },
+            images: Images::new(store.clone()),
+            prefetcher: Prefetcher::new(store.clone()),
+            next_tick: None,
+            overhead_bytes: 0,
+            store,
+        }
+    }
+
+    /// `reader` tells one desktop's reads from another's. `tag` is below 2^62.
+    pub fn read_image(&mut self, now: Time, tag: u64, reader: u64, image: &Image, range: BlockRange) {
+        self.set_time(now);
+        let mistaken = planted!(PoolSharesMapsOfImages).then(|| Image { id: ImageId(0), ..image.clone() });
+        let image = mistaken.as_ref().unwrap_or(image);
+        self.images.read(&mut self.services, tag, reader, image, range.clone());
+        self.prefetcher.after_read(&mut self.services, &mut self.images, reader, image, range);
+    }
+
+    /// An image's block, if both its fingerprint and its content are on this host.
+    pub fn peek(&self, image: ImageId, addr: BlockAddr) -> Option<Block> {
+        let (page, index) = PageId::of(image, addr);
+        self.store.peek(self.images.maps().peek(page)?.fingerprint(index)?)
+    }
+
+    /// Looks for blocks in this host's and other hosts' memory, and answers in bounded time.
+    pub fn fetch(&mut self, now: Time, tag: u64, fingerprints: Vec<Fingerprint>) {
+        self.set_time(now);
+        let Services { io, members, directory, .. } = &mut self.services;
+        let finished = directory.fetch(io, members, tag, fingerprints);
+        self.report_lookup(finished);
+    }
+
+    /// Offers a disk's own blocks, just destaged or read from the array, as clean cache.
+    pub fn keep(&mut self, now: Time, blocks: Vec<Block>) {
+        self.set_time(now);
+        let Services { io, members, directory, .. } = &mut self.services;
+        directory.keep(io, members, &blocks);
+    }
+
+    /// A disk has overwritten these blocks of its own. Left until they were evicted, they would crowd out useful ones.
+    pub fn give_up(&mut self, fingerprints: &[Fingerprint]) {
+        let Services { io, members, directory, .. } = &mut self.services;
+        directory.give_up(io, members, fingerprints);
+    }
+
+    pub fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
+        self.set_time(now);
+        let Pool { services, images, prefetcher, .. } = self;
+        let Services { io, members, relays, directory } = services;
+        io.stats.requests_served += u64::from(message.is_request() && from != io.me());
+        match message {
+            Message::Ask(ask) => {
+                if images.handle_ask(services, from, &ask) {
+                    prefetcher.after_ask(services, images, &ask);
+                }
+            }
+            Message::Answer(answer) => images.handle_answer(services, from, answer),
+            Message::Refuse { page, mask } => images.handle_refuse(services, from, page, mask),
+            Message::Hot(hot) => relays.note_hot(now, hot),
+
+            Message::Neighbour { .. }
+            | Message::AskExtras(_)
+            | Message::Extras(_)
+            | Message::AskOrder(_)
+            | Message::Hearsay(_) => prefetcher.handle_message(services, images, from, message),
+
+            Message::Locate { request, keys } => directory.handle_locate(io, from, request, &keys),
+            Message::Located { request, holders } => {
+                let finished = directory.lookups().handle_located(io, members, from, request, &holders);
+                self.report_lookup(finished);
+            }
+            Message::Fetch { request, fingerprints, listed } => {
+                directory.handle_fetch(io, members, from, request, &fingerprints, listed)
+            }
+            Message::Fetched { request, blocks } => {
+                let finished = directory.lookups().handle_fetched(io, members, from, request, blocks);
+                self.report_lookup(finished);
+            }
+            Message::Update { changes, room } => directory.handle_update(io, members, from, changes, room),
+            Message::Updated { duplicates, room } => directory.handle_updated(members, from, &duplicates, room),
+            Message::Overwritten { keys } => directory.handle_overwritten(io, members, &keys),
+            Message::Spill { id, blocks } => directory.handle_spill(io, members, from, id, &blocks),
+
+            Message::Ping { asked_at } => {
+                io.send(from, Message::Pong { asked_at, array_wait: images.array_reads().oldest_wait(now) })
+            }
+            Message::Pong { asked_at, array_wait } => {
+                let own_wait = images.array_reads().expected_wait(now);
+                if members.handle_pong(now, from, asked_at, array_wait, own_wait) {
+                    directory.publish_again_to(from);
+                }
+            }
+        }
+    }
+
+    pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
+        self.set_time(now);
+        if let Some(read) = self.images.handle_array(&mut self.services, tag, result) {
+            self.prefetcher.after_array_read(now, &read);
+        }
+    }
+
+    /// Those of this host's cell.
+    pub fn handle_members(&mut self, now: Time, cell: &[Member]) {
+        self.set_time(now);
+        if !self.sharing {
+            return;
+        }
+        let Services { members, directory, .. } = &mut self.services;
+        if let Some(former) = members.replace(cell) {
+            directory.handle_new_placement(members, former);
+        }
+        self.reroute_requests();
+    }
+
+    pub fn handle_link_down(&mut self, now: Time, peer: Incarnation) {
+        self.set_time(now);
+        if self.services.members.handle_link_down(&mut self.services.io, peer) {
+            self.reroute_requests();
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.set_time(now);
+        if self.next_tick.take_if(|tick| *tick <= now).is_none() {
+            return;
+        }
+        let Services { io, members, directory, .. } = &mut self.services;
+        let news = members.tick(io, directory.room(), self.images.array_reads().oldest_wait(now));
+        if news.homes_have_moved {
+            self.reroute_requests();
+        }
+        let Services { io, members, directory, .. } = &mut self.services;
+        news.recovered.into_iter().for_each(|host| directory.publish_again_to(host));
+        directory.lookups().tick(io, members);
+        self.abandon_lookups();
+        self.images.tick(&mut self.services);
+        let Services { io, members, directory, .. } = &mut self.services;
+        directory.tick(io, members);
+    }
+
+    /// Ask after `poll_output` has given `None`. An idle pool needs no timer.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next_tick
+    }
+
+    /// Call it also after the log has used the store, whose pins may have evicted primary blocks.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        while !self.services.io.has_output() {
+            self.charge_overhead();
+            let Services { io, members, directory, .. } = &mut self.services;
+            directory.collect_evicted(io, members);
+            let Some(message) = io.poll_loopback() else { break };
+            let (now, me) = (io.now(), io.me());
+            self.handle_message(now, me, message);
+        }
+        if self.next_tick.is_none() && !self.is_idle() {
+            self.next_tick = Some(self.services.io.now() + TICK);
+        }
+        self.services.io.poll_output()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            homes_passed_by: self.services.members.homes_passed_by(),
+            kept_bytes: self.store.clean_bytes(Role::Primary) as u64,
+            local_copy_bytes: self.store.clean_bytes(Role::Cached) as u64,
+            map_bytes: (self.images.maps().bytes() + self.prefetcher.bytes()) as u64,
+            directory_bytes: self.services.directory.bytes() as u64,
+            dedup_ratio: self.store.dedup_ratio(),
+            ..self.services.io.stats.clone()
+        }
+    }
+
+    /// Stops waiting for hosts that no longer answer.
+    fn reroute_requests(&mut self) {
+        self.abandon_lookups();
+        self.images.reroute_asks(&mut self.services);
+    }
+
+    fn abandon_lookups(&mut self) {
+        for request in self.services.directory.lookups().take_hopeless(&self.services.members) {
+            let Services { io, members, directory, .. } = &mut self.services;
+            let finished = directory.lookups().abandon(io, members, &request);
+            self.report_lookup(finished);
+        }
+    }
+
+    fn report_lookup(&mut self, finished: Option<Finished>) {
+        let Some(Finished { purpose, blocks }) = finished else { return };
+        match purpose {
+            Purpose::Fetch { tag } => self.services.io.reply(tag, blocks),
+            Purpose::Page { page, mask } => self.images.handle_lookup(&mut self.services, page, mask, blocks),
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.images.is_idle() && self.services.directory.is_idle() && self.services.members.is_idle()
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.services.io.set_time(now);
+        self.store.set_time(now);
+    }
+
+    fn charge_overhead(&mut self) {
+        let bytes = self.images.maps().bytes() + self.prefetcher.bytes() + self.services.directory.bytes();
+        if std::mem::replace(&mut self.overhead_bytes, bytes) != bytes {
+            self.store.set_pool_overhead_bytes(bytes);
+        }
+    }
+}
