@@ -82,3 +82,20 @@ fn the_promises_hold_while_a_crowd_boots_and_cells_split() {
 fn the_promises_hold_while_a_crowd_boots_on_files() {
     crowd(9, "files");
 }
+
+#[test]
+fn the_promises_hold_on_a_faulty_mount_with_a_fence_agent_and_racing_commands() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let report = passes("torture --backend mount --seconds 45 --seed 7");
+    assert_checked(&report, &["writes_survive", "reads_are_latest", "clean_data_is_expendable", "no_io_errors"]);
+    assert_checked(&report, &["commands_are_atomic", "nothing_is_left_behind", "agent_spares_healthy_hosts"]);
+    let of_mount = ["hang_mount", "fail_mount", "fill_array", "vanish_mount", "restart_file_server", "hung_write"];
+    for fault in of_mount.into_iter().chain(["crash_daemon", "daemon_crash_in_write", "pause_daemon", "pause_copies"]) {
+        assert!(report["faults_by_kind"][fault].as_u64() > Some(0), "there was no {fault}: {report}");
+    }
+    for fate in ["killed", "paused"] {
+        assert!(report["commands"][fate].as_u64() > Some(0), "no command was {fate}: {report}");
+    }
+}

@@ -121,6 +121,8 @@ impl Fault {
 pub struct Deck {
     full: Vec<Fault>,
     cards: Vec<Fault>,
+    /// The mount's own faults that have not been dealt yet.
+    owed: Vec<Fault>,
 }
 
 impl Deck {
@@ -129,9 +131,17 @@ impl Deck {
         let on_mount =
             MOUNT_WEIGHTS.into_iter().filter(|(it, _)| spec.backend == Backend::Mount && it.is_possible(spec));
         // One of each of the mount's own faults comes first.
-        let cards = on_mount.clone().map(|(fault, _)| fault).collect();
+        let owed: Vec<Fault> = on_mount.clone().map(|(fault, _)| fault).collect();
         let possible = weights.filter(|(fault, _)| fault.is_possible(spec)).chain(on_mount);
-        Deck { full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(), cards }
+        Deck {
+            full: possible.flat_map(|(fault, weight)| (0..weight).map(move |_| fault)).collect(),
+            cards: owed.clone(),
+            owed,
+        }
+    }
+
+    pub fn owes_faults(&self) -> bool {
+        !self.owed.is_empty()
     }
 
     /// An evacuation is waited for, so it can only come first, before anything that would hold it up.
@@ -144,6 +154,7 @@ impl Deck {
         loop {
             let index = random.index(self.cards.len());
             if is_allowed(&self.cards[index]) {
+                self.owed.retain(|fault| *fault != self.cards[index]);
                 return self.cards.swap_remove(index);
             }
         }

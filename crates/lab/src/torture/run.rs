@@ -37,7 +37,8 @@ const AT_WORK: Habits = Habits {
 pub struct Plan {
     /// Picks the faults and the requests. How they interleave is up to the machine.
     pub seed: u64,
-    /// Faults go on for at least this long, and until there have been at least `faults`.
+    /// Faults go on for at least this long, and until there have been at least `faults`. On the mount they also go
+    /// on until each of its own kinds has been dealt.
     pub duration: Duration,
     pub faults: u64,
     pub hosts: usize,
@@ -145,7 +146,7 @@ fn play_episodes(
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
     let mut recoveries = Vec::new();
-    while began.elapsed() < plan.duration || report.faults < plan.faults {
+    while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() {
         let is_flood = random.one_in(4);
         guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
         if is_flood {

@@ -178,6 +178,18 @@ fn content_that_nobody_wrote_to_stays() {
 }
 
 #[test]
+fn a_failing_array_excuses_only_what_read_that_disk_at_that_time() {
+    let failing = |export| story().event(What::ReadsFail { export }, 10, 20);
+    let fail = |story: Story, action, sent| story.request(FIRST, action, sent, sent + 5, Outcome::Failed("EIO".into()));
+    assert_eq!(fail(failing(None), Action::Read, 6).broken(), []);
+    assert_eq!(fail(failing(Some(0)), Action::Write(A), 12).at(1, 2).broken(), []);
+    assert_eq!(fail(failing(Some(0)), Action::Write(A), 12).broken(), [NoIoErrors]);
+    assert_eq!(fail(failing(Some(1)), Action::Read, 12).broken(), [NoIoErrors]);
+    assert_eq!(fail(failing(None), Action::Read, 4).broken(), [NoIoErrors]);
+    assert_eq!(fail(failing(None), Action::Read, 21).broken(), [NoIoErrors]);
+}
+
+#[test]
 fn an_error_is_a_breach() {
     assert_eq!(story().request(FIRST, Action::Read, 1, 2, Outcome::Failed("EIO".into())).broken(), [NoIoErrors]);
 }
