@@ -202,6 +202,8 @@ impl Files {
     }
 }
 
+/// The path to the array has failed, and not the array. A FUSE mount that loses its process aborts what was in flight.
 fn is_passing(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StaleNetworkFileHandle | ErrorKind::TimedOut | ErrorKind::NotConnected)
+    use ErrorKind::{ConnectionAborted, NotConnected, StaleNetworkFileHandle, TimedOut};
+    matches!(error.kind(), StaleNetworkFileHandle | TimedOut | NotConnected | ConnectionAborted)
 }
