@@ -94,18 +94,23 @@ impl<'a> Pin<'a> {
 
     /// Deletes the name only if it is still this volume's. Of a link to something else, that is only the link.
     pub fn delete(&self) -> io::Result<()> {
-        let in_bin = format!("{}/name", self.bin());
-        if self.has_name()? {
-            let move_name = || if_present(fs::rename(self.directory.join(self.name), self.directory.join(&in_bin)));
-            move_name().or_else(|error| match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => self.empty_if_links_at_most(2).and(move_name()),
-                _ => Err(error),
-            })?;
-        }
-        self.directory.remove(&in_bin)?;
-        self.directory.sync(".")?;
+        let nameless = if self.has_name()? {
+            self.move_name_to_bin()?;
+            None
+        } else {
+            self.directory.attributes(&self.link())?
+        };
+        self.empty_bin()?;
         self.empty_if_links_at_most(1)?;
-        self.remove()
+        self.remove_pins()?;
+        // For as long as the pin was there, a command that was still creating the volume could give it the name.
+        if let Some(file) = nameless
+            && self.has_got_name(&file)?
+        {
+            self.move_name_to_bin()?;
+            self.empty_bin()?;
+        }
+        self.remove_bin()
     }
 
     /// Ends the identity and keeps the volume, under a name even if somebody has removed its own.
@@ -115,7 +120,8 @@ impl<'a> Pin<'a> {
             link_as(self.name).or_else(|_| link_as(&format!("{}.{}", self.name, self.id)))?;
             self.directory.sync(".")?;
         }
-        self.remove()
+        self.remove_pins()?;
+        self.remove_bin()
     }
 
     /// Whether the volume's name leads to this file now. The directory must have been refreshed.
@@ -139,6 +145,27 @@ impl<'a> Pin<'a> {
         Ok(Backing::of(&file).is_ok_and(|backing| backing.is_same(&expected)))
     }
 
+    /// For a file that has lost its pin. Its inode's number alone may have gone to somebody else's file by now.
+    fn has_got_name(&self, file: &Attributes) -> io::Result<bool> {
+        self.directory.refresh()?;
+        let Some(named) = self.name_leads_to(file)? else { return Ok(false) };
+        Ok(file.created().map_or(named.size_bytes() == 0, |created| named.created() == Some(created)))
+    }
+
+    fn move_name_to_bin(&self) -> io::Result<()> {
+        let (name, in_bin) = (self.directory.join(self.name), self.directory.join(self.name_in_bin()));
+        let move_name = || if_present(fs::rename(&name, &in_bin)).map(drop);
+        move_name().or_else(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => self.empty_if_links_at_most(2).and(move_name()),
+            _ => Err(error),
+        })
+    }
+
+    fn empty_bin(&self) -> io::Result<()> {
+        self.directory.remove(&self.name_in_bin())?;
+        self.directory.sync(".")
+    }
+
     /// Gives the space back although hosts may have the file open. With more links, somebody else still wants it.
     fn empty_if_links_at_most(&self, links: u32) -> io::Result<()> {
         let is_ours = self.directory.attributes(&self.link())?.is_some_and(|file| file.links() <= links);
@@ -150,12 +177,16 @@ impl<'a> Pin<'a> {
         Ok(())
     }
 
-    fn remove(&self) -> io::Result<()> {
+    fn remove_pins(&self) -> io::Result<()> {
         for (folder, pin) in [(LINKS, self.link()), (DESCRIPTIONS, self.description(self.id))] {
             if if_present(fs::remove_file(self.directory.join(pin)))?.is_some() {
                 self.directory.sync(folder)?;
             }
         }
+        Ok(())
+    }
+
+    fn remove_bin(&self) -> io::Result<()> {
         if_present(fs::remove_dir_all(self.directory.join(self.bin()))).map(drop)
     }
 
@@ -211,6 +242,10 @@ impl<'a> Pin<'a> {
 
     fn description(&self, id: VolumeId) -> String {
         format!("{DESCRIPTIONS}/{id}")
+    }
+
+    fn name_in_bin(&self) -> String {
+        format!("{}/name", self.bin())
     }
 
     fn bin(&self) -> String {

@@ -20,6 +20,7 @@ mod interface;
 mod long_reads;
 mod membership_costs;
 mod monitoring;
+mod mount_races;
 mod nbd_features;
 mod nfs;
 mod outages;
