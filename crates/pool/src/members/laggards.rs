@@ -105,8 +105,10 @@ impl Laggards {
             }
         }
         for host in &pinged {
-            let others = witnesses.iter().map(|witness| &self.watched[witness].lateness);
-            if self.watched[host].lateness.stands_out(now, others, 1) {
+            // It must stand out from every sound witness. Where all paths lose packets, one may just have been lucky.
+            let others = witnesses.iter().filter(|witness| *witness != host && pinged.contains(witness));
+            let sound = others.map(|witness| &self.watched[witness].lateness).filter(|other| !other.is_slow(now));
+            if self.watched[host].lateness.stands_out(now, sound.clone(), sound.count()) {
                 self.watched.entry(*host).or_default().lateness.mark_slow(now);
             }
         }

@@ -86,12 +86,12 @@ impl Orders {
         Some(if is_following { cursor.next_stretch(&mut order.steps, lead_blocks) } else { Vec::new() })
     }
 
-    /// The steps that come after these reads, if all but one of them lie close together.
+    /// The steps that come after these reads, if they all lie close together.
     pub fn after(&self, image: ImageId, reads: &[BlockAddr]) -> Option<impl Iterator<Item = (BlockAddr, u32)>> {
         let order = self.orders.get(&image)?;
         let mut places: Vec<usize> = reads.iter().filter_map(|read| Some(*order.places.get(read)? as usize)).collect();
         places.sort_unstable();
-        let close = places.windows(reads.len() - 1).find(|most| most[most.len() - 1] - most[0] <= NEAR_STEPS)?;
+        let close = places.windows(reads.len()).find(|most| most[most.len() - 1] - most[0] <= NEAR_STEPS)?;
         let steps = order.steps[close[0]..].iter().filter(|step| step.wasted < MAX_WASTED);
         Some(steps.map(|step| (step.start, step.blocks)))
     }
