@@ -20,6 +20,9 @@ const SHARED_RUN_BLOCKS: u64 = 16;
 const ROWS: u64 = 320;
 const COLUMNS: u64 = 256;
 const SHUFFLE_ROUNDS: u64 = 3;
+const ROW_BLOCKS: u64 = COLUMNS * REGION_BLOCKS;
+/// A new version of an image has other content in one of this many runs.
+const REPLACED_ONE_IN: u64 = 20;
 const _: () = assert!(ROWS * COLUMNS * REGION_BYTES == IMAGE_BYTES);
 
 /// Fixed random words, which each block scrambles with keys of its own.
@@ -116,10 +119,14 @@ pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, usize, s
 ///
 /// All images hold the same *logical* regions, each in an order of its own. Half of the runs in a logical region
 /// have the same content as in exactly one other image.
+///
+/// Each image has a *new version*, in which a twentieth of the runs have new content. It has its own order too, and
+/// each row of its grid starts late by a random number of blocks, so that little stays aligned to more than 4 KiB.
+/// That takes the room of one region in each row, so it lacks the last logical regions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Image {
     pub seed: u64,
-    /// Below [`IMAGES`].
+    /// Below [`IMAGES`], or that much more for the new version.
     pub index: u32,
 }
 
@@ -128,14 +135,21 @@ impl Image {
         Image { seed, index }
     }
 
+    pub fn is_new_version(&self) -> bool {
+        self.index >= IMAGES
+    }
+
     /// The content of the block with this number.
     pub fn pattern(&self, block: u64) -> Pattern {
-        let logical = self.logical_region(block / REGION_BLOCKS) * REGION_BLOCKS + block % REGION_BLOCKS;
+        let Some(logical) = self.logical_block(block) else {
+            return Pattern::of(&[self.seed, self.index.into(), block, u64::MAX]);
+        };
         let draw = hash(&[self.seed, logical / SHARED_RUN_BLOCKS]);
-        let (index, images) = (u64::from(self.index), u64::from(IMAGES));
+        let (index, images) = (u64::from(self.index % IMAGES), u64::from(IMAGES));
         // A shared run pairs each image with the one before it or the one after it.
         let origin = if draw & 1 == 0 { index } else { images + (index + (draw >> 1 & 1)) % images / 2 };
-        Pattern::of(&[self.seed, origin, logical])
+        let is_replaced = self.is_new_version() && (draw >> 2).is_multiple_of(REPLACED_ONE_IN);
+        Pattern::of(&[self.seed, if is_replaced { !origin } else { origin }, logical])
     }
 
     /// Fills `out` with the image's bytes from `offset` on.
@@ -145,23 +159,38 @@ impl Image {
 
     /// Where this image keeps the byte at a logical offset.
     pub fn place(&self, logical_offset: u64) -> u64 {
-        let region = logical_offset / REGION_BYTES;
-        let (mut row, mut column) = (region / COLUMNS, region % COLUMNS);
+        let (region, columns) = (logical_offset / REGION_BYTES, self.columns());
+        let (mut row, mut column) = (region / columns, region % columns);
         for round in 0..SHUFFLE_ROUNDS {
             row = (row + self.step(2 * round, column) % ROWS) % ROWS;
-            column = (column + self.step(2 * round + 1, row) % COLUMNS) % COLUMNS;
+            column = (column + self.step(2 * round + 1, row) % columns) % columns;
         }
-        (row * COLUMNS + column) * REGION_BYTES + logical_offset % REGION_BYTES
+        let first_block = row * ROW_BLOCKS + self.indent_blocks(row) + column * REGION_BLOCKS;
+        first_block * BLOCK_BYTES as u64 + logical_offset % REGION_BYTES
     }
 
-    /// Undoes the Feistel network of [`Image::place`].
-    fn logical_region(&self, region: u64) -> u64 {
-        let (mut row, mut column) = (region / COLUMNS, region % COLUMNS);
+    /// Undoes the Feistel network of [`Image::place`]. The blocks at the ends of a new version's rows have no number.
+    pub fn logical_block(&self, block: u64) -> Option<u64> {
+        let (mut row, columns) = (block / ROW_BLOCKS, self.columns());
+        let in_row = (block % ROW_BLOCKS).checked_sub(self.indent_blocks(row))?;
+        let mut column = Some(in_row / REGION_BLOCKS).filter(|column| *column < columns)?;
         for round in (0..SHUFFLE_ROUNDS).rev() {
-            column = (column + COLUMNS - self.step(2 * round + 1, row) % COLUMNS) % COLUMNS;
+            column = (column + columns - self.step(2 * round + 1, row) % columns) % columns;
             row = (row + ROWS - self.step(2 * round, column) % ROWS) % ROWS;
         }
-        row * COLUMNS + column
+        Some((row * columns + column) * REGION_BLOCKS + in_row % REGION_BLOCKS)
+    }
+
+    fn columns(&self) -> u64 {
+        COLUMNS - u64::from(self.is_new_version())
+    }
+
+    /// Leaves at least a run of new content at both ends of the row.
+    fn indent_blocks(&self, row: u64) -> u64 {
+        if !self.is_new_version() {
+            return 0;
+        }
+        SHARED_RUN_BLOCKS + self.step(2 * SHUFFLE_ROUNDS, row) % (REGION_BLOCKS - 2 * SHARED_RUN_BLOCKS + 1)
     }
 
     fn step(&self, round: u64, half: u64) -> u64 {
@@ -195,10 +224,29 @@ mod tests {
 
     #[test]
     fn the_shuffle_is_one_to_one() {
-        let image = Image::new(7, 3);
-        for region in 0..ROWS * COLUMNS {
-            assert_eq!(image.logical_region(image.place(region * REGION_BYTES) / REGION_BYTES), region);
+        for image in [Image::new(7, 3), Image::new(7, 3 + IMAGES)] {
+            for block in (0..ROWS * image.columns() * REGION_BLOCKS).step_by(REGION_BLOCKS as usize - 1) {
+                let placed = image.place(block * BLOCK_BYTES as u64);
+                assert!(placed < IMAGE_BYTES);
+                assert_eq!(image.logical_block(placed / BLOCK_BYTES as u64), Some(block));
+            }
         }
+    }
+
+    #[test]
+    fn a_new_version_has_the_old_content_elsewhere_and_its_new_content_in_runs() {
+        let (old, new) = (Image::new(7, 2), Image::new(7, 2 + IMAGES));
+        let old_place = |block| {
+            let place = old.place(new.logical_block(block)? * BLOCK_BYTES as u64) / BLOCK_BYTES as u64;
+            (old.pattern(place) == new.pattern(block)).then_some(place)
+        };
+        let places: Vec<Option<u64>> = (0..32 * ROW_BLOCKS).map(old_place).collect();
+        let kept = places.iter().flatten().count() as f64 / places.len() as f64;
+        assert!((0.94..0.955).contains(&kept), "{kept}");
+        let mut new_runs = places.chunk_by(|a, b| a.is_some() == b.is_some()).filter(|run| run[0].is_none());
+        assert!(new_runs.all(|run| run.len() >= SHARED_RUN_BLOCKS as usize));
+        let keeps_alignment = |(place, block): &(&Option<u64>, u64)| place.is_some_and(|old| old % 16 == block % 16);
+        assert!(places.iter().zip(0..).filter(keeps_alignment).count() < places.len() / 4);
     }
 
     #[test]

@@ -10,8 +10,8 @@ use blockpool_lab::array::{Control, Options};
 use blockpool_lab::content::{BLOCK_BYTES, Image};
 use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Assignment, Group, Kind, Ledger, Load, Outcome, Plan, disk_name};
-use blockpool_lab::scenario::Report;
 use blockpool_lab::scenario::volumes::Volumes;
+use blockpool_lab::scenario::{Report, Start, name};
 use clap::Parser;
 use tokio::runtime::Runtime;
 
@@ -19,8 +19,11 @@ const LAB: &str = env!("CARGO_BIN_EXE_blockpool-lab");
 const SAMPLE: u32 = 64;
 
 fn run(arguments: &str) -> Report {
-    let small = "--hosts 3 --memory 256MiB --sample 64 --spread 3s --array-iops 100000";
-    let output = Command::new(LAB).arg("run").args(arguments.split(' ')).args(small.split(' ')).output().unwrap();
+    run_as_given(&format!("{arguments} --hosts 3 --memory 256MiB --sample 64 --spread 3s --array-iops 100000"))
+}
+
+fn run_as_given(arguments: &str) -> Report {
+    let output = Command::new(LAB).arg("run").args(arguments.split(' ')).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap()
 }
@@ -47,6 +50,36 @@ fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
 }
 
 #[test]
+fn a_restart_empties_the_pool_and_a_rollout_brings_new_content() {
+    let [warm, restart, rollout] = [Start::Warm, Start::Restart, Start::Rollout].map(|start| {
+        let report = run(&format!("storm-head --desktops 18 --vary --start {}", name(&start)));
+        assert_eq!((report.start, report.vary), (start, true));
+        assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(18.0), Some(0.0)));
+        report.figure("boot_set/image_bytes_per_byte").unwrap()
+    });
+    // Three quarters of the images' content is distinct, and a twentieth of the new versions' is new.
+    assert!(warm < restart / 2.0 && restart > 0.6, "{warm} {restart}");
+    assert!(rollout > 0.02, "{rollout}");
+}
+
+#[test]
+fn another_builds_programs_are_driven_through_their_own_commands() {
+    let programs = Path::new(LAB).parent().unwrap().display();
+    let report = run(&format!("login --desktops 6 --start rollout --programs {programs}"));
+    assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
+}
+
+#[test]
+fn a_workday_mostly_writes_and_a_stream_writes_twice_the_pool() {
+    let workday = run("workday --desktops 30");
+    let writes_per_read = workday.figure("desktops/writes").unwrap() / workday.figure("desktops/reads").unwrap();
+    assert!((1.5..3.5).contains(&writes_per_read), "{writes_per_read}");
+    let stream = run_as_given("stream --hosts 2 --desktops 2 --memory 64MiB --array-iops 100000");
+    assert_eq!((stream.figure("desktops/write_mib"), stream.figure("desktops/errors")), (Some(256.0), Some(0.0)));
+}
+
+#[test]
 fn a_storm_runs_on_the_mount_and_is_counted_by_the_array() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
@@ -62,11 +95,8 @@ fn isolation_is_measured_beside_a_hung_volume_and_a_lossy_peer() {
     if !Ability::Fuse.is_here_or_skip() || !Ability::Namespaces.is_here_or_skip() {
         return;
     }
-    let options = "run isolation --trouble hung-volume --trouble lossy-peer --hosts 3 --desktops 3 --spread 6s";
-    let output = Command::new(LAB).args(options.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let report: Report =
-        serde_json::from_str(String::from_utf8(output.stdout).unwrap().lines().last().unwrap()).unwrap();
+    let report =
+        run_as_given("isolation --trouble hung-volume --trouble lossy-peer --hosts 3 --desktops 3 --spread 6s");
     assert!(report.figure("hung-volume/culprits_mib") > Some(0.0));
     assert!(report.figure("hung-volume/write/p99_ms") > Some(0.0));
     assert!(report.figure("lossy-peer/cold_read/p99_ms") > Some(0.0));

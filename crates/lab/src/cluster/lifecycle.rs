@@ -73,11 +73,34 @@ impl Lab {
         }
         let services: Vec<Node> = layout.array().into_iter().chain(layout.etcd_members()).collect();
         self.start_here(services)?;
-        if layout.spec.hosts > 0 && self.is_here(Node::Etcd(0)) {
+        if layout.spec.hosts > 0 && self.is_here(Node::Etcd(0)) && !self.has_early_programs() {
             self.init_array()?;
         }
-        self.start_here(layout.hosts().collect())?;
-        layout.write_manifest()
+        self.start_all_hosts()
+    }
+
+    /// Kills all of this machine's hosts at the same moment, with no chance to save anything.
+    pub fn kill_all_hosts(&self) -> Result<()> {
+        self.layout.hosts().for_each(|host| self.signal(host, libc::SIGKILL));
+        self.layout.hosts().try_for_each(|host| self.kill(host))
+    }
+
+    /// Returns when all of this machine's hosts serve, and see all the others.
+    pub fn start_all_hosts(&self) -> Result<()> {
+        self.start_here(self.layout.hosts().collect())?;
+        self.layout.write_manifest()
+    }
+
+    /// The same wait, for the hosts of all machines.
+    pub fn wait_for_all_hosts(&self) -> Result<()> {
+        let deadline = Instant::now() + READY_LIMIT;
+        for host in self.layout.hosts() {
+            while !self.metrics(host).is_ok_and(|metrics| sees_members(&metrics, self.spec().hosts)) {
+                ensure!(Instant::now() < deadline, "{host} isn't ready in {READY_LIMIT:?}");
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+        Ok(())
     }
 
     fn start_here(&self, mut nodes: Vec<Node>) -> Result<()> {
@@ -143,8 +166,7 @@ impl Lab {
             Node::Etcd(_) => TcpStream::connect_timeout(&self.layout.address(node), Duration::from_secs(1)).is_ok(),
             Node::Array => metrics().is_ok(),
             Node::Host(_) => {
-                let is_split = |metrics: &Metrics| metrics.sum("blockpool_cells") > 1.0;
-                metrics().is_ok_and(|metrics| metrics.sum("blockpool_members") >= members as f64 || is_split(&metrics))
+                metrics().is_ok_and(|metrics| sees_members(&metrics, members))
                     && UnixStream::connect(self.layout.socket(node)).is_ok()
             }
         }
@@ -187,6 +209,11 @@ impl Guardian {
         }
         let _ = self.0.wait();
     }
+}
+
+/// A host that is in one cell of several counts only its own.
+fn sees_members(metrics: &Metrics, members: usize) -> bool {
+    metrics.sum("blockpool_members") >= members as f64 || metrics.sum("blockpool_cells") > 1.0
 }
 
 /// Makes `dir` ready for a new lab. Deletes only what an earlier lab made.

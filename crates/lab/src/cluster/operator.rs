@@ -17,6 +17,7 @@ pub struct DiskStatus {
     pub peers: Vec<String>,
     pub epoch: u64,
     pub dirty_bytes: u64,
+    pub clients: usize,
     pub short_of_copies: bool,
 }
 
@@ -38,6 +39,12 @@ impl Lab {
         let error = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`blockpool {}` failed: {}", arguments.join(" "), error.trim());
         Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Whether the programs are from before the array had a marker, as 5d7203d's are. Their stand-in array can't
+    /// generate new versions of images either.
+    pub fn has_early_programs(&self) -> bool {
+        self.spec().programs.is_some() && self.run(&["help", "array"]).is_err()
     }
 
     /// Lets a new lab be tried on other storage, by editing its hosts' `array.directory`. Once the lab has a volume,

@@ -72,7 +72,7 @@ impl Desktops {
             let path = Ledger::path(&self.ledgers, assignment.desktop);
             let ledger =
                 if path.exists() { Ledger::load(&path)? } else { Ledger::new(Image::new(plan.seed, assignment.image)) };
-            let script = scripts.script(assignment.load, plan.seed, assignment.desktop);
+            let script = scripts.script(assignment.load, ledger.image(), assignment.desktop);
             Ok(Desktop::new(assignment, script, ledger, carbon.clone()))
         };
         assignments.into_iter().skip(self.share).step_by(self.shares.max(1)).map(prepare).collect()

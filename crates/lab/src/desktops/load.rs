@@ -8,13 +8,15 @@ use blockpool_block::{Random, mix};
 use serde::{Deserialize, Serialize};
 
 use super::script::{Kind, Script, Step};
-use super::trace::{OP_BYTES, Request, Trace, touched};
-use crate::content::{BLOCK_BYTES, IMAGE_BYTES, REGION_BYTES};
+use super::trace::{OP_BYTES, Request, Trace, touched, vary};
+use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, REGION_BYTES};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// Logical offsets from here on lie beyond every trace's regions.
 pub const FREE_START: u64 = 8 << 30;
 pub const FREE_BYTES: u64 = IMAGE_BYTES - FREE_START;
+/// The stretch of the free space that a desktop uses in its working day.
+pub const WORKDAY_BYTES: u64 = 1 << 30;
 /// How many requests a program that copies a file keeps in flight.
 const COPY_DEPTH: u32 = 4;
 
@@ -23,6 +25,8 @@ const COPY_DEPTH: u32 = 4;
 pub enum Load {
     /// Boots and logs in.
     Boot { trace: Trace, sample: u32 },
+    /// The same, but for a tenth that this desktop leaves out, and in an order of its own.
+    VariedBoot { trace: Trace, sample: u32 },
     /// Reads all that an earlier boot wrote, and then boots.
     Reboot { trace: Trace, sample: u32 },
     /// Writes the same content as every other desktop, at addresses of its own, and reads it back.
@@ -37,6 +41,10 @@ pub enum Load {
     Burst { writes_per_second: f64, length: Duration },
     /// Makes this many such writes as fast as it can.
     Scatter { writes: u32 },
+    /// Three reads and seven writes a second, of the trace's sizes, the n-th most popular place with a chance of 1/n.
+    Workday { trace: Trace, sample: u32, length: Duration },
+    /// Writes the start of the disk, from front to back.
+    Fill { bytes: u64 },
 }
 
 /// Makes scripts, and keeps what desktops can share.
@@ -47,11 +55,11 @@ pub struct Scripts {
 }
 
 impl Scripts {
-    pub fn script(&mut self, load: Load, seed: u64, desktop: u32) -> Rc<Script> {
+    pub fn script(&mut self, load: Load, image: Image, desktop: u32) -> Rc<Script> {
         if let Some((_, script)) = self.boots.iter().find(|(known, _)| *known == load) {
             return script.clone();
         }
-        let script = Rc::new(self.compose(load, mix(seed ^ mix(desktop.into()))));
+        let script = Rc::new(self.compose(load, image, mix(image.seed ^ mix(desktop.into()))));
         if matches!(load, Load::Boot { .. } | Load::Reboot { .. }) {
             self.boots.push((load, script.clone()));
         }
@@ -62,10 +70,11 @@ impl Scripts {
         self.samples.entry((trace, sample)).or_insert_with(|| trace.sample(sample).into()).clone()
     }
 
-    fn compose(&mut self, load: Load, seed: u64) -> Script {
+    fn compose(&mut self, load: Load, image: Image, seed: u64) -> Script {
         let mut random = Random::new(seed);
         match load {
             Load::Boot { trace, sample } => Script::replay(&self.sample(trace, sample)),
+            Load::VariedBoot { trace, sample } => Script::replay(&vary(&self.sample(trace, sample), &mut random)),
             Load::Reboot { trace, sample } => reboot(&self.sample(trace, sample)),
             Load::Patch { bytes } => patch(bytes, &mut random),
             Load::Stream { start, bytes, request_bytes } => {
@@ -86,6 +95,8 @@ impl Scripts {
                 Script::timed(times.zip(scattered_writes(&mut random)), length)
             }
             Load::Scatter { writes } => Script::default().then(16, scattered_writes(&mut random).take(writes as usize)),
+            Load::Workday { trace, sample, length } => workday(&self.sample(trace, sample), length, &mut random),
+            Load::Fill { bytes } => fill(image, bytes),
         }
     }
 }
@@ -120,11 +131,39 @@ fn patch(bytes: u64, random: &mut Random) -> Script {
 
 fn skewed_read(bytes: u64, random: &mut Random) -> Step {
     const PIECE: u64 = 16 << 10;
+    Step::new(Kind::Read, skewed_place(bytes, PIECE, random), PIECE as u32)
+}
+
+/// The start of a piece of the first `bytes` of the free space, the n-th most popular with a chance of 1/n.
+fn skewed_place(bytes: u64, piece_bytes: u64, random: &mut Random) -> u64 {
     // A prime, which scatters the popular pieces over the whole stretch.
     const STRIDE: u64 = 1_000_003;
-    let pieces = bytes / PIECE;
+    let pieces = bytes / piece_bytes;
     let rank = (pieces as f64).powf(random.fraction()) as u64;
-    Step::new(Kind::Read, FREE_START + rank * STRIDE % pieces * PIECE, PIECE as u32)
+    FREE_START + rank * STRIDE % pieces * piece_bytes
+}
+
+fn workday(boot: &[Request], length: Duration, random: &mut Random) -> Script {
+    let sizes = |kind| boot.iter().filter(|request| request.kind == kind).map(|request| request.length).collect();
+    let [read_sizes, write_sizes]: [Vec<u32>; 2] = [Kind::Read, Kind::Write].map(sizes);
+    let times = arrivals(10.0, length, random);
+    let mut step = || {
+        let (kind, sizes) = if random.below(10) < 3 { (Kind::Read, &read_sizes) } else { (Kind::Write, &write_sizes) };
+        let length = sizes[random.below(sizes.len() as u64) as usize];
+        let place = skewed_place(WORKDAY_BYTES, OP_BYTES, random);
+        let last_that_fits = (place + 1).next_multiple_of(REGION_BYTES) - u64::from(length).next_multiple_of(BLOCK);
+        Step::new(kind, place.min(last_that_fits), length)
+    };
+    Script::timed(times.into_iter().map(|at| (at, step())), length)
+}
+
+fn fill(image: Image, bytes: u64) -> Script {
+    const REQUEST_BYTES: u32 = 256 << 10;
+    let write = |offset: u64| {
+        let logical = image.logical_block(offset / BLOCK).expect("only first versions are filled");
+        Step::new(Kind::Write, logical * BLOCK, REQUEST_BYTES)
+    };
+    Script::default().then(COPY_DEPTH, (0..bytes).step_by(REQUEST_BYTES as usize).map(write))
 }
 
 fn quiet(boot: &[Request], length: Duration, random: &mut Random) -> Script {

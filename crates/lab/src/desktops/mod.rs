@@ -18,7 +18,7 @@ pub mod trace;
 pub use carbon::replay_carbon;
 pub use connection::Endpoint;
 pub use ledger::Ledger;
-pub use load::{FREE_BYTES, FREE_START, Load};
+pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
 pub use script::{Kind, Playhead, Script, Step};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::time::Duration;
 
-use blockpool_block::Random;
+use blockpool_block::{Random, mix};
 use serde::{Deserialize, Serialize};
 
 use super::Kind;
@@ -21,8 +21,13 @@ const MAX_DRAWS: u32 = 1_000_000;
 pub enum Trace {
     /// The first 30 s of a Windows 11 PC's boot and login.
     Windows,
+    /// All 51 s of the same.
+    WindowsLogin,
     /// A Debian 12 desktop until its applications are open, sped up from emulation to the same 30 s.
     Debian,
+    /// Another boot of the same Debian image.
+    #[value(skip)]
+    DebianAgain,
 }
 
 /// A recorded request, or the part of it within one region.
@@ -36,13 +41,24 @@ pub struct Request {
 }
 
 impl Trace {
-    pub const LENGTH: Duration = Duration::from_secs(30);
+    /// Another boot of the same image, if one was recorded.
+    pub fn again(self) -> Trace {
+        if self == Trace::Debian { Trace::DebianAgain } else { self }
+    }
 
     /// One in `sample` of the trace's regions, in as much less time. Offsets are logical: an image places them.
     pub fn sample(self, sample: u32) -> Vec<Request> {
         let recorded = self.recorded();
-        let regions = by_region(&recorded);
-        let chosen = choose(&regions, Totals::of(&recorded), sample);
+        // Two boots of one image must find the same files in the same places, so the first numbers and samples both.
+        let first_boot = if self == Trace::DebianAgain { Trace::Debian.recorded() } else { recorded.clone() };
+        let (addresses, mut regions): (Vec<u64>, Vec<Vec<Request>>) = by_region(&first_boot).into_iter().unzip();
+        let mut chosen = choose(&regions, Totals::of(&first_boot), sample);
+        if self == Trace::DebianAgain {
+            let mut own = by_region(&recorded);
+            regions = addresses.iter().map(|address| own.remove(address).unwrap_or_default()).collect();
+            chosen.extend((regions.len()..regions.len() + own.len()).step_by(sample as usize));
+            regions.extend(own.into_values());
+        }
         let transfers = chosen.into_iter().flat_map(|number| {
             let base = number as u64 * REGION_BYTES;
             regions[number]
@@ -59,15 +75,17 @@ impl Trace {
 
     /// With the offsets of the disk that it was recorded on.
     pub fn recorded(self) -> Vec<Request> {
-        let (gzip, ready): (&[u8], _) = match self {
-            Trace::Windows => (include_bytes!("../../traces/windows11-boot.csv.gz"), Trace::LENGTH),
-            Trace::Debian => (include_bytes!("../../traces/desktop-boot-a.csv.gz"), Duration::from_secs(199)),
+        const WINDOWS: &[u8] = include_bytes!("../../traces/windows11-boot.csv.gz");
+        let (gzip, ready_s, speed): (&[u8], u64, f64) = match self {
+            Trace::Windows => (WINDOWS, 30, 1.0),
+            Trace::WindowsLogin => (WINDOWS, 52, 1.0),
+            Trace::Debian => (include_bytes!("../../traces/desktop-boot-a.csv.gz"), 199, 199.0 / 30.0),
+            Trace::DebianAgain => (include_bytes!("../../traces/desktop-boot-b.csv.gz"), 207, 207.0 / 30.0),
         };
         let mut text = String::new();
         flate2::read::GzDecoder::new(gzip).read_to_string(&mut text).expect("the embedded trace is gzip");
-        let speed = ready.div_duration_f64(Trace::LENGTH);
         let rows = text.lines().skip(1).map(|row| parse(row).expect("the embedded trace is well formed"));
-        rows.take_while(|request| request.start < ready)
+        rows.take_while(|request| request.start < Duration::from_secs(ready_s))
             .map(|request| Request { start: request.start.div_f64(speed), end: request.end.div_f64(speed), ..request })
             .collect()
     }
@@ -87,7 +105,7 @@ fn parse(row: &str) -> Option<Request> {
 }
 
 /// The requests to each region that has any. The shuffle parts neighbouring regions, so a request is cut there.
-fn by_region(requests: &[Request]) -> Vec<Vec<Request>> {
+fn by_region(requests: &[Request]) -> BTreeMap<u64, Vec<Request>> {
     let mut regions = BTreeMap::<u64, Vec<Request>>::new();
     for request in requests {
         let (mut offset, end) = (request.offset, request.offset + u64::from(request.length));
@@ -101,7 +119,27 @@ fn by_region(requests: &[Request]) -> Vec<Vec<Request>> {
             offset += length;
         }
     }
-    regions.into_values().collect()
+    regions
+}
+
+/// One desktop's own way through a boot: without a random tenth of the regions, and with each run of 64 reads shuffled.
+pub fn vary(boot: &[Request], random: &mut Random) -> Vec<Request> {
+    const LEFT_OUT_ONE_IN: u64 = 10;
+    const SHUFFLED_READS: usize = 64;
+    let key = random.next_u64();
+    let is_left_out = |request: &Request| {
+        request.kind != Kind::Flush && mix(key ^ (request.offset / REGION_BYTES)).is_multiple_of(LEFT_OUT_ONE_IN)
+    };
+    let mut requests: Vec<Request> = boot.iter().filter(|request| !is_left_out(request)).copied().collect();
+    let mut reads: Vec<&mut Request> = requests.iter_mut().filter(|request| request.kind == Kind::Read).collect();
+    for run in reads.chunks_mut(SHUFFLED_READS) {
+        // The times stay where they are, so that the boot keeps its gaps and its queue depth.
+        let mut places: Vec<(u64, u32)> = run.iter().map(|read| (read.offset, read.length)).collect();
+        for read in run {
+            (read.offset, read.length) = places.swap_remove(random.below(places.len() as u64) as usize);
+        }
+    }
+    requests
 }
 
 /// Draws regions, always the same ones, until they stand for the whole trace. A few regions hold a fifth of the
@@ -180,8 +218,39 @@ mod tests {
     }
 
     #[test]
+    fn the_login_is_the_whole_trace() {
+        let Totals([reads, writes]) = Totals::of(&Trace::WindowsLogin.recorded());
+        assert_eq!((reads[0], writes[0]), (156_028, 16_259));
+    }
+
+    #[test]
+    fn the_second_debian_boot_reads_nearly_the_same_logical_blocks_in_another_way() {
+        let [first, second] = [Trace::Debian, Trace::DebianAgain].map(|trace| trace.sample(4));
+        let [learned, measured] = [&first, &second].map(|boot| touched(boot, Kind::Read, BLOCK_BYTES as u64));
+        assert!(learned.intersection(&measured).count() * 100 > measured.len() * 99);
+        assert!(!first.iter().map(|request| request.offset).eq(second.iter().map(|request| request.offset)));
+    }
+
+    #[test]
+    fn a_varied_boot_lacks_a_tenth_of_the_regions_and_moves_reads_only_within_their_run() {
+        let boot = Trace::Windows.sample(4);
+        let varied = vary(&boot, &mut Random::new(1));
+        let [all, kept] = [&boot, &varied].map(|boot| touched(boot, Kind::Read, REGION_BYTES));
+        assert!((88..=92).contains(&(100 * kept.len() / all.len())));
+        let reads = |boot: &[Request]| -> Vec<(u64, u32)> {
+            let is_kept = |r: &&Request| r.kind == Kind::Read && kept.contains(&(r.offset / REGION_BYTES));
+            boot.iter().filter(is_kept).map(|read| (read.offset, read.length)).collect()
+        };
+        let (mut before, mut after) = (reads(&boot), reads(&varied));
+        assert!(before.iter().zip(&after).filter(|(a, b)| a == b).count() < before.len() / 20);
+        before.chunks_mut(64).chain(after.chunks_mut(64)).for_each(<[_]>::sort_unstable);
+        assert_eq!(before, after);
+    }
+
+    #[test]
     fn the_samples_of_the_scenarios_are_within_five_percent() {
-        for (trace, sample) in [(Trace::Windows, 16), (Trace::Windows, 64), (Trace::Debian, 4)] {
+        let samples = [(Trace::Windows, 16), (Trace::Windows, 64), (Trace::WindowsLogin, 16), (Trace::Debian, 4)];
+        for (trace, sample) in samples {
             let error = Totals::of(&trace.sample(sample)).error(&Totals::of(&trace.recorded()), sample);
             assert!(error <= 0.05, "{trace:?} 1/{sample}: {error}");
         }

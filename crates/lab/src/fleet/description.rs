@@ -11,7 +11,8 @@ use super::Init;
 use crate::cluster::{LabSpec, Placement};
 use crate::desktops::Assignment;
 use crate::json_file;
-use crate::scenario::{Findings, Observation, Rival, Scenario, Setup, burst, name, storm};
+use crate::scenario::storm::{self, Drained};
+use crate::scenario::{Findings, Observation, Rival, Scenario, Setup, burst, name, start, steady};
 
 const FILE: &str = "fleet.json";
 const AUTHORITY: &str = "authority";
@@ -31,10 +32,12 @@ pub fn write(init: Init) -> Result<()> {
     let Init { description: folder, scenario, against, array_on, etcd_on, hosts_on, first_port, carbon_port, .. } =
         init;
     let usual = Setup::new(scenario, against, init.overrides.scale(scenario)?);
-    let setup = Setup { seed: init.seed.unwrap_or(usual.seed), settings: init.settings, ..usual };
+    let (seed, conditions, programs) = (init.seed.unwrap_or(usual.seed), init.conditions, init.programs);
+    let setup = Setup { seed, conditions, programs, settings: init.settings, ..usual };
+    setup.check()?;
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
     let description = Description { setup, array_on, etcd_on, hosts_on, first_port, carbon_port, failure_domains };
-    description.is_burst()?;
+    description.desktops()?;
     ensure!(against != Rival::Array, "the bare array needs no separate machines; use `blockpool-lab run`");
     Authority::create(&folder.join(AUTHORITY))?;
     description.save(&folder)
@@ -65,21 +68,27 @@ impl Description {
         Ok(LabSpec { etcd_members, failure_domains, placement: Some(placement), ..self.setup.lab_spec() })
     }
 
+    /// Those that are measured.
     pub fn desktops(&self) -> Result<Vec<Assignment>> {
-        let Setup { scale, seed, .. } = &self.setup;
-        Ok(if self.is_burst()? { burst::desktops(scale, *seed, scale.spread(), 0) } else { storm::fleet(scale, *seed) })
+        let Setup { scenario, scale, seed, .. } = &self.setup;
+        match scenario {
+            Scenario::Burst | Scenario::BurstWide => Ok(burst::desktops(scale, *seed, scale.spread(), 0)),
+            Scenario::Workday | Scenario::Stream => steady::desktops(&self.setup),
+            storm if storm.is_plain_storm() => Ok(start::measured_storm(&self.setup)),
+            other => bail!("{} runs only on one machine; use `blockpool-lab run`", name(other)),
+        }
     }
 
-    pub fn findings(&self, seen: &Observation) -> Result<Findings> {
-        let findings = if self.is_burst()? { burst::findings } else { storm::findings };
-        Ok(findings(seen, &self.setup.scale))
+    pub fn earlier_desktops(&self) -> Result<Vec<Assignment>> {
+        start::earlier_storm(&self.setup).context("a cold start has no earlier storm; leave out --earlier")
     }
 
-    fn is_burst(&self) -> Result<bool> {
+    pub fn findings(&self, seen: &Observation) -> Findings {
         match self.setup.scenario {
-            Scenario::Storm | Scenario::StormSmall | Scenario::StormWide | Scenario::StormDebian => Ok(false),
-            Scenario::Burst | Scenario::BurstWide => Ok(true),
-            other => bail!("{} runs only on one machine; use `blockpool-lab run`", name(&other)),
+            Scenario::Burst | Scenario::BurstWide => burst::findings(seen, &self.setup.scale),
+            Scenario::Workday | Scenario::Stream => steady::findings(seen, &self.setup.scale),
+            // An array that so many machines call on gives fewer ops than it should.
+            _ => storm::findings(seen, &self.setup, Drained::Logged),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::desktops::Outage;
-use crate::scenario::{Overrides, Rival, Scenario};
+use crate::scenario::{Conditions, Overrides, Rival, Scenario};
 
 #[derive(clap::Subcommand)]
 pub enum Fleet {
@@ -29,7 +29,12 @@ pub enum Fleet {
         machine: String,
     },
     /// On one machine: create the images and the desktops' disks
-    Prepare { dir: PathBuf },
+    Prepare {
+        dir: PathBuf,
+        /// Those of the storm that comes first, unless the start is cold
+        #[arg(long)]
+        earlier: bool,
+    },
     /// On every machine at once: run its hosts' desktops. The array's machine also watches the cluster, and drains it
     Play(Play),
     /// On every machine, after the drain: check the array's bytes of its desktops, and write its result
@@ -54,7 +59,7 @@ pub enum Fleet {
 pub struct Init {
     /// The folder to make
     description: PathBuf,
-    /// One of the storms without faults, or a burst
+    /// One of the storms without faults, a burst, workday or stream
     #[arg(value_enum)]
     scenario: Scenario,
     /// What serves the disks
@@ -84,6 +89,11 @@ pub struct Init {
     /// A line of TOML for every host's configuration
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// The folder, on every machine, of another build's two programs, to run in place of this one's
+    #[arg(long)]
+    programs: Option<PathBuf>,
+    #[command(flatten)]
+    conditions: Conditions,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -94,6 +104,9 @@ pub struct Play {
     /// When the first desktop may power on, in seconds since 1970: the same on every machine, and 10 s or more ahead
     #[arg(long)]
     start_at: f64,
+    /// Play the storm that comes first, unless the start is cold
+    #[arg(long, conflicts_with = "outages")]
+    earlier: bool,
     /// Tell the desktops that a host will be failed, as HOST:FROM:UNTIL (7:300s:360s), so that they restart on another
     /// of their machine's hosts, or wait for it
     #[arg(long = "outage", value_parser = parse_outage)]
@@ -108,7 +121,7 @@ impl Fleet {
         match self {
             Fleet::Init(init) => description::write(*init),
             Fleet::Up { description, dir, machine } => steps::up(&description, &dir, &machine),
-            Fleet::Prepare { dir } => steps::prepare(&dir),
+            Fleet::Prepare { dir, earlier } => steps::prepare(&dir, earlier),
             Fleet::Play(play) => steps::play(&play),
             Fleet::Check { dir, out } => steps::check(&dir, &out),
             Fleet::Report { description, results, out } => {

@@ -11,15 +11,19 @@ use serde_json::json;
 use super::description::Description;
 use super::{Play, carbons};
 use crate::cluster::{Lab, Node};
-use crate::desktops::{Outcome, Plan};
+use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
 use crate::scenario::generators::{Generators, endpoint, ledgers};
 use crate::scenario::progress::progress_bar;
 use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
-use crate::scenario::{Observation, Report, figures};
+use crate::scenario::{LEAD, Observation, Report, Start, figures, start};
 
 const CARBONS: &str = "carbons";
+/// Is there once the earlier storm has been played. On the array's machine it holds the bytes read by then.
+const EARLIER_STORM: &str = "earlier-storm.json";
+/// For a restart, hosts are killed this long before the start, so that all are dead before any is started.
+const DEAD_TIME: Duration = Duration::from_secs(5);
 
 /// What one machine saw.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +39,7 @@ struct Watched {
     array: Readings,
     /// From the start.
     drained: Duration,
+    read_early_bytes: f64,
 }
 
 /// This machine's part of a lab that is up.
@@ -59,23 +64,37 @@ impl Machine {
         Some(SocketAddr::new(self.lab.array()?.address.ip(), self.description.carbon_port?))
     }
 
-    fn run_desktops(&self, play: &Play, start: SystemTime) -> Result<Outcome> {
+    fn prepare_generators(&self, play: &Play, desktops: &[Assignment]) -> Result<(Generators, usize)> {
         let hosts = (0..self.description.setup.scale.hosts).filter(|host| self.lab.is_here(Node::Host(*host)));
         let hosts = hosts.map(|host| Ok((host, endpoint(&self.lab, host)?))).collect::<Result<Vec<_>>>()?;
-        let mut desktops = self.description.desktops()?;
-        desktops.retain(|desktop| hosts.iter().any(|(host, _)| *host == desktop.host));
+        let is_here = |desktop: &&Assignment| hosts.iter().any(|(host, _)| *host == desktop.host);
+        let desktops: Vec<Assignment> = desktops.iter().filter(is_here).cloned().collect();
         let plan = Plan { seed: self.description.setup.seed, desktops, outages: play.outages.clone() };
-        let generators = Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, self.carbon_address())?;
-        generators.play(start, &progress_bar("playing", plan.desktops.len()))
+        let carbon = self.carbon_address().filter(|_| !play.earlier);
+        Ok((Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, carbon)?, plan.desktops.len()))
+    }
+
+    /// Starts new hosts at `at`. Their desktops can't wait for an agreed time, so each machine takes the moment at
+    /// which its hosts see all the others as the plan's start.
+    fn restart_hosts(&self, at: SystemTime) -> Result<SystemTime> {
+        let time_left = (at - DEAD_TIME).duration_since(SystemTime::now());
+        std::thread::sleep(time_left.context("it is too late to restart the hosts; give a later --start-at")?);
+        self.lab.kill_all_hosts()?;
+        std::thread::sleep(at.duration_since(SystemTime::now()).unwrap_or_default());
+        self.lab.start_all_hosts()?;
+        if self.lab.is_here(Node::Array) {
+            self.lab.wait_for_all_hosts()?;
+        }
+        Ok(SystemTime::now() + LEAD)
     }
 
     /// The desktops are done when the last has powered on and all have hung up, which they do a machine at a time.
-    fn watch(&self, play: &Play, start: SystemTime) -> Result<Watched> {
-        self.carbon_address().map(|address| carbons::receive(address, &self.work.join(CARBONS))).transpose()?;
-        let volumes = self.volumes(true)?;
+    fn watch(&self, play: &Play, desktops: &[Assignment], start: SystemTime) -> Result<Watched> {
         let start = Instant::now() + start.duration_since(SystemTime::now()).context("the start has passed")?;
+        let read_early_bytes = self.read_since_earlier_storm()?;
         let watch = Watch::start(&self.lab, start)?;
-        let power_ons = self.description.desktops()?.into_iter().map(|desktop| desktop.power_on);
+        let volumes = self.volumes(true)?;
+        let power_ons = desktops.iter().map(|desktop| desktop.power_on);
         let last_boot = power_ons.chain(play.outages.iter().map(|outage| outage.until)).max();
         let all_connected = start + last_boot.unwrap_or_default() + Duration::from_secs(1);
         std::thread::sleep(all_connected.saturating_duration_since(Instant::now()));
@@ -85,7 +104,24 @@ impl Machine {
         volumes.drain()?;
         let drained = start.elapsed();
         let (hosts, array) = watch.stop();
-        Ok(Watched { hosts, array, drained })
+        if play.earlier {
+            volumes.drain_until_clean()?;
+        }
+        Ok(Watched { hosts, array, drained, read_early_bytes })
+    }
+
+    fn read_since_earlier_storm(&self) -> Result<f64> {
+        let Ok(read_by_then) = json_file::read::<f64>(&self.work.join(EARLIER_STORM)) else { return Ok(0.0) };
+        Ok(start::array_read_bytes(&self.lab)? - read_by_then)
+    }
+
+    fn ensure_earlier_storm_is_over(&self) -> Result<()> {
+        let is_over = self.description.setup.conditions.start == Start::Cold || self.work.join(EARLIER_STORM).exists();
+        ensure!(
+            is_over,
+            "this start needs an earlier storm; run `fleet prepare` and `fleet play` with --earlier first"
+        );
+        Ok(())
     }
 }
 
@@ -105,23 +141,50 @@ pub fn up(folder: &Path, dir: &Path, machine: &str) -> Result<()> {
     Ok(())
 }
 
-pub fn prepare(dir: &Path) -> Result<()> {
+pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
     let machine = Machine::open(dir)?;
-    let volumes = machine.volumes(true)?;
-    volumes.create_images(machine.description.setup.seed)?;
+    let (volumes, setup) = (machine.volumes(true)?, &machine.description.setup);
+    if earlier {
+        let desktops = machine.description.earlier_desktops()?;
+        volumes.create_images(setup.seed)?;
+        return volumes.create_disks(&desktops);
+    }
+    machine.ensure_earlier_storm_is_over()?;
+    match setup.conditions.start {
+        Start::Cold => volumes.create_images(setup.seed)?,
+        Start::Rollout => volumes.create_new_versions(setup.seed, &start::boot_regions(setup))?,
+        Start::Warm | Start::Restart => {}
+    }
     volumes.create_disks(&machine.description.desktops()?)
 }
 
 pub fn play(play: &Play) -> Result<()> {
     let machine = Machine::open(&play.dir)?;
-    let start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(play.start_at)?;
+    let (description, has_array) = (&machine.description, machine.lab.is_here(Node::Array));
+    let desktops = if play.earlier { description.earlier_desktops()? } else { description.desktops()? };
+    if !play.earlier {
+        machine.ensure_earlier_storm_is_over()?;
+        let carbons_arrive_at = machine.carbon_address().filter(|_| has_array);
+        carbons_arrive_at.map(|address| carbons::receive(address, &machine.work.join(CARBONS))).transpose()?;
+    }
+    let (generators, count) = machine.prepare_generators(play, &desktops)?;
+    let mut start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(play.start_at)?;
+    if !play.earlier && description.setup.conditions.start == Start::Restart {
+        start = machine.restart_hosts(start)?;
+    }
     let (outcome, watched) = std::thread::scope(|scope| {
-        let watcher = machine.lab.is_here(Node::Array).then(|| scope.spawn(|| machine.watch(play, start)));
-        (machine.run_desktops(play, start), watcher.map(|watcher| watcher.join().expect("watching doesn't panic")))
+        let watcher = has_array.then(|| scope.spawn(|| machine.watch(play, &desktops, start)));
+        let outcome = generators.play(start, &progress_bar("playing", count));
+        (outcome, watcher.map(|watcher| watcher.join().expect("watching doesn't panic")))
     });
     let part = Part { outcome: outcome?, watched: watched.transpose()? };
+    println!("{} desktops are ready{}", part.outcome.desktops.len(), if has_array { "; drained" } else { "" });
+    if play.earlier {
+        part.outcome.check()?;
+        let read_bytes = if has_array { start::array_read_bytes(&machine.lab)? } else { 0.0 };
+        return json_file::write(&machine.work.join(EARLIER_STORM), &read_bytes);
+    }
     json_file::write(&machine.work.join("part.json"), &part)?;
-    println!("{} desktops are ready{}", part.outcome.desktops.len(), part.watched.map_or("", |_| "; drained"));
     part.outcome.check()
 }
 
@@ -148,18 +211,19 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
         watched = watched.or(part.watched);
     }
     outcome.check()?;
-    let Watched { hosts, array, drained } = watched.context("the result of the array's machine is missing")?;
+    let Watched { hosts, array, drained, read_early_bytes } =
+        watched.context("the result of the array's machine is missing")?;
     let (planned, reported) = (description.setup.scale.desktops as usize, outcome.desktops.len());
     ensure!(reported <= planned, "there are results for {reported} of {planned} desktops; is a file given twice?");
 
     let drain = Some(drained.saturating_sub(outcome.last_ready()));
-    let seen = Observation { outcome, hosts, array, drain };
+    let seen = Observation { outcome, hosts, array, drain, read_early_bytes };
     let fleet = json!({
         "machines": results.len(),
         "desktops_without_result": planned - reported,
         "disks_unchecked": if description.carbon_port.is_some() { 0 } else { planned - reported },
     });
-    let mut findings = description.findings(&seen)?.with("fleet", fleet);
+    let mut findings = description.findings(&seen).with("fleet", fleet);
     if seen.outcome.desktops.iter().any(|desktop| desktop.restarted.is_some()) {
         findings = findings.with("faults", figures::restarts(&seen.outcome));
     }

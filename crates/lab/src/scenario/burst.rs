@@ -86,7 +86,9 @@ fn run(rig: &Rig, meddle: impl FnOnce(Instant) -> Result<()> + Send) -> Result<(
         .with("quiet_uncached_read_p99_us", compare(&calm, &seen, Kind::UncachedRead))
         .with("boot_set_retained_percent", (100.0 * figures::share_without_array(&after)).into());
     if let Some(dirty) = findings.figures.get_mut("dirty") {
-        dirty["drain_s"] = after.drain.map(|drain| (drain + after.outcome.last_ready()).as_secs()).into();
+        let since_burst = |time: Duration| (time + after.outcome.last_ready()).as_secs();
+        dirty["logged_s"] = after.logged().map(since_burst).into();
+        dirty["drain_s"] = after.drain.map(since_burst).into();
     }
     Ok((findings, seen))
 }

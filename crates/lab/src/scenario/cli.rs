@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use super::isolation::{self, Trouble};
-use super::{Overrides, Rival, Scenario, Setup};
+use super::{Conditions, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 use crate::torture;
 
@@ -26,7 +26,7 @@ pub struct Run {
     /// Run the lab in this folder, and leave its logs there [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// The folder of another build's two programs, to run as the hosts and the array
+    /// The folder of another build's two programs, to run as the hosts, the array and the operator's commands
     #[arg(long)]
     programs: Option<PathBuf>,
     /// A line of TOML for every host's configuration
@@ -38,6 +38,8 @@ pub struct Run {
     /// In `isolation`, play only this. May be given more than once [default: all]
     #[arg(long = "trouble", value_enum)]
     troubles: Vec<Trouble>,
+    #[command(flatten)]
+    conditions: Conditions,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -54,12 +56,14 @@ impl Run {
         let setup = Setup {
             seed: self.seed.unwrap_or(usual.seed),
             backend: self.backend,
+            conditions: self.conditions,
             dir: self.dir,
             programs: self.programs,
             settings: self.settings,
             generators: self.generators.unwrap_or(usual.generators).max(1),
             ..usual
         };
+        setup.check()?;
         match self.scenario {
             Scenario::Move | Scenario::BacklogCrash => torture::cli::run_scenario(&setup, self.out.as_deref()),
             Scenario::Isolation => isolation::run(&setup, &self.troubles)?.publish(self.out.as_deref()),

@@ -9,11 +9,12 @@ use serde_json::json;
 use super::figures::{self, MIB};
 use super::report::Findings;
 use super::rig::{Rig, Then};
+use super::storm::{self, Drained};
 use super::watch::Measure;
-use super::{Rival, Scale, storm};
+use super::{Rival, Scale, start};
 use crate::cluster::{Lab, Node};
 use crate::content::BLOCK_BYTES;
-use crate::desktops::{Assignment, Group, Load, Outage, Plan};
+use crate::desktops::{Assignment, Group, Load, Outage};
 
 /// How long a host stays away: past every lease, and the 5 s in which its disks should serve again.
 const ABSENCE: Duration = Duration::from_secs(7);
@@ -67,17 +68,15 @@ fn outages(scale: &Scale, seed: u64) -> Vec<Outage> {
 
 pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     ensure!(rig.setup.against != Rival::Array, "the bare array has no hosts to fail");
-    let (scale, seed) = (rig.scale(), rig.setup.seed);
-    let plan = Plan { seed, desktops: storm::fleet(scale, seed), outages: outages(scale, seed) };
-    rig.create_disks(&plan.desktops)?;
-    let (seen, repairs) = rig.play_while("boot storm with faults", &plan, Then::Drain, |start| {
-        plan.outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
+    let outages = outages(rig.scale(), rig.setup.seed);
+    let (seen, repairs) = start::play_storm(rig, outages.clone(), |start| {
+        outages.iter().map(|outage| inflict(rig, fault, outage, start)).collect::<Result<Vec<Duration>>>()
     })?;
 
     let mut figures = figures::restarts(&seen.outcome);
     figures["copies_restored_s"] = repairs.iter().max().map(Duration::as_secs_f64).into();
-    figures["count"] = plan.outages.len().into();
-    Ok(storm::findings(&seen, scale).with("faults", figures))
+    figures["count"] = outages.len().into();
+    Ok(storm::findings(&seen, rig.setup, Drained::Applied).with("faults", figures))
 }
 
 /// Returns how long it took until no disk depended on the host.

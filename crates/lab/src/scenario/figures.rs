@@ -9,6 +9,7 @@ use super::report::{Findings, four_digits};
 use super::watch::{Measure, Readings};
 use super::{Observation, Scale};
 use crate::cluster::{Lab, Node};
+use crate::desktops::trace::OP_BYTES;
 use crate::desktops::{DesktopOutcome, Group, Kind, Latencies, Outcome};
 
 pub const MIB: f64 = (1 << 20) as f64;
@@ -27,10 +28,12 @@ pub fn common(seen: &Observation, scale: &Scale) -> Findings {
         return findings;
     }
     let all = Readings::sum(&seen.hosts);
-    let drain_s = seen.drain.as_ref().map(Duration::as_secs_f64);
+    let [logged_s, drain_s] = [seen.logged(), seen.drain].map(|time| time.as_ref().map(Duration::as_secs_f64));
+    let peak_mib = all.peak(Measure::DirtyBytes) / MIB;
     findings
-        .with("dirty", json!({ "peak_mib": all.peak(Measure::DirtyBytes) / MIB, "drain_s": drain_s }))
+        .with("dirty", json!({ "peak_mib": peak_mib, "logged_s": logged_s, "drain_s": drain_s }))
         .with("served_mib", served(&all))
+        .with("read_ahead", read_ahead(&all))
         .with("hosts", hosts(seen, &all, scale))
 }
 
@@ -125,6 +128,25 @@ const SOURCES: [(&str, Measure); 4] = [
 
 fn served(all: &Readings) -> Value {
     SOURCES.iter().map(|(name, measure)| (*name, all.last(*measure) / MIB)).collect()
+}
+
+/// What was read ahead and had not been used by the end. A build without these counters has no figures.
+fn read_ahead(all: &Readings) -> Value {
+    let (from_array, from_hosts) = (all.last(Measure::AheadFromArray), all.last(Measure::AheadFromHosts));
+    if from_array + from_hosts == 0.0 {
+        return Value::Null;
+    }
+    // What an earlier plan read ahead may be used in this one.
+    let array_unused = (from_array - all.last(Measure::AheadFromArrayUsed)).max(0.0);
+    let hosts_unused = (from_hosts - all.last(Measure::AheadFromHostsUsed)).max(0.0);
+    json!({
+        "from_array_mib": from_array / MIB,
+        "array_unused_share": array_unused / from_array,
+        "wasted_array_ops": array_unused / OP_BYTES as f64,
+        "from_hosts_mib": from_hosts / MIB,
+        "hosts_unused_share": hosts_unused / from_hosts,
+        "wasted_between_hosts_mib": hosts_unused / MIB,
+    })
 }
 
 fn hosts(seen: &Observation, all: &Readings, scale: &Scale) -> Value {

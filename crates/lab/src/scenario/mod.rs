@@ -12,13 +12,16 @@ mod report;
 mod rig;
 mod scale;
 mod sharing;
+pub mod start;
+pub mod steady;
 pub mod storm;
 pub mod volumes;
 pub mod watch;
 
 pub use report::{Findings, Report};
-pub use rig::{Observation, Setup};
+pub use rig::{LEAD, Observation, Setup};
 pub use scale::{Overrides, Scale};
+pub use start::{Conditions, Start};
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
@@ -37,6 +40,16 @@ pub enum Scenario {
     StormWide,
     /// As storm-small, with a quarter of the Debian desktop's trace
     StormDebian,
+    /// 12 desktops replay the whole boot within 3 s, as the full storm's first and slowest do
+    StormHead,
+    /// As storm-small, with all 51 s of the trace, which write 3.7 times as much
+    Login,
+    /// The full storm, powering on within 60 s. Needs separate machines
+    Rush,
+    /// For five minutes every desktop makes 3 reads and 7 writes a second
+    Workday,
+    /// 16 desktops write twice the pool's size, from front to back
+    Stream,
     /// One desktop of storm-small at a time, on a warm cache
     Alone,
     /// After a storm, every desktop boots on another host and reads what it wrote
@@ -73,6 +86,18 @@ pub enum Scenario {
     BacklogCrash,
 }
 
+impl Scenario {
+    /// Whether it is a boot storm and nothing else.
+    pub fn is_plain_storm(self) -> bool {
+        use Scenario::{Login, Rush, Storm, StormDebian, StormHead, StormSmall, StormWide};
+        matches!(self, Storm | StormSmall | StormWide | StormDebian | StormHead | Login | Rush)
+    }
+
+    pub fn is_storm(self) -> bool {
+        self.is_plain_storm() || matches!(self, Scenario::StormKill | Scenario::StormPause | Scenario::StormCut)
+    }
+}
+
 /// What the desktops' disks are served by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -91,8 +116,11 @@ pub fn name(value: &impl ValueEnum) -> String {
 
 /// Runs a scenario on a new cluster. A wrong byte is an error; a missed limit is only reported.
 pub fn run(setup: &Setup) -> anyhow::Result<Report> {
+    setup.check()?;
     let play = match setup.scenario {
         Scenario::Storm | Scenario::StormSmall | Scenario::StormWide | Scenario::StormDebian => storm::storm,
+        Scenario::StormHead | Scenario::Login | Scenario::Rush => storm::storm,
+        Scenario::Workday | Scenario::Stream => steady::run,
         Scenario::Alone => storm::alone,
         Scenario::Morning => storm::morning,
         Scenario::Patch => sharing::patch,

@@ -6,7 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use super::{Rival, Scale, Scenario, Setup};
+use super::{Rival, Scale, Scenario, Setup, Start};
 use crate::cluster::Backend;
 use crate::json_file;
 
@@ -34,6 +34,10 @@ pub struct Report {
     pub against: Rival,
     #[serde(default)]
     pub backend: Backend,
+    #[serde(default)]
+    pub start: Start,
+    #[serde(default)]
+    pub vary: bool,
     pub seed: u64,
     /// Whether the scenario was run at other sizes than its own.
     pub scaled: bool,
@@ -44,9 +48,10 @@ pub struct Report {
 
 impl Report {
     pub fn new(setup: &Setup, findings: Findings) -> Report {
-        let Setup { scenario, against, backend, seed, .. } = *setup;
+        let Setup { scenario, against, backend, conditions, seed, .. } = *setup;
         let scaled = setup.scale != Scale::of(scenario) || !setup.settings.is_empty();
-        Report { scenario, against, backend, seed, scaled, scale: setup.scale.clone(), findings }
+        let (start, vary) = (conditions.start, conditions.vary);
+        Report { scenario, against, backend, start, vary, seed, scaled, scale: setup.scale.clone(), findings }
     }
 
     /// The figure at a path such as `wait_s/p99`.

@@ -10,13 +10,13 @@ use super::generators::{Generators, endpoint, ledgers};
 use super::progress::{progress_bar, spinner};
 use super::report::Findings;
 use super::volumes::Volumes;
-use super::watch::{Readings, Watch};
-use super::{Report, Rival, Scale, Scenario, name};
+use super::watch::{Measure, Readings, Watch};
+use super::{Conditions, Report, Rival, Scale, Scenario, Start, name};
 use crate::cluster::{Backend, Lab, LabSpec};
 use crate::desktops::{Assignment, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
-const LEAD: Duration = Duration::from_millis(300);
+pub const LEAD: Duration = Duration::from_millis(300);
 
 /// All that decides a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct Setup {
     pub against: Rival,
     pub backend: Backend,
     pub scale: Scale,
+    pub conditions: Conditions,
     pub seed: u64,
     pub dir: Option<PathBuf>,
     pub programs: Option<PathBuf>,
@@ -41,12 +42,21 @@ impl Setup {
             against,
             backend: Backend::StandIn,
             scale,
+            conditions: Conditions::default(),
             seed,
             dir: None,
             programs: None,
             settings: Vec::new(),
             generators,
         }
+    }
+
+    /// Refuses options that the scenario has no use for.
+    pub fn check(&self) -> Result<()> {
+        let Conditions { start, vary } = self.conditions;
+        ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
+        ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
+        Ok(())
     }
 
     pub fn lab_spec(&self) -> LabSpec {
@@ -75,6 +85,21 @@ pub struct Observation {
     pub array: Readings,
     /// From when the last desktop was ready until the array had everything.
     pub drain: Option<Duration>,
+    /// What the hosts read from the array between an earlier storm and this plan's start.
+    pub read_early_bytes: f64,
+}
+
+impl Observation {
+    /// From when the last desktop was ready until all was in the redo logs, rounded up to the next reading. For a
+    /// build that has none, it is the drain.
+    pub fn logged(&self) -> Option<Duration> {
+        let (drain, last_ready) = (self.drain?, self.outcome.last_ready());
+        let unlogged = Readings::sum(&self.hosts).series(Measure::UnloggedBytes);
+        let has_redo_logs = unlogged.iter().any(|bytes| *bytes > 0.0);
+        let mut seconds = last_ready.as_secs() as usize + 1..unlogged.len();
+        let all_logged = seconds.find(|second| has_redo_logs && unlogged[*second] == 0.0);
+        Some(all_logged.map_or(drain, |second| drain.min(Duration::from_secs(second as u64) - last_ready)))
+    }
 }
 
 /// Whether a plan is followed by a drain, and by the check of the array's bytes.
@@ -134,10 +159,24 @@ impl Rig<'_> {
         then: Then,
         meddle: impl FnOnce(Instant) -> Result<T> + Send,
     ) -> Result<(Observation, T)> {
+        self.play_prepared(title, plan, self.prepare(plan)?, then, meddle)
+    }
+
+    /// The slow part of playing a plan.
+    pub fn prepare(&self, plan: &Plan) -> Result<Generators> {
         let endpoints = (0..self.scale().hosts).map(|host| Ok((host, endpoint(self.lab, host)?)));
         let endpoints = endpoints.collect::<Result<Vec<_>>>()?;
-        let generators = Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path(), None)?;
+        Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path(), None)
+    }
 
+    pub fn play_prepared<T: Send>(
+        &self,
+        title: &str,
+        plan: &Plan,
+        generators: Generators,
+        then: Then,
+        meddle: impl FnOnce(Instant) -> Result<T> + Send,
+    ) -> Result<(Observation, T)> {
         let start = Instant::now() + LEAD;
         let watch = Watch::start(self.lab, start)?;
         let (outcome, meddled) = std::thread::scope(|scope| {
@@ -154,7 +193,7 @@ impl Rig<'_> {
             let _bar = spinner("checking the array's bytes");
             self.volumes.check(&ledgers(self.work.path()))?;
         }
-        Ok((Observation { outcome, hosts, array, drain }, meddled))
+        Ok((Observation { outcome, hosts, array, drain, read_early_bytes: 0.0 }, meddled))
     }
 
     fn drain(&self, last_ready: Instant) -> Result<Duration> {

@@ -24,7 +24,7 @@ pub struct Scale {
     pub trace: Trace,
     /// One in this many of the trace's regions is replayed.
     pub sample: u32,
-    /// Over how long the desktops power on; in a burst, how long it lasts.
+    /// Over how long the desktops power on; in a burst or a workday, how long it lasts.
     pub spread_s: f64,
     /// How many hosts fail, one after another, in a scenario with faults.
     pub faults: usize,
@@ -56,6 +56,11 @@ impl Scale {
                 spread_s: 900.0,
                 ..wide
             },
+            Scenario::Rush => Scale { spread_s: 60.0, ..Scale::of(Scenario::Storm) },
+            Scenario::StormHead => Scale { hosts: 6, desktops: 12, spread_s: 3.0, ..Scale::of(Scenario::Storm) },
+            Scenario::Login => Scale { trace: Trace::WindowsLogin, ..small },
+            Scenario::Workday => Scale { spread_s: 300.0, ..small },
+            Scenario::Stream => Scale { desktops: 16, ..small },
             Scenario::StormWide | Scenario::HotBlocks => {
                 Scale { desktops: 4_000, array_iops: 5_000, sample: 64, spread_s: 60.0, ..wide }
             }
@@ -131,7 +136,7 @@ pub struct Overrides {
     /// Replay one in this many of the trace's regions
     #[arg(long)]
     sample: Option<u32>,
-    /// Over how long the desktops power on; in a burst, how long it lasts
+    /// Over how long the desktops power on; in a burst or a workday, how long it lasts
     #[arg(long)]
     spread: Option<humantime::Duration>,
     /// How many hosts fail, one after another, in a scenario with faults

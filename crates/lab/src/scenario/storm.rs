@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blockpool_block::{Random, mix};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::figures::{self, MIB};
 use super::report::Findings;
 use super::rig::{Rig, Then};
 use super::watch::Measure;
-use super::{Observation, Scale};
+use super::{Observation, Scale, Scenario, Setup, Start, start};
 use crate::content::{BLOCK_BYTES, IMAGES};
 use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
@@ -40,27 +40,50 @@ pub fn popular_image(random: &mut Random) -> u32 {
 }
 
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
-    let desktops = fleet(rig.scale(), rig.setup.seed);
-    rig.create_disks(&desktops)?;
-    let seen = rig.play("boot storm", desktops, Then::Drain)?;
-    Ok(findings(&seen, rig.scale()).with("changes", figures::changes(rig.lab)?))
+    let (seen, ()) = start::play_storm(rig, Vec::new(), |_| Ok(()))?;
+    Ok(findings(&seen, rig.setup, Drained::Applied).with("changes", figures::changes(rig.lab)?))
 }
 
-pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
-    let requests = scale.trace.sample(scale.sample);
-    let distinct = |unit_bytes| (touched(&requests, Kind::Read, unit_bytes).len() * IMAGES as usize) as f64;
-    let (blocks, windows) = (distinct(BLOCK_BYTES as u64), distinct(OP_BYTES));
-    let boot_set = json!({
-        "mib": blocks * BLOCK_BYTES as f64 / MIB,
-        "array_bytes_per_byte": seen.array.last(Measure::ArrayReadBytes) / BLOCK_BYTES as f64 / blocks,
-        "array_ops_per_window": seen.array.last(Measure::ArrayReadOps) / windows,
-    });
-    let limit = scale.spread() / 3;
-    let in_time = seen.drain.is_some_and(|drain| drain <= limit);
-    figures::common(seen, scale)
-        .with("boot_set", boot_set)
+/// What must have happened to all writes within a storm's limit.
+#[derive(Clone, Copy)]
+pub enum Drained {
+    Logged,
+    Applied,
+}
+
+pub fn findings(seen: &Observation, setup: &Setup, drained: Drained) -> Findings {
+    let findings = figures::common(seen, &setup.scale).with("boot_set", boot_set(seen, setup));
+    let Some(limit) = drain_limit(setup) else { return findings };
+    let time = match drained {
+        Drained::Logged => seen.logged(),
+        Drained::Applied => seen.drain,
+    };
+    findings
         .with("drain_limit_s", limit.as_secs_f64().into())
-        .with("drained_in_time", in_time.into())
+        .with("drained_in_time", time.is_some_and(|time| time <= limit).into())
+}
+
+fn drain_limit(Setup { scenario, scale, .. }: &Setup) -> Option<Duration> {
+    let is_shortened = scale.spread() < Scale::of(*scenario).spread();
+    let is_unlimited = matches!(scenario, Scenario::StormHead | Scenario::Login | Scenario::Rush);
+    (!is_shortened && !is_unlimited).then(|| scale.spread() / 3)
+}
+
+/// What was read from the array, against the distinct blocks that the boot reads of all images.
+fn boot_set(seen: &Observation, setup: &Setup) -> Value {
+    let requests = start::measured_trace(setup).sample(setup.scale.sample);
+    let distinct = |unit_bytes| (touched(&requests, Kind::Read, unit_bytes).len() * IMAGES as usize) as f64;
+    let (bytes, windows) = (distinct(BLOCK_BYTES as u64) * BLOCK_BYTES as f64, distinct(OP_BYTES));
+    let image_bytes = seen.array.last(Measure::ImageBlocksRead) * BLOCK_BYTES as f64;
+    // Another build's array may hold a new version as written blocks, which it doesn't count as an image's.
+    let counts_images = setup.programs.is_none() || setup.conditions.start != Start::Rollout;
+    json!({
+        "mib": bytes / MIB,
+        "array_bytes_per_byte": (seen.read_early_bytes + seen.array.last(Measure::ArrayReadBytes)) / bytes,
+        "image_bytes_per_byte": counts_images.then_some((seen.read_early_bytes + image_bytes) / bytes),
+        "read_before_the_start_mib": seen.read_early_bytes / MIB,
+        "array_ops_per_window": seen.array.last(Measure::ArrayReadOps) / windows,
+    })
 }
 
 /// Boots new clones of one image on one host, one after another. The first ones warm the cache.
@@ -93,13 +116,13 @@ pub(super) fn morning(rig: &Rig) -> Result<Findings> {
         ..desktop
     };
     let morning = rig.play("this morning's storm", yesterday.into_iter().map(come_back).collect(), Then::Drain)?;
-    Ok(findings(&morning, scale).with("yesterday_wait_s", figures::waits(storm.outcome.desktops.iter())))
+    Ok(findings(&morning, rig.setup, Drained::Applied)
+        .with("yesterday_wait_s", figures::waits(storm.outcome.desktops.iter())))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::Scenario;
 
     #[test]
     fn images_are_unevenly_popular_and_every_host_runs_them_all() {

@@ -1,102 +1,167 @@
 //! A run's images and disks: making them, draining them, and checking what the array holds in the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{Content, DiskRow, DiskState, Operator};
+use blockpool::commands::{Content, Operator};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
 use crate::array::{Control, Written};
-use crate::cluster::{Backend, Lab};
-use crate::content::{BLOCK_BYTES, IMAGES, Image};
+use crate::cluster::{Backend, DiskStatus, Lab};
+use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
 
 const CHECKS_AT_ONCE: usize = 4;
+const CLEAN_LIMIT: Duration = Duration::from_secs(60);
 
 pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
-    /// Absent when the desktops use the bare array.
-    operator: Option<Operator>,
+    admin: Admin,
     backend: Backend,
     runtime: Runtime,
+}
+
+/// How the cluster is told about images and disks.
+enum Admin {
+    /// The desktops use the bare array.
+    Nobody,
+    Library(Box<Operator>),
+    /// Another build's records and messages may differ from this one's, so it gets its own commands.
+    Commands(Box<Lab>),
 }
 
 impl Volumes {
     /// Disks are made and drained by the operator's commands if the lab `has_hosts`.
     pub fn of_lab(lab: &Lab, has_hosts: bool) -> Result<Volumes> {
         let mut volumes = Volumes::of_array(lab.array().context("the lab has no array")?.address)?;
-        if has_hosts {
-            volumes.operator = Some(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?);
-            volumes.backend = lab.spec().backend;
+        if !has_hosts {
+            return Ok(volumes);
         }
+        volumes.backend = lab.spec().backend;
+        volumes.admin = if lab.spec().programs.is_some() && volumes.backend == Backend::StandIn {
+            Admin::Commands(Box::new(Lab::open(lab.dir())?))
+        } else {
+            Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
+        };
         Ok(volumes)
     }
 
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, operator: None, backend: Backend::StandIn, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, backend: Backend::StandIn, runtime })
     }
 
     pub fn create_images(&self, seed: u64) -> Result<()> {
-        self.runtime.block_on(async {
-            for index in 0..IMAGES {
-                self.array.create_image(&image_name(index), Image::new(seed, index)).await?;
-                if let Some(operator) = &self.operator {
-                    operator.adopt_image(&image_name(index), Content::AsItIs).await?;
-                }
-            }
-            Ok(())
+        (0..IMAGES).try_for_each(|index| {
+            self.runtime.block_on(self.array.create_image(&image_name(index), Image::new(seed, index)))?;
+            self.adopt_image(Image::new(seed, index))
         })
+    }
+
+    /// `regions` are the logical ones that desktops will use.
+    pub fn create_new_versions(&self, seed: u64, regions: &BTreeSet<u64>) -> Result<()> {
+        let versions = (IMAGES..2 * IMAGES).map(|index| Image::new(seed, index));
+        let must_write = matches!(&self.admin, Admin::Commands(lab) if lab.has_early_programs());
+        let create = |image: Image| {
+            self.runtime.block_on(async {
+                self.array.create_image(&image_name(image.index), image).await?;
+                if must_write { self.write_regions(image, regions).await } else { Ok(()) }
+            })
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = versions.clone().map(|image| scope.spawn(move || create(image))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("creating an image doesn't panic"))
+        })?;
+        versions.into_iter().try_for_each(|image| self.adopt_image(image))
+    }
+
+    /// For an array that would generate other content. What it generates outside these regions is never asked for.
+    async fn write_regions(&self, image: Image, regions: &BTreeSet<u64>) -> Result<()> {
+        let client = self.array.open(&image_name(image.index)).await?;
+        let mut bytes = vec![0; REGION_BYTES as usize];
+        for offset in regions.iter().map(|region| image.place(region * REGION_BYTES)) {
+            image.fill(offset, &mut bytes);
+            client.write(offset, &bytes).await?;
+        }
+        Ok(())
+    }
+
+    fn adopt_image(&self, image: Image) -> Result<()> {
+        let name = image_name(image.index);
+        match &self.admin {
+            Admin::Nobody => Ok(()),
+            Admin::Library(operator) => self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs)),
+            Admin::Commands(lab) => lab.run(&["image", "adopt", &name]).map(drop),
+        }
     }
 
     pub fn create_disks(&self, desktops: &[Assignment]) -> Result<()> {
         let names = |desktop: &Assignment| (disk_name(desktop.desktop), image_name(desktop.image));
         let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
-        self.runtime.block_on(async {
-            if let Some(operator) = &self.operator {
-                operator.clone_disks(&clones).await?;
-                if self.backend == Backend::StandIn {
-                    return Ok(());
-                }
-            }
-            for (disk, image) in &clones {
-                self.array.clone_volume(disk, image).await?;
-            }
-            Ok(())
-        })
+        match &self.admin {
+            Admin::Nobody => {}
+            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones))?,
+            Admin::Commands(lab) => clone_by_command(lab, &clones)?,
+        }
+        let lack_content = matches!(self.admin, Admin::Nobody) || self.backend != Backend::StandIn;
+        if lack_content {
+            clones.iter().try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?;
+        }
+        Ok(())
     }
 
     /// Says whether there was a cache to drain.
     pub fn drain(&self) -> Result<bool> {
-        let Some(operator) = &self.operator else { return Ok(false) };
-        self.runtime.block_on(operator.drain(&[""; 0]))?;
+        match &self.admin {
+            Admin::Nobody => return Ok(false),
+            Admin::Library(operator) => self.runtime.block_on(operator.drain(&[""; 0]))?,
+            Admin::Commands(lab) => drop(lab.run(&["drain"])?),
+        }
         Ok(true)
+    }
+
+    /// Until every disk would outlive all hosts. A drain leaves a disk dirty if its client's hang-up is still under way.
+    pub fn drain_until_clean(&self) -> Result<()> {
+        let deadline = Instant::now() + CLEAN_LIMIT;
+        while let Some(disk) = self.disks()?.into_iter().find(|disk| disk.state != "clean") {
+            ensure!(Instant::now() < deadline, "{} is still {} after a drain", disk.name, disk.state);
+            self.drain()?;
+        }
+        Ok(())
     }
 
     /// Whether any disk has a client.
     pub fn is_in_use(&self) -> Result<bool> {
-        let Some(operator) = &self.operator else { return Ok(false) };
-        Ok(self.runtime.block_on(operator.list_disks())?.iter().any(|disk| disk.clients > 0))
+        Ok(self.disks()?.iter().any(|disk| disk.clients > 0))
     }
 
     /// Whether any disk lacks copies, or still counts on a host that has failed.
     pub fn any_disk_depends_on(&self, host: &str) -> Result<bool> {
-        let Some(operator) = &self.operator else { return Ok(false) };
-        let disks = self.runtime.block_on(operator.list_disks())?;
         // A disk without peers is clean, and needs nothing of its owner.
         let holds_log =
-            |disk: &DiskRow| !disk.peers.is_empty() && disk.owner.iter().chain(&disk.peers).any(|name| name == host);
-        let is_moving = |disk: &DiskRow| matches!(disk.state, DiskState::Recovering | DiskState::Waiting);
-        Ok(disks
-            .iter()
-            .any(|disk| disk.short_of_copies || holds_log(disk) || is_moving(disk) && !disk.peers.is_empty()))
+            |disk: &DiskStatus| !disk.peers.is_empty() && disk.owner.iter().chain(&disk.peers).any(|name| name == host);
+        let is_moving = |disk: &DiskStatus| matches!(disk.state.as_str(), "recovering" | "waiting");
+        let depends =
+            |disk: &DiskStatus| disk.short_of_copies || holds_log(disk) || is_moving(disk) && !disk.peers.is_empty();
+        Ok(self.disks()?.iter().any(depends))
+    }
+
+    fn disks(&self) -> Result<Vec<DiskStatus>> {
+        match &self.admin {
+            Admin::Nobody => Ok(Vec::new()),
+            Admin::Library(operator) => {
+                Ok(serde_json::from_value(serde_json::to_value(self.runtime.block_on(operator.list_disks())?)?)?)
+            }
+            Admin::Commands(lab) => lab.disks(),
+        }
     }
 
     /// Checks the volume of every desktop that has a ledger in this folder.
@@ -111,6 +176,14 @@ impl Volumes {
         });
         self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
     }
+}
+
+fn clone_by_command(lab: &Lab, clones: &[(String, String)]) -> Result<()> {
+    let mut by_image = BTreeMap::<&str, Vec<&str>>::new();
+    clones.iter().for_each(|(disk, image)| by_image.entry(image).or_default().push(disk));
+    let clone =
+        |(image, disks): (&str, Vec<&str>)| lab.run(&[&["disk", "clone", "--from", image], &disks[..]].concat());
+    by_image.into_iter().map(clone).try_for_each(|printed| printed.map(drop))
 }
 
 /// With mounts, disks are set up behind them. There an image's file is all holes, so its copies cost nothing, and the

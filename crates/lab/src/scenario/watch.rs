@@ -42,6 +42,11 @@ measures! {
     ImageBlocksRead: Counter "array_image_blocks_read_total" "",
     DistinctImageBlocksRead: Counter "array_distinct_image_blocks_read_total" "",
     ArrayBusySeconds: Counter "array_busy_seconds_total" "",
+    UnloggedBytes: Gauge "blockpool_unlogged_bytes" "",
+    AheadFromArray: Counter "blockpool_prefetched_bytes_total" "\"array\"",
+    AheadFromArrayUsed: Counter "blockpool_prefetched_used_bytes_total" "\"array\"",
+    AheadFromHosts: Counter "blockpool_prefetched_bytes_total" "\"hosts\"",
+    AheadFromHostsUsed: Counter "blockpool_prefetched_used_bytes_total" "\"hosts\"",
 }
 
 enum Behaviour {

@@ -5,7 +5,7 @@ use blockpool_lab::array::Control;
 use blockpool_lab::cluster::{Lab, Node};
 use blockpool_lab::content::BLOCK_BYTES;
 use blockpool_lab::desktops::disk_name;
-use blockpool_lab::scenario::Report;
+use blockpool_lab::scenario::{Report, Start};
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -24,6 +24,12 @@ struct Fleet {
 
 impl Fleet {
     fn up(options: &str) -> Fleet {
+        let fleet = Fleet::up_unprepared(options);
+        fleet.prepare("").succeeds();
+        fleet
+    }
+
+    fn up_unprepared(options: &str) -> Fleet {
         // A fleet's ports are fixed, so each has addresses of its own.
         static FLEETS: AtomicU8 = AtomicU8::new(0);
         let (first, [.., high, low]) = (80 + 3 * FLEETS.fetch_add(1, Relaxed), std::process::id().to_be_bytes());
@@ -35,8 +41,11 @@ impl Fleet {
         let scale = format!("--hosts 3 --memory 128MiB --desktops {desktops} --sample 64 --spread 2s");
         fleet.lab(&format!("fleet init plan storm-small {places} {scale} --array-iops 100000 {options}")).succeeds();
         succeed(&mut fleet.everywhere(|machine| format!("fleet up plan {machine} --machine {machine}")));
-        fleet.lab(&format!("fleet prepare {}", fleet.machines[1])).succeeds();
         fleet
+    }
+
+    fn prepare(&self, options: &str) -> Command {
+        self.lab(&format!("fleet prepare {} {options}", self.machines[1]))
     }
 
     fn lab(&self, words: &str) -> Command {
@@ -50,8 +59,12 @@ impl Fleet {
     }
 
     fn play(&self) -> [Background; 3] {
+        self.play_with("")
+    }
+
+    fn play_with(&self, options: &str) -> [Background; 3] {
         let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
-        self.everywhere(|machine| format!("fleet play {machine} --start-at {start}"))
+        self.everywhere(|machine| format!("fleet play {machine} --start-at {start} {options}"))
     }
 
     fn check(&self, machine: usize) -> Command {
@@ -110,6 +123,22 @@ fn a_storm_on_three_machines_is_checked_by_each_and_reported_as_one() {
 
     fleet.lose_writes(2);
     assert!(fleet.check(2).fails().contains("desktop-2"));
+}
+
+#[test]
+fn after_an_earlier_storm_all_machines_restart_their_hosts_and_the_pool_is_empty() {
+    let fleet = Fleet::up_unprepared("--start restart --vary");
+    assert!(fleet.prepare("").fails().contains("--earlier"));
+    fleet.prepare("--earlier").succeeds();
+    succeed(&mut fleet.play_with("--earlier"));
+    fleet.prepare("").succeeds();
+    succeed(&mut fleet.play());
+    (0..3).for_each(|machine| drop(fleet.check(machine).succeeds()));
+
+    let report = fleet.report("0.json 1.json 2.json");
+    assert_eq!((report.start, report.vary), (Start::Restart, true));
+    assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert!(report.figure("boot_set/image_bytes_per_byte") > Some(0.4));
 }
 
 #[test]

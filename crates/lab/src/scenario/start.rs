@@ -1,0 +1,140 @@
+//! What has happened before a storm, and how alike its desktops are.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use super::progress::spinner;
+use super::rig::{Rig, Then};
+use super::{Observation, Setup, storm};
+use crate::cluster::{Lab, Node};
+use crate::content::{IMAGES, REGION_BYTES};
+use crate::desktops::trace::Trace;
+use crate::desktops::{Assignment, Load, Outage, Plan};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Start {
+    /// Nothing: the hosts are new, and no desktop has ever booted
+    #[default]
+    Cold,
+    /// A storm and a drain
+    Warm,
+    /// A storm and a drain, and then every host has lost its memory
+    Restart,
+    /// A storm and a drain, and the desktops are then cloned from new versions of the images
+    Rollout,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "For storms")]
+pub struct Conditions {
+    /// What has happened before
+    #[arg(long, value_enum, default_value_t)]
+    pub start: Start,
+    /// Each desktop leaves out a random tenth of the trace's regions, and shuffles each run of 64 reads
+    #[arg(long)]
+    pub vary: bool,
+}
+
+/// The storm from which the cluster may learn, unless the start is cold.
+pub fn earlier_storm(setup: &Setup) -> Option<Vec<Assignment>> {
+    (setup.conditions.start != Start::Cold).then(|| desktops(setup, setup.scale.trace))
+}
+
+/// After an earlier storm these are new clones, each on another host than the desktop whose place it takes, and the
+/// first powers on at once. So all starts but the cold one have the same desktops, whose waits can be compared.
+pub fn measured_storm(setup: &Setup) -> Vec<Assignment> {
+    let (start, scale, desktops) = (setup.conditions.start, &setup.scale, desktops(setup, measured_trace(setup)));
+    if start == Start::Cold {
+        return desktops;
+    }
+    let first_power_on = desktops.iter().map(|desktop| desktop.power_on).min().unwrap_or_default();
+    let successor = |desktop: Assignment| Assignment {
+        desktop: desktop.desktop + scale.desktops,
+        image: if start == Start::Rollout { desktop.image + IMAGES } else { desktop.image },
+        host: (desktop.host + scale.hosts / 2) % scale.hosts,
+        power_on: desktop.power_on - first_power_on,
+        ..desktop
+    };
+    desktops.into_iter().map(successor).collect()
+}
+
+/// Where two boots were recorded, the one that is measured isn't the one that was learned from.
+pub fn measured_trace(setup: &Setup) -> Trace {
+    let is_plain = setup.conditions.start == Start::Cold && !setup.conditions.vary;
+    if is_plain { setup.scale.trace } else { setup.scale.trace.again() }
+}
+
+/// The logical regions that the desktops of either storm may touch.
+pub fn boot_regions(setup: &Setup) -> BTreeSet<u64> {
+    let mut traces = vec![setup.scale.trace, measured_trace(setup)];
+    traces.dedup();
+    let requests = traces.into_iter().flat_map(|trace| trace.sample(setup.scale.sample));
+    requests.filter(|request| request.length > 0).map(|request| request.offset / REGION_BYTES).collect()
+}
+
+fn desktops(setup: &Setup, trace: Trace) -> Vec<Assignment> {
+    let sample = setup.scale.sample;
+    let load = if setup.conditions.vary { Load::VariedBoot { trace, sample } } else { Load::Boot { trace, sample } };
+    storm::fleet(&setup.scale, setup.seed).into_iter().map(|desktop| Assignment { load, ..desktop }).collect()
+}
+
+/// Since the array started.
+pub fn array_read_bytes(lab: &Lab) -> Result<f64> {
+    Ok(lab.metrics(Node::Array)?.get("array_bytes_total", "\"read\""))
+}
+
+/// Brings the start about, and then plays the measured storm while `meddle` does what it likes.
+pub(super) fn play_storm<T: Send>(
+    rig: &Rig,
+    outages: Vec<Outage>,
+    meddle: impl FnOnce(Instant) -> Result<T> + Send,
+) -> Result<(Observation, T)> {
+    let (setup, start) = (rig.setup, rig.setup.conditions.start);
+    let mut read_by_earlier_storm = None;
+    if let Some(desktops) = earlier_storm(setup) {
+        rig.create_disks(&desktops)?;
+        rig.play("the earlier storm", desktops, Then::Drain)?;
+        rig.volumes.drain_until_clean()?;
+        read_by_earlier_storm = Some(array_read_bytes(rig.lab)?);
+    }
+    if start == Start::Rollout {
+        let _bar = spinner("making new versions of the images");
+        rig.volumes.create_new_versions(setup.seed, &boot_regions(setup))?;
+    }
+    let plan = Plan { seed: setup.seed, desktops: measured_storm(setup), outages };
+    rig.create_disks(&plan.desktops)?;
+    let generators = rig.prepare(&plan)?;
+    if start == Start::Restart {
+        let _bar = spinner("restarting all hosts");
+        rig.lab.kill_all_hosts()?;
+        rig.lab.start_all_hosts()?;
+    }
+    let read_by_now = array_read_bytes(rig.lab)?;
+    let read_early_bytes = read_by_earlier_storm.map_or(0.0, |read_by_then| read_by_now - read_by_then);
+    let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, Then::Drain, meddle)?;
+    Ok((Observation { read_early_bytes, ..seen }, meddled))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Rival, Scale, Scenario};
+    use std::time::Duration;
+
+    #[test]
+    fn after_an_earlier_storm_new_clones_boot_on_hosts_that_have_not_seen_their_image() {
+        let mut setup = Setup::new(Scenario::StormHead, Rival::Blockpool, Scale::of(Scenario::StormHead));
+        assert!(earlier_storm(&setup).is_none());
+        setup.conditions.start = Start::Warm;
+        let (earlier, measured) = (earlier_storm(&setup).unwrap(), measured_storm(&setup));
+        let are_strangers = |old: &Assignment, new: &Assignment| {
+            old.desktop != new.desktop && (old.host, old.image) != (new.host, new.image)
+        };
+        assert!(earlier.iter().all(|old| measured.iter().all(|new| are_strangers(old, new))));
+        assert!(measured.iter().any(|desktop| desktop.power_on == Duration::ZERO));
+    }
+}
