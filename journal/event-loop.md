@@ -51,11 +51,22 @@ took 161 to 184 µs of CPU, and 171 to 179 in a later sitting with polling off. 
 It also showed in an idle host's CPU, which rose from 0.4% to 0.8% of a core, as it polled after each heartbeat. A wait of 20 ms
 now clears the odds.
 
-## Hashing sixteen blocks at once: kept (b310c5c)
+## Hashing sixteen blocks at once: built (b310c5c), and taken out again
 
 BLAKE3 was the largest entry in a write's profile, at 9.3% (busy), because one block fills only four SIMD lanes. With a
 block to each lane it was 5.9%. Fingerprints are computed lazily so that blocks from different messages share a pass.
 The price is a pinned version of the library. Alone, the gain is within the noise of the yardsticks.
+
+It went because the fingerprint is what every read's correctness rests on, and this computed it through an interface that the
+library doesn't promise to keep, with a queue of unhashed blocks on each thread. `make bench` shows what that costs. Medians of
+three runs, on a busy Xeon:
+
+| Copying and hashing | 1 block | 4 blocks | 32 blocks |
+|---|---|---|---|
+| A block to each lane | 1.33, 1.32, 1.62 µs | 4.7, 4.7, 6.2 µs | 26.0, 26.3, 31.5 µs |
+| **`blake3::hash`** | 1.51, 1.24, 1.24 µs | 6.0, 4.8, 4.8 µs | 45.7, 38.7, 38.6 µs |
+
+So a block that arrives among many costs about 0.4 µs more, or 13 µs for 128 KiB.
 
 ## The heap: huge pages, faults taken ahead, and spare blocks
 

@@ -47,6 +47,5 @@ fn find_in_store(bencher: Bencher) {
 fn insert_and_evict(bencher: Bencher) {
     let mut random = Random::new(3);
     let (store, _) = full_store(&mut random);
-    let hashed_block = || Some(random_block(&mut random)).inspect(|block| _ = block.fingerprint()).unwrap();
-    bencher.with_inputs(hashed_block).bench_local_values(|block| store.insert(&block, Role::Copy));
+    bencher.with_inputs(|| random_block(&mut random)).bench_local_values(|block| store.insert(&block, Role::Copy));
 }

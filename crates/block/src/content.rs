@@ -1,12 +1,10 @@
 //! Blocks and their fingerprints.
 
-use crate::hashing::{LANES, hash_blocks};
 use crate::spares;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::cell::RefCell;
 use std::fmt;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub const BLOCK_BYTES: usize = 4096;
 
@@ -42,43 +40,21 @@ pub struct Block(Option<Arc<Content>>);
 /// In this order, the fingerprint usually shares a cache line with the reference count.
 #[repr(C)]
 pub(crate) struct Content {
-    fingerprint: OnceLock<Fingerprint>,
+    fingerprint: Fingerprint,
     bytes: [u8; BLOCK_BYTES],
-}
-
-thread_local! {
-    /// New blocks wait here until there are enough to fill the processor's lanes, or one's fingerprint is wanted. So
-    /// those that arrive together are hashed together, whichever requests or messages they came in.
-    static UNHASHED: RefCell<Vec<Arc<Content>>> = const { RefCell::new(Vec::new()) };
-}
-
-fn hash_waiting(waiting: &mut Vec<Arc<Content>>) {
-    let mut blocks = [&ZEROS; LANES];
-    blocks.iter_mut().zip(waiting.iter()).for_each(|(bytes, content)| *bytes = &content.bytes);
-    let hashes = hash_blocks(&blocks[..waiting.len()]);
-    for (content, hash) in waiting.drain(..).zip(hashes) {
-        content.fingerprint.get_or_init(|| Fingerprint(hash));
-    }
 }
 
 impl Content {
     fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Content> {
         let mut spare = spares::take().unwrap_or_else(Content::blank);
         let content = Arc::get_mut(&mut spare).expect("nothing else holds a spare");
-        content.fingerprint.take();
         content.bytes.copy_from_slice(bytes);
+        content.fingerprint = Fingerprint(blake3::hash(&content.bytes).into());
         spare
     }
 
     pub(crate) fn blank() -> Arc<Content> {
-        Arc::new(Content { fingerprint: OnceLock::new(), bytes: ZEROS })
-    }
-
-    #[cold]
-    fn hash_now(&self) -> Fingerprint {
-        Block::hash_new_ones();
-        // It may be waiting on another thread.
-        *self.fingerprint.get_or_init(|| Fingerprint(hash_blocks(&[&self.bytes])[0]))
+        Arc::new(Content { fingerprint: Fingerprint::ZERO, bytes: ZEROS })
     }
 }
 
@@ -88,17 +64,7 @@ impl Block {
     pub const ZERO: Block = Block(None);
 
     pub fn new(bytes: &[u8; BLOCK_BYTES]) -> Block {
-        if *bytes == ZEROS {
-            return Block::ZERO;
-        }
-        let content = Content::new(bytes);
-        UNHASHED.with_borrow_mut(|waiting| {
-            waiting.push(content.clone());
-            if waiting.len() == LANES {
-                hash_waiting(waiting);
-            }
-        });
-        Block(Some(content))
+        if *bytes == ZEROS { Block::ZERO } else { Block(Some(Content::new(bytes))) }
     }
 
     /// Cuts bytes into blocks, filling the last with zeros.
@@ -113,15 +79,9 @@ impl Block {
         blocks
     }
 
-    /// Hashes the blocks that this thread has made, so that the thread that gets them needn't.
-    pub fn hash_new_ones() {
-        UNHASHED.with_borrow_mut(hash_waiting);
-    }
-
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
-        let Some(content) = &self.0 else { return Fingerprint::ZERO };
-        content.fingerprint.get().copied().unwrap_or_else(|| content.hash_now())
+        self.0.as_ref().map_or(Fingerprint::ZERO, |content| content.fingerprint)
     }
 
     pub fn is_zero(&self) -> bool {
@@ -171,6 +131,23 @@ impl<'de> Deserialize<'de> for Block {
         match <&[u8]>::deserialize(deserializer)? {
             [] => Ok(Block::ZERO),
             bytes => bytes.try_into().map(Block::new).map_err(|_| de::Error::invalid_length(bytes.len(), &"a block")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Random;
+
+    #[test]
+    fn a_block_in_reused_memory_has_its_own_fingerprint() {
+        let mut random = Random::new(1);
+        for count in 0..=40 {
+            let bytes: Vec<u8> = (0..count * BLOCK_BYTES / 8).flat_map(|_| random.next_u64().to_le_bytes()).collect();
+            for (block, bytes) in Block::split(&bytes).iter().zip(bytes.chunks(BLOCK_BYTES)) {
+                assert_eq!(block.fingerprint().0, *blake3::hash(bytes).as_bytes(), "one of {count}");
+            }
         }
     }
 }

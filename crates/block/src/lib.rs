@@ -4,7 +4,6 @@ mod array;
 mod cell;
 mod content;
 mod eviction;
-mod hashing;
 mod ids;
 mod lateness;
 #[cfg(debug_assertions)]

@@ -5,7 +5,7 @@
 //! it four wake-ups.
 
 use super::mailbox::{Event, Mailbox};
-use blockpool_block::{Block, Incarnation};
+use blockpool_block::Incarnation;
 use blockpool_cluster::links::{Dial, Greeted, LinkStats, Links};
 use blockpool_cluster::socket::{Buffers, Poller, Readiness};
 use blockpool_host::{Input, Message};
@@ -159,7 +159,6 @@ impl Carrier {
             self.driver.post(Event::Dial(dial));
         }
         let inputs: Vec<Input> = std::iter::from_fn(|| self.links.poll_input()).collect();
-        Block::hash_new_ones();
         let mut tally = self.shared.tally();
         tally.stats = self.links.stats();
         if !inputs.is_empty() {

@@ -1,5 +1,7 @@
 //! The daemon's standing with the operating system.
 
+use procfs::process::Process;
+use procfs::{Current, LoadAverage};
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -47,22 +49,18 @@ fn lock_memory() -> rustix::io::Result<()> {
 
 /// Cheap enough for the driver.
 pub fn resident_bytes() -> usize {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    sizes.split(' ').nth(1).and_then(|pages| pages.parse::<usize>().ok()).unwrap_or(0) * rustix::param::page_size()
+    let pages = Process::myself().and_then(|me| me.statm()).map_or(0, |sizes| sizes.resident);
+    pages as usize * rustix::param::page_size()
 }
 
 /// The whole machine's threads that are running or waiting for a core at this moment. If that is unknown, too many.
 pub fn running_threads() -> usize {
-    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    load.split([' ', '/']).nth(3).and_then(|threads| threads.parse().ok()).unwrap_or(1 << 16)
+    LoadAverage::current().map_or(1 << 16, |load| load.cur as usize)
 }
 
 pub fn usage() -> Usage {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let bytes = |field: &str| {
-        let value = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
-        value.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10
-    };
+    let status = Process::myself().and_then(|me| me.status());
+    let (rss_kib, peak_rss_kib) = status.map_or((None, None), |status| (status.vmrss, status.vmhwm));
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    Usage { cpu, rss_bytes: bytes("VmRSS:"), peak_rss_bytes: bytes("VmHWM:") }
+    Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10, peak_rss_bytes: peak_rss_kib.unwrap_or(0) << 10 }
 }

@@ -1,6 +1,7 @@
 //! Processes that outlive whoever started them, and are found again through a file.
 
 use anyhow::{Context, Result, bail};
+use procfs::process::Stat;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -23,8 +24,8 @@ impl Process {
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("can't run {}", command.get_program().display()))?;
         let pid = i32::try_from(child.id())?;
-        let stat = Stat::of(pid).context("can't read /proc")?;
-        Ok(Process { pid, boot: boot_id(), started_ticks: stat.started_ticks })
+        let stat = stat_of(pid).context("can't read /proc")?;
+        Ok(Process { pid, boot: boot_id(), started_ticks: stat.starttime })
     }
 
     pub fn load(path: &Path) -> Option<Process> {
@@ -32,12 +33,12 @@ impl Process {
     }
 
     fn stat(&self) -> Option<Stat> {
-        Stat::of(self.pid).filter(|stat| stat.started_ticks == self.started_ticks && self.boot == boot_id())
+        stat_of(self.pid).filter(|stat| stat.starttime == self.started_ticks && self.boot == boot_id())
     }
 
     /// A paused process counts as running.
     pub fn is_running(&self) -> bool {
-        self.stat().is_some_and(|stat| !stat.ended)
+        self.stat().is_some_and(|stat| !has_ended(&stat))
     }
 
     /// Does nothing if the process has ended.
@@ -58,17 +59,14 @@ impl Process {
 
     /// The running processes of this name in its group, which may have outlived it.
     pub fn group_members(&self, name: &str) -> Vec<Process> {
-        let pid_is_reused = Stat::of(self.pid).is_some_and(|stat| stat.started_ticks != self.started_ticks);
+        let pid_is_reused = stat_of(self.pid).is_some_and(|stat| stat.starttime != self.started_ticks);
         if pid_is_reused || self.boot != boot_id() {
             return Vec::new();
         }
-        let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let member = |pid| {
-            let stat = Stat::of(pid).filter(|stat| stat.group == self.pid && stat.name == name && !stat.ended)?;
-            Some(Process { pid, boot: self.boot.clone(), started_ticks: stat.started_ticks })
-        };
-        pids.filter_map(member).collect()
+        let all = procfs::process::all_processes().into_iter().flatten();
+        let stats = all.filter_map(|process| process.ok()?.stat().ok());
+        let members = stats.filter(|stat| stat.pgrp == self.pid && stat.comm == name && !has_ended(stat));
+        members.map(|stat| Process { pid: stat.pid, boot: self.boot.clone(), started_ticks: stat.starttime }).collect()
     }
 
     /// Waits for the end. Only the process's parent learns the status.
@@ -91,32 +89,17 @@ impl Process {
     }
 }
 
-struct Stat {
-    name: String,
-    group: i32,
-    ended: bool,
-    started_ticks: u64,
+fn stat_of(pid: i32) -> Option<Stat> {
+    procfs::process::Process::new(pid).and_then(|process| process.stat()).ok()
 }
 
-impl Stat {
-    fn of(pid: i32) -> Option<Stat> {
-        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let (name, fields) = text.split_once('(')?.1.rsplit_once(')')?;
-        let fields: Vec<&str> = fields.split_whitespace().collect();
-        let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
-        // The main thread turns zombie while the others still hold the process's sockets.
-        let ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
-        Some(Stat {
-            name: name.into(),
-            group: fields.get(2)?.parse().ok()?,
-            ended,
-            started_ticks: started.parse().ok()?,
-        })
-    }
+/// The main thread turns zombie while the others still hold the process's sockets.
+fn has_ended(stat: &Stat) -> bool {
+    matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1
 }
 
 fn boot_id() -> String {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().to_owned()
+    procfs::sys::kernel::random::boot_id().unwrap_or_default().trim().to_owned()
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use procfs::{CpuInfo, Current, Meminfo, Uptime};
 use serde::{Deserialize, Serialize};
 
 use super::measurements::Measurement;
@@ -94,18 +95,14 @@ pub fn checked_out_commit(dir: &Path) -> Result<String> {
 }
 
 fn machine() -> String {
-    let field = |file: &str, name: &str| {
-        let text = std::fs::read_to_string(file).ok()?;
-        Some(text.lines().find(|line| line.starts_with(name))?.split_once(':')?.1.trim().to_owned())
-    };
     let cores = std::thread::available_parallelism().map_or(0, usize::from);
-    let model = field("/proc/cpuinfo", "model name").unwrap_or_default();
-    let kib = field("/proc/meminfo", "MemTotal").and_then(|text| text.trim_end_matches(" kB").parse::<u64>().ok());
-    format!("{cores} cores of {model}, {} GiB", kib.unwrap_or(0) >> 20)
+    let model = CpuInfo::current().ok().and_then(|cpus| cpus.model_name(0).map(String::from)).unwrap_or_default();
+    let memory_bytes = Meminfo::current().map_or(0, |memory| memory.mem_total);
+    format!("{cores} cores of {model}, {} GiB", memory_bytes >> 30)
 }
 
 fn busy_cores() -> Option<f64> {
-    let idle_seconds = || std::fs::read_to_string("/proc/uptime").ok()?.split_whitespace().nth(1)?.parse::<f64>().ok();
+    let idle_seconds = || Uptime::current().ok().map(|uptime| uptime.idle);
     let before = idle_seconds()?;
     std::thread::sleep(Duration::from_secs(1));
     let cores = std::thread::available_parallelism().ok()?.get() as f64;

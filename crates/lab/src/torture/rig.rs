@@ -267,16 +267,17 @@ impl<'a> Rig<'a> {
 
     /// For a host that torture has not ended: it must be running, within its memory, unless the agent has ended it.
     pub fn inspect(&self, host: Node) -> Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.lab.pid(host))).unwrap_or_default();
+        let status =
+            procfs::process::Process::new(self.lab.pid(host).cast_signed()).and_then(|process| process.status());
         let is_running = self.lab.is_running(host);
         if self.power.powered_off().contains(&host) {
             return Ok(0);
         }
         self.expect(Promise::HostsDoNotCrash, is_running, || format!("{host} ended: {}", self.lab.last_words(host)));
         ensure!(is_running, "{host} has crashed");
-        let peak =
-            status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse().ok());
-        let (peak_bytes, limit_bytes) = (peak.unwrap_or(0u64) << 10, self.lab.spec().memory_bytes + MEMORY_SLACK_BYTES);
+        let peak_kib = status.ok().and_then(|status| status.vmhwm);
+        let (peak_bytes, limit_bytes) =
+            (peak_kib.unwrap_or(0) << 10, self.lab.spec().memory_bytes + MEMORY_SLACK_BYTES);
         self.expect(Promise::MemoryIsBounded, peak_bytes <= limit_bytes, || {
             format!("{host} has used {} MiB, where {} are allowed", peak_bytes >> 20, limit_bytes >> 20)
         });

@@ -168,7 +168,6 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut answering: Answering) {
 
 /// A killed process can't be waited for while one of its threads is stuck in the kernel, but its first thread has gone.
 fn is_alive(child: &mut Child) -> bool {
-    let is_zombie = |stat: String| stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('Z'));
-    matches!(child.try_wait(), Ok(None))
-        && !std::fs::read_to_string(format!("/proc/{}/stat", child.id())).is_ok_and(is_zombie)
+    let is_zombie = |pid| procfs::process::Process::new(pid).and_then(|it| it.stat()).is_ok_and(|it| it.state == 'Z');
+    matches!(child.try_wait(), Ok(None)) && !is_zombie(child.id().cast_signed())
 }

@@ -153,9 +153,7 @@ impl Client {
 
 /// As on NFS, only SIGKILL ends a wait. It stays pending for as long as the thread is in the kernel.
 pub(super) fn is_killed(thread: u32) -> bool {
-    let Ok(status) = std::fs::read_to_string(format!("/proc/{thread}/status")) else { return thread != 0 };
-    let pending = status.lines().filter_map(|line| line.strip_prefix("SigPnd:").or(line.strip_prefix("ShdPnd:")));
-    pending
-        .filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok())
-        .any(|mask| mask >> (libc::SIGKILL - 1) & 1 == 1)
+    let status = procfs::process::Process::new(thread.cast_signed()).and_then(|thread| thread.status());
+    let Ok(status) = status else { return thread != 0 };
+    (status.sigpnd | status.shdpnd) >> (libc::SIGKILL - 1) & 1 == 1
 }
