@@ -2,7 +2,7 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-.PHONY: build demo test lint deb guest
+.PHONY: build demo test lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -22,6 +22,17 @@ lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --document-private-items
+
+# The microbenchmarks. docs/lab.md has the large ones.
+bench:
+	@scripts/install-tools build
+	cargo bench --workspace --bench '*'
+
+# The dependencies' licences, sources and advisories. The last needs the internet: leave it out with CHECKS='licenses bans sources'.
+deny:
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny check $(CHECKS)
 
 # Leaves the package in target/debian.
 deb: build
