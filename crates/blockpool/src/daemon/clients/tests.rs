@@ -149,7 +149,8 @@ fn writes_that_wait_are_bounded_and_hold_up_no_reads() {
             taken += bench.requests().len();
         }
     }
-    assert_eq!(taken, BUFFER_BYTES / 2 / BLOCK_BYTES + 1);
+    // Two writers fill the budget, and the third gets the one piece that any connection may hold.
+    assert_eq!(taken, (BUFFER_BYTES / 2 + PIECE_BYTES as usize) / BLOCK_BYTES);
     let mut guest = bench.connect(9);
     ask(&mut guest, Command::Read, 0, 512 << 10);
     assert_eq!(bench.serve_reads(), 1);
