@@ -24,7 +24,7 @@ fn full_store(random: &mut Random) -> (Store, Vec<Block>) {
     let store = Store::new(STORE_BLOCKS * STORED_BLOCK_BYTES);
     let blocks: Vec<Block> = (0..STORE_BLOCKS).map(|_| random_block(random)).collect();
     for block in &blocks {
-        store.insert(block, Role::Copy);
+        store.insert(block, Role::Cached);
     }
     (store, blocks)
 }
@@ -47,5 +47,5 @@ fn find_in_store(bencher: Bencher) {
 fn insert_and_evict(bencher: Bencher) {
     let mut random = Random::new(3);
     let (store, _) = full_store(&mut random);
-    bencher.with_inputs(|| random_block(&mut random)).bench_local_values(|block| store.insert(&block, Role::Copy));
+    bencher.with_inputs(|| random_block(&mut random)).bench_local_values(|block| store.insert(&block, Role::Cached));
 }
