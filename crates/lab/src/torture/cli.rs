@@ -36,6 +36,9 @@ pub struct Torture {
     /// The hosts of a crowd. Only above 32 does a busy home turn its pages over to deputies
     #[arg(long, default_value_t = crowd::HOSTS, requires = "crowd")]
     hosts: usize,
+    /// Have the guests work, move and lose patience this many times slower, as an emulated machine needs
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000), conflicts_with = "crowd")]
+    slowdown: u32,
     /// Make the lab's folder in this one. It is kept if a promise is broken [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -50,10 +53,10 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let Torture { faults, backend, mounts, crowd, hosts, programs, .. } = self;
+        let Torture { faults, backend, mounts, crowd, hosts, slowdown, programs, .. } = self;
         // Three hosts may go, and leave the N + 1 that writes need.
         let hosts = if crowd { hosts } else { replicas + 4 };
-        let plan = Plan { seed, duration, faults, hosts, replicas, backend, mounts, crowd, programs };
+        let plan = Plan { seed, duration, faults, hosts, replicas, backend, mounts, crowd, slowdown, programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

@@ -29,6 +29,18 @@ pub struct Habits {
     pub linger: Duration,
 }
 
+impl Habits {
+    /// The same guest on a clock that is `factor` times slower.
+    pub fn slowed(self, factor: u32) -> Habits {
+        Habits {
+            requests_per_second: self.requests_per_second.div_ceil(factor),
+            stay: self.stay.map(|stay| stay * factor),
+            patience: self.patience.map(|patience| patience * factor),
+            ..self
+        }
+    }
+}
+
 /// A running guest.
 pub struct Guest {
     pub export: usize,

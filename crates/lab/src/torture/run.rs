@@ -45,6 +45,8 @@ pub struct Plan {
     pub replicas: usize,
     pub backend: Backend,
     pub crowd: bool,
+    /// How many times slower the guests work, move and lose patience. 1 unless the machine is emulated.
+    pub slowdown: u32,
     /// This and the next are as in `LabSpec`.
     pub mounts: Option<PathBuf>,
     pub programs: Option<PathBuf>,
@@ -80,7 +82,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
-        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
+        report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "slowdown": plan.slowdown, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
         let (outcome, power_offs) = fence_agent::serve_during(rig, || torture(rig, plan, &mut random, report))?;
         report.figures["running_hosts_powered_off"] = json!(power_offs);
         outcome
@@ -95,7 +97,13 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     };
     let disks: Vec<usize> = (0..DISKS).map(make).collect::<Result<_>>()?;
     let mut start = |export: usize, habits: Habits| {
-        Guest::start(&rig.dialler, export, export % rig.lab.spec().hosts, habits, random.next_u64())
+        Guest::start(
+            &rig.dialler,
+            export,
+            export % rig.lab.spec().hosts,
+            habits.slowed(plan.slowdown),
+            random.next_u64(),
+        )
     };
     let mut guests: Vec<Guest> = disks.iter().map(|disk| start(*disk, AT_WORK)).collect();
     let readers = images.map(|image| start(image, Habits { mix: Mix::ReadOnly, restarts: false, ..AT_WORK }));
@@ -148,7 +156,7 @@ fn play_episodes(
     let mut recoveries = Vec::new();
     while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() {
         let is_flood = random.one_in(4);
-        guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood)));
+        guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood).slowed(plan.slowdown)));
         if is_flood {
             report.episodes_with_full_buffers += u64::from(await_full_buffers(rig));
         }
@@ -173,7 +181,7 @@ fn play_episodes(
         }
     }
     report.figures["recovery_ms"] = percentiles(recoveries);
-    guests.iter().for_each(|guest| guest.set_habits(AT_WORK));
+    guests.iter().for_each(|guest| guest.set_habits(AT_WORK.slowed(plan.slowdown)));
     Ok(())
 }
 

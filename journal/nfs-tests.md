@@ -1,0 +1,58 @@
+# Testing on Linux's NFS
+
+**The problem.** The file back end was tested only on a local file system, where every host shares one cache and a write
+ends with its process. An outside audit showed, on Linux's NFS, a new disk that served a deleted one's bytes. The kernel
+that CI runs on can't be assumed to have an NFS server, so the tests bring a kernel of their own.
+
+## The machine
+
+| Choice | Options | Chosen, and why |
+|---|---|---|
+| Its files | A ramdisk with copies of each program and its libraries; or this machine's root over 9P, under an overlay | 9P. Any script, tool or build runs unchanged, and nothing is packed before a run. It costs a second kernel package, since Debian's cloud kernel is built without 9P |
+| The hosts | A machine each; one NFS client with `nosharecache` mounts; or a network namespace and host name for each mount | Namespaces. The server lists each as a client of its own, and each connection can be cut. Separate machines would also allow a real power-off, at a boot and a core each. Not built |
+| The scenes | Shell; or the end-to-end test program, run again inside | The test program, which already has a client that checks every byte |
+| Late writes | Drop the client's packets; or a relay that holds back only its long RPC calls | The relay. A client has one connection, so dropped packets silence the host on the mount too, and a power-off would then be fair. `nfsctl hold` keeps the first for scripts |
+
+## What was slow
+
+All figures are single runs under emulation, on a machine that other builds were loading.
+
+- Every first write took 50 s. I blamed missing entropy, which the kernel's log did complain of; adding it changed
+  nothing. It was lockd's grace period, which is separate from NFSv4's and holds up file locks. Ending both gave 0.7 s.
+- The emulated CPU's model hardly matters: 400 writes of 16 KiB took 1.05 s (Nehalem), 1.22 s (Westmere, with AES), 1.07 s
+  (`max`) and 1.17 s (`qemu64`).
+- With address randomisation off, QEMU can reuse a program's translation: `disk create` fell from 0.86 s to 0.41 s.
+- One machine with three cores hung, with two of them spinning and an empty kernel log, in about 25 such boots. The cause
+  wasn't found. The tests use one core a machine, and get their speed from several machines.
+- Ten scenes in one machine took 533 s on NFS 4.2 and 508 s on NFS 3 (16c0ffd).
+
+## What the scenes found
+
+Against the programs of 5d7203d, on NFS 4.2, eight of ten fail:
+
+| Scene | With 5d7203d |
+|---|---|
+| A daemon killed with writes in flight, left down or started again | Its host is given to the fence agent. The scene's agent cuts no power, so the late write then lands over newer data |
+| Delete and create; an image replaced | A `.nfs…` file is left |
+| A new disk under a name just freed | Serves the deleted disk's bytes |
+| Release, grow, adopt | Reads past the old size fail |
+| A missing mount | `.sessions` is made under the bare mount point |
+| A full export | `disk delete` hangs |
+| Moves; the server loses power | Pass |
+
+With the marker and the writer process in place, one fault was left. On a bare mount point `disk delete` retired the
+disk, and only then failed for want of the array, so a command that reported failure had destroyed it. Every removal now
+looks for the marker first.
+
+## Torture in the machine
+
+At its usual pace (`--seed 11`, four cores) `torture` read no wrong byte but failed `Recovers`, in both runs. The cores
+were never idle, etcd's three members took half of them, and in one run guests gave up and restarted elsewhere 740 times
+in about three minutes, so one disk's takeovers kept overtaking each other. `--slowdown` slows the guests' clock, and no
+limit of the checker's. The failure still says something: while a takeover takes longer than a VM manager's patience,
+that disk may never be served.
+
+## Tests that skip
+
+A test without namespaces printed a line that the test runner hides, and passed. `Ability` now writes past the runner,
+and fails with `CI=true`. `torture` asks it too, and its tests check that the report says `cuts`.
