@@ -25,6 +25,8 @@ pub enum Named {
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
+    /// The identity of the etcd in which it was placed.
+    placed_in: u64,
     /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
     pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
@@ -34,7 +36,7 @@ pub struct Claim {
 
 impl Claim {
     pub fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), volume, delete_volume, slot }
+        Claim { token: rand::random(), placed_in: 0, volume, delete_volume, slot }
     }
 
     fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
@@ -124,12 +126,12 @@ impl Etcd {
     }
 
     pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
-        self.read(vec![get(&keys::name(name))]).await?.first(0).map(decode_name).transpose()
+        self.read(vec![get(&keys::name(name))]).await?.first(0).map(|stored| self.decode_name(stored)).transpose()
     }
 
     /// In alphabetical order.
     pub async fn names(&self) -> Result<Vec<Name>, EtcdError> {
-        self.list(keys::NAMES).await?.iter().map(decode_name).collect()
+        self.list(keys::NAMES).await?.iter().map(|stored| self.decode_name(stored)).collect()
     }
 
     pub async fn slots(&self) -> Result<Slots, EtcdError> {
@@ -221,6 +223,7 @@ impl Etcd {
         when: Vec<Compare>,
         also: Vec<TxnOp>,
     ) -> Result<Option<Claimed>, EtcdError> {
+        let claim = Claim { placed_in: self.identity_number(), ..claim };
         let claimed = self.set_name(name, Named::Claimed(claim.clone()), when, also).await?;
         Ok(claimed.then(|| Claimed { name: name.into(), claim }))
     }
@@ -238,9 +241,14 @@ impl Etcd {
         let outcome = self.txn(when, also, vec![get(&key)]).await?;
         Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
     }
-}
 
-fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
-    let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
-    Ok(Name { name, named: decode(stored)?, revision: stored.mod_revision() })
+    fn decode_name(&self, stored: &KeyValue) -> Result<Name, EtcdError> {
+        let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
+        let mut named = decode(stored)?;
+        // A claim from a backup condemns nothing: its command may have finished, and the volume be a disk's by now.
+        if let Named::Claimed(claim) = &mut named {
+            claim.delete_volume &= claim.placed_in == self.identity_number();
+        }
+        Ok(Name { name, named, revision: stored.mod_revision() })
+    }
 }

@@ -31,10 +31,20 @@ pub struct Etcd {
     patience: Patience,
 }
 
+/// Every process reads this first. The names of its fields say which format all other keys have, so a version that
+/// would write another format stops here.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Identity {
     cluster_id: u64,
+    #[serde(rename = "number_in_format_2")]
     number: u64,
+}
+
+impl Identity {
+    fn decode(stored: &KeyValue) -> Result<Identity, EtcdError> {
+        let is_first_format = decode::<serde_json::Value>(stored)?.get("number").is_some();
+        if is_first_format { Err(EtcdError::WrittenByFirstVersion) } else { decode(stored) }
+    }
 }
 
 /// A value that means nothing, or less, under another identity.
@@ -73,6 +83,11 @@ impl Etcd {
         let endpoints = Arc::new(Endpoints::new(urls.to_vec(), tls));
         let identity = endpoints.call(patience, learn_identity).await?;
         Ok(Etcd { endpoints, identity, highest_revision: Arc::default(), patience })
+    }
+
+    /// Changes when etcd is restored from a backup.
+    pub(super) fn identity_number(&self) -> u64 {
+        self.identity.number
     }
 
     pub(super) fn stamp<T: Serialize>(&self, inner: T) -> Vec<u8> {
@@ -141,7 +156,7 @@ async fn learn_identity(client: Client) -> Result<Identity, EtcdError> {
     let mut outcome = send(&client, Txn::new().and_then([get(keys::IDENTITY)])).await?;
     loop {
         let stored = outcome.first(0);
-        match stored.map(decode::<Identity>).transpose()? {
+        match stored.map(Identity::decode).transpose()? {
             Some(identity) if identity.cluster_id == outcome.cluster_id => return Ok(identity),
             _ => {}
         }

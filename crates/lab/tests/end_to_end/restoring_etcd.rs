@@ -1,7 +1,9 @@
 //! A backup of etcd is older than what hosts have done since, so it must not be believed (R8).
 
 use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, tool, wait_until};
-use blockpool_lab::cluster::Node;
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
 
 const ETCD: Node = Node::Etcd(0);
 
@@ -75,6 +77,32 @@ fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
     cluster.ok("disk reopen --all --accept-data-loss");
     cluster.assert_holds(2, "idle", &image);
     cluster.assert_holds(2, "reborn", &vec![0; 8 * MIB]);
+}
+
+#[test]
+fn a_disk_that_was_being_made_during_the_backup_keeps_its_volume() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.break_mount(MountFault::Hang, Scope::volume("golden")).unwrap();
+    let mut clone = cluster.command(&["disk", "clone", "vm", "--from", "golden"]).start();
+    wait_until("the name is claimed", || cluster.command(&["status"]).start().finish().stdout.contains("being made"));
+    let backup = back_up(&cluster);
+    cluster.heal_mounts(None).unwrap();
+    clone.succeeds();
+    let content = random_bytes(2, MIB);
+    cluster.connect(0, "vm").write(0, &content);
+    cluster.ok("drain");
+
+    (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+    restore(&cluster, backup, "after-the-restore");
+    (0..3).for_each(|host| cluster.start(Node::Host(host)).unwrap());
+    assert!(cluster.fails("disk adopt vm").contains("blockpool disk delete vm"));
+    cluster.ok("disk delete vm");
+    cluster.ok("disk adopt vm --scan-against golden");
+    assert_eq!(cluster.connect(1, "vm").read(0, MIB), content);
 }
 
 #[tokio::test]
