@@ -16,7 +16,7 @@ pub use files::{MOST_FILE_THREADS, serve_writes};
 pub use operation::{Operation, Outcome};
 pub use stand_in::command;
 
-use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, Volume, VolumeId};
+use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, Volume, VolumeId, VolumeName};
 use bytes::Bytes;
 use files::{Files, Threads};
 use stand_in::StandIn;
@@ -231,6 +231,15 @@ impl Array {
         }
     }
 
+    /// The volumes to which a dead writer process of this daemon left a write that may land until the machine reboots.
+    /// Does no I/O.
+    pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
+        match &self.backend {
+            Backend::StandIn(_) => Vec::new(),
+            Backend::Files(files) => files.volumes_awaiting_reboot(),
+        }
+    }
+
     /// The new volume reads as zeros.
     pub async fn create(&self, volume: &Volume) -> Result<(), Error> {
         backend!(self, create(volume))
@@ -251,8 +260,9 @@ impl Array {
         backend!(self, delete(name; id))
     }
 
-    /// Ends the identity, if it has a volume, and leaves that under its name.
-    pub async fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+    /// Ends the identity, if it has a volume, and leaves that under its name. If another volume has taken that, it
+    /// gives the name under which this one is left instead.
+    pub async fn release(&self, name: &str, id: VolumeId) -> Result<Option<String>, Error> {
         backend!(self, release(name; id))
     }
 

@@ -36,6 +36,10 @@ impl Handle {
         &self.file
     }
 
+    pub fn volume(&self) -> &Volume {
+        &self.volume
+    }
+
     pub fn generation(&self) -> u64 {
         self.directory.generation
     }

@@ -14,7 +14,7 @@ pub use threads::{MOST_FILE_THREADS, Threads, Turn};
 pub use writer::serve_writes;
 
 use crate::{Access, Adoption, Change, Error, FenceConfig, Host, check_name};
-use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
+use blockpool_block::{ClusterId, SessionId, Volume, VolumeId, VolumeName};
 use bytes::Bytes;
 use directory::{Directory, if_present};
 use handles::{Handle, Handles};
@@ -92,6 +92,10 @@ impl Files {
         self.with_marks(|directory| self.sessions.mark_fenced(directory, session))
     }
 
+    pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
+        self.sessions.volumes_awaiting_reboot()
+    }
+
     pub fn create(&self, volume: &Volume) -> Result<(), Error> {
         self.make(volume, |file| file.set_len(volume.size_bytes))
     }
@@ -112,7 +116,7 @@ impl Files {
         self.manage(name, |directory| Pin::new(directory, name, id).delete())
     }
 
-    pub fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+    pub fn release(&self, name: &str, id: VolumeId) -> Result<Option<String>, Error> {
         self.handles.close(|volume| volume.id == id);
         self.manage(name, |directory| Pin::new(directory, name, id).release())
     }

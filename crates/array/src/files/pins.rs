@@ -10,6 +10,7 @@
 use super::backing::{self, Backing};
 use super::direct::DirectFile;
 use super::directory::{Attributes, Directory, if_present, path_through};
+use super::sessions::writes_end_with_process;
 use crate::{Access, marker};
 use blockpool_block::VolumeId;
 use rustix::fs::{AtFlags, CWD, FileType};
@@ -82,6 +83,13 @@ impl<'a> Pin<'a> {
         if access == Access::ReadWrite && is_read_only {
             return Err(io::Error::other("it is read-only; make it writable, or adopt it as an image"));
         }
+        // What proves that a dead writer's writes are over is chosen by the folder's file system (R20).
+        let outlives_proof = writes_end_with_process(self.directory) && !writes_end_with_process(file.file());
+        if access == Access::ReadWrite && kind == FileType::RegularFile && outlives_proof {
+            return Err(io::Error::other(
+                "it is on a file system whose writes can't be fenced here; move it into the folder",
+            ));
+        }
         let backing = Backing::of(file.file())?;
         self.make_bin()?;
         let is_linked = kind == FileType::RegularFile && self.try_link(file.file())?;
@@ -113,15 +121,28 @@ impl<'a> Pin<'a> {
         self.remove_bin()
     }
 
-    /// Ends the identity and keeps the volume, under a name even if somebody has removed its own.
-    pub fn release(&self) -> io::Result<()> {
-        if self.directory.attributes(&self.link())?.is_some_and(|file| file.links() == 1) {
-            let link_as = |name: &str| fs::hard_link(self.directory.join(self.link()), self.directory.join(name));
-            link_as(self.name).or_else(|_| link_as(&format!("{}.{}", self.name, self.id)))?;
-            self.directory.sync(".")?;
-        }
+    /// Ends the identity and keeps the volume, under a name even if somebody has removed its own. If another file has
+    /// taken that, it gives the name that the volume gets instead.
+    pub fn release(&self) -> io::Result<Option<String>> {
+        let kept_as = self.keep_under_a_name()?;
         self.remove_pins()?;
-        self.remove_bin()
+        self.remove_bin().map(|()| kept_as)
+    }
+
+    fn keep_under_a_name(&self) -> io::Result<Option<String>> {
+        self.directory.refresh()?;
+        let Some(file) = self.directory.attributes(&self.link())? else { return Ok(None) };
+        let is_name_taken = if_present(self.directory.join(self.name).symlink_metadata())?.is_some();
+        let was_renamed = !is_name_taken && file.links() > 1;
+        if was_renamed || self.name_leads_to(&file)?.is_some() {
+            return Ok(None);
+        }
+        let other_name = is_name_taken.then(|| format!("{}.{}", self.name, self.id));
+        let name = other_name.as_deref().unwrap_or(self.name);
+        if !self.directory.attributes(name)?.is_some_and(|named| named.is_same_file(&file)) {
+            fs::hard_link(self.directory.join(self.link()), self.directory.join(name))?;
+        }
+        self.directory.sync(".").map(|()| other_name)
     }
 
     /// Whether the volume's name leads to this file now. The directory must have been refreshed.
@@ -154,11 +175,16 @@ impl<'a> Pin<'a> {
 
     fn move_name_to_bin(&self) -> io::Result<()> {
         let (name, in_bin) = (self.directory.join(self.name), self.directory.join(self.name_in_bin()));
-        let move_name = || if_present(fs::rename(&name, &in_bin)).map(drop);
-        move_name().or_else(|error| match error.kind() {
+        let move_name = || if_present(fs::rename(&name, &in_bin));
+        let moved = move_name().or_else(|error| match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => self.empty_if_links_at_most(2).and(move_name()),
             _ => Err(error),
-        })
+        })?;
+        // Some tools leave empty folders out of a copy. Making the bin again here could arm a command that is paused.
+        if moved.is_none() && self.has_name()? {
+            return Err(io::Error::other(format!("make the missing folder {} on the array, and retry", self.bin())));
+        }
+        Ok(())
     }
 
     fn empty_bin(&self) -> io::Result<()> {

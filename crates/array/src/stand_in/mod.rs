@@ -106,9 +106,9 @@ impl StandIn {
         self.command(Command::Delete(id)).await.map(drop)
     }
 
-    pub async fn release(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+    pub async fn release(&self, name: &str, id: VolumeId) -> Result<Option<String>, Error> {
         self.connections.close(name);
-        self.command(Command::Release(id)).await.map(drop)
+        self.command(Command::Release(id)).await.map(|_| None)
     }
 
     /// An idle connection holds nothing on the array, and closes by itself.

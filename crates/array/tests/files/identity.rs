@@ -165,6 +165,17 @@ async fn a_delete_spares_other_links_and_a_stranger_under_the_name() {
 }
 
 #[tokio::test]
+async fn a_delete_that_finds_no_bin_fails_and_says_what_to_do() {
+    let site = Site::new().await;
+    let (disk, bin) = (site.disk(1).await, format!(".blockpool/bins/{}", VolumeId(1)));
+    fs::remove_dir(site.mount.join(&bin)).unwrap();
+    assert!(site.command().delete("vm", disk.id).await.unwrap_err().to_string().contains(&bin));
+    fs::create_dir(site.mount.join(bin)).unwrap();
+    site.command().delete("vm", disk.id).await.unwrap();
+    assert!(!site.file().exists());
+}
+
+#[tokio::test]
 async fn releasing_a_volume_whose_name_was_removed_keeps_its_content() {
     let site = Site::new().await;
     let disk = site.disk(1).await;

@@ -95,7 +95,7 @@ pub enum ClusterCommand {
     ///
     /// Where the array can't be fenced, a dead host's disks wait for this. If the host has started again since, this
     /// speaks only of its earlier runs. It also ends a power-off order for the host that no fence agent has confirmed,
-    /// so no command to its power switch may be pending.
+    /// so no command to its power switch may be pending. For a running host that is under an order, it does only that.
     Fence {
         /// The host's name
         host: String,

@@ -36,7 +36,13 @@ fn run(cli: Cli) -> Result<ExitCode> {
         }
         Command::Writer => crate::daemon::run_writer()?,
         Command::Status { watch, json } => return runtime()?.block_on(status::run(&config()?, watch, json)),
-        Command::Cluster(command) => runtime()?.block_on(on_cluster(&config()?, command))?,
+        Command::Cluster(command) => {
+            let runtime = runtime()?;
+            let result = runtime.block_on(on_cluster(&config()?, command));
+            // A request to the array that the command has given up on may never return.
+            runtime.shutdown_background();
+            result?
+        }
         Command::Ca(command) => ca(command)?,
         Command::Manual { dir } => manual::write(Cli::command(), &dir)?,
         Command::Completions { shell } => {

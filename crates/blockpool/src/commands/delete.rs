@@ -9,6 +9,7 @@ use super::drain::{Since, choose_host};
 use super::list::Wait;
 use super::{Kind, Operator, first_failure, no_such_disk};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::VolumeId;
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
 use blockpool_log::{Epoch, Record, Revised};
 use futures::future::join_all;
@@ -27,6 +28,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 /// One name's way through the rounds.
 struct Deletion<'a> {
     name: &'a str,
+    /// What the name meant when the command began. A later disk of that name is not this command's to delete.
+    volume: VolumeId,
     began: Instant,
     /// The epoch at which a host has quiesced the disk.
     quiesced: Option<Epoch>,
@@ -45,32 +48,37 @@ impl Operator {
     pub async fn delete_disks(&self, names: &[impl AsRef<str>]) -> Result<()> {
         self.ensure_array_is_there().await?;
         let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect::<BTreeSet<_>>().into_iter().collect();
+        let mut volumes = Vec::new();
         for names in names.chunks(DISKS_AT_ONCE) {
-            first_failure(join_all(names.iter().map(|name| self.ensure_deletable(name))).await)?;
+            let found = join_all(names.iter().map(|name| self.volume_to_delete(name))).await.into_iter();
+            let note = |(name, found): (&&str, Result<Option<VolumeId>>)| {
+                found.map(|volume| volumes.extend(volume.map(|volume| (name.to_string(), volume))))
+            };
+            first_failure(names.iter().zip(found).map(note).collect())?;
         }
-        let (bar, mut results) = (self.disk_bar("deleting", names.len()), Vec::new());
-        for names in names.chunks(DISKS_AT_ONCE) {
-            results.extend(self.delete_in_rounds(names).await?);
-            bar.inc(names.len() as u64);
+        let (bar, mut results) = (self.disk_bar("deleting", volumes.len()), Vec::new());
+        for volumes in volumes.chunks(DISKS_AT_ONCE) {
+            results.extend(self.delete_in_rounds(volumes).await?);
+            bar.inc(volumes.len() as u64);
         }
         results.push(self.prune_tombstones().await);
         first_failure(results)
     }
 
-    async fn ensure_deletable(&self, name: &str) -> Result<()> {
-        match self.etcd.name(name).await?.map(|found| found.named) {
-            Some(Named::Disk(_) | Named::Claimed(_)) => Ok(()),
-            Some(Named::Image(_)) => bail!("{name} is an image, not a disk"),
+    /// None if the disk has been deleted already.
+    async fn volume_to_delete(&self, name: &str) -> Result<Option<VolumeId>> {
+        match self.target(name).await? {
+            Some(target) => Ok(Some(target.volume())),
             None if !self.etcd.has_tombstone(name).await? => Err(no_such_disk(name)),
             None if self.array.list().await?.iter().any(|volume| volume == name) => {
                 bail!("{name} is a volume that blockpool doesn't manage; adopt it first, or remove it on the array")
             }
-            None => Ok(()),
+            None => Ok(None),
         }
     }
 
-    async fn delete_in_rounds(&self, names: &[&str]) -> Result<Vec<Result<()>>> {
-        let mut pending: Vec<Deletion> = names.iter().map(|name| Deletion::new(name)).collect();
+    async fn delete_in_rounds(&self, volumes: &[(String, VolumeId)]) -> Result<Vec<Result<()>>> {
+        let mut pending: Vec<Deletion> = volumes.iter().map(|(name, volume)| Deletion::new(name, *volume)).collect();
         let mut results = Vec::new();
         loop {
             // Records first: a client that connects after the check changes the record before it writes (R10).
@@ -78,7 +86,9 @@ impl Operator {
             let names: Vec<String> = pending.iter().map(|deletion| deletion.name.to_owned()).collect();
             let (clients, members) = (self.withdraw(&names).await?, self.contacts.members_now().await?);
             let advance = async |(deletion, target): (&mut Deletion<'_>, Result<Option<Target>>)| {
-                let Some(target) = target? else { return Ok(Progress::Deleted) };
+                let Some(target) = target?.filter(|target| target.volume() == deletion.volume) else {
+                    return Ok(Progress::Deleted);
+                };
                 let verdict = clients.ensure_none(Kind::Disk, deletion.name);
                 let patience = if clients.has_silent_member() { WAITING_FOR_GOOD } else { HANG_UP_WITHIN };
                 match (deletion.in_use.note(verdict.is_err()), verdict) {
@@ -196,9 +206,25 @@ enum Target {
     Claim(Name, Claim),
 }
 
+impl Target {
+    fn volume(&self) -> VolumeId {
+        match self {
+            Target::Disk(disk) | Target::FromBackup(disk) => disk.record.volume.id,
+            Target::Claim(_, claim) => claim.volume,
+        }
+    }
+}
+
 impl Deletion<'_> {
-    fn new(name: &str) -> Deletion<'_> {
-        Deletion { name, began: Instant::now(), quiesced: None, in_use: Since::default(), waiting: Since::default() }
+    fn new(name: &str, volume: VolumeId) -> Deletion<'_> {
+        Deletion {
+            name,
+            volume,
+            began: Instant::now(),
+            quiesced: None,
+            in_use: Since::default(),
+            waiting: Since::default(),
+        }
     }
 }
 

@@ -2,13 +2,22 @@
 
 use super::{Operator, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
-use blockpool_block::Incarnation;
+use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
+use blockpool_cluster::links::Trouble;
+use blockpool_log::Record;
+use futures::future::join_all;
 use std::time::Duration;
+use tokio::time::timeout;
+
+/// A writer process that is alive answers in under a second. Without an answer, the operator's word stands.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Operator {
-    /// The operator's word of R12: no process of this host but the one that runs now can write to the array.
-    /// It also ends the host's power-off order (R20). Gives the number of sessions that takeovers need no longer fence.
+    /// The operator's word of R12: no process of this host but the one that runs now can write to the array. It also
+    /// ends the host's power-off order (R20). Gives the number of sessions that takeovers need no longer fence.
+    ///
+    /// For a host that runs and is under an order, the word only ends the order: it may never have lost its power.
     pub async fn fence(&self, name: &str) -> Result<usize> {
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
@@ -28,7 +37,11 @@ impl Operator {
                 !order.is_some_and(|order| order.issuers.iter().any(|issuer| members.contains_key(issuer))),
                 "{name} is running, but a fence agent is about to power it off; try again when that has ended"
             );
+            if order.is_some() {
+                sessions.clear();
+            }
         }
+        self.ensure_no_writer_answers(name, &sessions).await?;
         for (host, session) in &sessions {
             self.etcd.forget_session(*host, *session).await?;
         }
@@ -44,7 +57,19 @@ impl Operator {
         Ok(sessions.len())
     }
 
-    /// Returns once nothing depends on the host. Its daemon then ends.
+    /// A writer process outlives its daemon, so a host that looks dead may still be on, with writes in flight.
+    async fn ensure_no_writer_answers(&self, name: &str, sessions: &[(Incarnation, SessionId)]) -> Result<()> {
+        let answers = join_all(sessions.iter().map(|(_, session)| timeout(ANSWER_WITHIN, self.array.fence(*session))));
+        let is_writing = |answer: &_| matches!(answer, Ok(Err(blockpool_array::Error::StillWriting { .. })));
+        ensure!(
+            !answers.await.iter().any(is_writing),
+            "{name} is not off: it answers through the array, and some of its writes may still land; check its path to \
+             the array, or power it off"
+        );
+        Ok(())
+    }
+
+    /// Returns once nothing depends on the host. Its daemon then ends. Fails once only a reboot can free the rest.
     pub async fn evacuate(&self, name: &str, disconnect_clients: bool) -> Result<()> {
         let entry = self.host(name).await?;
         let silent = |why| anyhow!("{name} doesn't answer at {} ({why}); see `blockpool status`", entry.address);
@@ -62,13 +87,38 @@ impl Operator {
         let client = self.contacts.client(entry.address).await.map_err(silent)?;
         let mut left = std::pin::pin!(client.leave());
         loop {
-            if let Ok(left) = tokio::time::timeout(Duration::from_millis(500), &mut left).await {
+            if let Ok(left) = timeout(Duration::from_millis(500), &mut left).await {
                 return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
             }
             if let Ok(status) = self.contacts.status(entry.address).await {
                 bar.set_position(at_first.saturating_sub(held(&status.host.log)));
+                if status.array.volumes.values().any(|trouble| *trouble == Trouble::WriteLost) {
+                    self.ensure_evacuation_can_go_on(&entry).await?;
+                }
             }
         }
+    }
+
+    /// For a host whose writer process has died in a write. Fails once all the disks that still rely on the host wait
+    /// to fence it, and have their logs on other hosts.
+    async fn ensure_evacuation_can_go_on(&self, host: &HostEntry) -> Result<()> {
+        let (records, survey) = (self.etcd.records().await?, self.contacts.survey().await?);
+        let is_copy = |other| survey.has_answered(other) && !survey.orders.cover(other);
+        let needs_only_a_reboot = |record: &&Record| {
+            let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
+            by_owner.is_some_and(|disk| disk.waits_to_fence.contains(&host.id))
+                && !record.is_lost_without(host.id, is_copy)
+        };
+        let left: Vec<&Record> =
+            records.iter().map(|stored| &stored.revised.record).filter(|record| record.relies_on(host.id)).collect();
+        let names: Vec<&str> = left.iter().map(|record| &*record.volume.name).collect();
+        ensure!(
+            left.is_empty() || !left.iter().all(needs_only_a_reboot),
+            "{} can't leave, since a write to {} may still land; other hosts hold all its writes, so reboot it now",
+            host.name,
+            some_of(&names)
+        );
+        Ok(())
     }
 
     /// For a host that is gone for good: it no longer counts, or is missed. Starting it undoes this.

@@ -59,9 +59,11 @@ impl PowerOffAdvice<'_> {
         let (host, name) = (self.latest(former.host).unwrap_or(former), self.survey.name(former));
         let vouch = format!("`blockpool fence {name} --powered-off`");
         if self.survey.is_member(host) {
+            let after_reboot = format!(". If its machine has been rebooted since and this lasts, run {vouch}");
             format!(
                 "{name} is alive, but some of its writes may still land: leave it running, and check its path to the \
-                 array. If only a reboot can end them, migrate its VMs and run `blockpool evacuate {name}` first"
+                 array. If only a reboot can end them, migrate its VMs and run `blockpool evacuate {name}` first{}",
+                if host == former { "" } else { &after_reboot }
             )
         } else if let Some(warning) = self.warning(host) {
             format!("{warning}. Only if it has lost its power already, run {vouch}")

@@ -2,8 +2,8 @@
 
 use super::create::{SLOT_BYTES, slot_offset};
 use super::{Operator, Overlays};
-use anyhow::{Result, bail, ensure};
-use blockpool_block::{DiskId, Image, Volume};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::{DiskId, Image, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -30,18 +30,17 @@ impl Operator {
     /// Refused while it has clones, overlays or clients.
     pub async fn remove_image(&self, name: &str, removal: Removal, overlays: Overlays) -> Result<()> {
         self.ensure_array_is_there().await?;
-        if overlays == Overlays::Protect
-            && let Some(Named::Image(image)) = self.etcd.name(name).await?.map(|found| found.named)
-        {
-            self.ensure_no_overlays(&image).await?;
+        let found = self.existing(name).await?;
+        if let (Overlays::Protect, Named::Image(image)) = (overlays, &found.named) {
+            self.ensure_no_overlays(image).await?;
         }
-        self.remove(Kind::Image, name, removal).await
+        self.remove(Kind::Image, found, removal).await
     }
 
     /// Drains the disk, and leaves its volume. Refused while it has clients.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
         self.ensure_array_is_there().await?;
-        self.remove(Kind::Disk, name, Removal::Release).await
+        self.remove(Kind::Disk, self.existing(name).await?, Removal::Release).await
     }
 
     /// Comes first in every removal, which would otherwise fail only after it had taken the name away for good.
@@ -49,30 +48,49 @@ impl Operator {
         Ok(self.array.probe().await?)
     }
 
+    async fn existing(&self, name: &str) -> Result<Name> {
+        self.etcd.name(name).await?.with_context(|| {
+            format!("there is no image or disk named {name:?}; see `blockpool image list` and `blockpool disk list`")
+        })
+    }
+
+    async fn volume_of(&self, found: &Name) -> Result<VolumeId> {
+        Ok(match &found.named {
+            Named::Image(image) => image.volume.id,
+            Named::Claimed(claim) => claim.volume,
+            Named::Disk(id) => {
+                self.etcd.record(*id).await?.context("etcd has the name but not the record")?.revised.record.volume.id
+            }
+        })
+    }
+
     /// This also clears what an interrupted command has left, whatever its kind.
-    async fn remove(&self, kind: Kind, name: &str, removal: Removal) -> Result<()> {
+    async fn remove(&self, kind: Kind, mut found: Name, removal: Removal) -> Result<()> {
+        let (name, volume) = (&found.name.clone(), self.volume_of(&found).await?);
         let delete_volume = removal == Removal::Delete;
         loop {
-            let Some(found) = self.etcd.name(name).await? else {
-                bail!("there is no image or disk named {name:?}; see `blockpool image list` and `blockpool disk list`");
-            };
             let claimed = match (&found.named, kind) {
                 (Named::Disk(_), Kind::Image) => bail!("{name} is a disk, not an image"),
                 (Named::Image(_), Kind::Disk) => bail!("{name} is an image, not a disk"),
                 (Named::Disk(id), _) => self.claim_drained_disk(*id).await?,
                 (Named::Image(image), _) => self.claim_image(&found, image, delete_volume).await?,
+                (Named::Claimed(left), _) if left.delete_volume && !delete_volume => {
+                    bail!(
+                        "{name} is half made or half deleted, so it can't be released; run `blockpool disk delete {name}`"
+                    )
+                }
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
                     self.ensure_no_clients(kind, name).await?;
-                    self.etcd
-                        .reclaim(&found, Claim::new(left.volume, left.delete_volume && delete_volume, left.slot))
-                        .await?
+                    self.etcd.reclaim(&found, Claim::new(left.volume, left.delete_volume, left.slot)).await?
                 }
             };
             if let Some(claimed) = claimed {
                 self.clear(&claimed).await?;
                 return self.prune_tombstones().await;
             }
+            found = self.existing(name).await?;
+            ensure!(self.volume_of(&found).await? == volume, "another command has replaced {name} meanwhile");
         }
     }
 
@@ -123,21 +141,26 @@ impl Operator {
     /// Removes what a claim stands for, and frees the name.
     pub(super) async fn clear(&self, claimed: &Claimed) -> Result<()> {
         ensure!(self.etcd.still_holds(claimed).await?, "another command has taken {} over", claimed.name);
-        self.clear_on_array(claimed).await?;
-        Ok(self.etcd.free(claimed).await?)
+        let kept_as = self.clear_on_array(claimed).await?;
+        self.etcd.free(claimed).await?;
+        if let Some(kept_as) = kept_as {
+            let name = &claimed.name;
+            bail!("{name} is released, but another file has taken its name; its content is in {kept_as} on the array");
+        }
+        Ok(())
     }
 
     /// Touches only the claim's own volume and slot, so it does no harm however late it comes (R19).
-    pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<()> {
-        if claim.delete_volume {
-            self.array.delete(name, claim.volume).await?;
-        } else {
-            self.array.release(name, claim.volume).await?;
-        }
+    /// Gives the name of a released volume that could not keep its own.
+    pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<Option<String>> {
+        let kept_as = match claim.delete_volume {
+            true => self.array.delete(name, claim.volume).await.map(|()| None)?,
+            false => self.array.release(name, claim.volume).await?,
+        };
         // This only gives space back: the bitmap names a disk that no record will lead to again.
         if let Some(slot) = claim.slot {
             _ = self.array.erase(&Volume::metadata(), slot_offset(slot), SLOT_BYTES).await;
         }
-        Ok(())
+        Ok(kept_as)
     }
 }

@@ -308,7 +308,10 @@ impl Driver {
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
             clients: self.clients.count_by_export(),
-            array: self.array_watch.health(clock::now()),
+            array: self
+                .array_watch
+                .health(clock::now())
+                .with_lost_writes(&self.errands.array.volumes_awaiting_reboot()),
             host: self.host.status(),
         };
         Snapshot {

@@ -1,5 +1,6 @@
 //! How a host finds the array.
 
+use blockpool_block::VolumeName;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,6 +12,15 @@ pub struct ArrayHealth {
     pub volumes: BTreeMap<String, Trouble>,
 }
 
+impl ArrayHealth {
+    /// Reports these volumes as [`Trouble::WriteLost`], which outlasts any other trouble that they have.
+    pub fn with_lost_writes(mut self, volumes: &[VolumeName]) -> ArrayHealth {
+        let lost = volumes.iter().filter(|_| self.array.is_none());
+        self.volumes.extend(lost.map(|volume| (volume.to_string(), Trouble::WriteLost)));
+        self
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trouble {
     /// A request has had no answer for seconds.
@@ -19,4 +29,6 @@ pub enum Trouble {
     Missing(String),
     /// With the latest error.
     Failing(String),
+    /// The writer process died in the middle of a write to the volume, and only a reboot proves that write over.
+    WriteLost,
 }

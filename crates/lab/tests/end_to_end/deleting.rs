@@ -6,6 +6,7 @@ use blockpool_host::Export;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node};
+use rustix::process::Signal;
 use std::fs;
 
 fn on_files() -> Cluster {
@@ -88,6 +89,38 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
         cluster.ok("disk delete a b");
     }
     cluster.ok("image delete golden");
+}
+
+#[test]
+fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
+    let cluster = on_files();
+    ["idle", "vm"].iter().for_each(|name| drop(cluster.ok(&format!("disk create {name} --size 1MiB"))));
+    let client = cluster.connect(0, "vm");
+    let mut late = cluster.command(&["disk", "delete", "idle", "vm"]).start();
+    wait_until("it has only the client's disk left", || !cluster.volumes_dir().join("idle").exists());
+    late.signal(Signal::STOP);
+
+    drop(client);
+    cluster.ok("disk delete vm");
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.ok("drain");
+    late.signal(Signal::CONT);
+    late.finish();
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+}
+
+#[tokio::test]
+async fn a_disk_that_is_being_deleted_is_not_released() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    // What a delete leaves if it is killed after its swap, which gives up the dirty data.
+    let etcd = cluster.connect_etcd().await;
+    let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
+    etcd.claim_disk(&disk, true).await.unwrap().unwrap();
+    assert!(cluster.fails("disk release vm").contains("blockpool disk delete vm"));
+    cluster.ok("disk delete vm");
+    assert!(!cluster.volumes_dir().join("vm").exists());
 }
 
 #[tokio::test]

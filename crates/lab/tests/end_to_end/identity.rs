@@ -1,6 +1,8 @@
 //! A bare mount point is never taken for the array, and a volume never for another (R19).
 
 use crate::harness::{Cluster, MIB, Run, assert_same, program, random_bytes, tool, wait_until};
+use blockpool_array::{Access, Array, ArrayConfig};
+use blockpool_block::VolumeId;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs::{self, File};
@@ -77,6 +79,51 @@ fn a_clone_that_is_destaged_while_the_mount_is_missing_keeps_its_bitmap() {
 }
 
 #[test]
+fn a_bitmap_that_went_to_a_folder_marked_by_mistake_is_written_again() {
+    let cluster = on_files();
+    let mut content = vec![0x11; MIB];
+    cluster.import("gold", &content);
+    cluster.ok("disk clone vm --from gold");
+    let mut client = cluster.connect(0, "vm");
+    content[..4096].fill(0x22);
+    client.write(0, &content[..4096]);
+    cluster.ok("drain");
+
+    unmount(&cluster);
+    cluster.ok("array init --take-over");
+    // Until the host has next read the marker.
+    std::thread::sleep(Duration::from_secs(4));
+    content[MIB / 2..].fill(0x33);
+    client.write(MIB / 2, &content[MIB / 2..]);
+    let mut drain = cluster.command(&["drain"]).start();
+    wait_until("the host has tried the volume there", || log_of(&cluster, 0).contains("is gone from the array"));
+    fs::rename(cluster.volumes_dir(), cluster.path("mistake")).unwrap();
+    mount(&cluster);
+    drain.succeeds();
+    drop(client);
+
+    cluster.ok("drain");
+    cluster.wait_for_state("vm", "clean");
+    cluster.restart(Node::Host(0)).unwrap();
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+}
+
+#[test]
+fn a_release_fails_if_the_name_has_come_to_mean_another_file() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.ok("drain");
+    // As rsync replaces a file.
+    fs::write(file_of(&cluster, "copy"), vec![5; MIB]).unwrap();
+    fs::rename(file_of(&cluster, "copy"), file_of(&cluster, "vm")).unwrap();
+    let complaint = cluster.fails("disk release vm");
+    let kept_as = complaint.split_whitespace().find(|word| word.starts_with("vm.")).expect("it should name the file");
+    assert_eq!(fs::read(file_of(&cluster, kept_as)).unwrap()[..4096], [7; 4096]);
+    cluster.ok("disk adopt vm");
+}
+
+#[test]
 fn on_a_bare_mount_point_no_command_works_and_no_host_joins() {
     let cluster = on_files();
     cluster.import("gold", &[1; 4096]);
@@ -138,6 +185,22 @@ fn a_new_lab_can_be_pointed_at_other_storage() {
     cluster.connect(0, "vm").write(0, &[1; 4096]);
     cluster.ok("drain");
     assert_eq!(fs::read(format!("{new}/vm")).unwrap(), [1; 4096]);
+}
+
+#[test]
+fn version_0_1_0_and_this_one_cannot_connect_to_each_others_etcd() {
+    #[derive(serde::Deserialize, serde::Serialize)]
+    struct FirstIdentity {
+        cluster_id: u64,
+        number: u64,
+    }
+    let cluster = Cluster::start();
+    let ours = cluster.etcdctl().args(["get", "/blockpool/identity", "--print-value-only"]).succeeds();
+    assert!(ours.contains("cluster_id") && serde_json::from_str::<FirstIdentity>(&ours).is_err(), "{ours}");
+
+    let theirs = serde_json::to_string(&FirstIdentity { cluster_id: 1, number: 1 }).unwrap();
+    cluster.etcdctl().args(["put", "/blockpool/identity", &theirs]).succeeds();
+    assert!(cluster.fails("disk create vm --size 1MiB").contains("Upgrading from 0.1.0"));
 }
 
 #[test]
@@ -240,6 +303,21 @@ fn a_file_is_not_adopted_under_a_second_name() {
     cluster.ok("disk adopt soft");
     cluster.ok("disk delete soft");
     assert_same("the file behind the link", &fs::read(file_of(&cluster, "gold")).unwrap(), &content);
+}
+
+#[tokio::test]
+async fn a_local_folder_adopts_no_disk_whose_writes_can_outlive_their_process() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    fs::write(file_of(&cluster, "remote"), [1; 4096]).unwrap();
+    symlink(cluster.mount_point(None).join("remote"), file_of(&cluster, "link")).unwrap();
+    let local = ArrayConfig::Files { directory: cluster.volumes_dir(), fence: None };
+    let array = Array::new(&local, cluster.connect_etcd().await.cluster().await.unwrap());
+    let refusal = array.adopt("link", VolumeId(1), Access::ReadWrite).await.unwrap_err();
+    assert!(refusal.to_string().contains("can't be fenced"), "{refusal}");
+    array.adopt("link", VolumeId(2), Access::ReadOnly).await.unwrap();
 }
 
 #[test]

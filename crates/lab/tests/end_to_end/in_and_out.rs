@@ -18,7 +18,7 @@ fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
         let volume = Volume::new(name, VolumeId(rand::random()), content.len() as u64);
         array.create(&volume).await?;
         array.store(&volume, 0, content.to_vec().into()).await?;
-        array.release(name, volume.id).await
+        array.release(name, volume.id).await.map(drop)
     });
 }
 

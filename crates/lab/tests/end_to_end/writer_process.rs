@@ -136,6 +136,55 @@ fn a_killed_writers_unanswered_write_holds_up_its_disk_until_a_reboot_and_no_oth
 }
 
 #[test]
+fn the_operators_word_does_not_fence_a_writer_that_answers() {
+    let Some(cluster) = cluster() else { return };
+    let (mut client, old, new) = (used_disk(&cluster, "vm"), random_bytes(2, MIB), random_bytes(3, MIB));
+    let _drain = hang_writes(&cluster, "vm", &mut client, &old);
+    // The host seems dead for long enough to be put under an order, and the agent fails.
+    cluster.pause(OWNER);
+    let status = || cluster.command(&["status"]).start().finish().stdout;
+    wait_until("the agent has failed", || status().contains("no agent has confirmed"));
+    cluster.resume(OWNER);
+    cluster.restart_daemon(OWNER).unwrap();
+    let mut mover = start_moving(&cluster, "vm", &new);
+
+    wait_until("the word is advised", || status().contains("end the order with `blockpool fence HOST --powered-off`"));
+    wait_until("the order has ended", || {
+        cluster.command(&["fence", "host-0", "--powered-off"]).start().finish();
+        !status().contains("power-off order")
+    });
+    assert!(cluster.fails("fence host-0 --powered-off").contains("not off"));
+    sleep(Duration::from_secs(3));
+    assert!(mover.is_running(), "the disk was served while old writes could still land");
+    cluster.heal_mounts(None).unwrap();
+    mover.succeeds();
+    assert_file_holds(&cluster, "vm", &new);
+}
+
+#[test]
+fn the_operator_is_led_from_a_killed_writer_to_a_reboot_that_loses_nothing() {
+    let Some(cluster) = cluster() else { return };
+    let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
+    let content = random_bytes(2, MIB);
+    let _drain = hang_writes(&cluster, "stuck", &mut stuck, &content);
+    cluster.kill_writers(OWNER).unwrap();
+    cluster.heal_mounts(None).unwrap();
+    sound.write(0, &content);
+
+    // A failed request is remembered for 10 s.
+    sleep(Duration::from_secs(11));
+    let status = cluster.command(&["status"]).start().finish().stdout;
+    assert!(status.contains("[critical] stuck: can't be destaged") && status.contains("evacuate HOST"), "{status}");
+    assert_eq!(cluster.metrics(0).sum("blockpool_volumes_in_trouble"), 1.0);
+    let advice = cluster.fails("evacuate host-0 --disconnect");
+    assert!(advice.contains("a write to stuck may") && advice.contains("reboot it now"), "{advice}");
+
+    cluster.restart(OWNER).unwrap();
+    ["stuck", "sound"].iter().for_each(|disk| assert_file_holds(&cluster, disk, &content));
+    assert_no_agent_ran(&cluster);
+}
+
+#[test]
 fn hung_volumes_with_deep_queues_stop_no_other_disk() {
     const READ: u16 = 0;
     let Some(cluster) = cluster() else { return };

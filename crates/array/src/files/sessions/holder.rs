@@ -3,6 +3,7 @@
 use super::marks::{ALL_SESSIONS, Counter, Marks, Root, WriterId};
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsFd;
 
 /// File systems on which a write can't outlive the process that made it: ext4, XFS, tmpfs, Btrfs, overlayfs, GFS2 and
 /// OCFS2. NFS is not one: a killed process leaves its requests to the kernel, which goes on sending them.
@@ -51,6 +52,11 @@ impl Holder {
         Ok(entries.iter().filter_map(|entry| Holder::parse(entry.file_name().to_str()?)).collect())
     }
 
+    /// Whether the end of its process shows that its writes are over, as it doesn't on NFS.
+    pub fn is_proved_over_by_its_end(&self) -> bool {
+        self.holds_lock
+    }
+
     /// Whether this machine can tell that the kernel holds none of the writer's writes (R20).
     pub fn has_surely_ended(&self, root: &Root) -> bool {
         let (machine, boot) = this_machine();
@@ -92,8 +98,8 @@ impl Holder {
     }
 }
 
-fn writes_end_with_process(root: &Root) -> bool {
-    rustix::fs::fstatfs(root).is_ok_and(|it| WRITES_END_WITH_PROCESS.contains(&(it.f_type as u32)))
+pub fn writes_end_with_process(file: impl AsFd) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|it| WRITES_END_WITH_PROCESS.contains(&(it.f_type as u32)))
 }
 
 /// The ids of the machine and of its boot. Either is empty if it is unknown.

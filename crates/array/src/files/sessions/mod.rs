@@ -16,7 +16,7 @@ mod marks;
 mod writes;
 
 pub use answering::{Answering, LOOK_EVERY};
-pub use holder::Holder;
+pub use holder::{Holder, writes_end_with_process};
 pub use marks::{ALL_SESSIONS, Counter, Root, WriterId};
 pub use writes::Writes;
 
@@ -25,7 +25,7 @@ use super::handles::Handle;
 use super::writer::Writer;
 use crate::{Change, Error, FenceConfig, Host};
 use answering::PATIENCE;
-use blockpool_block::{SessionId, VolumeId};
+use blockpool_block::{SessionId, VolumeId, VolumeName};
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::AsFd;
@@ -143,6 +143,10 @@ impl Sessions {
     /// A host that has been powered off has lost its writer, so all the sessions of that are marked.
     pub fn mark_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
         root_of(directory)?.marks(WriterId::of(session).0).raise(Counter::Fenced, ALL_SESSIONS)
+    }
+
+    pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
+        self.state().writers.iter().flat_map(|own| own.writer.volumes_awaiting_reboot()).collect()
     }
 
     pub fn failure(&self, error: &io::Error) -> Error {

@@ -13,8 +13,9 @@ pub use process::serve_writes;
 use super::handles::Handle;
 use super::sessions::{ALL_SESSIONS, Answering, Counter, Holder, LOOK_EVERY, Root, WriterId, Writes};
 use crate::{Change, Host};
-use blockpool_block::VolumeId;
+use blockpool_block::{VolumeId, VolumeName};
 use channels::Channels;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
@@ -23,7 +24,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 use wire::{Action, Reply, Request, Start};
@@ -36,6 +37,8 @@ pub struct Writer {
     channels: Channels,
     /// All that has been sent and not answered.
     writes: Writes,
+    /// The volumes of the writes that the process never answered.
+    lost: Mutex<BTreeSet<VolumeName>>,
     is_over: AtomicBool,
 }
 
@@ -64,8 +67,8 @@ impl Writer {
         let child = command.spawn().map_err(|error| io::Error::other(format!("can't start a writer: {error}")))?;
 
         let answering = Answering::new(root.marks(holder.writer), mount_point.into());
-        let (writes, is_over) = Default::default();
-        let writer = Arc::new(Writer { holder, channels: Channels::new(control), writes, is_over });
+        let (writes, lost, is_over) = Default::default();
+        let writer = Arc::new(Writer { holder, channels: Channels::new(control), writes, lost, is_over });
         let watched = Arc::downgrade(&writer);
         thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, answering))?;
         Ok(writer)
@@ -82,6 +85,12 @@ impl Writer {
     /// Whether it has ended, and the mount says that all its sessions are fenced.
     pub fn is_over(&self) -> bool {
         self.is_over.load(Ordering::Relaxed)
+    }
+
+    /// The volumes to which the dead process left a write that only a reboot can prove over.
+    pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
+        let needs_reboot = !self.is_over() && !self.holder.is_proved_over_by_its_end();
+        self.lost.lock().expect("not poisoned").iter().filter(|_| needs_reboot).cloned().collect()
     }
 
     /// Closes all its sessions. The process ends once their writes have returned.
@@ -113,6 +122,7 @@ impl Writer {
         };
         let Ok(reply) = wire::receive(&channel) else {
             permit.lose();
+            self.lost.lock().expect("not poisoned").insert(file.volume().name.clone());
             tracing::error!(%volume, "a write may still land; on NFS its disk waits for a reboot, but see `blockpool status` first");
             self.finish();
             return Some(Err(io::Error::other("the writer process ended in the middle of a write")));

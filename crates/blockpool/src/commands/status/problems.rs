@@ -144,7 +144,7 @@ fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
             volumes.entry(volume).or_insert((trouble, Vec::new())).1.push(&host.name);
         }
         let (what, step) = match &host.array.array {
-            None => continue,
+            None | Some(Trouble::WriteLost) => continue,
             Some(Trouble::Hung) => ("the array doesn't answer".into(), "check the array, and the path to it"),
             Some(Trouble::Missing(why)) => (format!("the array's mount is missing ({why})"), "mount it again"),
             Some(Trouble::Failing(why)) => (format!("the array fails ({why})"), "check the array, and the path to it"),
@@ -155,6 +155,13 @@ fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
     let in_use: BTreeSet<&str> = names.iter().map(|name| name.name.as_str()).chain([METADATA_VOLUME]).collect();
     for (volume, (trouble, hosts)) in volumes.into_iter().filter(|(volume, _)| in_use.contains(volume)) {
         let what = match trouble {
+            Trouble::WriteLost => {
+                let what = format!("can't be destaged or moved: the writer of {} died in a write", some_of(&hosts));
+                let step = "migrate that host's other VMs, run `blockpool evacuate HOST --disconnect`, and reboot the \
+                            host when that says so";
+                problems.add(Severity::Critical, Some(volume), what, step);
+                continue;
+            }
             Trouble::Hung => format!("its volume doesn't answer {}", some_of(&hosts)),
             // Without the name, volumes that fail alike are one problem.
             Trouble::Missing(why) | Trouble::Failing(why) => {

@@ -164,7 +164,7 @@ fn count_by_kind<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> [(&'static 
         match trouble {
             Trouble::Hung => hung += 1,
             Trouble::Missing(_) => missing += 1,
-            Trouble::Failing(_) => failing += 1,
+            Trouble::Failing(_) | Trouble::WriteLost => failing += 1,
         }
     }
     [("hung", hung), ("missing", missing), ("failing", failing)]

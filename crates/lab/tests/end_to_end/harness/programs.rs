@@ -90,6 +90,10 @@ impl Background {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn signal(&self, signal: Signal) {
+        rustix::process::kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     /// Kills a program that was started as a process group of its own, and all that it has started.
     pub fn kill_group(self) {
         rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL).unwrap();
