@@ -34,8 +34,9 @@ const PRESSURE: f64 = 0.3;
 #[derive(Default)]
 pub(crate) struct Destage {
     pass: Option<Pass>,
-    /// What this owner has itself flushed to the bitmap's slot.
-    durable: Option<Diverged>,
+    /// What this owner has itself flushed to the bitmap's slot, and through which session. The next session may lead
+    /// to another mount, whose metadata volume lacks it (R19).
+    durable: Option<(SessionId, Diverged)>,
     /// A volume that keeps failing is tried less and less often.
     backoff: Duration,
     retry_at: Time,
@@ -153,9 +154,12 @@ impl Owner {
         };
         let record = view.record();
         let unsent: VecDeque<Extent> = self.plan(cx, record, images, most_extents).into();
-        let is_marked = self.destage.durable.as_ref().is_some_and(|durable| {
-            unsent.iter().all(|extent| (extent.start..).take(extent.blocks.len()).all(|addr| durable.contains(addr)))
-        });
+        let is_marked =
+            self.destage.durable.as_ref().filter(|(through, _)| *through == session).is_some_and(|(_, durable)| {
+                unsent
+                    .iter()
+                    .all(|extent| (extent.start..).take(extent.blocks.len()).all(|addr| durable.contains(addr)))
+            });
         let (awaited, sent) = Default::default();
         let mut pass = Pass {
             session,
@@ -257,7 +261,7 @@ impl Owner {
                 Stage::FlushBitmap(marked)
             }
             Stage::FlushBitmap(marked) => {
-                self.destage.durable = Some(marked);
+                self.destage.durable = Some((pass.session, marked));
                 Stage::Write
             }
             Stage::Write if pass.awaited.is_empty() && pass.unsent.is_empty() => {
