@@ -151,6 +151,7 @@ impl Log {
         Stats {
             etcd_ops: cx.io.etcd_ops,
             slow_peers: cx.peers.slow(cx.now),
+            power_off_orders: cx.power_offs.orders().list.len(),
             dirty_bytes,
             mirrored_bytes: (cx.mirrored.entries * BLOCK_BYTES) as u64,
             pinned_bytes: cx.store.pinned_bytes() as u64,

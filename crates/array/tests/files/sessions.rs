@@ -113,6 +113,47 @@ async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
     assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
 }
 
+/// With a try for each, the first two would hold both threads for the whole grace.
+#[test]
+fn all_of_a_dead_hosts_disks_share_one_try_at_its_fence() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build().unwrap();
+    let folder = folder();
+    let outcome = runtime.block_on(async {
+        let (session, b) = (session_of_dead_host(&folder, "a").await, host(&folder, "b", grace(600)));
+        let all = async { tokio::join!(b.fence(session), b.fence(session), b.fence(session), b.mark_fenced(session)) };
+        tokio::time::timeout(Duration::from_secs(60), all).await
+    });
+    runtime.shutdown_background();
+    assert_eq!(outcome, Ok((Ok(()), Ok(()), Ok(()), Ok(()))));
+}
+
+#[tokio::test]
+async fn a_host_that_started_before_the_mount_still_settles_its_earlier_session() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    let (marker, hidden) = (folder.path().join(".blockpool/marker"), folder.path().join(".hidden"));
+    fs::rename(&marker, &hidden).unwrap();
+    let restarted = host(&folder, "a", None);
+    let mut opening = Box::pin(restarted.open_session());
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut opening).await.is_err());
+    fs::rename(hidden, marker).unwrap();
+    opening.await.unwrap();
+    assert_eq!(host(&folder, "b", grace(60)).fence(session).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_host_gives_its_session_up_while_it_still_settles_earlier_ones() {
+    let folder = folder();
+    session_of_dead_host(&folder, "a").await;
+    // Opening a pipe for writing never ends. It stands for an array in a storm.
+    let pulse = &files_in(&folder, "pulse")[0];
+    fs::remove_file(pulse).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, pulse, rustix::fs::Mode::RWXU).unwrap();
+    let restarted = host(&folder, "a", None);
+    let session = restarted.open_session().await.unwrap();
+    assert_eq!(fence_patiently(&host(&folder, "b", grace(20)), session).await, Ok(()));
+}
+
 #[tokio::test]
 async fn a_writer_whose_daemon_has_gone_fences_its_sessions_and_ends() {
     let folder = folder();

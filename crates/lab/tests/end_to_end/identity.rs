@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, MIB, Run, assert_same, program, random_bytes, tool, wait_until};
 use blockpool_array::{Access, Array, ArrayConfig};
-use blockpool_block::VolumeId;
+use blockpool_block::{METADATA_SLOTS, Volume, VolumeId};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs::{self, File};
@@ -284,6 +284,16 @@ async fn a_deleted_clones_slot_is_not_given_to_the_next() {
         cluster.ok("disk delete vm");
     }
     assert!(slots.len() == 2 && slots[0] != slots[1], "{slots:?}");
+}
+
+#[tokio::test]
+async fn the_last_slot_of_a_new_metadata_volume_reads_as_zeros() {
+    for backend in [Backend::StandIn, Backend::Files] {
+        let cluster = Cluster::with(|spec| spec.backend = backend);
+        let array = Array::new(&cluster.config().array, cluster.connect_etcd().await.cluster().await.unwrap());
+        let slot = array.read(&Volume::metadata(), (METADATA_SLOTS - 1) << 16, 1 << 16).await.unwrap();
+        assert_same("the slot", &slot, &[0; 1 << 16]);
+    }
 }
 
 #[test]

@@ -208,8 +208,11 @@ fn a_host_whose_agent_failed_takes_no_log_after_a_restart_until_the_operators_wo
     let status = site.status();
     assert!(status.contains("host-0: under a power-off order that no agent has confirmed"), "{status}");
 
+    assert_eq!(cluster.metrics(0).sum("blockpool_power_off_orders"), 1.0);
+
     cluster.ok("fence host-0 --powered-off");
     assert_eq!(guest.reply().unwrap(), 0);
+    assert_eq!(cluster.metrics(0).sum("blockpool_power_off_orders"), 0.0);
     assert!(cluster.is_running(Node::Host(0)) && !site.status().contains("power-off order"));
 }
 

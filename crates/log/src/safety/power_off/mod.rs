@@ -139,6 +139,13 @@ mod tests {
     const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
     const SILENT: Incarnation = Incarnation { host: HostId(1), run: 1 };
 
+    #[test]
+    fn a_host_never_powers_itself_off_for_an_earlier_session_that_is_silent() {
+        let (mut power_offs, io) = (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Io::new(ME));
+        power_offs.handle_fence_result(io, Time::default(), ME.host, &Err(ArrayError::Silent));
+        assert!(power_offs.cases.is_empty());
+    }
+
     /// The simulator seldom hits the race that this condition closes.
     #[test]
     fn an_order_holds_only_if_its_host_is_unchanged_since_the_facts_were_read() {
