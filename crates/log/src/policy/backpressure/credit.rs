@@ -1,5 +1,6 @@
 //! Space that a peer grants to owners in advance, so that a write it is sent always has room.
 
+use super::debt::Debt;
 use super::usage::{LogSize, Usage};
 use crate::context::Context;
 use blockpool_block::{Incarnation, Time};
@@ -13,9 +14,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct CreditAccounts {
     by_owner: BTreeMap<Incarnation, Account>,
-    /// By how much copies have raised the limit. They need no credit, and may take the logs far beyond it. Counted at
-    /// once, they would stop every writer that is mirrored here until that much had drained.
-    overdraft_bytes: usize,
+    /// Copies need no credit, and may take the logs far beyond their limit. This raises the limit for a while.
+    debt: Debt,
     /// As of the last grant.
     held_bytes: usize,
 }
@@ -43,7 +43,7 @@ impl CreditAccounts {
         let limit = cx.limits.mirrored_bytes;
         self.settle(cx.memory_of(cx.mirrored), limit, spent.is_none());
         let reserve = cx.limits.recovery_bytes.saturating_sub(cx.log_bytes());
-        let free = (limit + self.overdraft_bytes).saturating_sub(self.held_bytes).min(reserve);
+        let free = (limit + self.debt.bytes()).saturating_sub(self.held_bytes).min(reserve);
         let account = self.by_owner.entry(owner).or_default();
         (account.spent, account.heard) = (account.spent.max(spent.unwrap_or(0)), cx.now);
         // Others' logs may be stuck here for long (R8), so an owner with nothing here can always send one piece.
@@ -53,12 +53,14 @@ impl CreditAccounts {
         spent.saturating_add(grant as u64)
     }
 
-    /// A copy leaves the last eighth of the limit to writers. Half of what drains pays the overdraft off.
+    /// A copy leaves the last eighth of the limit to writers.
     fn settle(&mut self, held_bytes: usize, limit: usize, is_copy: bool) {
         let before = std::mem::replace(&mut self.held_bytes, held_bytes);
-        let copied = if is_copy { held_bytes.saturating_sub(before) } else { 0 };
-        let owed = (self.overdraft_bytes + copied).saturating_sub(before.saturating_sub(held_bytes) / 2);
-        self.overdraft_bytes = owed.min((held_bytes + limit / 8).saturating_sub(limit));
+        if is_copy {
+            self.debt.add(held_bytes.saturating_sub(before));
+        }
+        self.debt.repay_from(before.saturating_sub(held_bytes));
+        self.debt.limit_to((held_bytes + limit / 8).saturating_sub(limit));
     }
 
     /// `holds_for` says whether any log is still charged to that owner.

@@ -3,26 +3,27 @@
 //! A pass that hasn't ended is lost when the disk moves. If a full log's writer had to wait for a whole pass in the usual
 //! turn, a guest that is restarted elsewhere whenever it stalls would never write again.
 
+use super::debt::Debt;
+
 /// A new owner's first pass has this many extents, and each further one twice as many, up to the usual length.
 const FIRST_PASS_EXTENTS: usize = 4;
 
 pub(crate) struct Inheritance {
-    /// The log's size at first, less half of what has drained from it. The other half is the writer's to fill again.
-    bytes: usize,
+    debt: Debt,
     next_pass_extents: usize,
 }
 
 impl Inheritance {
     pub fn new(bytes: usize) -> Inheritance {
-        Inheritance { bytes, next_pass_extents: FIRST_PASS_EXTENTS }
+        Inheritance { debt: Debt::of(bytes), next_pass_extents: FIRST_PASS_EXTENTS }
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.debt.bytes()
     }
 
     pub fn drained(&mut self, bytes: usize) {
-        self.bytes = self.bytes.saturating_sub(bytes / 2);
+        self.debt.repay_from(bytes);
     }
 
     pub fn pass_ended(&mut self) {
@@ -31,6 +32,6 @@ impl Inheritance {
 
     /// The length of the next pass, while that is shorter than usual.
     pub fn short_pass(&self, usual_extents: usize) -> Option<usize> {
-        (self.bytes > 0 && self.next_pass_extents < usual_extents).then_some(self.next_pass_extents)
+        (self.bytes() > 0 && self.next_pass_extents < usual_extents).then_some(self.next_pass_extents)
     }
 }

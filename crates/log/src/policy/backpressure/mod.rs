@@ -1,6 +1,7 @@
 //! How much memory logs may take, and which writers wait when it runs short.
 
 pub mod credit;
+mod debt;
 pub mod inheritance;
 pub mod limits;
 pub mod memory_split;

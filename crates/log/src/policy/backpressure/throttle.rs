@@ -1,5 +1,6 @@
 //! Slows writers down as buffers fill: gradually, the heavy ones only, and each of them equally.
 
+use super::debt::Debt;
 use super::limits::TICK;
 use crate::interface::client::Throttled;
 use blockpool_block::Time;
@@ -27,8 +28,8 @@ pub(crate) struct Throttle {
     /// Disks with dirty data, and those that were slowed lately, as of the last tick.
     writers: usize,
     heavy_writers: usize,
-    /// Taken over from other hosts. Counted at once, it would stop every writer here until it had drained.
-    inherited_bytes: usize,
+    /// The logs that were taken over from other hosts.
+    debt: Debt,
 }
 
 /// How full the buffers are, and one disk's part in that.
@@ -46,18 +47,17 @@ impl Throttle {
     }
 
     pub fn inherited(&mut self, bytes: usize) {
-        self.inherited_bytes += bytes;
+        self.debt.add(bytes);
     }
 
-    /// A log has gone to another host. An excuse that outlived it for a moment would let writers fill its room at once.
+    /// A log has gone to another host. Were its debt still excused, writers would fill that much room at once.
     pub fn handed_on(&mut self, bytes: usize) {
-        self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes);
+        self.debt.cancel(bytes);
     }
 
-    /// Half of what drains pays off what was inherited, and half makes room.
     pub fn destaged(&mut self, bytes: usize) {
         self.bytes_this_tick += bytes;
-        self.inherited_bytes = self.inherited_bytes.saturating_sub(bytes / 2);
+        self.debt.repay_from(bytes);
     }
 
     pub fn tick(&mut self, destaging: bool, host_bytes: usize, writers: usize, heavy_writers: usize) {
@@ -70,15 +70,16 @@ impl Throttle {
         if heavy_writers == 0 {
             self.busy_ticks = self.busy_ticks.min(MEMORY_TICKS);
         }
-        self.inherited_bytes = self.inherited_bytes.min(host_bytes);
+        self.debt.limit_to(host_bytes);
         (self.writers, self.heavy_writers) = (writers, heavy_writers);
     }
 
     /// Whether a disk may write now. If so, and it is being slowed, the seconds that each byte must be paid with.
     pub fn admit(&self, now: Time, paused_until: Time, load: &BufferLoad) -> Result<Option<f64>, Throttled> {
         let share = |bytes: usize| bytes as f64 / load.limit_bytes as f64;
-        let excused = share(load.host_bytes.saturating_sub(self.inherited_bytes));
-        // The excuse keeps an inherited log from stopping its writer. It is no leave to outrun the array.
+        let excused = share(load.host_bytes.saturating_sub(self.debt.bytes()));
+        // Debt stops no writer. But the disk that brought it may write only as fast as the array drains, or a disk that
+        // keeps moving would grow without bound.
         let fullness = if load.is_inherited { excused.max(share(load.host_bytes).min(EVEN)) } else { excused };
         let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes;
         let stop = match (is_light, load.is_stuck) {
