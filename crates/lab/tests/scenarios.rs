@@ -53,7 +53,7 @@ fn the_next_morning_desktops_find_what_they_wrote_on_other_hosts() {
 fn a_restart_empties_the_pool_and_a_rollout_brings_new_content() {
     let [warm, restart, rollout] = [Start::Warm, Start::Restart, Start::Rollout].map(|start| {
         let report = run(&format!("storm-head --desktops 18 --vary --start {}", name(&start)));
-        assert_eq!((report.start, report.vary), (start, true));
+        assert_eq!((report.start, report.vary), (Some(start), true));
         assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(18.0), Some(0.0)));
         report.figure("boot_set/image_bytes_per_byte").unwrap()
     });
@@ -77,6 +77,14 @@ fn a_workday_mostly_writes_and_a_stream_writes_twice_the_pool() {
     assert!((1.5..3.5).contains(&writes_per_read), "{writes_per_read}");
     let stream = run_as_given("stream --hosts 2 --desktops 2 --memory 64MiB --array-iops 100000");
     assert_eq!((stream.figure("desktops/write_mib"), stream.figure("desktops/errors")), (Some(256.0), Some(0.0)));
+}
+
+#[test]
+fn a_virtio_guest_reads_the_right_bytes_through_qemu_in_every_setting() {
+    let report = run_as_given("qemu --sample 64 --memory 256MiB");
+    for way in ["nbd", "nbd_iothread", "nbd_polling", "file", "file_io_uring"] {
+        assert!(report.figure(&format!("{way}/wait_s")) > Some(0.0), "{way}");
+    }
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Latencies {
         self.0.quantile_below(limit.as_nanos() as u64)
     }
 
-    pub(super) fn record(&mut self, latency: Duration) {
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_nanos() as u64).expect("the histogram grows");
     }
 

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use measurements::{BASELINE, MEASUREMENTS};
+use measurements::{BASELINE, BEFORE_COMMIT, MEASUREMENTS, is_of_before};
 use runs::Runs;
 
 #[derive(clap::Args)]
@@ -31,6 +31,9 @@ pub struct Results {
     /// A checkout of the tag `baseline`, after `make build` there. Without it, that measurement is left as it is
     #[arg(long, value_name = "DIR")]
     baseline: Option<PathBuf>,
+    /// The folder of 5d7203d's two programs. Without it, the measurements named `…-before` are left as they are
+    #[arg(long, value_name = "DIR")]
+    before: Option<PathBuf>,
     /// The commit that this program was built from [default: the one that is checked out]
     #[arg(long)]
     commit: Option<String>,
@@ -59,13 +62,16 @@ impl Results {
         let mut failures = 0;
         for round in 0..self.rounds {
             for measurement in &chosen {
+                let programs = self.before.as_deref().filter(|_| is_of_before(measurement.name));
                 let (program, commit) = match (measurement.name, &self.baseline) {
                     (BASELINE, None) => continue,
                     (BASELINE, Some(dir)) => (dir.join("target/release/blockpool-lab"), runs::checked_out_commit(dir)?),
+                    (name, _) if is_of_before(name) && programs.is_none() => continue,
+                    (name, _) if is_of_before(name) => (std::env::current_exe()?, BEFORE_COMMIT.to_owned()),
                     _ => (std::env::current_exe()?, commit.clone()),
                 };
                 eprintln!("{}, round {} of {}", measurement.name, round + 1, self.rounds);
-                let run = runs::measure(measurement, &program, commit)?;
+                let run = runs::measure(measurement, &program, programs, commit)?;
                 failures += usize::from(run.report.is_none());
                 runs::keep(folder, measurement.name, run, round > 0)?;
             }

@@ -63,13 +63,15 @@ impl Spread {
     }
 }
 
-pub fn measure(measurement: &Measurement, program: &Path, commit: String) -> Result<Run> {
+/// `program` is the lab that runs it, and `programs` the folder of another build for that lab to measure.
+pub fn measure(measurement: &Measurement, program: &Path, programs: Option<&Path>, commit: String) -> Result<Run> {
     let busy_cores = busy_cores();
     let out = tempfile::NamedTempFile::new()?;
     let mut command = Command::new(program);
     command.arg("run").args(measurement.arguments.split(' ')).arg("--out").arg(out.path());
+    command.args(programs.into_iter().flat_map(|folder| [Path::new("--programs"), folder]));
     let report = command.stdin(Stdio::null()).status()?.success().then(|| json_file::read(out.path())).transpose()?;
-    let command = format!("blockpool-lab run {}", measurement.arguments);
+    let command = format!("blockpool-lab run {}{}", measurement.arguments, programs.map_or("", |_| " --programs DIR"));
     Ok(Run { commit, command, machine: machine(), busy_cores, report })
 }
 

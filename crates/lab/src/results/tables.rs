@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use super::measurements::BASELINE;
+use super::measurements::{BASELINE, is_of_before};
 use super::runs::{Run, Runs, Spread};
 use super::targets::{self, Bound, Target};
 
 /// How far a host's resident memory may exceed `--memory`.
 const RSS_ALLOWANCE_MIB: f64 = 48.0;
 
-const RIVALS: [(&str, &str); 4] = [
+const RIVALS: [(&str, &str); 5] = [
     ("storm-small", "blockpool"),
+    ("storm-small-before", "blockpool at 5d7203d"),
     ("baseline", "blockpool at `baseline`"),
     ("per-host", "`per-host`"),
     ("array", "`array`"),
@@ -29,7 +30,10 @@ const STORM_FIGURES: &[(&str, &str)] = &[
     ("Longest stall, s", "longest_stall_s"),
     ("Array ops, reads", "array/read_ops"),
     ("Array ops, writes", "array/write_ops"),
+    ("Array ops read ahead in vain", "read_ahead/wasted_array_ops"),
+    ("Sent ahead between hosts in vain, MiB", "read_ahead/wasted_between_hosts_mib"),
     ("Peak dirty, MiB", "dirty/peak_mib"),
+    ("Until all is logged, s", "dirty/logged_s"),
     ("Drain, s (limit 18.7)", "dirty/drain_s"),
     ("Busiest host's CPU, times the mean", "hosts/cpu_busiest_to_mean"),
     ("CPU of a host, s", "hosts/cpu_s_mean"),
@@ -43,6 +47,9 @@ pub fn all(runs: &Runs) -> Vec<(&'static str, String)> {
     vec![
         ("storm", storm(runs)),
         ("reads", judged(targets::READS, runs)),
+        ("starts", judged(targets::STARTS, runs)),
+        ("peaks", judged(targets::PEAKS, runs)),
+        ("qemu", judged(targets::QEMU, runs)),
         ("writes", judged(targets::WRITES, runs)),
         ("faults", judged(targets::FAULTS, runs)),
         ("scale", judged(targets::SCALE, runs)),
@@ -86,7 +93,7 @@ fn verdict(bound: Bound, spread: Spread) -> &'static str {
 
 fn memory(runs: &Runs) -> String {
     let excess = |name: &String| Some((runs.spread(name, "hosts/rss_mib_over_memory")?.most, name.clone()));
-    let current = runs.0.keys().filter(|name| *name != BASELINE);
+    let current = runs.0.keys().filter(|name| *name != BASELINE && !is_of_before(name));
     let Some((most, name)) = current.filter_map(excess).max_by(|a, b| a.0.total_cmp(&b.0)) else {
         return String::new();
     };

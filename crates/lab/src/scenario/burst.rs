@@ -110,10 +110,17 @@ pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
         "jain_of_writers": jain(writers().map(writes)),
         "jain_of_hosts": jain(by_host.values().map(|writes| writes.iter().sum::<f64>() / writes.len() as f64)),
     });
+    let share_taken = |from_second: usize| {
+        let seconds = writers().flat_map(|desktop| desktop.writes.iter().take(full.end).skip(from_second));
+        seconds.map(|writes| f64::from(*writes)).sum::<f64>()
+            / offered_per_second(scale)
+            / (full.end - from_second) as f64
+    };
     let mut findings = figures::common(seen, scale)
         .with("writer_write_us", figures::latency_us(&seen.outcome.latencies(Group::Heavy, Kind::Write)))
         .with("longest_write_s", figures::longest_stall_s(writers()).into())
-        .with("once_full", once_full);
+        .with("once_full", once_full)
+        .with("writes_taken", json!({ "share": share_taken(0), "share_at_the_end": share_taken(full.end * 3 / 4) }));
     findings.series.insert("offered_write_ops".to_owned(), vec![offered_per_second(scale); full.end]);
     findings
 }

@@ -8,6 +8,7 @@ pub mod figures;
 pub mod generators;
 pub mod isolation;
 pub mod progress;
+mod qemu;
 mod report;
 mod rig;
 mod scale;
@@ -78,6 +79,8 @@ pub enum Scenario {
     StormCut,
     /// Disks with 64 MiB dirty move to another host
     Handover,
+    /// One warm boot's reads through QEMU's block layer, beside QEMU on the page cache
+    Qemu,
     /// What a bad volume, a greedy guest or a troubled host costs the other disks. Needs root
     Isolation,
     /// Disks hop between hosts, and back, while their blocks are overwritten and read
@@ -134,6 +137,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::StormPause => |rig: &Rig| faults::storm(rig, Fault::Pause),
         Scenario::StormCut => |rig: &Rig| faults::storm(rig, Fault::Cut),
         Scenario::Handover => faults::handover,
+        Scenario::Qemu => qemu::run,
         Scenario::Isolation => return isolation::run(setup, &[]),
         Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is played by the torture module"),
     };

@@ -34,8 +34,8 @@ pub struct Report {
     pub against: Rival,
     #[serde(default)]
     pub backend: Backend,
-    #[serde(default)]
-    pub start: Start,
+    /// Absent for the scenarios that prepare the cache in a way of their own.
+    pub start: Option<Start>,
     #[serde(default)]
     pub vary: bool,
     pub seed: u64,
@@ -50,7 +50,8 @@ impl Report {
     pub fn new(setup: &Setup, findings: Findings) -> Report {
         let Setup { scenario, against, backend, conditions, seed, .. } = *setup;
         let scaled = setup.scale != Scale::of(scenario) || !setup.settings.is_empty();
-        let (start, vary) = (conditions.start, conditions.vary);
+        let has_start = scenario.is_storm() || matches!(scenario, Scenario::Workday | Scenario::Stream);
+        let (start, vary) = (has_start.then_some(conditions.start), conditions.vary);
         Report { scenario, against, backend, start, vary, seed, scaled, scale: setup.scale.clone(), findings }
     }
 
@@ -68,7 +69,7 @@ impl Report {
         }
         self.findings.series.clear();
         let report = serde_json::to_value(&self)?;
-        for (name, value) in report.as_object().into_iter().flatten() {
+        for (name, value) in report.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null()) {
             println!("{name:<18} {}", in_words(value));
         }
         println!("{report}");

@@ -58,6 +58,11 @@ impl Scale {
             },
             Scenario::Rush => Scale { spread_s: 60.0, ..Scale::of(Scenario::Storm) },
             Scenario::StormHead => Scale { hosts: 6, desktops: 12, spread_s: 3.0, ..Scale::of(Scenario::Storm) },
+            Scenario::Qemu => {
+                // The array only warms the cache.
+                let (array_iops, array_latency_ms) = (1_000_000, 0.0);
+                Scale { hosts: 2, desktops: 2, array_iops, array_latency_ms, ..Scale::of(Scenario::StormHead) }
+            }
             Scenario::Login => Scale { trace: Trace::WindowsLogin, ..small },
             Scenario::Workday => Scale { spread_s: 300.0, ..small },
             Scenario::Stream => Scale { desktops: 16, ..small },

@@ -5,6 +5,8 @@ mod fio;
 mod rivals;
 mod round;
 
+pub use fio::cpu_time;
+
 use anyhow::Result;
 use round::Round;
 use std::time::{Duration, SystemTime};

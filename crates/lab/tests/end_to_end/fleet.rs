@@ -136,7 +136,7 @@ fn after_an_earlier_storm_all_machines_restart_their_hosts_and_the_pool_is_empty
     (0..3).for_each(|machine| drop(fleet.check(machine).succeeds()));
 
     let report = fleet.report("0.json 1.json 2.json");
-    assert_eq!((report.start, report.vary), (Start::Restart, true));
+    assert_eq!((report.start, report.vary), (Some(Start::Restart), true));
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
     assert!(report.figure("boot_set/image_bytes_per_byte") > Some(0.4));
 }

@@ -1,0 +1,91 @@
+//! The path that a guest's requests really take, through QEMU's block layer, which other scenarios leave out.
+//!
+//! One desktop's reads are replayed from a warm cache, by a virtio driver in this process (`guest`), through
+//! `qemu-storage-daemon` (`daemon`), once for each way of setting QEMU up.
+
+mod daemon;
+mod guest;
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use super::progress::spinner;
+use super::rig::{Rig, Then};
+use super::{Findings, Rival, figures};
+use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image};
+use crate::desktops::trace::{Request, touched};
+use crate::desktops::{Assignment, Group, Kind, Load, Script, disk_name};
+use crate::yardsticks::cpu_time;
+use daemon::{Daemon, Storage, Thread};
+
+pub(super) fn run(rig: &Rig) -> Result<Findings> {
+    ensure!(rig.setup.against != Rival::Array, "this scenario's rival is the page cache; leave out --against");
+    let (scale, image) = (rig.scale(), Image::new(rig.setup.seed, 0));
+    let mut reads = scale.trace.sample(scale.sample);
+    reads.retain(|request| request.kind == Kind::Read);
+    let script = Rc::new(Script::replay(&reads));
+
+    // The second clone is never written, so it holds the image.
+    let clone = |desktop, load: Load| Assignment {
+        desktop,
+        image: 0,
+        host: 0,
+        power_on: Duration::ZERO,
+        load,
+        group: Group::Ordinary,
+    };
+    rig.create_disks(&[clone(0, scale.boot()), clone(1, scale.boot())])?;
+    rig.play("warming the cache", vec![clone(0, scale.boot())], Then::Drain)?;
+    let folder = tempfile::tempdir()?;
+    let (file, socket, disk) = (folder.path().join("disk.raw"), rig.lab.host(0).socket, disk_name(1));
+    write_blocks_read(&file, image, &reads)?;
+
+    let nbd = Storage::Nbd { socket: &socket, disk: &disk };
+    // A block that came from the other host may not be kept until it is read again, which the first way would pay for.
+    guest::boot(Daemon::start(folder.path(), nbd, Thread::Main)?.socket(), image, script.clone())?;
+    let ways = [
+        ("nbd", nbd, Thread::Main),
+        ("nbd_iothread", nbd, Thread::Sleeping),
+        ("nbd_polling", nbd, Thread::Polling),
+        ("file", Storage::File { path: &file, aio: "threads" }, Thread::Main),
+        ("file_io_uring", Storage::File { path: &file, aio: "io_uring" }, Thread::Main),
+    ];
+    let mut findings = Findings::default();
+    for (name, storage, thread) in ways {
+        let _bar = spinner(name);
+        let daemon = Daemon::start(folder.path(), storage, thread).context(name)?;
+        let mut servers = vec![daemon.pid()];
+        if matches!(storage, Storage::Nbd { .. }) {
+            servers.extend(rig.lab.hosts().iter().map(|host| host.pid));
+        }
+        let cpu_before = cpu_time(&servers)?;
+        let boot = guest::boot(daemon.socket(), image, script.clone()).context(name)?;
+        let figures = json!({
+            "wait_s": boot.wait.as_secs_f64(),
+            "cpu_us_per_request": (cpu_time(&servers)? - cpu_before).as_secs_f64() * 1e6 / reads.len() as f64,
+            "read_us": figures::latency_us(&boot.latencies),
+        });
+        findings = findings.with(name, figures);
+    }
+    Ok(findings)
+}
+
+/// A sparse copy of the image, with what the boot reads. Writing it also puts it in the page cache.
+fn write_blocks_read(path: &Path, image: Image, reads: &[Request]) -> Result<()> {
+    let file = File::create(path)?;
+    file.set_len(IMAGE_BYTES)?;
+    let mut bytes = [0; BLOCK_BYTES];
+    for block in touched(reads, Kind::Read, BLOCK_BYTES as u64) {
+        let offset = image.place(block * BLOCK_BYTES as u64);
+        image.fill(offset, &mut bytes);
+        file.write_all_at(&bytes, offset)?;
+    }
+    // Or the kernel would write it back while something is being measured.
+    Ok(file.sync_all()?)
+}
