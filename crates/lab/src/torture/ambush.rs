@@ -114,11 +114,15 @@ impl Ambush<'_> {
         if daemon_crashes {
             rig.inspect(victim)?;
             rig.lab.kill_daemon(victim)?;
-            rig.start_hosts(&[victim])?;
         }
         self.old.abandon();
         let line = rig.connect(self.disk, elsewhere)?;
-        if rig.perform_within(PAST_THE_GRACE, &line, [second]).is_ok() {
+        let is_acknowledged = rig.perform_within(PAST_THE_GRACE, &line, [second]).is_ok();
+        if daemon_crashes {
+            // So far only the old writer has answered. Now its successor must not vouch for it.
+            rig.start_hosts(&[victim])?;
+        }
+        if is_acknowledged || daemon_crashes {
             drain_for(PAST_THE_GRACE / 3);
         }
         rig.lab.heal_mounts(None)?;
