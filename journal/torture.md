@@ -19,7 +19,8 @@ The unit is a sector and not a block, so that a partial write merged onto the wr
 
 The checker is not told of the faults. A first thought was to excuse errors and stale reads "during a fault", but no
 promise has such an exception. It learns only of what promises something: a drain, write-through, a host with too few
-peers, and an accepted loss.
+peers, and an accepted loss. [The slow mount](slow-mount.md) later added one exception that a promise does have: the array's own read
+errors are passed on.
 
 ## Does it notice anything?
 
