@@ -46,11 +46,17 @@ looks for the marker first.
 
 ## Torture in the machine
 
-At its usual pace (`--seed 11`, four cores) `torture` read no wrong byte but failed `Recovers`, in both runs. The cores
+At its usual pace (`--seed 11`, four cores) `torture` failed `Recovers`, in both runs. The cores
 were never idle, etcd's three members took half of them, and in one run guests gave up and restarted elsewhere 740 times
 in about three minutes, so one disk's takeovers kept overtaking each other. `--slowdown` slows the guests' clock, and no
 limit of the checker's. The failure still says something: while a takeover takes longer than a VM manager's patience,
 that disk may never be served.
+
+With `--slowdown 25` it got through five faults and 24,804 requests with no wrong byte, and then failed `Recovers` too. A
+host was killed and started again, and the takeover of its disk said "the session's holder doesn't answer" until the run
+gave up. The likely cause, not confirmed: the lab kills the writer process too but keeps the boot id, and on NFS such a
+disk waits for a reboot. Pretending one, as the lab does on its FUSE mount, is sound only once the kernel has sent that
+client's last writes. This is open.
 
 ## Tests that skip
 
