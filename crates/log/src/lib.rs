@@ -1,33 +1,36 @@
-//! Writable disks: the replicated log, takeover and destage. No I/O: events go in by `handle_*`, `advance` acts on
-//! them, and actions come out by `poll_*`. R1 to R12 are the rules of docs/design.md.
+//! Writable disks: the replicated log, takeover and destage. It does no I/O: events go into [`Log`], and [`Output`]s
+//! come out. docs/design.md has the words, and the rules that are cited as R1, R2 and so on.
 //!
-//! A host plays up to three parts for a disk. `disk` has its clients and decides when to take it over, `takeover`
-//! and then `owner` serve it, and `holder` mirrors it for another host.
+//! | folder | what is in it | a mistake there |
+//! |---|---|---|
+//! | `safety` | the code that keeps the rules | can lose a write or serve a stale read |
+//! | `policy` | when, where and how fast; it imports nothing from `safety` | costs time |
+//! | `dispatch` | hands each event to its part, and gives the parts their turns | can do either |
+//! | `interface` | the types that go in and come out | |
+//!
+//! A host plays up to three parts for a disk. `safety/disk` has its clients' requests, `safety/takeover` and then
+//! `safety/owner` serve it, and `safety/replica` mirrors it for another host.
 
 // In a release build every `planted!` is plain `false`.
 #[macro_use(planted)]
 extern crate blockpool_block;
 
-mod context;
-mod events;
+mod dispatch;
 mod interface;
-mod log;
 mod policy;
 mod safety;
-mod upkeep;
+mod shared;
 
-pub use context::Config;
+pub use dispatch::Log;
 pub use interface::client::*;
+pub use interface::config::Config;
 pub use interface::etcd::{EtcdOp, EtcdReply, NewLog};
-pub use interface::io::Output;
+pub use interface::ids::{Epoch, Revision, SegmentId, Version};
 pub use interface::message::{self, Message};
-pub use log::Log;
+pub use interface::output::Output;
 pub use safety::contents::bitmap;
-pub use safety::contents::entries::Version;
 pub use safety::destage::extents::ImageCache;
-pub use safety::metadata::record::{
-    CloneOrigin, Epoch, FirstWrites, Record, Revised, Revision, Segment, SegmentId, Writer,
-};
+pub use safety::metadata::record::{CloneOrigin, FirstWrites, Record, Revised, Segment, Writer};
 pub use safety::power_off::case::EVIDENCE_LASTS;
 pub use safety::power_off::evidence::HostFacts;
 pub use safety::power_off::orders::{PowerOffOrder, PowerOffOrders};

@@ -1,6 +1,6 @@
 //! What clients and operators ask of a disk, and what they are told.
 
-use crate::safety::metadata::record::{Epoch, SegmentId};
+use super::ids::{Epoch, SegmentId};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,7 @@
 //! What the log asks of etcd.
 
-use crate::safety::metadata::record::{Record, Revised, Revision};
+use super::ids::Revision;
+use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::power_off::evidence::HostFacts;
 use crate::safety::power_off::orders::{PowerOffOrder, PowerOffOrders};
 use blockpool_block::{DiskId, HostId, Incarnation, SessionId};

@@ -1,70 +1,13 @@
-//! The log's outputs, and who is waiting for each answer.
+//! The log's connection to its driver: the time and random numbers come in, and outputs and counters go out.
 
-use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
+use super::client::Stats;
 use super::etcd::EtcdOp;
 use super::message::Message;
-use crate::safety::metadata::record::Epoch;
-use crate::safety::power_off::AgentAction;
-use blockpool_block::{
-    ArrayOp, Block, BlockRange, DiskId, Fingerprint, HostId, Image, Incarnation, Map, SessionId, Time,
-};
-use std::collections::VecDeque;
+use super::output::Output;
+use blockpool_block::{ArrayOp, DiskId, HostId, Incarnation, Map, Random, SessionId, Time};
+use std::collections::{BTreeSet, VecDeque};
 
-#[derive(Debug)]
-pub enum Output {
-    Reply {
-        id: RequestId,
-        reply: Reply,
-    },
-    Close {
-        connection: ConnectionId,
-    },
-    Send {
-        to: Incarnation,
-        message: Message,
-    },
-    Array {
-        tag: u64,
-        op: ArrayOp,
-    },
-    Etcd {
-        tag: u64,
-        op: EtcdOp,
-    },
-    /// Its answer goes to `handle_agent`.
-    RunAgent {
-        tag: u64,
-        host: String,
-        action: AgentAction,
-    },
-    /// For the pool, whose answer goes to `handle_found`.
-    ReadImage {
-        tag: u64,
-        disk: DiskId,
-        image: Image,
-        range: BlockRange,
-    },
-    /// For the pool, whose answer goes to `handle_found`.
-    Fetch {
-        tag: u64,
-        fingerprints: Vec<Fingerprint>,
-    },
-    /// For the pool: clean blocks that may be asked for again.
-    Keep(Vec<Block>),
-    /// For the pool: clean blocks that their disk has no more use for.
-    Overwritten(Vec<Fingerprint>),
-    Drained {
-        tag: u64,
-        result: Result<(), DrainError>,
-    },
-    Quiesced {
-        tag: u64,
-        result: Result<Epoch, QuiesceError>,
-    },
-    Left,
-}
-
-/// Who gets an answer. It may be gone or have moved on by then, so it also checks the tag.
+/// The part of the log that an answer is routed to. That part may have ended or moved on, so it also checks the tag.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Caller {
     Nobody,
@@ -83,7 +26,7 @@ pub(crate) enum Caller {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum DestageOp {
-    /// Paced, and timed for the pacer.
+    /// A write of a disk's blocks. Only these are paced, and timed for the pacer.
     Extent {
         sent_at: Time,
         bytes: usize,
@@ -94,24 +37,54 @@ pub(crate) enum DestageOp {
 
 pub(crate) struct Io {
     me: Incarnation,
-    pub outputs: VecDeque<Output>,
+    now: Time,
+    random: Random,
+    stats: Stats,
+    outputs: VecDeque<Output>,
     /// Messages to this host itself, such as a seal of the log that it holds as a peer.
-    pub loopback: VecDeque<Message>,
-    pub etcd_ops: u64,
+    loopback: VecDeque<Message>,
+    /// Disks that want a step before the next tick.
+    alarms: BTreeSet<(Time, DiskId)>,
+    /// Who waits for each tag.
     callers: Map<u64, Caller>,
-    last_tag: u64,
+    last_serial: u64,
 }
 
 impl Io {
-    pub fn new(me: Incarnation) -> Io {
-        let (outputs, loopback) = (VecDeque::new(), VecDeque::new());
-        Io { me, outputs, loopback, etcd_ops: 0, callers: Map::default(), last_tag: 0 }
+    pub fn new(me: Incarnation, now: Time, seed: u64) -> Io {
+        let (stats, outputs, loopback, alarms, callers) = Default::default();
+        Io { me, now, random: Random::new(seed), stats, outputs, loopback, alarms, callers, last_serial: 0 }
+    }
+
+    pub fn me(&self) -> Incarnation {
+        self.me
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// The time never goes back.
+    pub fn set_time(&mut self, now: Time) {
+        self.now = self.now.max(now);
+    }
+
+    pub fn random(&mut self) -> &mut Random {
+        &mut self.random
+    }
+
+    pub fn stats(&self) -> &Stats {
+        &self.stats
+    }
+
+    pub fn stats_mut(&mut self) -> &mut Stats {
+        &mut self.stats
     }
 
     /// A number never given before.
     pub fn serial(&mut self) -> u64 {
-        self.last_tag += 1;
-        self.last_tag
+        self.last_serial += 1;
+        self.last_serial
     }
 
     pub fn output(&mut self, output: Output) {
@@ -122,6 +95,7 @@ impl Io {
         if to == self.me { self.loopback.push_back(message) } else { self.output(Output::Send { to, message }) }
     }
 
+    /// Makes an output that will be answered, and returns its tag.
     pub fn call(&mut self, caller: Caller, output: impl FnOnce(u64) -> Output) -> u64 {
         let tag = self.serial();
         self.callers.insert(tag, caller);
@@ -134,11 +108,34 @@ impl Io {
     }
 
     pub fn etcd(&mut self, caller: Caller, op: EtcdOp) -> u64 {
-        self.etcd_ops += 1;
+        self.stats.etcd_ops += 1;
         self.call(caller, |tag| Output::Etcd { tag, op })
     }
 
+    /// Ends a call, and returns who made it.
     pub fn answered(&mut self, tag: u64) -> Caller {
         self.callers.remove(&tag).unwrap_or(Caller::Nobody)
+    }
+
+    /// Asks for the disk to get a step at this time.
+    pub fn set_alarm(&mut self, at: Time, disk: DiskId) {
+        self.alarms.insert((at, disk));
+    }
+
+    pub fn next_alarm(&self) -> Option<Time> {
+        self.alarms.first().map(|(at, _)| *at)
+    }
+
+    pub fn pop_due_alarm(&mut self) -> Option<DiskId> {
+        self.next_alarm().filter(|at| *at <= self.now)?;
+        self.alarms.pop_first().map(|(_, disk)| disk)
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn pop_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
     }
 }

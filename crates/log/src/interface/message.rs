@@ -1,8 +1,8 @@
 //! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
 
+use super::ids::{Epoch, Revision, SegmentId, Version};
 use crate::policy::pacing::idle_latency::MinLatency;
-use crate::safety::contents::entries::Version;
-use crate::safety::metadata::record::{Epoch, Revised, Revision, SegmentId};
+use crate::safety::metadata::record::Revised;
 use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;

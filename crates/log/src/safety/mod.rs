@@ -8,4 +8,5 @@ pub mod owner;
 pub mod power_off;
 pub mod redo;
 pub mod replica;
+pub mod requests;
 pub mod takeover;

@@ -1,8 +1,8 @@
 //! Space that a peer grants to owners in advance, so that a write it is sent always has room.
 
 use super::debt::Debt;
+use super::memory::Memory;
 use super::usage::{LogSize, Usage};
-use crate::context::Context;
 use blockpool_block::{Incarnation, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,15 +39,15 @@ impl CreditAccounts {
     /// The sum that the owner may spend up to. Unused grants can't be taken back, so together they are kept small
     /// enough for the reserve to cover.
     /// `spent` is None after a copy.
-    pub fn credit(&mut self, cx: &Context, owner: Incarnation, spent: Option<u64>) -> u64 {
-        let limit = cx.limits.mirrored_bytes;
-        self.settle(cx.memory_of(cx.mirrored), limit, spent.is_none());
-        let reserve = cx.limits.recovery_bytes.saturating_sub(cx.log_bytes());
+    pub fn credit(&mut self, now: Time, memory: &Memory, owner: Incarnation, spent: Option<u64>) -> u64 {
+        let limit = memory.limits().mirrored_bytes;
+        self.settle(memory.mirrored_bytes(), limit, spent.is_none());
+        let reserve = memory.limits().recovery_bytes.saturating_sub(memory.log_bytes());
         let free = (limit + self.debt.bytes()).saturating_sub(self.held_bytes).min(reserve);
         let account = self.by_owner.entry(owner).or_default();
-        (account.spent, account.heard) = (account.spent.max(spent.unwrap_or(0)), cx.now);
+        (account.spent, account.heard) = (account.spent.max(spent.unwrap_or(0)), now);
         // Others' logs may be stuck here for long (R8), so an owner with nothing here can always send one piece.
-        let least = usize::from(account.held.size().entries == 0 && cx.has_reserve());
+        let least = usize::from(account.held.size().entries == 0 && memory.has_reserve());
         let spent = account.spent;
         let grant = (free.min(limit / 8) / self.by_owner.len()).clamp(least, GREATEST_GRANT);
         spent.saturating_add(grant as u64)

@@ -1,6 +1,6 @@
 //! How memory is shared out, and how long things may take.
 
-use crate::safety::contents::entries::FULL_ENTRY_BYTES;
+use super::usage::FULL_ENTRY_BYTES;
 use std::time::Duration;
 
 /// Heartbeats and retries happen at this beat.

@@ -1,8 +1,8 @@
 //! Splits memory between logs and the read cache, following the load.
 //!
-//! The cache has whatever the logs don't use. The other way round, a larger backlog only carries a longer burst, while
-//! each popular block that it pushes out costs the array a read that it can't spare. So logs may grow to their
-//! ceiling only as far as they displace blocks that nobody has come back for.
+//! The cache has whatever the logs don't use. A larger log only lets a burst of writes go on for longer, whereas each
+//! popular block that it evicts costs the busy array a read. So the logs may grow to their ceiling only while the
+//! blocks that they evict are ones that nobody has read twice.
 
 use super::limits::Limits;
 use super::throttle;
@@ -11,14 +11,15 @@ use blockpool_block::{Random, Store};
 const SAMPLES_PER_TICK: usize = 64;
 /// Popular blocks stay only if local copies and blocks on probation have room beside them.
 const CACHE_PER_POPULAR_BYTE: f64 = 1.4;
-/// Of the ceiling.
+/// The logs are always allowed this share of their ceiling.
 const LEAST_SHARE: f64 = 1.0 / 3.0;
-/// With writers being slowed, this part of what drains goes to the cache. All of it would stop them.
+/// While writers are throttled, the limit falls by only this share of what is destaged. If it fell by all of that,
+/// they would get no room at all.
 const YIELD_SHARE: f64 = 0.05;
 
 pub(crate) struct MemorySplit {
     /// For the logs of the disks that this host owns. Their peers need N times as much.
-    pub dirty_bytes: usize,
+    dirty_bytes: usize,
     popular_bytes: f64,
 }
 
@@ -27,6 +28,11 @@ impl MemorySplit {
         MemorySplit { dirty_bytes: limits.dirty_bytes, popular_bytes: 0.0 }
     }
 
+    pub fn dirty_bytes(&self) -> usize {
+        self.dirty_bytes
+    }
+
+    /// Updates the moving average of how much of the cache is read again and again.
     pub fn sample(&mut self, store: &Store, random: &mut Random) {
         self.popular_bytes +=
             (store.estimate_popular_bytes(SAMPLES_PER_TICK, random) as f64 - self.popular_bytes) / 32.0;
@@ -37,8 +43,9 @@ impl MemorySplit {
         let spare = limits.memory_bytes as f64 - CACHE_PER_POPULAR_BYTE * self.popular_bytes;
         let ceiling = limits.dirty_bytes as f64;
         let wanted = (spare / limits.copies as f64 / throttle::STOP).clamp(LEAST_SHARE * ceiling, ceiling);
-        let unfelt = own_bytes as f64 / throttle::START;
-        let least = unfelt.min(self.dirty_bytes as f64 - YIELD_SHARE * drained_bytes);
+        // Down to this limit, no writer is throttled.
+        let unthrottled = own_bytes as f64 / throttle::START;
+        let least = unthrottled.min(self.dirty_bytes as f64 - YIELD_SHARE * drained_bytes);
         self.dirty_bytes = wanted.max(least) as usize;
     }
 }

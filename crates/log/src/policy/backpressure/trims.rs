@@ -5,7 +5,7 @@
 //! entries of zeros are made and dropped in short slices, at a fixed pace, and other disks are served in between.
 
 use super::limits::Limits;
-use crate::safety::contents::entries::ENTRY_BYTES;
+use super::usage::ENTRY_BYTES;
 use blockpool_block::Time;
 use std::time::Duration;
 

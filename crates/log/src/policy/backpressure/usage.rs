@@ -1,9 +1,12 @@
-//! Counts the memory that logs take, without anyone having to remember to give it back.
+//! Counts the memory that logs take. A log's share is given back by itself when the log is dropped.
 
-use crate::safety::contents::entries::ENTRY_BYTES;
 use blockpool_block::{BLOCK_BYTES, Block};
 use std::cell::Cell;
 use std::rc::Rc;
+
+/// What an entry costs in tables, besides its block.
+pub(crate) const ENTRY_BYTES: usize = 192;
+pub(crate) const FULL_ENTRY_BYTES: usize = ENTRY_BYTES + BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LogSize {
@@ -39,7 +42,7 @@ impl LogSize {
     }
 }
 
-/// The sum of some charges.
+/// The total size of a group of logs.
 #[derive(Clone, Default)]
 pub(crate) struct Usage(Rc<Cell<LogSize>>);
 
@@ -53,7 +56,7 @@ impl Usage {
     }
 }
 
-/// One log's part of a tally, for as long as it lives.
+/// One log's part of a [`Usage`], for as long as the log lives.
 pub(crate) struct Charge {
     size: LogSize,
     usage: Usage,

@@ -1,7 +1,6 @@
 //! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
 use crate::policy::backpressure::limits::MISSED_HEARTBEATS;
-use crate::safety::power_off::orders::PowerOffOrders;
 use blockpool_block::{HostId, Incarnation, Lateness, Map, Member, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -93,11 +92,8 @@ impl PeerSet {
         self.beat_wanted |= !self.watched().eq(watched);
     }
 
-    pub fn set_under_order(&mut self, orders: &PowerOffOrders) {
-        if planted!(OrderedHostTakesLog) {
-            return;
-        }
-        self.under_order = orders.list.iter().map(|order| order.host).collect();
+    pub fn set_under_order(&mut self, hosts: Vec<HostId>) {
+        self.under_order = hosts;
     }
 
     fn is_under_order(&self, host: Incarnation) -> bool {

@@ -3,4 +3,4 @@
 pub mod idle_latency;
 pub mod pacer;
 pub mod renewal;
-pub mod scheduler;
+pub mod urgency;

@@ -14,7 +14,7 @@ pub const SLOT_BLOCKS: u64 = 16;
 const HEADER_BYTES: usize = blake3::OUT_LEN + 4;
 const FINEST_SHIFT: u32 = 4;
 
-/// By the block. Blocks past 16 TiB always count as diverged.
+/// The diverged blocks, one bit each. Blocks past 16 TiB always count as diverged.
 #[derive(Clone, Debug, Default)]
 pub struct Diverged(RoaringBitmap);
 

@@ -1,17 +1,19 @@
 //! Which of an owner's blocks the array still lacks, and since when.
 
-use super::entries::Version;
+use crate::interface::ids::Version;
 use crate::policy::backpressure::limits::TICK;
 use blockpool_block::{BlockAddr, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// A block is as old as its first unflushed write, not its newest: otherwise one that is overwritten again and again
 /// would never reach the array, and a drain could end with none of its versions there.
 #[derive(Default)]
 pub(crate) struct Dirty {
+    /// The version of each block's first unflushed write.
     since: BTreeMap<BlockAddr, Version>,
     by_age: BTreeSet<(Version, BlockAddr)>,
-    /// When some versions were committed, a tick apart.
+    /// When a sample of the versions was committed: at most one for each tick.
     times: VecDeque<(Version, Time)>,
 }
 
@@ -43,6 +45,7 @@ impl Dirty {
             self.since.insert(addr, since);
             self.by_age.insert((since, addr));
         }
+        debug_assert_eq!(self.since.len(), self.by_age.len(), "both indexes hold every block");
         match self.oldest() {
             None => self.times.clear(),
             Some(oldest) => {
@@ -59,6 +62,11 @@ impl Dirty {
 
     pub fn oldest_time(&self) -> Option<Time> {
         self.times.front().map(|(_, time)| *time)
+    }
+
+    /// How long the oldest block has been dirty.
+    pub fn age(&self, now: Time) -> Duration {
+        now.since(self.oldest_time().unwrap_or(now))
     }
 
     pub fn newest_time(&self) -> Option<Time> {

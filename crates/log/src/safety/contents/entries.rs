@@ -1,28 +1,10 @@
 //! A log's contents: the newest version of each block above the watermark (R2).
 
+use crate::interface::ids::Version;
 use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
-use crate::safety::metadata::record::Epoch;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Pinned};
-use serde::{Deserialize, Serialize};
+use blockpool_block::{Block, BlockAddr, Pinned};
 use std::collections::BTreeMap;
 use std::ops::Bound;
-
-/// What an entry costs in tables, besides its block.
-pub(crate) const ENTRY_BYTES: usize = 192;
-pub(crate) const FULL_ENTRY_BYTES: usize = ENTRY_BYTES + BLOCK_BYTES;
-
-/// Orders a disk's writes. Each block of a write has its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version {
-    pub epoch: Epoch,
-    pub sequence: u64,
-}
-
-impl Version {
-    pub(crate) fn next(self) -> Version {
-        Version { epoch: self.epoch, sequence: self.sequence + 1 }
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct Entry {
@@ -58,9 +40,14 @@ impl Entries {
 
     /// Ignores a version that is no longer needed, so entries may come late, twice or out of order.
     pub fn insert(&mut self, Entry { addr, version, block }: Entry) {
-        let is_replaced = self.get(addr).is_some_and(|(held, _)| held >= version) && !planted!(PeerKeepsLastArrived);
-        let is_old = version <= self.watermark || is_replaced;
-        if is_old || self.by_version.contains_key(&version) {
+        let mut is_superseded = self.get(addr).is_some_and(|(held, _)| held >= version);
+        if planted!(PeerKeepsLastArrived) {
+            is_superseded = false;
+        }
+        let is_flushed = version <= self.watermark;
+        // Only a faulty sender gives one version to two blocks.
+        let is_version_taken = self.by_version.contains_key(&version);
+        if is_superseded || is_flushed || is_version_taken {
             return;
         }
         self.charge.add(LogSize::of(&block));
@@ -69,13 +56,19 @@ impl Entries {
             self.by_version.remove(&version);
             self.charge.remove(LogSize::of(&block));
         }
+        self.check();
+    }
+
+    fn check(&self) {
+        debug_assert_eq!(self.by_addr.len(), self.by_version.len(), "both indexes hold every entry");
+        debug_assert_eq!(self.by_addr.len(), self.size().entries, "every entry is charged for");
     }
 
     pub fn oldest(&self) -> Option<(Version, BlockAddr)> {
         self.by_version.first_key_value().map(|(version, addr)| (*version, *addr))
     }
 
-    /// The only way to forget. Hands each dropped block to `dropped`.
+    /// The only way in which a log forgets (R2). Hands each dropped block to `dropped`.
     pub fn raise_watermark(&mut self, watermark: Version, mut dropped: impl FnMut(BlockAddr, &Block)) {
         self.watermark = self.watermark.max(watermark);
         while let Some(oldest) = self.by_version.first_entry().filter(|oldest| *oldest.key() <= watermark) {
@@ -84,9 +77,11 @@ impl Entries {
             self.charge.remove(LogSize::of(&block));
             dropped(addr, &block);
         }
+        self.check();
     }
 
-    /// Cuts a slice short. No log that anyone relies on may forget like this.
+    /// Shortens a slice (R7). This is safe only because the sealed hosts still hold the block, and the next slice
+    /// gathers it again.
     pub fn drop_last_block(&mut self) -> Option<BlockAddr> {
         let (addr, (version, block)) = self.by_addr.pop_last()?;
         self.by_version.remove(&version);

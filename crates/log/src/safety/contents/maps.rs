@@ -11,14 +11,16 @@ const CHUNK_BYTES: usize = 96;
 pub(crate) struct FingerprintMap {
     chunks: BTreeMap<u64, Chunk>,
     fingerprints: usize,
-    /// Where eviction goes on.
+    /// The hand of the clock algorithm: the next chunk that eviction looks at.
     hand: u64,
 }
 
 /// Packed, so that scattered and dense writes both cost little more than their fingerprints.
 #[derive(Default)]
 struct Chunk {
+    /// A bit for each of its blocks that has a fingerprint.
     present: u32,
+    /// It has been read since the hand last passed.
     used: bool,
     fingerprints: Vec<Fingerprint>,
 }

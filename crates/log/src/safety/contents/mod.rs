@@ -2,6 +2,7 @@
 
 pub mod bitmap;
 pub mod dirty;
+pub mod disk_contents;
 pub mod entries;
 pub mod maps;
 pub mod runs;

@@ -1,10 +1,9 @@
 //! Chooses what a pass destages: the oldest dirty blocks, each with all the neighbours that can share its write.
 
-use crate::context::Context;
+use crate::interface::ids::Version;
+use crate::policy::backpressure::memory::Memory;
 use crate::policy::backpressure::trims::PASS_BLOCKS;
-use crate::safety::contents::entries::Version;
-use crate::safety::metadata::record::Record;
-use crate::safety::owner::Owner;
+use crate::safety::contents::disk_contents::{DiskContents, Location};
 use blockpool_block::{Block, BlockAddr, ImageId};
 use std::collections::BTreeMap;
 
@@ -39,9 +38,8 @@ impl Extent {
 }
 
 struct Planner<'a> {
-    owner: &'a mut Owner,
-    cx: &'a Context,
-    record: &'a Record,
+    contents: &'a mut DiskContents,
+    memory: &'a Memory,
     images: &'a dyn ImageCache,
     /// By their starts. They never overlap, which with one pass at a time gives one write in flight per block (R6).
     extents: BTreeMap<BlockAddr, Extent>,
@@ -50,33 +48,32 @@ struct Planner<'a> {
     content_blocks: usize,
 }
 
-impl Owner {
-    pub(crate) fn plan(
-        &mut self,
-        cx: &Context,
-        record: &Record,
-        images: &dyn ImageCache,
-        most_extents: usize,
-    ) -> Vec<Extent> {
-        let oldest: Vec<BlockAddr> = self.dirty.oldest_first().take(most_extents * EXTENT_BLOCKS as usize).collect();
-        let (extents, dirty_blocks, content_blocks) = Default::default();
-        let mut planner =
-            Planner { owner: self, cx, record, images, extents, most_extents, dirty_blocks, content_blocks };
-        for addr in oldest {
-            if planner.is_full() {
-                break;
-            } else if !planner.is_taken(addr) {
-                planner.take_chain(addr);
-            }
+/// About `most_extents` extents, in order of address.
+pub(crate) fn plan_extents(
+    contents: &mut DiskContents,
+    memory: &Memory,
+    images: &dyn ImageCache,
+    most_extents: usize,
+) -> Vec<Extent> {
+    let oldest: Vec<BlockAddr> = contents.dirty().oldest_first().take(most_extents * EXTENT_BLOCKS as usize).collect();
+    let (extents, dirty_blocks, content_blocks) = Default::default();
+    let mut planner = Planner { contents, memory, images, extents, most_extents, dirty_blocks, content_blocks };
+    for addr in oldest {
+        if planner.is_full() {
+            break;
+        } else if !planner.is_taken(addr) {
+            planner.take_chain(addr);
         }
-        planner.extents.into_values().collect()
     }
+    let extents: Vec<Extent> = planner.extents.into_values().collect();
+    debug_assert!(extents.is_sorted_by(|one, next| one.end() <= next.start), "no block is written twice at once (R6)");
+    extents
 }
 
 impl Planner<'_> {
     /// A pass keeps blocks alive that are overwritten meanwhile, so its memory is bounded too.
     fn is_full(&self) -> bool {
-        let most_blocks = (self.cx.limits.dirty_bytes / 4 / blockpool_block::BLOCK_BYTES).clamp(1, 4096);
+        let most_blocks = (self.memory.limits().dirty_bytes / 4 / blockpool_block::BLOCK_BYTES).clamp(1, 4096);
         self.extents.len() >= self.most_extents
             || self.content_blocks >= most_blocks
             || self.dirty_blocks >= PASS_BLOCKS
@@ -84,12 +81,11 @@ impl Planner<'_> {
 
     /// The present content of a clean block, if it is at hand.
     fn clean(&mut self, addr: BlockAddr) -> Option<Block> {
-        match &self.record.origin {
-            Some(origin) if self.owner.is_inherited(self.record, addr) => self.images.peek(origin.image.id, addr),
-            _ => match self.owner.log.get(addr) {
-                Some((_, block)) => Some(block.clone()),
-                None => self.cx.store.peek(&self.owner.maps.own.get(addr)?),
-            },
+        match self.contents.locate(addr) {
+            Location::Image(image) => self.images.peek(image, addr),
+            Location::Log(block) => Some(block.clone()),
+            Location::Mapped(fingerprint) => self.memory.store().peek(&fingerprint),
+            Location::Volume => None,
         }
     }
 
@@ -102,7 +98,7 @@ impl Planner<'_> {
     /// Cuts the chain of neighbours around a block into extents, from its low end.
     fn take_chain(&mut self, oldest: BlockAddr) {
         let mut addr = oldest;
-        while let Some(before) = self.owner.dirty.before(addr).filter(|before| oldest - before <= REACH_BLOCKS)
+        while let Some(before) = self.contents.dirty().before(addr).filter(|before| oldest - before <= REACH_BLOCKS)
             && !self.is_taken(before)
             && self.gap(before, addr).is_some()
         {
@@ -110,7 +106,7 @@ impl Planner<'_> {
         }
         loop {
             let last = self.take_extent(addr);
-            let next = self.owner.dirty.after(last).filter(|next| !self.is_taken(*next));
+            let next = self.contents.dirty().after(last).filter(|next| !self.is_taken(*next));
             match next {
                 Some(next) if last < oldest || !self.is_full() && self.gap(last, next).is_some() => addr = next,
                 _ => return,
@@ -129,14 +125,15 @@ impl Planner<'_> {
         let mut all_zeros = true;
         loop {
             let addr = extent.end();
-            let (version, block) = self.owner.log.get(addr).expect("a dirty block is in the log");
+            let (version, block) = self.contents.log().get(addr).expect("a dirty block is in the log");
             all_zeros &= block.is_zero();
             extent.push(version, block);
             if all_zeros {
                 self.take_zeros(&mut extent, next_taken);
             }
             let last = extent.end() - 1;
-            let next = self.owner.dirty.after(last).filter(|next| *next < next_taken && next - start < EXTENT_BLOCKS);
+            let next =
+                self.contents.dirty().after(last).filter(|next| *next < next_taken && next - start < EXTENT_BLOCKS);
             let Some(gap) = next.and_then(|next| self.gap(last, next)) else { break };
             all_zeros &= gap.iter().all(Block::is_zero);
             extent.blocks.extend(gap);
@@ -149,8 +146,8 @@ impl Planner<'_> {
     /// Adds the dirty zeros that follow an extent of zeros. It may be far longer than a write, as it becomes a discard.
     fn take_zeros(&self, extent: &mut Extent, next_taken: BlockAddr) {
         let end = next_taken.min(extent.start + PASS_BLOCKS as u64);
-        let entries = self.owner.log.starting_at(extent.end());
-        for (dirty, (addr, version, block)) in self.owner.dirty.starting_at(extent.end()).zip(entries) {
+        let entries = self.contents.log().starting_at(extent.end());
+        for (dirty, (addr, version, block)) in self.contents.dirty().starting_at(extent.end()).zip(entries) {
             let continues_run = dirty == extent.end() && addr == dirty && addr < end && block.is_zero();
             if !continues_run {
                 return;

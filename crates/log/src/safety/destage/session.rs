@@ -74,11 +74,13 @@ impl Session {
     }
 
     pub fn write_sent(&mut self, disk: DiskId, volume: VolumeId) {
+        debug_assert!(self.usable().is_some(), "only a recorded session writes (R12)");
         self.written.insert((disk, volume));
         *self.in_flight.entry(disk).or_default() += 1;
     }
 
     pub fn write_ended(&mut self, disk: DiskId) {
+        debug_assert!(self.in_flight.contains_key(&disk), "each write ends once");
         match self.in_flight.get_mut(&disk) {
             Some(count) if *count > 1 => *count -= 1,
             _ => drop(self.in_flight.remove(&disk)),
@@ -148,10 +150,12 @@ impl Session {
     pub fn handle_array(&mut self, result: ArrayResult) {
         self.calling = false;
         match (self.state, result) {
-            (State::None, Ok(ArrayReply::Session(session))) if planted!(SessionNotRecorded) => {
-                self.state = State::Usable(session)
+            (State::None, Ok(ArrayReply::Session(session))) => {
+                self.state = State::Recording(session);
+                if planted!(SessionNotRecorded) {
+                    self.state = State::Usable(session);
+                }
             }
-            (State::None, Ok(ArrayReply::Session(session))) => self.state = State::Recording(session),
             (State::Fencing(session), Ok(_)) => {
                 self.unknown.clear();
                 self.written.clear();

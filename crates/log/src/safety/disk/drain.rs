@@ -1,58 +1,89 @@
-//! Requests to flush all that a disk has acknowledged.
+//! Requests to flush on the array all that a disk has acknowledged.
 
-use crate::context::Context;
+use super::ownership::Ownership;
 use crate::interface::client::DrainError;
-use crate::interface::io::Output;
+use crate::interface::ids::Version;
+use crate::interface::io::Io;
+use crate::interface::output::Output;
+use crate::policy::members::hosts::Hosts;
 use crate::policy::members::liveness::Liveness;
-use crate::safety::contents::entries::Version;
-use crate::safety::disk::{Disk, Ownership};
-use crate::safety::metadata::view::Ticket;
+use crate::safety::metadata::view::{RecordView, Ticket};
+use blockpool_block::Incarnation;
 
-pub(crate) struct Drain {
+#[derive(Default)]
+pub(crate) struct Drains(Vec<Drain>);
+
+struct Drain {
     tag: u64,
-    /// A host that only believes itself the owner knows nothing of the latest writes, so the record is read first.
+    /// A host that only believes itself the owner knows nothing of the latest writes, so the record is read first (R9).
     ticket: Ticket,
-    /// The last write that this owner must flush.
+    /// The last write that the present owner must flush.
     through: Option<Version>,
 }
 
-impl Disk {
-    pub fn drain(&mut self, tag: u64) {
-        self.drains.push(Drain { tag, ticket: self.view.read_again(), through: None });
+impl Drains {
+    pub fn push(&mut self, view: &mut RecordView, tag: u64) {
+        self.0.push(Drain { tag, ticket: view.read_again(), through: None });
     }
 
-    pub(crate) fn drains_need_an_owner(&self) -> bool {
-        self.drains.iter().any(|drain| self.view.has_read(drain.ticket))
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    pub(crate) fn restart_drains(&mut self) {
-        self.drains.iter_mut().for_each(|drain| drain.through = None);
+    /// Whether one is still unanswered although the record has been read for it.
+    pub fn need_an_owner(&self, view: &RecordView) -> bool {
+        self.0.iter().any(|drain| view.has_read(drain.ticket))
     }
 
-    pub(crate) fn step_drains(&mut self, cx: &mut Context) {
-        let (record, clients) = (self.view.record(), self.writes.clients());
-        self.drains.retain_mut(|drain| {
-            let result = match (&self.ownership, record.owner) {
-                _ if record.deleted => Err(DrainError::Deleted),
-                _ if !self.view.has_read(drain.ticket) && !planted!(DrainWithoutRead) => return true,
-                _ if record.is_clean() => Ok(()),
-                (Ownership::Owner(owner), _) if !record.is_recovering() => {
-                    let has_flushed = owner.has_flushed(*drain.through.get_or_insert(owner.committed()));
-                    // An unused disk's record is made clean too, so that every host may be switched off afterwards.
-                    if !has_flushed || clients == 0 && !owner.has_uncommitted() {
-                        return true;
-                    }
-                    Ok(())
-                }
-                (Ownership::None, Some(owner))
-                    if owner != cx.me && cx.failure_detector.liveness(owner) == Liveness::Listed =>
-                {
-                    Err(DrainError::OwnedBy(owner))
-                }
-                _ => return true,
-            };
-            cx.io.output(Output::Drained { tag: drain.tag, result });
+    /// An ownership has ended. If this host owns the disk again, each must wait for all that is committed by then.
+    pub fn restart(&mut self) {
+        self.0.iter_mut().for_each(|drain| drain.through = None);
+    }
+
+    /// Answers those that are done, or that another host must do.
+    pub fn step(&mut self, io: &mut Io, hosts: &Hosts, view: &RecordView, ownership: &Ownership, clients: usize) {
+        self.0.retain_mut(|drain| {
+            let Some(result) = drain.result(io.me(), hosts, view, ownership, clients) else { return true };
+            io.output(Output::Drained { tag: drain.tag, result });
             false
         });
+    }
+}
+
+impl Drain {
+    /// None while it has to wait.
+    fn result(
+        &mut self,
+        me: Incarnation,
+        hosts: &Hosts,
+        view: &RecordView,
+        ownership: &Ownership,
+        clients: usize,
+    ) -> Option<Result<(), DrainError>> {
+        let record = view.record();
+        let mut is_record_fresh = view.has_read(self.ticket);
+        if planted!(DrainWithoutRead) {
+            is_record_fresh = true;
+        }
+        if record.deleted {
+            return Some(Err(DrainError::Deleted));
+        } else if !is_record_fresh {
+            return None;
+        } else if record.is_clean() {
+            return Some(Ok(()));
+        }
+        match ownership {
+            Ownership::Owner(owner) if !record.is_recovering() => {
+                let through = *self.through.get_or_insert(owner.contents().committed());
+                // An unused disk's record is made clean too, so that every host may be switched off afterwards.
+                let waits_for_clean_record = clients == 0 && !owner.has_uncommitted();
+                (owner.contents().has_flushed(through) && !waits_for_clean_record).then_some(Ok(()))
+            }
+            Ownership::None => {
+                let is_reachable = |owner: &Incarnation| *owner != me && hosts.liveness(*owner) == Liveness::Listed;
+                record.owner.filter(is_reachable).map(|owner| Err(DrainError::OwnedBy(owner)))
+            }
+            _ => None,
+        }
     }
 }

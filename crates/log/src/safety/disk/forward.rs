@@ -1,10 +1,9 @@
-//! Reads of a disk that another host owns.
+//! Sends reads of a disk that another host owns on to that host.
 
-use crate::context::Context;
-use crate::interface::client::Reply;
+use crate::interface::io::Io;
 use crate::interface::message::Message;
 use crate::policy::backpressure::limits::MESSAGE_BLOCKS;
-use crate::safety::disk::Read;
+use crate::safety::requests::read::Read;
 use blockpool_block::{Block, DiskId, Incarnation, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,8 +29,13 @@ impl Forward {
 }
 
 impl Forwards {
-    pub fn push(&mut self, cx: &mut Context, read: Read, blocks: Vec<Block>) {
-        self.0.insert(cx.io.serial(), Forward { read, blocks, began: cx.now, sent: None });
+    pub fn push(&mut self, io: &mut Io, read: Read) {
+        self.ask_for_rest(io, read, Vec::new());
+    }
+
+    /// `blocks` are those that have arrived so far.
+    fn ask_for_rest(&mut self, io: &mut Io, read: Read, blocks: Vec<Block>) {
+        self.0.insert(io.serial(), Forward { read, blocks, began: io.now(), sent: None });
     }
 
     pub fn longest_wait(&self, now: Time) -> Option<Duration> {
@@ -46,32 +50,32 @@ impl Forwards {
         self.0.retain(|_, forward| wanted(&forward.read));
     }
 
-    /// True if one had to be sent twice, which is a reason to doubt who the owner is.
-    pub fn send(&mut self, cx: &mut Context, disk: DiskId, owner: Incarnation) -> bool {
+    /// Sends those that are new or overdue. True if one was overdue, which is a reason to doubt who the owner is.
+    pub fn send(&mut self, io: &mut Io, disk: DiskId, owner: Incarnation) -> bool {
         let mut repeated = false;
         for (&tag, forward) in &mut self.0 {
             let last = forward.sent.filter(|(to, _)| *to == owner);
-            if last.is_none_or(|(_, at)| cx.now.since(at) >= RESEND) {
+            if last.is_none_or(|(_, at)| io.now().since(at) >= RESEND) {
                 repeated |= last.is_some();
-                forward.sent = Some((owner, cx.now));
-                cx.io.send(owner, Message::Read { disk, tag, range: forward.next_range() });
+                forward.sent = Some((owner, io.now()));
+                io.send(owner, Message::Read { disk, tag, range: forward.next_range() });
             }
         }
         repeated
     }
 
     /// `blocks` is None if the owner could not read them.
-    pub fn handle_answer(&mut self, cx: &mut Context, disk: DiskId, tag: u64, blocks: Option<Vec<Block>>) {
+    pub fn handle_answer(&mut self, io: &mut Io, disk: DiskId, tag: u64, blocks: Option<Vec<Block>>) {
         let Some(mut forward) = self.0.remove(&tag) else { return };
         let Some(blocks) = blocks.filter(|blocks| blocks.len() == forward.next_range().count()) else {
-            return forward.read.answer(cx, disk, Reply::Failed);
+            return forward.read.answer(io, disk, None);
         };
         forward.blocks.extend(blocks);
         if forward.next_range().is_empty() {
-            cx.stats.reads_forwarded += 1;
-            forward.read.answer(cx, disk, Reply::Blocks(forward.blocks));
+            io.stats_mut().reads_forwarded += 1;
+            forward.read.answer(io, disk, Some(forward.blocks));
         } else {
-            self.push(cx, forward.read, forward.blocks);
+            self.ask_for_rest(io, forward.read, forward.blocks);
         }
     }
 }

@@ -1,315 +1,361 @@
 //! One disk on a host that has a client for it, owns it, or is taking it over.
+//!
+//! [`Disk`] only connects its parts. It keeps the clients' requests, which outlast any one ownership, and passes them to
+//! the `Owner` while there is one.
 
-pub mod claim;
 pub mod drain;
 pub mod forward;
+pub mod ownership;
 pub mod quiesce;
-pub mod writes;
 
-use crate::context::Context;
-use crate::interface::client::{ConnectionId, DiskStatus, Reply, Request, RequestId, blocks_of};
-use crate::interface::io::{Caller, Output};
+use crate::interface::client::{ConnectionId, DiskStatus, FirstBlock, Request, RequestId, blocks_of};
+use crate::interface::ids::Epoch;
+use crate::interface::io::{Caller, Io};
 use crate::interface::message::{Forwarded, Message};
 use crate::policy::backpressure::limits::MESSAGE_BLOCKS;
-use crate::safety::metadata::record::{Epoch, Record, Revised};
-use crate::safety::metadata::view::{RecordView, Ticket};
-use crate::safety::owner::{Demand, Owner};
+use crate::policy::idleness::Demand;
+use crate::policy::members::hosts::Hosts;
+use crate::policy::takeover_trigger::{Decision, Incumbent, TakeoverTrigger, Waiting};
+use crate::safety::metadata::ownership_check::OwnershipCheck;
+use crate::safety::metadata::record::{Record, Revised};
+use crate::safety::metadata::view::RecordView;
+use crate::safety::owner::Owner;
 use crate::safety::replica::WriterLog;
-use crate::safety::takeover::{Purpose, Takeover};
-use blockpool_block::{ArrayOp, BlockRange, DiskId, Incarnation};
-use claim::Claim;
-use drain::Drain;
+use crate::safety::requests::read::{Read, Reader};
+use crate::safety::requests::writes::ClientWrites;
+use crate::safety::takeover::Takeover;
+use crate::safety::takeover::seal::Purpose;
+use crate::shared::Shared;
+use blockpool_block::{ArrayOp, BlockAddr, BlockRange, Incarnation, Time};
+use drain::Drains;
 use forward::Forwards;
+use ownership::Ownership;
 use quiesce::Quiesce;
-use std::collections::VecDeque;
-use writes::ClientWrites;
 
-/// Other hosts' reads beyond this many are dropped, and come again.
+/// Forwarded reads beyond this many are dropped. Their hosts send them again.
 const MOST_WAITING_READS: usize = 1024;
 
 pub(crate) struct Disk {
-    pub id: DiskId,
-    pub view: RecordView,
-    pub ownership: Ownership,
-    pub writes: ClientWrites,
-    /// Until ownership has been checked for them (R9), with the read of the record that will do if no lease does.
-    reads: VecDeque<(Read, Option<Ticket>)>,
+    view: RecordView,
+    ownership: Ownership,
+    writes: ClientWrites,
+    reads: OwnershipCheck<Read>,
     forwards: Forwards,
-    drains: Vec<Drain>,
-    claim: Claim,
-    quiesce: Option<Quiesce>,
-    /// It is on the list of disks to step.
-    pub touched: bool,
-}
-
-pub(crate) enum Ownership {
-    None,
-    /// Steps 2 to 4 of R7.
-    Recovering(Box<Takeover>),
-    /// From step 5 on.
-    Owner(Box<Owner>),
-}
-
-pub(crate) struct Read {
-    pub reader: Reader,
-    pub range: BlockRange,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reader {
-    Client(RequestId),
-    Host {
-        host: Incarnation,
-        tag: u64,
-    },
-    /// The owner itself, for the old content of a block that is written in part.
-    Merge,
-}
-
-impl Read {
-    pub fn answer(self, cx: &mut Context, disk: DiskId, reply: Reply) {
-        match self.reader {
-            Reader::Client(id) => cx.io.output(Output::Reply { id, reply }),
-            Reader::Host { host, tag } => {
-                let reply =
-                    if let Reply::Blocks(blocks) = reply { Forwarded::Blocks(blocks) } else { Forwarded::Failed };
-                cx.io.send(host, Message::ReadReply { disk, tag, reply });
-            }
-            Reader::Merge => {}
-        }
-    }
+    drains: Drains,
+    quiesce: Quiesce,
+    trigger: TakeoverTrigger,
 }
 
 impl Disk {
     pub fn new(known: Revised) -> Disk {
-        let (writes, reads, forwards, drains, claim) = Default::default();
-        let (id, view) = (known.record.id, RecordView::new(known));
+        let (writes, reads, forwards, drains, quiesce, trigger) = Default::default();
         Disk {
-            id,
-            view,
+            view: RecordView::new(known),
             ownership: Ownership::None,
             writes,
             reads,
             forwards,
             drains,
-            claim,
-            quiesce: None,
-            touched: false,
+            quiesce,
+            trigger,
         }
     }
 
-    pub fn owner(&self) -> Option<&Owner> {
-        if let Ownership::Owner(owner) = &self.ownership { Some(owner) } else { None }
+    /// Does whatever has become possible.
+    pub fn step(&mut self, shared: &mut Shared) {
+        let (me, record) = (shared.io.me(), self.view.record());
+        self.writes.close_ghosts(&mut shared.io, me, (!record.deleted).then_some(&record.first_writes));
+        if let Ownership::Owner(owner) = &mut self.ownership {
+            owner.step_truncation(shared);
+        }
+        self.step_takeover(shared);
+        self.step_quiesce(shared);
+        self.drains.step(&mut shared.io, &shared.hosts, &self.view, &self.ownership, self.writes.clients());
+        match self.ownership {
+            Ownership::None => self.step_without_ownership(&mut shared.io, &mut shared.hosts),
+            Ownership::Recovering(_) => {}
+            Ownership::Owner(_) => self.step_as_owner(shared),
+        }
+        shared.array.is_destage_wanted |= !self.drains.is_empty();
+        self.step_view(shared);
     }
 
-    pub fn owner_mut(&mut self) -> Option<&mut Owner> {
-        if let Ownership::Owner(owner) = &mut self.ownership { Some(owner) } else { None }
+    pub fn step_view(&mut self, shared: &mut Shared) {
+        self.view.step(&mut shared.io, shared.array.session.usable(), shared.power_offs.orders());
     }
 
-    fn epoch_owned(&self) -> Option<Epoch> {
-        match &self.ownership {
-            Ownership::None => None,
-            Ownership::Recovering(takeover) => Some(takeover.epoch),
-            Ownership::Owner(owner) => Some(owner.epoch),
+    fn step_as_owner(&mut self, shared: &mut Shared) {
+        let demand = self.demand();
+        let Ownership::Owner(owner) = &mut self.ownership else { return };
+        owner.step_replication(shared, &mut self.view, demand);
+        let mut may_serve = !self.view.record().is_recovering();
+        if planted!(ServeBeforeSwap) {
+            may_serve = true;
+        }
+        if !may_serve {
+            return;
+        }
+        if self.view.is_settled() && self.writes.need_counting() {
+            self.view.propose(|record| self.writes.count(shared.io.me(), &mut record.first_writes));
+        }
+        owner.step_writes(shared, self.view.record(), &mut self.writes);
+        owner.step_reads(&mut shared.io, &mut self.view, &mut self.reads);
+    }
+
+    /// Forwards reads to the owner, and takes the disk over when that is called for.
+    fn step_without_ownership(&mut self, io: &mut Io, hosts: &mut Hosts) {
+        let has_client = |read: &Read| read.connection().is_some_and(|id| self.writes.is_connected(id));
+        self.reads.drain().filter(has_client).for_each(|read| self.forwards.push(io, read));
+        self.forwards.retain(has_client);
+        let owner = self.view.record().owner.filter(|owner| *owner != io.me());
+        if self.view.is_settled() && !self.view.record().deleted {
+            self.consider_takeover(io, hosts, owner);
+        }
+        if owner.is_some_and(|owner| self.forwards.send(io, self.view.record().id, owner)) {
+            self.view.read_again();
         }
     }
 
-    /// Every change of role comes from here: from what the record says, never from what we asked it to say (R5).
-    pub fn observe(&mut self, cx: &mut Context, later: &Revised) -> Option<WriterLog> {
+    // Changes of ownership
+
+    /// Step 1 of a takeover (R7). The same swap counts the first writes that wait (R10).
+    fn consider_takeover(&mut self, io: &mut Io, hosts: &mut Hosts, owner: Option<Incarnation>) {
+        let record = self.view.record();
+        let incumbent = Incumbent {
+            epoch: record.epoch,
+            host: owner,
+            is_recovering: record.is_recovering(),
+            abandoned_takeovers: record.abandoned_takeovers(),
+        };
+        let waiting = Waiting {
+            has_writes: self.writes.are_pending(),
+            has_drains: self.drains.need_an_owner(&self.view),
+            read_wait: self.forwards.longest_wait(io.now()),
+        };
+        match self.trigger.decide(io, hosts, &incumbent, &waiting) {
+            Decision::Wait => {}
+            Decision::ReadRecord => drop(self.view.read_again()),
+            Decision::TakeOver => self.view.propose(|record| {
+                record.raise_epoch(Some(io.me()));
+                self.writes.count(io.me(), &mut record.first_writes);
+            }),
+        }
+    }
+
+    /// Ownership begins and ends only here: by what a record says, never by what this host asked it to say (R5).
+    /// Returns this host's log if the record ends its ownership, and a takeover may need that log.
+    pub fn observe(&mut self, shared: &mut Shared, later: &Revised) -> Option<WriterLog> {
         let before = self.view.advance(later)?;
-        let record = &later.record;
-        self.writes.observe(cx.me, &record.first_writes);
-        let mut stopped = None;
-        if self.epoch_owned().is_some_and(|epoch| epoch != record.epoch || record.deleted) {
-            stopped = self.resign(cx);
-        }
-        if record.owner == Some(cx.me) && record.epoch > before.epoch && !record.deleted {
-            self.ownership =
-                Ownership::Recovering(Box::new(Takeover::new(cx, later, 0, self.purpose_of(record.epoch))));
-            self.reads.extend(self.forwards.take_all().map(|read| (read, None)));
+        let (me, record) = (shared.io.me(), &later.record);
+        self.writes.observe(me, &record.first_writes);
+        let has_lost = self.ownership.epoch().is_some_and(|epoch| epoch != record.epoch || record.deleted);
+        let writer_log = if has_lost { self.resign(&mut shared.io) } else { None };
+        let has_won = record.owner == Some(me) && record.epoch > before.epoch && !record.deleted;
+        if has_won {
+            self.begin_takeover(shared, 0, self.quiesce.purpose_of(record.epoch));
+            self.forwards.take_all().for_each(|read| self.reads.push(read));
         } else if self.owner().is_some() {
-            tell_those_dropped(cx, &before, later);
+            tell_dropped_replicas(&mut shared.io, &before, later);
         }
-        stopped
+        debug_assert!(self.ownership.epoch().is_none_or(|epoch| epoch == record.epoch), "only the last epoch is owned");
+        writer_log
     }
 
-    fn resign(&mut self, cx: &mut Context) -> Option<WriterLog> {
-        self.restart_drains();
-        self.reads.iter_mut().for_each(|(_, ticket)| *ticket = None);
-        if !matches!(self.ownership, Ownership::None) {
-            cx.io.array(Caller::Nobody, ArrayOp::Close { volume: self.view.record().volume.clone() });
+    fn begin_takeover(&mut self, shared: &Shared, start: BlockAddr, purpose: Purpose) {
+        let takeover = Takeover::new(shared.io.now(), &shared.memory, self.view.known(), start, purpose);
+        self.ownership = Ownership::Recovering(Box::new(takeover));
+    }
+
+    fn step_takeover(&mut self, shared: &mut Shared) {
+        if let Some(start) = self.owner().and_then(|owner| owner.next_slice(&shared.array.session)) {
+            self.begin_takeover(shared, start, Purpose::Serve);
         }
+        let Shared { io, memory, hosts, array, .. } = shared;
+        if let Ownership::Recovering(takeover) = &mut self.ownership
+            && takeover.step(io, memory, hosts, &array.session, &mut self.view)
+            && let Ownership::Recovering(takeover) = std::mem::replace(&mut self.ownership, Ownership::None)
+        {
+            let recovered = takeover.finish(io, self.view.record());
+            self.ownership = Ownership::Owner(Box::new(Owner::new(io.now(), memory, self.view.record(), recovered)));
+        }
+    }
+
+    fn step_quiesce(&mut self, shared: &mut Shared) {
+        if !self.quiesce.step(&mut shared.io, self.view.record(), self.ownership.quiescing(), self.writes.clients()) {
+            return;
+        }
+        if planted!(ServeAtQuiescedEpoch) && !self.quiesce.is_requested() {
+            return self.begin_takeover(shared, 0, Purpose::Serve);
+        }
+        if self.view.is_settled() {
+            self.view.propose(|record| {
+                record.raise_epoch(Some(shared.io.me()));
+                if planted!(QuiesceDropsSegments) {
+                    record.segments.clear();
+                }
+            });
+        }
+    }
+
+    fn resign(&mut self, io: &mut Io) -> Option<WriterLog> {
+        let record = self.view.record();
+        self.drains.restart();
+        self.reads.void_tickets();
+        io.array(Caller::Nobody, ArrayOp::Close { volume: record.volume.clone() });
         let Ownership::Owner(owner) = std::mem::replace(&mut self.ownership, Ownership::None) else { return None };
-        tracing::info!(disk = %self.view.record().volume, epoch = owner.epoch.0, "no longer the owner");
-        let (stopped, reads) = owner.stop(cx, &mut self.writes);
-        self.reads.extend(reads.into_iter().map(|read| (read, None)));
-        // One that never got to serve was no writer, and must not displace the log of an earlier ownership.
-        let is_writer = self.view.record().writer.is_some_and(|writer| writer.epoch == stopped.epoch);
-        (is_writer && !planted!(WriterLetsGo)).then_some(stopped)
+        tracing::info!(disk = %record.volume, epoch = owner.epoch().0, "no longer the owner");
+        let (log, reads) = owner.stop(io.now(), &mut self.writes);
+        reads.into_iter().for_each(|read| self.reads.push(read));
+        if planted!(WriterLetsGo) {
+            return None;
+        }
+        // An owner that never got to serve is not the writer, and must not displace the log of an earlier ownership.
+        record.writer.is_some_and(|writer| writer.epoch == log.epoch).then_some(log)
     }
 
-    /// Asks this host to take the disk over, unless somebody does so first.
+    /// Asks this host to take the disk over from the owner of this epoch, unless somebody does so first.
     pub fn invite(&mut self, epoch: Epoch) {
-        self.claim.invited = self.claim.invited.max(Some(epoch));
+        self.trigger.invite(epoch);
+    }
+
+    // Requests
+
+    pub fn connect(&mut self, connection: ConnectionId, at_handshake: &Record) {
+        self.writes.connect(connection, at_handshake.first_writes.count);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.writes.disconnect(connection);
-        let wanted = |read: &Read| !matches!(read.reader, Reader::Client(id) if id.connection == connection);
-        self.reads.retain(|(read, _)| wanted(read));
-        self.forwards.retain(wanted);
+        let is_wanted = |read: &Read| read.connection() != Some(connection);
+        self.reads.retain(is_wanted);
+        self.forwards.retain(is_wanted);
     }
 
-    pub fn handle_request(&mut self, cx: &mut Context, id: RequestId, request: Request) {
+    pub fn handle_request(&mut self, io: &mut Io, id: RequestId, request: Request) {
         match request {
             Request::Read { offset, length } => {
-                self.reads
-                    .push_back((Read { reader: Reader::Client(id), range: blocks_of(offset, length.into()) }, None));
+                self.reads.push(Read { reader: Reader::Client(id), range: blocks_of(offset, length.into()) });
             }
-            Request::Write { offset, data } => {
-                self.writes.push(id, cx.io.serial(), offset, data.len() as u64, Some(data))
-            }
-            Request::Zero { offset, length } => self.writes.push(id, cx.io.serial(), offset, length.into(), None),
+            Request::Write { offset, data } => self.writes.push(id, io.serial(), offset, data.len() as u64, Some(data)),
+            Request::Zero { offset, length } => self.writes.push(id, io.serial(), offset, length.into(), None),
         }
     }
 
-    /// Another host's read. Returns a refusal, if any.
-    pub fn handle_forwarded(&mut self, host: Incarnation, tag: u64, range: BlockRange) -> Option<Forwarded> {
+    pub fn drain(&mut self, tag: u64) {
+        self.drains.push(&mut self.view, tag);
+    }
+
+    pub fn quiesce(&mut self, now: Time, tag: u64, seen: Epoch) {
+        self.quiesce.request(now, tag, seen, self.ownership.quiescing());
+    }
+
+    /// Takes another host's read, or says why not.
+    pub fn handle_forwarded(&mut self, host: Incarnation, tag: u64, range: BlockRange) -> Result<(), Forwarded> {
         let record = self.view.record();
-        let is_valid = !range.is_empty() && range.end - range.start <= MESSAGE_BLOCKS as u64;
-        let is_about_to_serve = record.is_recovering() && self.quiescing_takeover().is_none();
-        if !is_valid || range.end > record.blocks() {
-            return Some(Forwarded::Failed);
-        } else if self.epoch_owned().is_none() {
-            return Some(Forwarded::NotOwner);
+        let fits_one_message = !range.is_empty() && range.end - range.start <= MESSAGE_BLOCKS as u64;
+        let is_about_to_serve = record.is_recovering() && self.ownership.quiescing().is_none();
+        if !fits_one_message || range.end > record.blocks() {
+            return Err(Forwarded::Failed);
+        } else if self.ownership.epoch().is_none() {
+            return Err(Forwarded::NotOwner);
         } else if self.writes.clients() == 0 && !is_about_to_serve {
-            return Some(Forwarded::NoClient);
+            return Err(Forwarded::NoClient);
         }
         // A read is sent again whenever it is slow, and doing it again would make a slow array slower still.
         let reader = Reader::Host { host, tag };
-        let is_repeat = self.reads.iter().any(|(read, _)| read.reader == reader)
-            || self.owner().is_some_and(|owner| owner.is_reading_for(reader));
-        if !is_repeat && self.reads.len() < MOST_WAITING_READS {
-            self.reads.push_back((Read { reader, range }, None));
+        let is_waiting = self.reads.iter().any(|read| read.reader == reader);
+        let is_repeat = is_waiting || self.owner().is_some_and(|owner| owner.is_reading_for(reader));
+        if !is_repeat && self.reads.iter().len() < MOST_WAITING_READS {
+            self.reads.push(Read { reader, range });
         }
-        None
+        Ok(())
     }
 
-    pub fn handle_read_reply(&mut self, cx: &mut Context, from: Incarnation, tag: u64, reply: Forwarded) {
+    pub fn handle_read_reply(&mut self, io: &mut Io, from: Incarnation, tag: u64, reply: Forwarded) {
         let record = self.view.record();
         match reply {
-            Forwarded::Blocks(blocks) => self.forwards.handle_answer(cx, self.id, tag, Some(blocks)),
-            Forwarded::Failed => self.forwards.handle_answer(cx, self.id, tag, None),
+            Forwarded::Blocks(blocks) => self.forwards.handle_answer(io, record.id, tag, Some(blocks)),
+            Forwarded::Failed => self.forwards.handle_answer(io, record.id, tag, None),
             Forwarded::NoClient if record.owner == Some(from) => self.invite(record.epoch),
             Forwarded::NoClient | Forwarded::NotOwner => drop(self.view.read_again()),
         }
     }
 
+    // The parts that answers are routed to
+
+    pub fn view_mut(&mut self) -> &mut RecordView {
+        &mut self.view
+    }
+
+    pub fn as_owner(&mut self) -> Option<(&mut Owner, &mut RecordView)> {
+        if let Ownership::Owner(owner) = &mut self.ownership { Some((owner, &mut self.view)) } else { None }
+    }
+
+    pub fn as_takeover(&mut self) -> Option<(&mut Takeover, &mut RecordView)> {
+        if let Ownership::Recovering(takeover) = &mut self.ownership { Some((takeover, &mut self.view)) } else { None }
+    }
+
+    // Reports
+
+    pub fn record(&self) -> &Record {
+        self.view.record()
+    }
+
+    pub fn writes(&self) -> &ClientWrites {
+        &self.writes
+    }
+
+    pub fn owner(&self) -> Option<&Owner> {
+        self.ownership.owner()
+    }
+
+    pub fn has_takeover(&self) -> bool {
+        matches!(self.ownership, Ownership::Recovering(_))
+    }
+
     pub fn demand(&self) -> Demand {
-        Demand { clients: self.writes.clients(), draining: !self.drains.is_empty() }
+        Demand { clients: self.writes.clients(), is_draining: !self.drains.is_empty() }
     }
 
-    /// Does whatever has become possible.
-    pub fn step(&mut self, cx: &mut Context) {
-        let record = self.view.record();
-        self.writes.close_ghosts(&mut cx.io, cx.me, (!record.deleted).then_some(&record.first_writes));
-        if let Some(owner) = self.owner_mut() {
-            owner.step_truncation(cx);
-        }
-        if let Some(start) = self.owner().and_then(|owner| owner.next_slice(cx)) {
-            self.ownership =
-                Ownership::Recovering(Box::new(Takeover::new(cx, self.view.known(), start, Purpose::Serve)));
-        }
-        if let Ownership::Recovering(takeover) = &mut self.ownership
-            && takeover.step(cx, &mut self.view)
-            && let Ownership::Recovering(takeover) = std::mem::replace(&mut self.ownership, Ownership::None)
-        {
-            self.ownership = Ownership::Owner(Box::new(takeover.finish(cx, self.view.record())));
-        }
-        self.step_quiesce(cx);
-        self.step_drains(cx);
-        let demand = self.demand();
-        match &mut self.ownership {
-            Ownership::None => self.step_as_stranger(cx),
-            Ownership::Recovering(_) => {}
-            Ownership::Owner(owner) => {
-                owner.step_segments(cx, &mut self.view, demand);
-                if !self.view.record().is_recovering() || planted!(ServeBeforeSwap) {
-                    if self.view.is_settled() && self.writes.need_counting() {
-                        self.view.propose(|record| self.writes.count(cx.me, &mut record.first_writes));
-                    }
-                    owner.step_writes(cx, self.view.record(), &mut self.writes);
-                    self.admit_reads(cx);
-                }
-            }
-        }
-        cx.destage_wanted |= demand.draining;
-        self.view.step(cx);
-    }
-
-    /// R9: by a lease that holds now, or by a read of the record that began after the request came.
-    fn admit_reads(&mut self, cx: &mut Context) {
-        let Ownership::Owner(owner) = &mut self.ownership else { return };
-        owner.confirm_reads(cx, &mut self.view);
-        let has_lease = owner.has_lease(cx.now) || planted!(NoLease);
-        for _ in 0..self.reads.len() {
-            let Some((read, ticket)) = self.reads.pop_front() else { break };
-            if has_lease || ticket.is_some_and(|ticket| self.view.has_read(ticket)) {
-                owner.read(cx, self.view.record(), read);
-            } else {
-                self.reads.push_back((read, ticket.or_else(|| Some(self.view.read_again()))));
-            }
-        }
-    }
-
-    fn step_as_stranger(&mut self, cx: &mut Context) {
-        for (read, _) in self.reads.drain(..) {
-            if matches!(read.reader, Reader::Client(id) if self.writes.is_connected(id.connection)) {
-                self.forwards.push(cx, read, Vec::new());
-            }
-        }
-        self.forwards
-            .retain(|read| matches!(read.reader, Reader::Client(id) if self.writes.is_connected(id.connection)));
-        self.consider_takeover(cx);
-        if let Some(owner) = self.view.record().owner.filter(|owner| *owner != cx.me)
-            && self.forwards.send(cx, self.id, owner)
-        {
-            self.view.read_again();
-        }
-    }
-
-    /// Nothing would be lost by forgetting it.
+    /// Whether nothing would be lost by forgetting this disk.
     pub fn is_idle(&self) -> bool {
-        let is_invited = self.claim.invited == Some(self.view.record().epoch) && !self.view.record().deleted;
-        let is_wanted = is_invited || self.writes.clients() > 0 || !self.drains.is_empty() || self.quiesce.is_some();
-        self.epoch_owned().is_none() && self.view.is_settled() && !is_wanted
+        let is_invited = self.trigger.is_invited(self.record().epoch) && !self.record().deleted;
+        let has_requests = self.writes.clients() > 0 || !self.drains.is_empty() || self.quiesce.is_requested();
+        self.ownership.epoch().is_none() && self.view.is_settled() && !is_invited && !has_requests
     }
 
-    /// Whether the host may exit, for all that this disk cares.
+    /// Whether this disk would let the host exit.
     pub fn is_dispensable(&self) -> bool {
-        self.is_idle() || self.view.is_settled() && self.view.record().is_clean()
+        let stays_clean = self.view.is_settled() && self.record().is_clean();
+        self.is_idle() || stays_clean
     }
 
-    pub fn status(&self, cx: &Context) -> Option<DiskStatus> {
+    /// None unless this host owns the disk or is taking it over.
+    pub fn status(&self, now: Time, hosts: &Hosts) -> Option<DiskStatus> {
         let mut status = DiskStatus {
-            serving: !self.view.record().is_recovering(),
+            serving: !self.record().is_recovering(),
             clients: self.writes.clients(),
-            ..DiskStatus::new(self.id, self.epoch_owned()?)
+            ..DiskStatus::new(self.record().id, self.ownership.epoch()?)
         };
         match &self.ownership {
             Ownership::None => {}
-            Ownership::Recovering(takeover) => takeover.report(cx, &mut status),
-            Ownership::Owner(owner) => owner.report(cx, self.view.record(), &mut status),
+            Ownership::Recovering(takeover) => takeover.report(now, &mut status),
+            Ownership::Owner(owner) => owner.report(now, hosts, self.record(), &mut status),
         }
         Some(status)
     }
+
+    pub fn first_block(&self) -> FirstBlock {
+        let Some(owner) = self.owner().filter(|_| !self.record().is_recovering()) else { return FirstBlock::Unknown };
+        owner.newest(0).map_or(FirstBlock::OnTheArray, |block| FirstBlock::Dirty(block.to_vec()))
+    }
 }
 
-/// Those who miss this news read the record themselves, a little later.
-fn tell_those_dropped(cx: &mut Context, before: &Record, later: &Revised) {
+/// Sends a new record to the hosts that may now drop a log (R4). One that misses it reads the record a little later.
+fn tell_dropped_replicas(io: &mut Io, before: &Record, later: &Revised) {
     let dropped = before.segments.iter().filter(|segment| !later.record.segments.contains(segment));
     let writer = before.writer.filter(|_| before.writer != later.record.writer).map(|writer| writer.host);
     for host in dropped.flat_map(|segment| segment.peers.iter().copied()).chain(writer) {
-        cx.io.send(host, Message::Record(Box::new(later.clone())));
+        io.send(host, Message::Record(Box::new(later.clone())));
     }
 }

@@ -1,23 +1,10 @@
 //! A disk's record in etcd, which changes only by compare-and-swap.
 
 use crate::interface::client::blocks_of;
+use crate::interface::ids::{Epoch, Revision, SegmentId};
 use blockpool_block::{DiskId, HostId, Image, Incarnation, Volume};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// Counts a disk's changes of owner. A disk that never had one is in epoch 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Epoch(pub u32);
-
-/// etcd's revision of a record's last change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Revision(pub u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SegmentId {
-    pub epoch: Epoch,
-    pub index: u32,
-}
 
 /// A stretch of a disk's log with one fixed set of peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +42,11 @@ pub struct FirstWrites {
 impl FirstWrites {
     /// Whether no other host has been counted since a handshake that saw this count.
     pub fn allows(&self, host: Incarnation, count_at_handshake: u64) -> bool {
+        if planted!(GhostsMayWrite) {
+            return true;
+        }
         let by_another = if self.last_host == Some(host) { self.count_before_host } else { self.count };
-        by_another <= count_at_handshake || planted!(GhostsMayWrite)
+        by_another <= count_at_handshake
     }
 
     pub(crate) fn add(&mut self, host: Incarnation) {
@@ -80,7 +70,7 @@ pub struct Record {
     /// Set by the operator: answer a guest's flush only once all that was acknowledged before it is logged.
     #[serde(default)]
     pub durable_flush: bool,
-    /// Set by [`Record::tombstone`]. The record stays, so that stragglers learn to let go (R4).
+    /// Set by [`Record::tombstone`]. The record stays, so that a host which missed the delete still drops its log (R4).
     pub deleted: bool,
 
     pub epoch: Epoch,
@@ -88,7 +78,7 @@ pub struct Record {
     pub writer: Option<Writer>,
     /// Oldest first.
     pub segments: Vec<Segment>,
-    /// Not yet fenced.
+    /// Earlier owners whose array writes may still land, because they have not been fenced.
     pub former_owners: Vec<Incarnation>,
     pub first_writes: FirstWrites,
 }
@@ -98,6 +88,13 @@ pub struct Record {
 pub struct Revised {
     pub revision: Revision,
     pub record: Record,
+}
+
+impl Revised {
+    /// Whether this record shows that a segment with this stamp is no longer needed, or never will be (R4).
+    pub(crate) fn has_dropped(&self, segment: SegmentId, stamp: Revision) -> bool {
+        self.revision > stamp && !self.record.names(segment)
+    }
 }
 
 impl Record {
@@ -121,6 +118,10 @@ impl Record {
 
     pub fn blocks(&self) -> u64 {
         blocks_of(0, self.volume.size_bytes).end
+    }
+
+    pub(crate) fn names(&self, segment: SegmentId) -> bool {
+        self.segments.iter().any(|named| named.id == segment)
     }
 
     /// Whether a takeover has begun and not ended.
@@ -175,7 +176,7 @@ impl Record {
         Vec::from_iter(BTreeSet::from_iter(replica_hosts.map(|replica| replica.host)))
     }
 
-    /// The operator's word of R8: gives up the segments that no live host holds. Those before them go too, or their
+    /// For `disk reopen --accept-data-loss` (R8): gives up the segments that no live host holds. Those before them go too, or their
     /// older versions would be replayed over what the lost ones destaged. A drain then completes the takeover.
     pub fn accept_data_loss(&mut self, alive: impl Fn(Incarnation) -> bool) {
         let last_lost = self.segments.iter().rposition(|segment| !segment.peers.iter().any(|peer| alive(*peer)));
@@ -193,9 +194,12 @@ impl Record {
         self.is_clean() || quiesced == Some(self.epoch)
     }
 
-    /// What replaces the record of a disk that is deleted or released. It names no holder, so each drops its log.
+    /// What replaces the record of a disk that is deleted or released. It names no host, so every replica is dropped.
     pub fn tombstone(&self) -> Record {
-        let segments = if planted!(TombstoneKeepsSegments) { self.segments.clone() } else { Vec::new() };
+        let mut segments = Vec::new();
+        if planted!(TombstoneKeepsSegments) {
+            segments.clone_from(&self.segments);
+        }
         Record { deleted: true, owner: None, writer: None, segments, former_owners: Vec::new(), ..self.clone() }
     }
 

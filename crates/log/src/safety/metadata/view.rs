@@ -1,21 +1,23 @@
-//! A host's view of one disk's record, and its one change to it whose outcome is open (R5).
+//! The newest record of one disk that this host has seen, and the one change to it that the host is proposing (R5).
 
-use super::record::{Epoch, Record, Revised};
-use crate::context::Context;
+use super::record::{Record, Revised};
 use crate::interface::etcd::{EtcdOp, NewLog};
-use crate::interface::io::Caller;
+use crate::interface::ids::Epoch;
+use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
 use crate::safety::power_off::orders::PowerOffOrders;
 use blockpool_block::{SessionId, Time};
 
-/// Names a read of the record that has not begun yet.
+/// Stands for the next read of the record: one that had not begun when the ticket was given out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Ticket(u64);
 
 pub(crate) struct RecordView {
     known: Revised,
-    /// Against the known revision. It is sent again until the revision changes, since only that decides it.
+    /// The record that should replace `known`. It is sent again until the revision changes, since only that shows
+    /// whether it was applied.
     proposal: Option<Record>,
+    /// The latest read that has been asked for, has begun, and has been answered. A swap counts as a read too.
     wanted: Ticket,
     begun: Ticket,
     answered: Ticket,
@@ -52,6 +54,7 @@ impl RecordView {
         })
     }
 
+    /// Whether no proposal is open.
     pub fn is_settled(&self) -> bool {
         self.proposal.is_none()
     }
@@ -61,6 +64,7 @@ impl RecordView {
         change(self.proposal.insert(self.known.record.clone()));
     }
 
+    /// Has the record read afresh. `has_read` says when that is done.
     pub fn read_again(&mut self) -> Ticket {
         self.wanted = Ticket(self.begun.0 + 1);
         self.wanted
@@ -70,28 +74,32 @@ impl RecordView {
         self.answered >= ticket
     }
 
-    /// Whether the owner of `epoch` may write through the session. If not, finds out.
+    /// Whether the owner of `epoch` may write through the session (R12). If that isn't known, the record is read.
     pub fn confirms(&mut self, session: SessionId, epoch: Epoch) -> bool {
-        let confirmed = self.confirmed == Some((session, epoch)) || planted!(NoConfirm);
+        if planted!(NoConfirm) {
+            return true;
+        }
+        let confirmed = self.confirmed == Some((session, epoch));
         if !confirmed && self.call.is_none() {
             self.read_again();
         }
         confirmed
     }
 
-    pub fn step(&mut self, cx: &mut Context) {
-        if self.call.is_some() || cx.now < self.retry_at {
+    /// Makes the next call to etcd, if one is needed. `session` is the host's usable one.
+    pub fn step(&mut self, io: &mut Io, session: Option<SessionId>, orders: &PowerOffOrders) {
+        if self.call.is_some() || io.now() < self.retry_at {
             return;
         }
         let disk = self.known.record.id;
-        let new_log = self.check_against(cx.power_offs.orders());
+        let new_log = self.check_against(orders);
         let op = match &self.proposal {
             Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()), new_log },
             None if self.wanted > self.answered => EtcdOp::Read { disk },
             None => return,
         };
         self.begun.0 += 1;
-        self.call = Some(Call { tag: cx.io.etcd(Caller::Record(disk), op), session: cx.session.usable() });
+        self.call = Some(Call { tag: io.etcd(Caller::Record(disk), op), session });
     }
 
     /// A proposal that would give a new log to a host under an order becomes one that changes nothing (R20). That
@@ -108,15 +116,18 @@ impl RecordView {
         (!hosts.is_empty()).then_some(NewLog { hosts, orders: orders.revision })
     }
 
-    /// `found` has been observed already.
+    /// `found` is the record in the answer, if it had one. It must have been passed to `advance` already.
     pub fn handle_etcd(&mut self, now: Time, tag: u64, found: Option<&Revised>) {
         let Some(call) = self.call.take_if(|call| call.tag == tag) else { return };
+        if planted!(SwapAssumedFailed) && found.is_none() {
+            self.proposal = None;
+            return;
+        }
         match found {
             Some(found) => {
                 self.answered = self.begun;
                 self.confirmed = call.session.map(|session| (session, found.record.epoch));
             }
-            None if planted!(SwapAssumedFailed) => self.proposal = None,
             None => self.retry_at = now + TICK / 2,
         }
     }

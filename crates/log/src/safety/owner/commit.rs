@@ -1,272 +1,149 @@
-//! Numbers writes, sends them to the peers, and commits them in order (R1).
+//! Numbers writes, and commits them in order once every peer holds them (R1).
 
-use super::stream::Append;
-use crate::context::Context;
-use crate::interface::client::Throttled;
-use crate::interface::io::Output;
-use crate::policy::backpressure::limits::LOG_ENTRIES;
-use crate::policy::backpressure::throttle::{BufferLoad, Throttle};
-use crate::policy::backpressure::trims;
-use crate::policy::backpressure::usage::LogSize;
-use crate::safety::contents::entries::{ENTRY_BYTES, Entry, FULL_ENTRY_BYTES};
-use crate::safety::disk::writes::{ClientWrites, PartData, WriteId, WritePart};
-use crate::safety::disk::{Read, Reader};
-use crate::safety::metadata::record::Record;
-use crate::safety::owner::Owner;
-use blockpool_block::{Block, BlockAddr, Time};
-use std::time::Duration;
+use super::append::Append;
+use crate::interface::ids::{Epoch, Version};
+use crate::interface::io::Io;
+use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
+use crate::safety::contents::entries::{Entries, Entry};
+use crate::safety::requests::writes::{ClientWrites, Piece, WriteId};
+use blockpool_block::{Block, BlockAddr, Store};
+use std::collections::VecDeque;
 
-/// A disk that was slowed this recently still counts among the heavy writers.
-const HEAVY_FOR: Duration = Duration::from_millis(1500);
-
-/// Consecutive blocks of one write.
-pub(crate) struct Numbered {
-    pub write: WriteId,
-    pub append: Append,
+/// A piece of a write that has its versions.
+struct Numbered {
+    write: WriteId,
+    append: Append,
 }
 
 impl Numbered {
-    pub fn start(&self) -> BlockAddr {
-        self.append.entries[0].addr
+    fn start(&self) -> BlockAddr {
+        self.append.entries()[0].addr
     }
 
-    pub fn get(&self, addr: BlockAddr) -> Option<&Block> {
+    fn get(&self, addr: BlockAddr) -> Option<&Block> {
         let index = usize::try_from(addr.checked_sub(self.start())?).ok()?;
-        self.append.entries.get(index).map(|entry| &*entry.block)
+        self.append.entries().get(index).map(|entry| &*entry.block)
     }
 }
 
-/// What a partial block is merged onto, if that isn't in the log. Numbering any write to the block voids it.
-pub(crate) enum Base {
-    Reading { read: u64 },
-    Known(Block),
-    Unreadable,
+/// The writes that are numbered and not yet answered. A numbered write is never withdrawn.
+pub(crate) struct CommitQueue {
+    last_numbered: Version,
+    /// Oldest first.
+    uncommitted: VecDeque<Numbered>,
+    uncommitted_charge: Charge,
+    /// Committed in write-through mode, and not answered until they are flushed on the array. Oldest first.
+    unflushed: VecDeque<Numbered>,
 }
 
-impl Owner {
-    pub fn is_heavy_writer(&self, now: Time) -> bool {
-        self.slowed_at.is_some_and(|at| now.since(at) < HEAVY_FOR)
+impl CommitQueue {
+    pub fn new(epoch: Epoch, usage: &Usage) -> CommitQueue {
+        let (uncommitted, unflushed) = Default::default();
+        let last_numbered = Version { epoch, sequence: 0 };
+        CommitQueue { last_numbered, uncommitted, uncommitted_charge: usage.charge(), unflushed }
     }
 
-    pub fn recent_bytes(&self) -> f64 {
-        self.recent_bytes
+    pub fn has_uncommitted(&self) -> bool {
+        !self.uncommitted.is_empty()
     }
 
-    pub fn tick(&mut self) {
-        self.recent_bytes /= 2.0;
+    pub fn uncommitted_size(&self) -> LogSize {
+        self.uncommitted_charge.size()
     }
 
-    pub fn step_writes(&mut self, cx: &mut Context, record: &Record, writes: &mut ClientWrites) {
-        self.commit(cx, record, writes);
-        if !writes.parked.is_empty() {
-            writes.unpark();
-        }
-        (self.throttled, self.is_stopped_by_own_log) = (None, false);
-        while let Some(part) = writes.queue.front() {
-            let is_trim = matches!(part.data, PartData::Zeros { .. });
-            if is_trim && cx.now < cx.trim_pace.ready_at() {
-                cx.alarms.insert((cx.trim_pace.ready_at(), self.disk));
-                return;
-            }
-            match self.admit(cx, record, is_trim) {
-                Ok(seconds_per_byte) => self.number_next(cx, record, writes, seconds_per_byte),
-                Err(reason) => {
-                    self.throttled = Some(reason);
-                    return;
-                }
-            }
-        }
-        if writes.parked.is_empty() {
-            self.bases.clear();
-        }
-        if self.peers().is_empty() {
-            self.commit(cx, record, writes);
-        }
+    /// Whether a committed write can't be answered until it is destaged.
+    pub fn waits_for_flush(&self) -> bool {
+        !self.unflushed.is_empty()
     }
 
-    fn commit(&mut self, cx: &mut Context, record: &Record, writes: &mut ClientWrites) {
+    /// Gives each block the next version and pins it. Returns the append, for sending to the peers.
+    pub fn number(&mut self, io: &mut Io, store: &Store, Piece { write, start, blocks }: Piece) -> &mut Append {
+        debug_assert!(!blocks.is_empty(), "a piece has a block");
+        let entries = (start..).zip(blocks).map(|(addr, block)| {
+            self.last_numbered = self.last_numbered.next();
+            Entry { addr, version: self.last_numbered, block: store.pin(block) }
+        });
+        let append = Append::of_write(io, entries.collect());
+        self.uncommitted_charge.add(append.size());
+        self.uncommitted.push_back(Numbered { write, append });
+        &mut self.uncommitted.back_mut().expect("just pushed").append
+    }
+
+    /// The appends of the uncommitted writes, oldest first.
+    pub fn appends(&mut self) -> impl Iterator<Item = &mut Append> {
+        self.uncommitted.iter_mut().map(|numbered| &mut numbered.append)
+    }
+
+    pub fn find_append(&mut self, number: u64) -> Option<&mut Append> {
+        let index = self.uncommitted.binary_search_by_key(&number, |numbered| numbered.append.number()).ok()?;
+        Some(&mut self.uncommitted[index].append)
+    }
+
+    /// Commits the oldest writes that every peer holds, and passes their entries to `committed`. They are answered at
+    /// once, or in write-through mode by `answer_flushed`. True if some were left to that.
+    pub fn commit(
+        &mut self,
+        io: &mut Io,
+        writes: &mut ClientWrites,
+        write_through: bool,
+        mut committed: impl FnMut(Entry),
+    ) -> bool {
         if planted!(CommitOutOfOrder) {
             self.uncommitted.make_contiguous().sort_by_key(|numbered| !numbered.append.is_held_by_all());
         }
-        let mut overwritten = Vec::new();
-        while let Some(mut numbered) = self.uncommitted.pop_front_if(|numbered| numbered.append.is_held_by_all()) {
-            let must_wait = record.write_through || !self.unflushed.is_empty();
-            let entries = &mut numbered.append.entries;
-            for entry in if must_wait { entries.clone() } else { std::mem::take(entries) } {
-                self.uncommitted_charge.remove(LogSize::of(&entry.block));
-                overwritten.extend(self.note_write(cx.now, entry.addr, entry.version));
-                self.committed = entry.version;
-                self.log.insert(entry);
-                cx.stats.blocks_written += 1;
-            }
+        // Answers keep their order even if write-through has just been switched off.
+        let must_wait = write_through || self.waits_for_flush();
+        let unflushed_before = self.unflushed.len();
+        while let Some(numbered) = self.uncommitted.pop_front_if(|numbered| numbered.append.is_held_by_all()) {
+            let size = numbered.append.size();
+            self.uncommitted_charge.remove(size);
+            io.stats_mut().blocks_written += size.entries as u64;
             if must_wait {
+                numbered.append.entries().iter().cloned().for_each(&mut committed);
                 self.unflushed.push_back(numbered);
-                cx.destage_wanted = true;
             } else {
-                writes.part_done(&mut cx.io, numbered.write, true);
+                numbered.append.into_entries().into_iter().for_each(&mut committed);
+                writes.part_done(io, numbered.write, true);
             }
         }
-        if !overwritten.is_empty() {
-            cx.io.output(Output::Overwritten(overwritten));
-        }
-        while let Some(last) = self.unflushed.front().and_then(|numbered| numbered.append.entries.last())
-            && (!record.write_through || self.has_flushed(last.version))
-            && let Some(numbered) = self.unflushed.pop_front()
-        {
-            writes.part_done(&mut cx.io, numbered.write, true);
+        debug_assert_eq!(self.has_uncommitted(), self.uncommitted_size().entries > 0, "only the queue is charged for");
+        self.unflushed.len() > unflushed_before
+    }
+
+    /// Answers the committed writes whose last version `is_durable`, in order.
+    pub fn answer_flushed(&mut self, io: &mut Io, writes: &mut ClientWrites, is_durable: impl Fn(Version) -> bool) {
+        let may_answer = |it: &mut Numbered| it.append.entries().last().is_some_and(|last| is_durable(last.version));
+        while let Some(numbered) = self.unflushed.pop_front_if(may_answer) {
+            writes.part_done(io, numbered.write, true);
         }
     }
 
-    /// The throttle excuses what was inherited, so a disk that keeps moving could outgrow every host's memory.
-    fn is_at_limit(&self, cx: &Context) -> bool {
-        let size = self.log.size().plus(self.uncommitted_charge.size());
-        let most_bytes = cx.split.dirty_bytes.max(self.inheritance.bytes().saturating_sub(cx.limits.piece_bytes));
-        size.bytes() >= most_bytes || size.entries >= LOG_ENTRIES
+    /// The newest numbered content of a block, if its write is unanswered or it is in the committed `log`.
+    pub fn newest<'a>(&'a self, log: &'a Entries, addr: BlockAddr) -> Option<&'a Block> {
+        let committed = || log.get(addr).map(|(_, block)| block);
+        if planted!(MergeOntoCommitted) {
+            return committed();
+        }
+        self.unanswered().rev().find_map(|numbered| numbered.get(addr)).or_else(committed)
     }
 
-    /// Whether there is room for one more piece, here and on every peer.
-    fn admit(&mut self, cx: &mut Context, record: &Record, is_trim: bool) -> Result<Option<f64>, Throttled> {
-        if self.stream.is_none() || self.lacks_peers {
-            return Err(Throttled::NoPeers);
-        }
-        let size = self.log.size().plus(self.uncommitted_charge.size());
-        let load = BufferLoad {
-            limit_bytes: cx.split.dirty_bytes,
-            host_bytes: cx.memory_of(cx.own.size()),
-            disk_bytes: size.bytes(),
-            is_inherited: self.inheritance.bytes() > 0,
-            is_stuck: self.is_stuck(cx),
-        };
-        // In write-through mode it would be answered only after the inherited blocks, and each move would add to them.
-        let is_behind_backlog = record.write_through && self.dirty.oldest().is_some_and(|it| it.epoch < self.epoch);
-        self.is_stopped_by_own_log = self.is_at_limit(cx) || is_behind_backlog;
-        if self.is_stopped_by_own_log {
-            return Err(Throttled::BuffersFull);
-        }
-        if is_trim && size.zeros() >= trims::most_blocks(&cx.limits) {
-            return Err(Throttled::HeavyWriter);
-        }
-        let admitted = cx.throttle.admit(cx.now, self.paused_until, &load);
-        if admitted != Ok(None) {
-            self.slowed_at = Some(cx.now);
-        }
-        if admitted == Err(Throttled::HeavyWriter) {
-            cx.alarms.insert((self.paused_until, self.disk));
-        } else if admitted.is_ok() && !cx.has_reserve() && load.host_bytes > 0 {
-            return Err(Throttled::BuffersFull);
-        }
-        let seconds_per_byte = admitted?;
-        let has_credit = self.peers().iter().all(|peer| {
-            let link = cx.peers.link(*peer);
-            link.spent < link.credit
+    fn unanswered(&self) -> impl DoubleEndedIterator<Item = &Numbered> {
+        self.unflushed.iter().chain(&self.uncommitted)
+    }
+
+    /// Ends the ownership. Adds the uncommitted writes to `log`, and returns all unanswered ones to be made again.
+    ///
+    /// The next owner may or may not have recovered such a write, so it may be made twice. Each block therefore carries
+    /// its newest content, or the repeat could undo a later write.
+    pub fn stop(self, log: &mut Entries) -> Vec<Piece> {
+        let again = self.unanswered().map(|numbered| {
+            let newest = |entry: &Entry| self.newest(log, entry.addr).unwrap_or(&entry.block).clone();
+            let blocks = numbered.append.entries().iter().map(newest).collect();
+            Piece { write: numbered.write, start: numbered.start(), blocks }
         });
-        if has_credit { Ok(seconds_per_byte) } else { Err(Throttled::PeerFull) }
-    }
-
-    fn number_next(
-        &mut self,
-        cx: &mut Context,
-        record: &Record,
-        writes: &mut ClientWrites,
-        seconds_per_byte: Option<f64>,
-    ) {
-        let Some(part) = writes.queue.pop_front() else { return };
-        let (write, start) = (part.write, part.start);
-        let Some(blocks) = self.take_piece(cx, record, writes, part) else { return };
-
-        // A block that is here already was probably written by another disk, and so is on the peers too.
-        let is_known: Vec<bool> = blocks.iter().map(|block| cx.store.peek(&block.fingerprint()).is_some()).collect();
-        let mut size = LogSize::default();
-        let entries = (start..).zip(blocks).map(|(addr, block)| {
-            self.numbered = self.numbered.next();
-            self.bases.remove(&addr);
-            size = size.plus(LogSize::of(&block));
-            Entry { addr, version: self.numbered, block: cx.store.pin(block) }
-        });
-        let entries = entries.collect();
-        let mut append = Append::new(cx, entries, false);
-        self.uncommitted_charge.add(size);
-        self.recent_bytes += size.bytes() as f64;
-        if let Some(seconds_per_byte) = seconds_per_byte {
-            self.paused_until = Throttle::pause(cx.now, self.paused_until, seconds_per_byte * size.bytes() as f64);
-        }
-        let (head, stream) = self.head().zip(self.stream.as_ref()).expect("`admit` saw a stream");
-        stream.segment.peers.iter().for_each(|peer| cx.peers.link(*peer).spent += size.bytes() as u64);
-        stream.send(cx, head, &mut append, |_, index| is_known[index]);
-        self.uncommitted.push_back(Numbered { write, append });
-    }
-
-    /// The blocks of the part's first piece. The rest goes back to the queue, or all of it if it must wait.
-    fn take_piece(
-        &mut self,
-        cx: &mut Context,
-        record: &Record,
-        writes: &mut ClientWrites,
-        part: WritePart,
-    ) -> Option<Vec<Block>> {
-        let WritePart { write, start, data } = part;
-        let (blocks, rest) = match data {
-            PartData::Again(blocks) => (blocks, None),
-            PartData::Whole(mut blocks) => {
-                let piece = blocks.by_ref().take(cx.limits.piece_bytes / FULL_ENTRY_BYTES).collect();
-                (piece, (blocks.len() > 0).then_some(PartData::Whole(blocks)))
-            }
-            PartData::Zeros { blocks } => {
-                let piece = blocks.min(trims::SLICE_BLOCKS.min(cx.limits.piece_bytes / ENTRY_BYTES) as u64);
-                cx.trim_pace.spend(cx.now, piece as usize);
-                (
-                    vec![Block::ZERO; piece as usize],
-                    (blocks > piece).then_some(PartData::Zeros { blocks: blocks - piece }),
-                )
-            }
-            PartData::Partial { offset, ref bytes } => match self.base(cx, record, start) {
-                Base::Known(base) => {
-                    let mut merged = *base;
-                    merged[offset..offset + bytes.len()].copy_from_slice(bytes);
-                    (vec![Block::new(&merged)], None)
-                }
-                Base::Reading { .. } => {
-                    writes.parked.push(WritePart { write, start, data });
-                    return None;
-                }
-                Base::Unreadable => {
-                    writes.part_done(&mut cx.io, write, false);
-                    if planted!(UnreadableBaseFailsAll) {
-                        for next in std::mem::take(&mut writes.queue) {
-                            writes.part_done(&mut cx.io, next.write, false);
-                        }
-                    }
-                    return None;
-                }
-            },
-        };
-        if let Some(data) = rest {
-            writes.push_rest(WritePart { write, start: start + blocks.len() as u64, data });
-        }
-        Some(blocks)
-    }
-
-    /// Needs no lease: if the block has changed under a later owner, this write can't commit.
-    fn base(&mut self, cx: &mut Context, record: &Record, addr: BlockAddr) -> Base {
-        if let Some(block) = self.newest(addr) {
-            return Base::Known(block.clone());
-        }
-        match self.bases.remove(&addr) {
-            Some(Base::Reading { read }) => self.bases.insert(addr, Base::Reading { read }),
-            Some(base) => return base,
-            None => {
-                let read = self.read(cx, record, Read { reader: Reader::Merge, range: addr..addr + 1 });
-                self.bases.insert(addr, Base::Reading { read })
-            }
-        };
-        Base::Reading { read: 0 }
-    }
-
-    pub(crate) fn base_was_read(&mut self, read: u64, addr: BlockAddr, block: Option<Block>) {
-        if let Some(base) = self.bases.get_mut(&addr)
-            && matches!(base, Base::Reading { read: awaited } if *awaited == read)
-        {
-            *base = block.map_or(Base::Unreadable, Base::Known);
-        }
+        let again = again.collect();
+        let uncommitted = self.uncommitted.into_iter().flat_map(|numbered| numbered.append.into_entries());
+        uncommitted.for_each(|entry| log.insert(entry));
+        again
     }
 }

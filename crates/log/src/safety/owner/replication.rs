@@ -1,48 +1,85 @@
-//! Keeps a disk's log on N good peers: the copy and swap that end a takeover (R7, step 5), replacing a peer (R3),
-//! and marking the record clean.
+//! Keeps a disk's log on N working peers, by changing the segments in its record: the copy and swap that end a takeover
+//! (R7, step 5), replacing a peer (R3), and marking the record clean.
 
-use super::stream::{Append, SegmentStream};
-use crate::context::Context;
-use crate::interface::message::{AppendOutcome, Message, SegmentHead};
-use crate::policy::backpressure::limits::{MESSAGE_ENTRIES, TICK};
-use crate::policy::backpressure::usage::LogSize;
-use crate::safety::contents::entries::Entry;
-use crate::safety::metadata::record::{Record, Segment, SegmentId, Writer};
+use super::append::Append;
+use super::commit::CommitQueue;
+use super::stream::{AppendReply, SegmentStream};
+use crate::interface::ids::{Epoch, Revision, SegmentId, Version};
+use crate::interface::io::Io;
+use crate::interface::message::{Message, SegmentHead};
+use crate::policy::members::hosts::Hosts;
+use crate::policy::members::peer_choice::PeerChoice;
+use crate::policy::members::peers::PeerSet;
+use crate::safety::contents::disk_contents::DiskContents;
+use crate::safety::metadata::record::{Record, Segment, Writer};
 use crate::safety::metadata::view::RecordView;
-use crate::safety::owner::{Demand, Owner};
-use blockpool_block::{BlockAddr, Incarnation, Time};
+use blockpool_block::{DiskId, Incarnation, Time};
 use std::time::Duration;
 
-/// Few enough that the disks' own writes, on the same links, don't wait long behind a copy.
-const COPIES_IN_FLIGHT: usize = 8;
-/// Tools connect several times in a row, and each should not cost a new segment.
-const LINGER: Duration = Duration::from_millis(500);
-/// A longer log is first mirrored on hosts that hold it already, and copied to this host's own peers while it serves.
-const BORROW_PIECES: usize = 4;
-/// Nobody tells an owner that a clean disk was deleted, and its maps would take room from those in use for ever.
-const UNUSED_READ: Duration = Duration::from_secs(600);
-/// A full peer is left after this many ticks on average. If all its disks left at once, they would fill the next.
-const LEAVE_FULL_TICKS: u64 = 20;
 const ADOPTION_RETRY: Duration = Duration::from_millis(500);
 
-impl Owner {
+/// What replication needs to know of the rest of the owner, for one step.
+pub(crate) struct LogState<'a> {
+    pub contents: &'a DiskContents,
+    /// Nothing is dirty or uncommitted, and no array write can still land. So the record needs no segment.
+    pub is_empty: bool,
+    /// The log is a slice (R7), which is destaged and never copied.
+    pub is_slice: bool,
+    pub has_clients: bool,
+    /// No client is expected soon.
+    pub is_unused: bool,
+    pub piece_bytes: usize,
+}
+
+pub(crate) struct Replication {
+    disk: DiskId,
+    epoch: Epoch,
+    /// To the segment that writes go to, or that step 5 copies to. None while the record is clean or about to be.
+    stream: Option<SegmentStream>,
+    /// To the next segment, until its peers know of it and it can be proposed.
+    candidate: Option<SegmentStream>,
+    segments_made: u32,
+    /// The stamp of the last segment that was made.
+    last_stamp: Option<Revision>,
+    /// N peers can't be had, so the data must go to the array instead.
+    lacks_peers: bool,
+    choice: PeerChoice,
+    ask_adoption_at: Time,
+}
+
+impl Replication {
+    /// `record` is as the takeover found it.
+    pub fn new(record: &Record) -> Replication {
+        let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
+        Replication {
+            disk: record.id,
+            epoch: record.epoch,
+            stream: None,
+            candidate: None,
+            segments_made: 0,
+            last_stamp: None,
+            lacks_peers: false,
+            choice: PeerChoice::new(peers.chain(record.writer.map(|writer| writer.host)).collect()),
+            ask_adoption_at: Time::default(),
+        }
+    }
+
     pub fn peers(&self) -> &[Incarnation] {
-        self.stream.as_ref().map_or(&[], |stream| &stream.segment.peers)
+        self.stream.as_ref().map_or(&[], |stream| &stream.segment().peers)
     }
 
-    pub fn head(&self) -> Option<SegmentHead> {
-        self.stream.as_ref().map(|stream| self.head_of(&stream.segment))
+    pub fn lacks_peers(&self) -> bool {
+        self.lacks_peers
     }
 
-    fn head_of(&self, segment: &Segment) -> SegmentHead {
-        let watermark = if planted!(MarkBeforeDestage) { self.committed } else { self.log.watermark() };
-        SegmentHead { disk: self.disk, segment: segment.id, stamp: segment.stamp, watermark }
+    pub fn takes_writes(&self) -> bool {
+        self.stream.is_some() && !self.lacks_peers
     }
 
     /// What each peer's heartbeat says of this disk.
-    pub fn heads(&self) -> impl Iterator<Item = (Incarnation, SegmentHead)> {
-        let segments = self.stream.iter().chain(&self.candidate).map(|stream| &stream.segment);
-        segments.flat_map(|segment| segment.peers.iter().map(|peer| (*peer, self.head_of(segment))))
+    pub fn heads(&self, contents: &DiskContents) -> impl Iterator<Item = (Incarnation, SegmentHead)> {
+        let streams = self.stream.iter().chain(&self.candidate);
+        streams.flat_map(|stream| stream.segment().peers.iter().map(|peer| (*peer, stream.head(contents))))
     }
 
     /// Only meaningful once the takeover is over, when the stream's segment is one in the record.
@@ -51,233 +88,234 @@ impl Owner {
     }
 
     pub fn handle_lease(&mut self, peer: Incarnation, segment: SegmentId, asked_at: Time) {
-        if let Some(stream) = self.stream.iter_mut().chain(&mut self.candidate).find(|it| it.segment.id == segment) {
-            stream.leased(peer, asked_at);
+        if let Some(stream) = self.stream.iter_mut().chain(&mut self.candidate).find(|it| it.segment().id == segment) {
+            stream.handle_lease(peer, asked_at);
         }
     }
 
-    pub fn handle_appended(
-        &mut self,
-        cx: &mut Context,
-        peer: Incarnation,
-        segment: SegmentId,
-        number: u64,
-        outcome: AppendOutcome,
+    /// Sends a write that has just been numbered, and spends the peers' credit on it. Call only if `takes_writes`.
+    pub fn send_write(
+        &self,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        contents: &DiskContents,
+        append: &mut Append,
+        is_known: &[bool],
     ) {
-        let (Some(head), Some(stream)) = (self.head().filter(|head| head.segment == segment), &mut self.stream) else {
-            return;
-        };
-        let index = self.uncommitted.binary_search_by_key(&number, |numbered| numbered.append.number);
-        let write = index.ok().map(|index| &mut self.uncommitted[index].append);
-        stream.handle_appended(cx, peer, head, (number, write), outcome);
+        let stream = self.stream.as_ref().expect("a write is admitted only while there is a stream");
+        self.peers().iter().for_each(|peer| peers.link(*peer).spent += append.size().bytes() as u64);
+        stream.send(io, peers, contents, append, |_, index| is_known[index]);
     }
 
-    pub fn step_segments(&mut self, cx: &mut Context, view: &mut RecordView, demand: Demand) {
-        if demand.clients > 0 {
-            self.used_at = cx.now;
-        } else if cx.now.since(self.used_at.max(self.record_read_at)) >= UNUSED_READ {
-            self.record_read_at = cx.now;
-            view.read_again();
+    pub fn handle_reply(
+        &mut self,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        contents: &DiskContents,
+        queue: &mut CommitQueue,
+        reply: AppendReply,
+    ) {
+        if let Some(stream) = &mut self.stream {
+            stream.handle_reply(io, peers, contents, queue, reply);
         }
+    }
+
+    pub fn step(
+        &mut self,
+        io: &mut Io,
+        hosts: &mut Hosts,
+        view: &mut RecordView,
+        queue: &mut CommitQueue,
+        log: &LogState,
+    ) {
+        debug_assert_eq!(view.record().epoch, self.epoch, "an owner ends when its epoch does");
         if view.is_settled() {
             if view.record().is_recovering() {
-                self.finish_takeover(cx, view, demand);
+                self.finish_takeover(io, hosts, view, log);
             } else {
-                self.follow_record(cx, view.record());
-                self.mend_segments(cx, view, demand);
+                self.follow_record(io, &mut hosts.peers, view.record(), queue, log);
+                self.mend_segments(io, hosts, view, queue.has_uncommitted(), log);
             }
         }
-        self.copy(cx, view.record());
-        self.resend(cx);
+        self.copy(io, &mut hosts.peers, view.record(), log);
+        if let Some(stream) = &mut self.stream {
+            stream.resend_lost(io, &mut hosts.peers, log.contents, queue);
+        }
     }
 
-    fn new_segment(&mut self, cx: &mut Context, view: &RecordView) -> Option<Segment> {
-        let may_borrow =
-            view.record().is_recovering() && self.log.size().bytes() > BORROW_PIECES * cx.limits.piece_bytes;
-        let borrowed = may_borrow.then(|| cx.peers.choose_among(cx.now, &self.earlier_replicas)).flatten();
-        let is_borrowed = borrowed.is_some();
-        let peers = borrowed.or_else(|| cx.peers.choose(cx.now, self.log.size().bytes() as u64))?;
-        self.segments_proposed += 1;
-        self.last_stamp = Some(view.known().revision);
-        let id = SegmentId { epoch: self.epoch, index: self.segments_proposed };
-        self.borrowed = is_borrowed.then_some(id).or(self.borrowed);
-        Some(Segment { id, stamp: view.known().revision, peers })
-    }
-
-    fn is_empty(&self, cx: &Context) -> bool {
-        self.dirty.blocks() == 0 && self.uncommitted.is_empty() && cx.session.is_quiet(self.disk)
-    }
-
-    /// Where the takeover goes on, if this is a slice and the array has all of it.
-    pub fn next_slice(&self, cx: &Context) -> Option<BlockAddr> {
-        self.slice_end.filter(|_| self.is_empty(cx))
-    }
-
-    fn stream_is_failing(&self, cx: &Context) -> bool {
-        self.stream.as_ref().is_some_and(|stream| stream.is_full && !stream.is_copied())
-            || self.peers().iter().any(|peer| cx.peers.is_failing(*peer))
-    }
-
-    /// Step 5: copy to N peers, or else destage it all, and only then swap the record.
-    fn finish_takeover(&mut self, cx: &mut Context, view: &mut RecordView, demand: Demand) {
-        if self.slice_end.is_some() {
+    /// Step 5 of a takeover: copy the log to N peers, or else destage it all, and only then swap the record.
+    fn finish_takeover(&mut self, io: &mut Io, hosts: &mut Hosts, view: &mut RecordView, log: &LogState) {
+        if log.is_slice {
             self.lacks_peers = true;
             return;
         }
-        // At any later revision that doesn't name the segment, its peers may have let it go (R4).
-        let is_stale = self.stream.as_ref().is_some_and(|stream| stream.segment.stamp != view.known().revision);
-        let needs_segment = !cx.leaving && (demand.clients > 0 || !self.is_empty(cx));
-        if is_stale || self.stream_is_failing(cx) || !needs_segment {
-            self.stream = None;
-        }
+        let needs_segment = !hosts.this_host_is_leaving && (log.has_clients || !log.is_empty);
+        self.stream.take_if(|stream| !needs_segment || is_stale(stream, view) || stream.is_failing(hosts));
         if self.stream.is_none() && needs_segment {
-            self.stream = self.new_segment(cx, view).map(|segment| SegmentStream::new(cx, segment, self.committed));
-            self.copy(cx, view.record());
+            let segment = self.new_segment(io.now(), &mut hosts.peers, view, log);
+            self.stream_to(&mut hosts.peers, segment, log.contents.committed());
+            self.copy(io, &mut hosts.peers, view.record(), log);
         }
         self.lacks_peers = self.stream.is_none();
         let segments = match &self.stream {
-            Some(stream) if stream.is_copied() && stream.is_known_to_peers() => vec![stream.segment.clone()],
-            None if self.is_empty(cx) => Vec::new(),
+            Some(stream) if stream.is_copied() && stream.is_known_to_peers() => vec![stream.segment().clone()],
+            None if log.is_empty => Vec::new(),
             _ => return,
         };
         view.propose(|record| {
             record.segments = segments;
-            record.writer = Some(Writer { host: cx.me, epoch: self.epoch });
+            record.writer = Some(Writer { host: io.me(), epoch: self.epoch });
             record.former_owners.clear();
         });
     }
 
     /// Uses a new segment only once the record shows it (R5), and sends it all that is uncommitted.
-    fn follow_record(&mut self, cx: &mut Context, record: &Record) {
+    fn follow_record(
+        &mut self,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        record: &Record,
+        queue: &mut CommitQueue,
+        log: &LogState,
+    ) {
         let last = record.segments.last();
-        if last.map(|segment| segment.id) == self.stream.as_ref().map(|stream| stream.segment.id) {
+        if last.map(|segment| segment.id) == self.stream.as_ref().map(|stream| stream.segment().id) {
             return;
         }
-        let through = if planted!(DropWithoutCopy) { self.log.watermark() } else { self.committed };
-        self.stream = last.map(|segment| SegmentStream::new(cx, segment.clone(), through));
-        if let (Some(head), Some(stream)) = (self.head(), &self.stream) {
-            for numbered in &mut self.uncommitted {
-                stream.send(cx, head, &mut numbered.append, |_, _| false);
-            }
+        let mut copy_through = log.contents.committed();
+        if planted!(DropWithoutCopy) {
+            copy_through = log.contents.log().watermark();
         }
-        self.copy(cx, record);
+        self.stream_to(peers, last.cloned(), copy_through);
+        if let Some(stream) = &self.stream {
+            queue.appends().for_each(|append| stream.send(io, peers, log.contents, append, |_, _| false));
+        }
+        self.copy(io, peers, record, log);
     }
 
-    fn mend_segments(&mut self, cx: &mut Context, view: &mut RecordView, demand: Demand) {
-        let is_failing = self.stream_is_failing(cx);
-        let is_unused = demand.clients == 0 && (cx.leaving || demand.draining || cx.now.since(self.used_at) >= LINGER);
-        let wants_segment =
-            if self.stream.is_some() { is_failing || self.could_do_better(cx) } else { demand.clients > 0 };
-        let wants_clean = self.stream.is_some() && is_unused && self.is_empty(cx);
-        self.seek_candidate(cx, view, wants_segment && !wants_clean);
+    /// Proposes the next change that the record's segments need, if any.
+    fn mend_segments(
+        &mut self,
+        io: &mut Io,
+        hosts: &mut Hosts,
+        view: &mut RecordView,
+        has_uncommitted: bool,
+        log: &LogState,
+    ) {
+        let is_failing = self.stream.as_ref().is_some_and(|stream| stream.is_failing(hosts));
+        let wants_segment = match self.stream.as_ref().map(SegmentStream::segment) {
+            None => log.has_clients,
+            Some(_) if is_failing => true,
+            Some(Segment { id, peers, .. }) => {
+                self.choice.wants_better(io, &hosts.peers, *id, peers, log.contents.log().size().bytes())
+            }
+        };
+        let wants_clean = self.stream.is_some() && log.is_unused && log.is_empty;
+        self.seek_candidate(io.now(), hosts, view, log, wants_segment && !wants_clean);
         self.lacks_peers = self.candidate.is_none() && (is_failing || self.stream.is_none());
 
-        if let Some(SegmentStream { segment, .. }) = self.candidate.take_if(|candidate| candidate.is_known_to_peers()) {
-            if self.stream.is_some() {
-                let (from, slow) = (self.peers(), cx.peers.slow(cx.now));
-                tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?slow, "replacing peers");
-                cx.stats.peers_replaced += 1;
-            }
-            if planted!(AppendAssumedDone) {
-                self.stream = Some(SegmentStream::new(cx, segment.clone(), self.committed));
-            }
-            view.propose(|record| record.segments.push(segment));
+        if let Some(candidate) = self.candidate.take_if(|candidate| candidate.is_known_to_peers()) {
+            return self.add_segment(io, &mut hosts.peers, view, candidate.segment(), log);
         } else if self.candidate.is_some() {
-            // Any other change would void its stamp.
-        } else if wants_clean || is_failing && self.is_empty(cx) {
+            // Any other change to the record would make the candidate stale.
+            return;
+        }
+        let segments = view.record().segments.len();
+        let needs_no_segment = wants_clean || is_failing && log.is_empty;
+        let has_replaced_earlier = segments > 1 && self.stream.as_ref().is_some_and(SegmentStream::is_copied);
+        let has_abandoned_candidate = self.last_stamp == Some(view.known().revision);
+        let writes_are_stuck = is_failing && has_uncommitted;
+        if needs_no_segment {
             self.stream = None;
             view.propose(|record| record.segments.clear());
-        } else if view.record().segments.len() > 1 && self.stream.as_ref().is_some_and(SegmentStream::is_copied) {
-            let first = usize::from(planted!(DropSomeSegments) && view.record().segments.len() > 2);
-            view.propose(|record| drop(record.segments.drain(first..record.segments.len() - 1)));
-        } else if self.last_stamp == Some(view.known().revision) {
-            // The peers of an abandoned candidate can let it go only at a later revision (R4).
+        } else if has_replaced_earlier {
+            let mut earlier = 0..segments - 1;
+            if planted!(DropSomeSegments) && segments > 2 {
+                earlier.start = 1;
+            }
+            view.propose(|record| drop(record.segments.drain(earlier)));
+        } else if has_abandoned_candidate {
+            // Its peers may drop it only on seeing a later revision (R4), so one is made.
             view.propose(|_| ());
-        } else if is_failing && !self.uncommitted.is_empty() && keeps_a_leaver(cx, view.record()) {
-            // They can neither commit nor be abandoned, but a takeover may destage them.
-            view.propose(|record| record.raise_epoch(Some(cx.me)));
-        } else if cx.leaving {
-            self.ask_adoption(cx, view);
+        } else if writes_are_stuck && holds_up_a_leaving_host(hosts, view.record()) {
+            // Those writes can neither commit nor be withdrawn, but a takeover may destage them.
+            view.propose(|record| record.raise_epoch(Some(io.me())));
+        } else if hosts.this_host_is_leaving {
+            self.ask_adoption(io, &hosts.peers, view);
         }
     }
 
-    /// Whether the peers work, but should be replaced if others can be had. Looked into once a tick.
-    fn could_do_better(&mut self, cx: &mut Context) -> bool {
-        let Some(stream) = &mut self.stream else { return false };
-        if cx.now >= stream.review_at {
-            let is_borrowed =
-                |peer| self.borrowed == Some(stream.segment.id) && !cx.peers.watched().any(|it| it == peer);
-            let peers = &stream.segment.peers;
-            stream.is_second_best = peers.iter().any(|peer| !cx.peers.is_member(*peer) || is_borrowed(*peer))
-                || cx.peers.are_too_near(cx.now, peers)
-                || cx.peers.are_too_slow(cx.now, peers)
-                || cx.peers.are_too_full(cx.now, peers, self.log.size().bytes() as u64)
-                    && cx.random.below(LEAVE_FULL_TICKS) == 0;
-            stream.review_at = cx.now + TICK;
-        }
-        stream.is_second_best
-    }
-
-    fn seek_candidate(&mut self, cx: &mut Context, view: &RecordView, is_wanted: bool) {
-        self.candidate.take_if(|SegmentStream { segment, .. }| {
-            let is_failing = segment.peers.iter().any(|peer| cx.peers.is_failing(*peer));
-            !is_wanted || is_failing || segment.stamp != view.known().revision
-        });
-        if is_wanted && self.candidate.is_none() {
-            self.candidate = self.new_segment(cx, view).map(|segment| SegmentStream::new(cx, segment, self.committed));
-        }
-    }
-
-    /// Destage runs meanwhile, and whichever ends first lets the host go.
-    fn ask_adoption(&mut self, cx: &mut Context, view: &RecordView) {
-        if cx.now >= self.ask_adoption_at
-            && let Some(peer) = self.peers().iter().find(|peer| !cx.peers.is_failing(**peer))
+    fn seek_candidate(&mut self, now: Time, hosts: &mut Hosts, view: &RecordView, log: &LogState, is_wanted: bool) {
+        self.candidate.take_if(|it| !is_wanted || is_stale(it, view) || hosts.any_is_failing(&it.segment().peers));
+        if is_wanted
+            && self.candidate.is_none()
+            && let Some(segment) = self.new_segment(now, &mut hosts.peers, view, log)
         {
-            cx.io.send(*peer, Message::Adopt(Box::new(view.known().clone())));
-            self.ask_adoption_at = cx.now + ADOPTION_RETRY;
+            self.candidate = Some(SegmentStream::new(&mut hosts.peers, self.disk, segment, log.contents.committed()));
         }
     }
 
-    /// Sends on the dirty blocks that were committed before the stream began. Later ones went through it.
-    fn copy(&mut self, cx: &mut Context, record: &Record) {
-        let (Some(head), Some(stream)) = (self.head(), &mut self.stream) else { return };
-        while let Some((after, through)) = stream.to_copy.filter(|_| stream.copies.len() < COPIES_IN_FLIGHT) {
-            let (mut entries, mut size) = (Vec::new(), LogSize::default());
-            stream.to_copy = None;
-            for (addr, version, block) in self.log.after(after).take_while(|(_, version, _)| *version <= through) {
-                if self.dirty.contains(addr) {
-                    size = size.plus(LogSize::of(block));
-                    entries.push(Entry { addr, version, block: block.clone() });
-                }
-                if size.bytes() >= cx.limits.piece_bytes || size.entries == MESSAGE_ENTRIES {
-                    stream.to_copy = Some((version, through));
-                    break;
-                }
-            }
-            if !entries.is_empty() {
-                let mut earlier = record.segments.iter().filter(|segment| segment.id != head.segment);
-                let earlier = earlier.next_back().map_or(&[][..], |segment| &segment.peers);
-                let was_replica = |peer| record.is_recovering() && self.earlier_replicas.contains(&peer);
-                let mut append = Append::new(cx, entries, true);
-                stream.send(cx, head, &mut append, |peer, _| earlier.contains(&peer) || was_replica(peer));
-                stream.copies.push(append);
-            }
+    fn add_segment(
+        &mut self,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        view: &mut RecordView,
+        segment: &Segment,
+        log: &LogState,
+    ) {
+        if self.stream.is_some() {
+            let (from, slow) = (self.peers(), peers.slow(io.now()));
+            tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?slow, "replacing peers");
+            io.stats_mut().peers_replaced += 1;
         }
+        if planted!(AppendAssumedDone) {
+            self.stream_to(peers, Some(segment.clone()), log.contents.committed());
+        }
+        view.propose(|record| record.segments.push(segment.clone()));
     }
 
-    fn resend(&mut self, cx: &mut Context) {
-        let (Some(head), Some(stream)) = (self.head(), &mut self.stream) else { return };
-        if cx.now >= stream.resend_at {
-            stream.resend_at = cx.now + TICK / 2;
-            let writes = self.uncommitted.iter_mut().map(|numbered| &mut numbered.append);
-            writes
-                .chain(&mut stream.copies)
-                .for_each(|append| SegmentStream::resend_if_lost(&stream.segment, cx, head, append));
+    fn new_segment(&mut self, now: Time, peers: &mut PeerSet, view: &RecordView, log: &LogState) -> Option<Segment> {
+        let (id, stamp) = (SegmentId { epoch: self.epoch, index: self.segments_made + 1 }, view.known().revision);
+        let log_bytes = log.contents.log().size().bytes();
+        let may_borrow = view.record().is_recovering() && PeerChoice::is_long(log_bytes, log.piece_bytes);
+        let peers = self.choice.choose(now, peers, id, log_bytes, may_borrow)?;
+        (self.segments_made, self.last_stamp) = (id.index, Some(stamp));
+        Some(Segment { id, stamp, peers })
+    }
+
+    fn stream_to(&mut self, peers: &mut PeerSet, segment: Option<Segment>, copy_through: Version) {
+        self.stream = segment.map(|segment| SegmentStream::new(peers, self.disk, segment, copy_through));
+        self.choice.segment_changed();
+    }
+
+    fn copy(&mut self, io: &mut Io, peers: &mut PeerSet, record: &Record, log: &LogState) {
+        let Some(stream) = &mut self.stream else { return };
+        let previous = record.segments.iter().rfind(|segment| segment.id != stream.segment().id);
+        let has_blocks = |peer| {
+            let is_previous_peer = previous.is_some_and(|segment| segment.peers.contains(&peer));
+            is_previous_peer || record.is_recovering() && self.choice.was_replica(peer)
+        };
+        stream.copy(io, peers, log.contents, log.piece_bytes, has_blocks);
+    }
+
+    /// Asks a peer to take the disk over. Destage runs meanwhile, and whichever ends first lets this host stop.
+    fn ask_adoption(&mut self, io: &mut Io, peers: &PeerSet, view: &RecordView) {
+        if io.now() >= self.ask_adoption_at
+            && let Some(peer) = self.peers().iter().find(|peer| !peers.is_failing(**peer))
+        {
+            io.send(*peer, Message::Adopt(Box::new(view.known().clone())));
+            self.ask_adoption_at = io.now() + ADOPTION_RETRY;
         }
     }
 }
 
-/// Whether a host that wants to stop has to wait for these segments.
-fn keeps_a_leaver(cx: &Context, record: &Record) -> bool {
-    cx.leaving || record.segments.iter().flat_map(|segment| &segment.peers).any(|peer| cx.peers.is_leaving(*peer))
+/// Whether the record has changed since a segment that it doesn't name was made. Its peers may have dropped it (R4).
+fn is_stale(stream: &SegmentStream, view: &RecordView) -> bool {
+    stream.segment().stamp != view.known().revision
+}
+
+/// Whether a host that wants to stop has to wait for the record's segments.
+fn holds_up_a_leaving_host(hosts: &Hosts, record: &Record) -> bool {
+    let mut peers = record.segments.iter().flat_map(|segment| &segment.peers);
+    hosts.this_host_is_leaving || peers.any(|peer| hosts.peers.is_leaving(*peer))
 }

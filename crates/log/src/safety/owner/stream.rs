@@ -1,78 +1,89 @@
-//! Sending to the peers of one segment: batches, their acknowledgements, and the leases that come back.
+//! An owner's traffic with the peers of one segment: appends, the copy of older dirty blocks (R3), and read leases (R9).
 
-use crate::context::Context;
-use crate::interface::message::{AppendOutcome, Content, Message, SegmentHead};
-use crate::policy::backpressure::limits::{LEASE_HELD, TICK};
+use super::append::Append;
+use super::commit::CommitQueue;
+use crate::interface::ids::{SegmentId, Version};
+use crate::interface::io::Io;
+use crate::interface::message::{AppendOutcome, SegmentHead};
+use crate::policy::backpressure::limits::{LEASE_HELD, MESSAGE_ENTRIES, TICK};
 use crate::policy::backpressure::usage::LogSize;
-use crate::safety::contents::entries::{Entry, Version};
+use crate::policy::members::hosts::Hosts;
+use crate::policy::members::peers::PeerSet;
+use crate::safety::contents::disk_contents::DiskContents;
+use crate::safety::contents::entries::Entry;
 use crate::safety::metadata::record::Segment;
-use blockpool_block::{Incarnation, Time};
+use blockpool_block::{DiskId, Incarnation, Time};
+
+/// Few enough that the disks' own writes, on the same links, don't wait long behind a copy.
+const COPIES_IN_FLIGHT: usize = 8;
+
+/// A peer's answer to an append.
+pub(crate) struct AppendReply {
+    pub peer: Incarnation,
+    pub segment: SegmentId,
+    pub number: u64,
+    pub outcome: AppendOutcome,
+}
 
 pub(crate) struct SegmentStream {
-    pub segment: Segment,
+    disk: DiskId,
+    segment: Segment,
     /// For each peer.
     leases_until: Vec<Time>,
     /// What is still to be copied: the dirty blocks with versions after the first and up to the second.
-    pub to_copy: Option<(Version, Version)>,
-    pub copies: Vec<Append>,
-    /// A peer had no room for the copy.
-    pub is_full: bool,
-    pub resend_at: Time,
-    /// Better peers may be had, as of the last review.
-    pub is_second_best: bool,
-    pub review_at: Time,
-}
-
-/// Entries that are sent, and acknowledged, together.
-pub(crate) struct Append {
-    pub number: u64,
-    pub entries: Vec<Entry>,
-    is_copy: bool,
-    /// A bit for each of the segment's peers that has yet to say that it holds them.
-    awaited: u64,
-    sent_at: Time,
-}
-
-impl Append {
-    pub fn new(cx: &mut Context, entries: Vec<Entry>, is_copy: bool) -> Append {
-        Append { number: cx.io.serial(), entries, is_copy, awaited: u64::MAX, sent_at: cx.now }
-    }
-
-    pub fn is_held_by_all(&self) -> bool {
-        self.awaited == 0 || planted!(CommitWithoutPeers)
-    }
+    to_copy: Option<(Version, Version)>,
+    /// Sent, and not yet held by all.
+    copies: Vec<Append>,
+    /// A peer has had no room for an append.
+    has_full_peer: bool,
+    resend_at: Time,
 }
 
 impl SegmentStream {
-    pub fn new(cx: &mut Context, segment: Segment, committed: Version) -> SegmentStream {
-        cx.peers.beat_wanted = true;
-        let leases_until = vec![Time::default(); segment.peers.len()];
-        let to_copy = Some((Version::default(), committed));
+    /// The dirty blocks up to `copy_through` have to be copied. Later writes will go through the stream.
+    pub fn new(peers: &mut PeerSet, disk: DiskId, segment: Segment, copy_through: Version) -> SegmentStream {
+        // A heartbeat tells the peers of the segment, and brings their leases.
+        peers.beat_wanted = true;
         SegmentStream {
+            disk,
+            leases_until: vec![Time::default(); segment.peers.len()],
             segment,
-            leases_until,
-            to_copy,
+            to_copy: Some((Version::default(), copy_through)),
             copies: Vec::new(),
-            is_full: false,
-            resend_at: cx.now,
-            is_second_best: false,
-            review_at: cx.now,
+            has_full_peer: false,
+            resend_at: Time::default(),
         }
     }
 
-    pub fn has_lease(&self, now: Time) -> bool {
-        let needed = if planted!(LeaseFromOnePeer) { 1 } else { usize::MAX };
-        self.leases_until.iter().take(needed).all(|until| now < *until)
+    pub fn segment(&self) -> &Segment {
+        &self.segment
     }
 
-    /// The record may name only peers that know of it. Any other would neither take over from a dead owner nor stay
-    /// for the takeover when it is stopped, and one crash could leave the disk waiting (R8).
+    /// What every message to the segment's peers begins with.
+    pub fn head(&self, contents: &DiskContents) -> SegmentHead {
+        let mut watermark = contents.log().watermark();
+        if planted!(MarkBeforeDestage) {
+            watermark = contents.committed();
+        }
+        SegmentHead { disk: self.disk, segment: self.segment.id, stamp: self.segment.stamp, watermark }
+    }
+
+    pub fn has_lease(&self, now: Time) -> bool {
+        if planted!(LeaseFromOnePeer) {
+            return self.leases_until.first().is_none_or(|until| now < *until);
+        }
+        self.leases_until.iter().all(|until| now < *until)
+    }
+
+    /// Whether every peer has given a lease at some time. The record may name only peers that know of the segment.
+    /// Any other would neither take over from a dead owner nor wait for the takeover before it stops, and then one
+    /// crash could leave the disk waiting (R8).
     pub fn is_known_to_peers(&self) -> bool {
         self.has_lease(Time::default())
     }
 
     /// A lease counts from when it was asked for (R9).
-    pub fn leased(&mut self, peer: Incarnation, asked_at: Time) {
+    pub fn handle_lease(&mut self, peer: Incarnation, asked_at: Time) {
         if let Some(index) = self.index_of(peer) {
             self.leases_until[index] = self.leases_until[index].max(asked_at + LEASE_HELD);
         }
@@ -82,84 +93,106 @@ impl SegmentStream {
         self.segment.peers.iter().position(|other| *other == peer)
     }
 
+    /// Whether every peer holds all the dirty blocks that are older than the stream.
     pub fn is_copied(&self) -> bool {
-        self.to_copy.is_none() && self.copies.is_empty() || planted!(SwapBeforeCopy)
+        if planted!(SwapBeforeCopy) {
+            return true;
+        }
+        self.to_copy.is_none() && self.copies.is_empty()
     }
 
-    /// Sends to every peer, forgetting what any peer of an earlier segment said. `is_known` guesses whether a peer
-    /// has an entry's block already.
+    /// Whether the copy can't end, or a peer is silent or about to go.
+    pub fn is_failing(&self, hosts: &Hosts) -> bool {
+        let copy_has_no_room = self.has_full_peer && !self.is_copied();
+        copy_has_no_room || hosts.any_is_failing(&self.segment.peers)
+    }
+
+    /// Sends to every peer. `is_known` guesses whether a peer has the block of the entry at an index already.
     pub fn send(
         &self,
-        cx: &mut Context,
-        head: SegmentHead,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        contents: &DiskContents,
         append: &mut Append,
         is_known: impl Fn(Incarnation, usize) -> bool,
     ) {
-        append.awaited =
-            if planted!(OldPeersCount) { append.awaited } else { u64::MAX } & ((1 << self.segment.peers.len()) - 1);
+        append.await_all(self.segment.peers.len());
         for &peer in &self.segment.peers {
-            send_to(cx, peer, head, append, |index| is_known(peer, index));
+            append.send(io, peers, peer, self.head(contents), |index| is_known(peer, index));
         }
     }
 
-    /// Links deliver in order, so a batch was lost if a later heartbeat has been answered. Going by time alone would
-    /// pile more onto a peer that is merely slow.
-    pub fn resend_if_lost(segment: &Segment, cx: &mut Context, head: SegmentHead, append: &mut Append) {
-        let (awaited, sent_at) = (append.awaited, append.sent_at);
-        for (index, &peer) in segment.peers.iter().enumerate() {
-            if awaited & (1 << index) != 0 && cx.peers.link(peer).answered > sent_at + TICK {
-                send_to(cx, peer, head, append, |_| false);
+    /// Sends on the next dirty blocks that are older than the stream, in appends of about `piece_bytes`.
+    pub fn copy(
+        &mut self,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        contents: &DiskContents,
+        piece_bytes: usize,
+        has_blocks: impl Fn(Incarnation) -> bool,
+    ) {
+        while let Some((after, through)) = self.to_copy.filter(|_| self.copies.len() < COPIES_IN_FLIGHT) {
+            let (mut entries, mut size) = (Vec::new(), LogSize::default());
+            self.to_copy = None;
+            for (addr, version, block) in contents.log().after(after).take_while(|(_, version, _)| *version <= through)
+            {
+                if contents.dirty().contains(addr) {
+                    size = size.plus(LogSize::of(block));
+                    entries.push(Entry { addr, version, block: block.clone() });
+                }
+                if size.bytes() >= piece_bytes || size.entries == MESSAGE_ENTRIES {
+                    self.to_copy = Some((version, through));
+                    break;
+                }
+            }
+            if !entries.is_empty() {
+                let mut append = Append::of_copies(io, entries);
+                self.send(io, peers, contents, &mut append, |peer, _| has_blocks(peer));
+                self.copies.push(append);
             }
         }
     }
 
-    /// `write` is the batch of that number, unless it is a copy.
-    pub fn handle_appended(
+    /// Links deliver in order, so an append was lost if a later heartbeat has been answered. Going by time alone would
+    /// pile more onto a peer that is merely slow.
+    pub fn resend_lost(&mut self, io: &mut Io, peers: &mut PeerSet, contents: &DiskContents, queue: &mut CommitQueue) {
+        if io.now() < self.resend_at {
+            return;
+        }
+        self.resend_at = io.now() + TICK / 2;
+        let head = self.head(contents);
+        for append in queue.appends().chain(&mut self.copies) {
+            let lost_if_answered = append.sent_at() + TICK;
+            for (index, &peer) in self.segment.peers.iter().enumerate() {
+                if append.awaits(index) && peers.link(peer).answered > lost_if_answered {
+                    append.send(io, peers, peer, head, |_| false);
+                }
+            }
+        }
+    }
+
+    pub fn handle_reply(
         &mut self,
-        cx: &mut Context,
-        peer: Incarnation,
-        head: SegmentHead,
-        (number, write): (u64, Option<&mut Append>),
-        outcome: AppendOutcome,
+        io: &mut Io,
+        peers: &mut PeerSet,
+        contents: &DiskContents,
+        queue: &mut CommitQueue,
+        AppendReply { peer, segment, number, outcome }: AppendReply,
     ) {
-        let Some(bit) = self.index_of(peer).map(|index| 1 << index) else { return };
-        let append = write.or_else(|| self.copies.iter_mut().find(|append| append.number == number));
-        let Some(append) = append.filter(|append| append.awaited & bit != 0) else { return };
-        cx.peers.link(peer).append_answered(cx.now.since(append.sent_at));
+        let Some(index) = self.index_of(peer).filter(|_| segment == self.segment.id) else { return };
+        let head = self.head(contents);
+        let append = queue.find_append(number).or_else(|| self.copies.iter_mut().find(|copy| copy.number() == number));
+        let Some(append) = append.filter(|append| append.awaits(index)) else { return };
+        peers.link(peer).append_answered(io.now().since(append.sent_at()));
         match outcome {
-            AppendOutcome::Held if planted!(CommitOnOnePeer) => append.awaited = 0,
-            AppendOutcome::Held => append.awaited &= !bit,
-            AppendOutcome::SendWhole => send_to(cx, peer, head, append, |_| false),
+            AppendOutcome::Held => append.acknowledge(index),
+            AppendOutcome::SendWhole => append.send(io, peers, peer, head, |_| false),
             AppendOutcome::NoRoom => {
-                cx.peers.has_no_room(cx.now, peer);
-                self.is_full = true;
+                peers.has_no_room(io.now(), peer);
+                self.has_full_peer = true;
             }
             AppendOutcome::Refused => {}
         }
-        self.copies.retain(|append| !append.is_held_by_all());
+        self.copies.retain(|copy| !copy.is_held_by_all());
     }
-}
-
-fn send_to(
-    cx: &mut Context,
-    peer: Incarnation,
-    head: SegmentHead,
-    append: &mut Append,
-    is_known: impl Fn(usize) -> bool,
-) {
-    append.sent_at = cx.now;
-    cx.peers.link(peer).append_sent(append.entries.iter().map(|entry| LogSize::of(&entry.block).bytes()).sum());
-    let entries = append.entries.iter().enumerate().map(|(index, Entry { addr, version, block })| {
-        let content = if is_known(index) && !block.is_zero() {
-            cx.stats.blocks_mirrored_by_fingerprint += 1;
-            Content::Known(block.fingerprint())
-        } else {
-            cx.stats.blocks_mirrored_whole += u64::from(!block.is_zero());
-            Content::Whole((**block).clone())
-        };
-        (*addr, *version, content)
-    });
-    let entries = entries.collect();
-    let spent = (!append.is_copy).then(|| cx.peers.link(peer).spent);
-    cx.io.send(peer, Message::Append { head, append: append.number, spent, entries });
 }

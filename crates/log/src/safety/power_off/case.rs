@@ -4,8 +4,9 @@
 use super::evidence::{Evidence, HostFacts};
 use super::orders::{Ending, PowerOffOrder, PowerOffOrders};
 use crate::interface::etcd::{EtcdOp, EtcdReply};
-use crate::interface::io::{Caller, Io, Output};
-use crate::safety::metadata::record::Revision;
+use crate::interface::ids::Revision;
+use crate::interface::io::{Caller, Io};
+use crate::interface::output::Output;
 use crate::safety::power_off::{AgentAction, FenceAgent};
 use blockpool_block::{ArrayOp, HostId, Incarnation, SessionId, Time};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 /// The host has this many ticks to answer over the network. Counting them, not the time, keeps an issuer that was
 /// itself paused from blaming the host.
 const SILENT_TICKS: u32 = 10;
-/// The other holders have this many.
+/// The other hosts that have replicas of its disks get this many.
 const ROLL_CALL_TICKS: u32 = 20;
 /// No agent is started on evidence older than this.
 pub const EVIDENCE_LASTS: Duration = Duration::from_secs(5);
@@ -53,7 +54,8 @@ struct Run {
 }
 
 impl Case {
-    pub fn open(io: &mut Io, now: Time, me: Incarnation, host: HostId, agent: FenceAgent) -> Case {
+    pub fn open(io: &mut Io, me: Incarnation, host: HostId, agent: FenceAgent) -> Case {
+        let now = io.now();
         io.etcd(Caller::PowerOff(host), EtcdOp::ReadHostFacts { host });
         let stage = Stage::Reading;
         Case { me, host, agent, began: now, ticks: 0, is_called_off: false, must_retry: false, stage }
@@ -72,6 +74,7 @@ impl Case {
         matches!(self.stage, Stage::Resting(until) if now >= until)
     }
 
+    /// Whether no agent may be started any more.
     fn is_void(&self, now: Time) -> bool {
         self.is_called_off || now.since(self.began) > EVIDENCE_LASTS
     }
@@ -81,34 +84,36 @@ impl Case {
         std::mem::replace(&mut self.stage, Stage::Resting(now + REST))
     }
 
-    pub fn tick(&mut self, io: &mut Io, now: Time) {
+    pub fn tick(&mut self, io: &mut Io) {
         if let Stage::Testing(evidence) = &self.stage {
             self.ticks += 1;
             evidence.call_the_silent(io);
-            self.decide(io, now);
+            self.decide(io);
         } else if std::mem::take(&mut self.must_retry) {
-            self.swap_orders(io, now);
+            self.swap_orders(io);
         }
     }
 
-    pub fn handle_answer(&mut self, io: &mut Io, now: Time, from: Incarnation, number: u64) {
+    pub fn handle_answer(&mut self, io: &mut Io, from: Incarnation, number: u64) {
         if let Stage::Testing(evidence) = &mut self.stage {
             evidence.handle_answer(from, number);
-            self.decide(io, now);
+            self.decide(io);
         }
     }
 
-    fn decide(&mut self, io: &mut Io, now: Time) {
+    fn decide(&mut self, io: &mut Io) {
+        let now = io.now();
         let Stage::Testing(evidence) = self.end_stage(now) else { return };
         if self.is_void(now) || evidence.is_in_other_hands() {
             return;
         }
         let is_safe = evidence.at_risk().next().is_none();
-        if self.ticks < if is_safe { SILENT_TICKS } else { ROLL_CALL_TICKS } {
+        let ticks_to_wait = if is_safe { SILENT_TICKS } else { ROLL_CALL_TICKS };
+        if self.ticks < ticks_to_wait {
             self.stage = Stage::Testing(evidence);
         } else if is_safe {
             self.stage = Stage::Ordering(evidence);
-            self.swap_orders(io, now);
+            self.swap_orders(io);
         } else {
             let (facts, disks) = (evidence.facts(), evidence.at_risk().count());
             tracing::warn!(
@@ -122,7 +127,8 @@ impl Case {
         }
     }
 
-    fn swap_orders(&mut self, io: &mut Io, now: Time) {
+    fn swap_orders(&mut self, io: &mut Io) {
+        let now = io.now();
         let swap = |orders: &PowerOffOrders, list: Vec<PowerOffOrder>, unless_changed: Option<(HostId, Revision)>| {
             EtcdOp::SwapOrders { expected: orders.revision, list, unless_changed }
         };
@@ -144,7 +150,8 @@ impl Case {
         io.etcd(Caller::PowerOff(self.host), op);
     }
 
-    pub fn handle_etcd(&mut self, io: &mut Io, now: Time, reply: EtcdReply) {
+    pub fn handle_etcd(&mut self, io: &mut Io, reply: EtcdReply) {
+        let now = io.now();
         match (self.end_stage(now), reply) {
             (Stage::Reading, EtcdReply::HostFacts(facts)) => {
                 let mut is_member = facts.members.iter().any(|member| member.host == self.host);
@@ -157,7 +164,7 @@ impl Case {
             }
             (Stage::Reading, _) => {}
             (Stage::Ordering(evidence), EtcdReply::Orders(orders)) => self.handle_ordered(io, evidence, orders),
-            (Stage::Reporting(ending, _), EtcdReply::Orders(orders)) => self.report(io, now, ending, orders),
+            (Stage::Reporting(ending, _), EtcdReply::Orders(orders)) => self.report(io, ending, orders),
             (stage, _) => (self.stage, self.must_retry) = (stage, true),
         }
     }
@@ -175,9 +182,10 @@ impl Case {
         // Otherwise the host has restarted, or been given a log or another issuer, since the facts were read.
     }
 
-    pub fn step(&mut self, io: &mut Io, now: Time) {
+    pub fn step(&mut self, io: &mut Io) {
+        let now = io.now();
         match self.end_stage(now) {
-            Stage::Ordered(_, orders) if self.is_void(now) => self.report(io, now, Ending::AgentNotStarted, orders),
+            Stage::Ordered(_, orders) if self.is_void(now) => self.report(io, Ending::AgentNotStarted, orders),
             Stage::Ordered(evidence, orders) => {
                 tracing::warn!(host = evidence.facts().name, "powering off a silent host");
                 if planted!(FencedBeforeOff) {
@@ -194,19 +202,20 @@ impl Case {
         self.stage = Stage::RunningAgent(Box::new(Run { action, sessions: facts.sessions.clone(), orders }));
     }
 
-    pub fn handle_agent(&mut self, io: &mut Io, now: Time, is_off: bool) {
+    pub fn handle_agent(&mut self, io: &mut Io, is_off: bool) {
+        let now = io.now();
         let Stage::RunningAgent(run) = self.end_stage(now) else { return };
         if is_off {
             end_sessions(io, &run.sessions);
-            self.report(io, now, Ending::ConfirmedOff(run.orders.revision), run.orders);
+            self.report(io, Ending::ConfirmedOff(run.orders.revision), run.orders);
         } else if run.action == AgentAction::Off {
-            self.report(io, now, Ending::AgentFailed, run.orders);
+            self.report(io, Ending::AgentFailed, run.orders);
         }
     }
 
-    fn report(&mut self, io: &mut Io, now: Time, ending: Ending, orders: PowerOffOrders) {
+    fn report(&mut self, io: &mut Io, ending: Ending, orders: PowerOffOrders) {
         self.stage = Stage::Reporting(ending, orders);
-        self.swap_orders(io, now);
+        self.swap_orders(io);
     }
 }
 

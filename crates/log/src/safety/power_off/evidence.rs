@@ -1,9 +1,10 @@
 //! The test that comes before a power-off: does every disk that relies on the host have its whole log elsewhere?
 
 use super::orders::PowerOffOrders;
+use crate::interface::ids::Revision;
 use crate::interface::io::Io;
 use crate::interface::message::Message;
-use crate::safety::metadata::record::{Record, Revision};
+use crate::safety::metadata::record::Record;
 use blockpool_block::{Incarnation, SessionId};
 use std::collections::BTreeSet;
 
@@ -24,8 +25,8 @@ pub struct HostFacts {
     pub orders: PowerOffOrders,
 }
 
-/// The facts, and which holders have answered since the orders in them were read. An earlier answer proves nothing,
-/// since a whole order for that holder may have come and gone after it.
+/// The facts, and which hosts have answered since the orders in them were read. An earlier answer proves nothing,
+/// since a whole order for that host may have come and gone after it.
 pub(crate) struct Evidence {
     facts: Box<HostFacts>,
     roll_call: u64,
@@ -50,7 +51,7 @@ impl Evidence {
         &self.facts
     }
 
-    /// Calls the host itself, and the other holders that have yet to answer.
+    /// Calls the host itself, and the other hosts with replicas that have yet to answer.
     pub fn call_the_silent(&self, io: &mut Io) {
         let replica_hosts = self.facts.records.iter().flat_map(Record::replica_hosts);
         let hosts: BTreeSet<_> = replica_hosts.chain([self.facts.host]).collect();

@@ -54,24 +54,34 @@ impl PowerOffs {
         &self.orders
     }
 
+    /// The hosts that must be given no new log.
+    pub fn hosts_under_order(&self) -> Vec<HostId> {
+        if planted!(OrderedHostTakesLog) {
+            return Vec::new();
+        }
+        self.orders.list.iter().map(|order| order.host).collect()
+    }
+
     /// A host that exited now would leave an order that only the operator can end.
     pub fn is_busy(&self) -> bool {
         self.cases.values().any(Case::may_be_issuer)
     }
 
-    /// A takeover has tried to fence one of this holder's sessions.
-    pub fn handle_fence_result(&mut self, io: &mut Io, now: Time, host: HostId, result: &ArrayResult) {
+    /// A takeover has tried to fence one of this host's sessions.
+    pub fn handle_fence_result(&mut self, io: &mut Io, host: HostId, result: &ArrayResult) {
+        if planted!(StillWritingIsSilent) && matches!(result, Err(ArrayError::StillWriting { .. })) {
+            return self.open_case(io, host);
+        }
         match result {
-            Err(ArrayError::Silent) => self.open_case(io, now, host),
-            Err(ArrayError::StillWriting { .. }) if planted!(StillWritingIsSilent) => self.open_case(io, now, host),
+            Err(ArrayError::Silent) => self.open_case(io, host),
             Ok(_) | Err(ArrayError::StillWriting { .. }) => self.call_off(host),
             Err(_) => {}
         }
     }
 
-    fn open_case(&mut self, io: &mut Io, now: Time, host: HostId) {
+    fn open_case(&mut self, io: &mut Io, host: HostId) {
         if let Some(agent) = self.agent.filter(|_| host != self.me.host) {
-            self.cases.entry(host).or_insert_with(|| Case::open(io, now, self.me, host, agent));
+            self.cases.entry(host).or_insert_with(|| Case::open(io, self.me, host, agent));
         }
     }
 
@@ -87,8 +97,8 @@ impl PowerOffs {
         self.cases.entry(host).and_modify(Case::call_off);
     }
 
-    pub fn handle_roll_call_reply(&mut self, io: &mut Io, now: Time, from: Incarnation, number: u64) {
-        self.cases.values_mut().for_each(|case| case.handle_answer(io, now, from, number));
+    pub fn handle_roll_call_reply(&mut self, io: &mut Io, from: Incarnation, number: u64) {
+        self.cases.values_mut().for_each(|case| case.handle_answer(io, from, number));
     }
 
     /// Takes the orders from any answer of etcd's that has them. True if they are news.
@@ -109,21 +119,22 @@ impl PowerOffs {
         self.read_orders_at = Some(now + READ_ORDERS_EVERY);
     }
 
-    pub fn handle_etcd(&mut self, io: &mut Io, now: Time, host: HostId, reply: EtcdReply) {
-        self.cases.entry(host).and_modify(|case| case.handle_etcd(io, now, reply));
+    pub fn handle_etcd(&mut self, io: &mut Io, host: HostId, reply: EtcdReply) {
+        self.cases.entry(host).and_modify(|case| case.handle_etcd(io, reply));
     }
 
-    pub fn handle_agent(&mut self, io: &mut Io, now: Time, host: HostId, is_off: bool) {
-        self.cases.entry(host).and_modify(|case| case.handle_agent(io, now, is_off));
+    pub fn handle_agent(&mut self, io: &mut Io, host: HostId, is_off: bool) {
+        self.cases.entry(host).and_modify(|case| case.handle_agent(io, is_off));
     }
 
-    pub fn step(&mut self, io: &mut Io, now: Time) {
-        self.cases.values_mut().for_each(|case| case.step(io, now));
+    pub fn step(&mut self, io: &mut Io) {
+        self.cases.values_mut().for_each(|case| case.step(io));
     }
 
-    pub fn tick(&mut self, io: &mut Io, now: Time) {
+    pub fn tick(&mut self, io: &mut Io) {
+        let now = io.now();
         self.cases.retain(|_, case| !case.is_over(now));
-        self.cases.values_mut().for_each(|case| case.tick(io, now));
+        self.cases.values_mut().for_each(|case| case.tick(io));
         if !self.orders.list.is_empty() && self.read_orders_at.take_if(|at| now >= *at).is_some() {
             io.etcd(Caller::Orders, EtcdOp::ReadOrders);
         }
@@ -141,17 +152,22 @@ mod tests {
 
     #[test]
     fn a_host_never_powers_itself_off_for_an_earlier_session_that_is_silent() {
-        let (mut power_offs, io) = (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Io::new(ME));
-        power_offs.handle_fence_result(io, Time::default(), ME.host, &Err(ArrayError::Silent));
+        let (mut power_offs, io) =
+            (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Io::new(ME, Time::default(), 0));
+        power_offs.handle_fence_result(io, ME.host, &Err(ArrayError::Silent));
         assert!(power_offs.cases.is_empty());
+    }
+
+    fn outputs(io: &mut Io) -> Vec<Output> {
+        std::iter::from_fn(|| io.pop_output()).collect()
     }
 
     /// The simulator seldom hits the race that this condition closes.
     #[test]
     fn an_order_holds_only_if_its_host_is_unchanged_since_the_facts_were_read() {
-        let (mut power_offs, io) = (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Io::new(ME));
-        let now = Time::default();
-        power_offs.handle_fence_result(io, now, SILENT.host, &Err(ArrayError::Silent));
+        let (mut power_offs, io) =
+            (PowerOffs::new(ME, Some(FenceAgent::OffOnly)), &mut Io::new(ME, Time::default(), 0));
+        power_offs.handle_fence_result(io, SILENT.host, &Err(ArrayError::Silent));
         let facts = HostFacts {
             revision: Revision(7),
             host: SILENT,
@@ -161,15 +177,15 @@ mod tests {
             members: vec![ME],
             orders: PowerOffOrders::default(),
         };
-        power_offs.handle_etcd(io, now, SILENT.host, EtcdReply::HostFacts(Box::new(facts)));
-        (0..20).for_each(|_| power_offs.tick(io, now));
-        let Some(Output::Etcd { op: EtcdOp::SwapOrders { unless_changed, .. }, .. }) = io.outputs.pop_back() else {
+        power_offs.handle_etcd(io, SILENT.host, EtcdReply::HostFacts(Box::new(facts)));
+        (0..20).for_each(|_| power_offs.tick(io));
+        let Some(Output::Etcd { op: EtcdOp::SwapOrders { unless_changed, .. }, .. }) = outputs(io).pop() else {
             panic!("no order was proposed")
         };
         assert_eq!(unless_changed, Some((SILENT.host, Revision(7))));
 
-        power_offs.handle_etcd(io, now, SILENT.host, EtcdReply::Orders(PowerOffOrders::default()));
-        power_offs.step(io, now);
-        assert!(!io.outputs.iter().any(|output| matches!(output, Output::RunAgent { .. })));
+        power_offs.handle_etcd(io, SILENT.host, EtcdReply::Orders(PowerOffOrders::default()));
+        power_offs.step(io);
+        assert!(!outputs(io).iter().any(|output| matches!(output, Output::RunAgent { .. })));
     }
 }

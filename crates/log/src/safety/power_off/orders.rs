@@ -1,6 +1,6 @@
 //! Power-off orders. They share one key in etcd, under no lease, so every change is a compare-and-swap over them all.
 
-use crate::safety::metadata::record::Revision;
+use crate::interface::ids::Revision;
 use blockpool_block::{HostId, Incarnation};
 use serde::{Deserialize, Serialize};
 
@@ -60,13 +60,15 @@ impl PowerOffOrders {
 
     /// The list after an issuer's part has ended. An order goes once no agent can cut the power any more.
     pub(crate) fn after(&self, host: HostId, issuer: Incarnation, ending: Ending) -> Vec<PowerOffOrder> {
+        if planted!(FailedAgentEndsOrder) && ending == Ending::AgentFailed {
+            return self.after(host, issuer, Ending::AgentNotStarted);
+        }
         let mut list = self.list.clone();
         if let Some(order) = list.iter_mut().find(|order| order.host == host) {
             let was_issuer = order.issuers.contains(&issuer);
             order.issuers.retain(|other| *other != issuer);
             match ending {
                 Ending::ConfirmedOff(since) => order.failed_at = order.failed_at.filter(|at| *at >= since),
-                Ending::AgentFailed if planted!(FailedAgentEndsOrder) => {}
                 Ending::AgentFailed if was_issuer => order.failed_at = Some(self.revision),
                 Ending::AgentFailed | Ending::AgentNotStarted => {}
             }

@@ -1,143 +1,166 @@
-//! The logs that this host holds for others: as a peer, or as a writer that has lost its disk (R4).
+//! The copies of logs that this host holds for disks that it doesn't own: as a peer, or as a writer that has lost its
+//! disk. It drops one only on seeing a later record that doesn't name it (R4).
 
 pub mod pages;
 
-use crate::context::Context;
 use crate::interface::etcd::EtcdOp;
-use crate::interface::io::Caller;
-use crate::interface::message::{AppendOutcome, Content, Message, SealCursor, SealReply, SealSource, SegmentHead};
+use crate::interface::ids::{Epoch, Revision, SegmentId, Version};
+use crate::interface::io::{Caller, Io};
+use crate::interface::message::{
+    AppendOutcome, Content, Message, SealCursor, SealPage, SealReply, SealSource, SegmentHead,
+};
 use crate::policy::backpressure::credit::CreditAccounts;
 use crate::policy::backpressure::limits::LEASE_GIVEN;
-use crate::safety::contents::entries::{Entries, Entry, Version};
+use crate::policy::backpressure::memory::Memory;
+use crate::policy::members::hosts::Hosts;
+use crate::safety::contents::entries::{Entries, Entry};
 use crate::safety::contents::maps::DiskMaps;
-use crate::safety::metadata::record::{Epoch, Record, Revised, Revision, SegmentId};
+use crate::safety::destage::session::Session;
+use crate::safety::metadata::record::{Record, Revised};
 use blockpool_block::{BlockAddr, DiskId, Incarnation, Map, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A log whose owner has said nothing of it for this long makes us read the record, and again at this interval.
+/// If a log's owner has said nothing of it for this long, the record is read, and again at this interval.
 const SILENCE: Duration = Duration::from_secs(1);
 /// How long a sealed writer delays its answer for its array writes to land. That spares it a fence, which would hit
 /// all its other disks.
 const QUIET_WAIT: Duration = Duration::from_millis(500);
 const QUIET_POLL: Duration = Duration::from_millis(3);
-/// Several, so that this host encrypts one while the other hashes the one before.
+/// Several pages answer one request, so that this host encrypts one while the new owner hashes the one before.
 const PAGES_PER_SEAL: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Replicas {
-    /// The newest record that has passed through this host. Kept for the whole incarnation, since a seal outlives
-    /// the log that it sealed.
+    /// The newest record of each disk that has passed through this host. It is kept for the whole incarnation, since
+    /// older epochs must be refused even after their log is gone.
     seen: Map<DiskId, Revised>,
-    held: BTreeMap<DiskId, Held>,
+    by_disk: BTreeMap<DiskId, Replica>,
     accounts: CreditAccounts,
 }
 
+/// All that this host holds of one disk.
 #[derive(Default)]
-struct Held {
+struct Replica {
     mirrors: BTreeMap<SegmentId, Mirror>,
-    stopped: Option<WriterLog>,
-    read_at: Time,
-    reading: bool,
+    writer_log: Option<WriterLog>,
+    read_record_at: Time,
+    is_reading_record: bool,
 }
 
+/// A peer's log of one segment.
 struct Mirror {
     owner: Incarnation,
     stamp: Revision,
     entries: Entries,
+    /// The owner may serve reads until then, so no seal is answered sooner (R9).
     lease_until: Time,
-    heard: Time,
+    heard_at: Time,
 }
 
-/// What an owner leaves behind. Its log alone is complete.
+/// What an owner leaves behind. Unlike a mirror, it is the disk's whole log.
 pub(crate) struct WriterLog {
     pub epoch: Epoch,
-    pub at: Time,
+    pub stopped_at: Time,
     pub entries: Entries,
     pub maps: DiskMaps,
 }
 
-fn names(seen: &Revised, segment: SegmentId) -> bool {
-    seen.record.segments.iter().any(|named| named.id == segment)
+/// The fields of [`Message::Append`].
+pub(crate) struct AppendRequest {
+    pub head: SegmentHead,
+    pub number: u64,
+    pub spent: Option<u64>,
+    pub entries: Vec<(BlockAddr, Version, Content)>,
 }
 
-fn has_dropped(seen: &Revised, segment: SegmentId, stamp: Revision) -> bool {
-    seen.revision > stamp && !names(seen, segment)
-}
-
-impl Held {
+impl Replica {
     fn is_silent(&self, now: Time) -> bool {
-        let heard = self.mirrors.values().map(|mirror| mirror.heard).chain(self.stopped.as_ref().map(|log| log.at));
-        heard.min().is_some_and(|heard| now.since(heard) >= SILENCE)
+        let mirrors = self.mirrors.values().map(|mirror| mirror.heard_at);
+        let heard_at = mirrors.chain(self.writer_log.as_ref().map(|log| log.stopped_at)).min();
+        heard_at.is_some_and(|at| now.since(at) >= SILENCE)
+    }
+
+    /// Drops the logs that the record no longer names.
+    fn follow(&mut self, seen: &Revised) {
+        self.mirrors.retain(|segment, mirror| {
+            let mut stamp = mirror.stamp;
+            if planted!(PeerTrustsAnyRecord) {
+                stamp = Revision(0);
+            }
+            !seen.has_dropped(*segment, stamp)
+        });
+        let is_named = |log: &WriterLog| seen.record.writer.is_some_and(|writer| writer.epoch == log.epoch);
+        self.writer_log.take_if(|log| seen.record.deleted || !is_named(log));
     }
 }
 
 impl Replicas {
-    /// Refuses older epochs from now on, and lets go of what the record no longer names. `stopped` is this host's own
+    /// Refuses older epochs from now on, and drops what the record no longer names. `writer_log` is this host's own
     /// log, if this very record ended its ownership.
-    pub fn observe(&mut self, cx: &mut Context, Revised { revision, record }: &Revised, stopped: Option<WriterLog>) {
-        if let Some(stopped) = stopped {
-            self.held.entry(record.id).or_default().stopped.replace(stopped);
-        } else if self.seen.get(&record.id).is_some_and(|seen| seen.revision >= *revision) {
+    pub fn observe(&mut self, memory: &mut Memory, seen: &Revised, writer_log: Option<WriterLog>) {
+        let disk = seen.record.id;
+        if let Some(writer_log) = writer_log {
+            self.by_disk.entry(disk).or_default().writer_log = Some(writer_log);
+        } else if self.seen.get(&disk).is_some_and(|newest| newest.revision >= seen.revision) {
             return;
         }
-        let seen = Revised { revision: *revision, record: record.clone() };
-        if let Some(held) = self.held.get_mut(&record.id) {
-            let stamp = |mirror: &Mirror| if planted!(PeerTrustsAnyRecord) { Revision(0) } else { mirror.stamp };
-            held.mirrors.retain(|segment, mirror| !has_dropped(&seen, *segment, stamp(mirror)));
-            held.stopped.take_if(|log| record.deleted || record.writer.is_none_or(|writer| writer.epoch != log.epoch));
-            if held.mirrors.is_empty() && held.stopped.is_none() {
-                self.held.remove(&record.id);
+        if let Some(replica) = self.by_disk.get_mut(&disk) {
+            replica.follow(seen);
+            if replica.mirrors.is_empty() && replica.writer_log.is_none() {
+                self.by_disk.remove(&disk);
             }
-            cx.mirrored = self.accounts.total();
+            memory.set_mirrored(self.accounts.total());
         }
-        self.seen.insert(record.id, seen);
+        self.seen.insert(disk, seen.clone());
     }
 
     pub fn newest_record(&self, disk: DiskId) -> Option<&Revised> {
         self.seen.get(&disk)
     }
 
-    /// The segment's log, begun if need be and trimmed to the watermark. None if it takes nothing more.
+    /// Whether the segment takes no more writes and gives no more leases.
+    fn is_closed(&self, head: SegmentHead) -> bool {
+        if planted!(SealDiesWithLog) && !self.by_disk.contains_key(&head.disk) {
+            return false;
+        }
+        let Some(seen) = self.seen.get(&head.disk) else { return false };
+        let is_sealed = seen.record.epoch > head.segment.epoch;
+        is_sealed || seen.has_dropped(head.segment, head.stamp)
+    }
+
+    /// The segment's log, begun if need be and trimmed to the watermark. None if the segment is closed.
     fn mirror(&mut self, now: Time, owner: Incarnation, head: SegmentHead) -> Option<&mut Mirror> {
-        let seen =
-            self.seen.get(&head.disk).filter(|_| !planted!(SealDiesWithLog) || self.held.contains_key(&head.disk));
-        if seen
-            .is_some_and(|seen| seen.record.epoch > head.segment.epoch || has_dropped(seen, head.segment, head.stamp))
-        {
+        if self.is_closed(head) {
             return None;
         }
-        let mirror = self.held.entry(head.disk).or_default().mirrors.entry(head.segment).or_insert_with(|| {
+        let mirror = self.by_disk.entry(head.disk).or_default().mirrors.entry(head.segment).or_insert_with(|| {
             let entries = Entries::new(self.accounts.usage(owner));
-            Mirror { owner, stamp: head.stamp, entries, lease_until: Time::default(), heard: now }
+            Mirror { owner, stamp: head.stamp, entries, lease_until: Time::default(), heard_at: now }
         });
-        mirror.heard = now;
+        mirror.heard_at = now;
         mirror.entries.raise_watermark(head.watermark, |_, _| ());
         Some(mirror)
     }
 
-    pub fn handle_append(
-        &mut self,
-        cx: &mut Context,
-        owner: Incarnation,
-        head: SegmentHead,
-        append: u64,
-        spent: Option<u64>,
-        entries: Vec<(BlockAddr, Version, Content)>,
-    ) {
-        let outcome = match self.mirror(cx.now, owner, head) {
+    pub fn handle_append(&mut self, io: &mut Io, memory: &mut Memory, owner: Incarnation, request: AppendRequest) {
+        let AppendRequest { head, number, spent, entries } = request;
+        let is_copy = spent.is_none();
+        let outcome = match self.mirror(io.now(), owner, head) {
             None => AppendOutcome::Refused,
-            Some(_) if spent.is_none() && !cx.has_reserve() => AppendOutcome::NoRoom,
-            Some(mirror) => insert_all(cx, &mut mirror.entries, entries),
+            Some(_) if is_copy && !memory.has_reserve() => AppendOutcome::NoRoom,
+            Some(mirror) => insert_all(memory, &mut mirror.entries, entries),
         };
-        cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, spent);
-        cx.io.send(owner, Message::Appended { disk: head.disk, segment: head.segment, append, outcome, credit });
+        memory.set_mirrored(self.accounts.total());
+        let credit = self.accounts.credit(io.now(), memory, owner, spent);
+        io.send(owner, Message::Appended { disk: head.disk, segment: head.segment, append: number, outcome, credit });
     }
 
+    /// Gives a read lease on each segment that is open (R9), and credit.
     pub fn handle_heartbeat(
         &mut self,
-        cx: &mut Context,
+        io: &mut Io,
+        memory: &mut Memory,
         owner: Incarnation,
         asked_at: Time,
         spent: u64,
@@ -145,23 +168,24 @@ impl Replicas {
     ) {
         let (mut leased, mut refused) = (Vec::new(), Vec::new());
         for head in segments {
-            if let Some(mirror) = self.mirror(cx.now, owner, head) {
-                mirror.lease_until = cx.now + LEASE_GIVEN;
+            if let Some(mirror) = self.mirror(io.now(), owner, head) {
+                mirror.lease_until = io.now() + LEASE_GIVEN;
                 leased.push((head.disk, head.segment));
             } else {
                 refused.push(head.disk);
             }
         }
-        cx.mirrored = self.accounts.total();
-        let credit = self.accounts.credit(cx, owner, Some(spent));
-        let room_bytes = cx.limits.mirrored_bytes.saturating_sub(cx.memory_of(cx.mirrored)) as u64;
-        cx.io.send(owner, Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused });
+        memory.set_mirrored(self.accounts.total());
+        let credit = self.accounts.credit(io.now(), memory, owner, Some(spent));
+        let room_bytes = memory.limits().mirrored_bytes.saturating_sub(memory.mirrored_bytes()) as u64;
+        io.send(owner, Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused });
     }
 
-    /// Step 2 of a takeover. The seal's record has been observed, so the log can no longer change.
+    /// Step 2 of a takeover. `record` must have been passed to `observe`, so that the log can no longer change.
     pub fn handle_seal(
         &self,
-        cx: &mut Context,
+        io: &mut Io,
+        session: &Session,
         from: Incarnation,
         record: &Record,
         source: SealSource,
@@ -169,93 +193,109 @@ impl Replicas {
     ) {
         let (disk, epoch) = (record.id, record.epoch);
         for pages_left in (0..PAGES_PER_SEAL).rev() {
-            let (mut reply, mut next) = (self.seal(cx, disk, epoch, source, cursor), None);
+            let (mut reply, mut next) = (self.seal(io.now(), session.is_quiet(disk), record, source, cursor), None);
             if let SealReply::Page(page) = &mut reply {
                 next = page.next.filter(|_| pages_left > 0);
                 page.next_follows = next.is_some();
             }
-            cx.io.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
+            io.send(from, Message::Sealed { disk, epoch, source, cursor, reply });
             let Some(next) = next else { return };
             cursor = next;
         }
     }
 
-    fn seal(&self, cx: &Context, disk: DiskId, epoch: Epoch, source: SealSource, cursor: SealCursor) -> SealReply {
-        let Some(seen) = self.seen.get(&disk).filter(|seen| seen.record.epoch == epoch) else {
+    /// `is_quiet` says that none of this host's array writes to the disk can still land.
+    fn seal(&self, now: Time, is_quiet: bool, record: &Record, source: SealSource, cursor: SealCursor) -> SealReply {
+        let Some(seen) = self.seen.get(&record.id).filter(|seen| seen.record.epoch == record.epoch) else {
             return SealReply::Refused;
         };
-        let held = self.held.get(&disk);
-        let quiet = cx.session.is_quiet(disk);
+        let replica = self.by_disk.get(&record.id);
         let mut page = match source {
-            SealSource::Segment(segment) if !names(seen, segment) => return SealReply::Refused,
-            SealSource::Segment(segment) => match held.and_then(|held| held.mirrors.get(&segment)) {
-                Some(mirror) if cx.now < mirror.lease_until && !planted!(SealSkipsLease) => {
-                    return SealReply::AskAgainIn(mirror.lease_until.since(cx.now));
+            SealSource::Segment(segment) if !seen.record.names(segment) => return SealReply::Refused,
+            SealSource::Segment(segment) => match replica.and_then(|replica| replica.mirrors.get(&segment)) {
+                Some(mirror) => {
+                    let mut lease_left = mirror.lease_until.since(now);
+                    if planted!(SealSkipsLease) {
+                        lease_left = Duration::ZERO;
+                    }
+                    if !lease_left.is_zero() {
+                        return SealReply::AskAgainIn(lease_left);
+                    }
+                    pages::page(&mirror.entries, None, cursor)
                 }
-                Some(mirror) => pages::page(&mirror.entries, None, cursor),
                 // Nothing of it ever arrived, so nothing was committed in it.
-                None => Default::default(),
+                None => SealPage::default(),
             },
             SealSource::Writer => {
-                let Some(log) = held.and_then(|held| held.stopped.as_ref()) else { return SealReply::Refused };
+                let Some(log) = replica.and_then(|it| it.writer_log.as_ref()) else { return SealReply::Refused };
                 let page = pages::page(&log.entries, Some(&log.maps), cursor);
-                if page.next.is_none() && !quiet && cx.now.since(log.at) < QUIET_WAIT {
+                let may_soon_be_quiet = !is_quiet && now.since(log.stopped_at) < QUIET_WAIT;
+                if page.next.is_none() && may_soon_be_quiet {
                     return SealReply::AskAgainIn(QUIET_POLL);
                 }
                 page
             }
         };
-        page.quiet = quiet || planted!(HandoverNeverFences);
+        page.quiet = is_quiet;
+        if planted!(HandoverNeverFences) {
+            page.quiet = true;
+        }
         SealReply::Page(Box::new(page))
     }
 
-    /// Silence means that a log has been dropped from the record, or that its owner is gone. The record tells which.
-    pub fn read_silent_records(&mut self, cx: &mut Context, members_changed: bool) {
-        self.held.retain(|_, held| !(planted!(PeerLetsGo) && held.is_silent(cx.now)));
-        for (&disk, held) in &mut self.held {
-            // Other changes of membership are as many as the cell is large, and must not each cost a read.
-            let is_lost = |mirror: &Mirror| !cx.failure_detector.liveness(mirror.owner).seems_alive();
-            let has_lost_owner = members_changed && held.mirrors.values().any(is_lost);
-            if !held.reading && held.is_silent(cx.now) && (has_lost_owner || cx.now >= held.read_at) {
-                cx.io.etcd(Caller::Replicas(disk), EtcdOp::Read { disk });
-                (held.reading, held.read_at) = (true, cx.now + SILENCE);
+    /// Silence means that a log has been dropped from the record, or that its owner is dead. The record tells which.
+    pub fn read_silent_records(&mut self, io: &mut Io, hosts: &Hosts, members_changed: bool) {
+        let now = io.now();
+        if planted!(PeerLetsGo) {
+            self.by_disk.retain(|_, replica| !replica.is_silent(now));
+        }
+        for (&disk, replica) in &mut self.by_disk {
+            // Only a change that concerns the owner brings the read forward. In a large cell most don't.
+            let is_orphan = |mirror: &Mirror| !hosts.liveness(mirror.owner).seems_alive();
+            let has_lost_owner = members_changed && replica.mirrors.values().any(is_orphan);
+            let is_due = has_lost_owner || now >= replica.read_record_at;
+            if is_due && replica.is_silent(now) && !replica.is_reading_record {
+                io.etcd(Caller::Replicas(disk), EtcdOp::Read { disk });
+                (replica.is_reading_record, replica.read_record_at) = (true, now + SILENCE);
             }
         }
-        let mirrors = || self.held.values().flat_map(|held| held.mirrors.values());
-        self.accounts.forget_idle(cx.now, |owner| mirrors().any(|mirror| mirror.owner == owner));
+        let mirrors = || self.by_disk.values().flat_map(|replica| replica.mirrors.values());
+        self.accounts.forget_idle(now, |owner| mirrors().any(|mirror| mirror.owner == owner));
     }
 
-    /// Whether we still hold a log for the disk, and still hear nothing of it.
+    /// True if a log of the disk is still held here, and still silent.
     pub fn record_was_read(&mut self, now: Time, disk: DiskId) -> bool {
-        self.held.get_mut(&disk).is_some_and(|held| {
-            held.reading = false;
-            held.is_silent(now)
+        self.by_disk.get_mut(&disk).is_some_and(|replica| {
+            replica.is_reading_record = false;
+            replica.is_silent(now)
         })
     }
 
     pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
-        self.held.iter().flat_map(|(disk, held)| held.mirrors.keys().map(|segment| (*disk, *segment))).collect()
+        self.by_disk.iter().flat_map(|(disk, it)| it.mirrors.keys().map(|segment| (*disk, *segment))).collect()
     }
 
-    /// Whether any disk may depend on this host. The writer of a clean record holds only maps.
+    /// Whether any disk may depend on this host. The writer of a clean record holds only maps, and is not needed.
     pub fn is_needed(&self) -> bool {
-        self.held.iter().any(|(disk, held)| !held.mirrors.is_empty() || !self.seen[disk].record.segments.is_empty())
+        if planted!(LeaveWhileNeeded) {
+            return false;
+        }
+        self.by_disk.iter().any(|(disk, it)| !it.mirrors.is_empty() || !self.seen[disk].record.segments.is_empty())
     }
 }
 
-fn insert_all(cx: &Context, log: &mut Entries, entries: Vec<(BlockAddr, Version, Content)>) -> AppendOutcome {
-    let sent = entries.len();
+/// Pins the entries in the log, but for those sent as a fingerprint that this host doesn't know.
+fn insert_all(memory: &Memory, log: &mut Entries, entries: Vec<(BlockAddr, Version, Content)>) -> AppendOutcome {
+    let (store, sent) = (memory.store(), entries.len());
     let find = |(addr, version, content)| match content {
         Content::Whole(block) => Some((addr, version, block)),
-        Content::Known(fingerprint) => Some((addr, version, cx.store.peek(&fingerprint)?)),
+        Content::Known(fingerprint) => Some((addr, version, store.peek(&fingerprint)?)),
     };
     let found: Vec<_> = entries.into_iter().filter_map(find).collect();
-    if !cx.fits(found.iter().map(|(.., block)| block)) {
+    if !memory.fits(found.iter().map(|(.., block)| block)) {
         return AppendOutcome::NoRoom;
     }
     let outcome = if found.len() == sent { AppendOutcome::Held } else { AppendOutcome::SendWhole };
-    found
-        .into_iter()
-        .for_each(|(addr, version, block)| log.insert(Entry { addr, version, block: cx.store.pin(block) }));
+    found.into_iter().for_each(|(addr, version, block)| log.insert(Entry { addr, version, block: store.pin(block) }));
     outcome
 }

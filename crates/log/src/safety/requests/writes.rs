@@ -1,7 +1,14 @@
-//! A disk's connections, and their writes until these are numbered. Keeps ghosts out (R10).
+//! A disk's connections, and their writes until these are numbered.
+//!
+//! It keeps out *ghost* writes: those that lay in a paused host while their guest was started elsewhere. The record
+//! counts each connection's first write, and a connection may write only if no other host was counted since its
+//! handshake (R10).
 
 use crate::interface::client::{ConnectionId, Reply, RequestId};
-use crate::interface::io::{Io, Output};
+use crate::interface::io::Io;
+use crate::interface::output::Output;
+use crate::policy::backpressure::trims;
+use crate::policy::backpressure::usage::{ENTRY_BYTES, FULL_ENTRY_BYTES};
 use crate::safety::metadata::record::FirstWrites;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Incarnation, Map};
 use bytes::Bytes;
@@ -11,13 +18,13 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// A stretch of a write that is either whole blocks, or within one block.
-pub(crate) struct WritePart {
-    pub write: WriteId,
-    pub start: BlockAddr,
-    pub data: PartData,
+struct WritePart {
+    write: WriteId,
+    start: BlockAddr,
+    data: PartData,
 }
 
-pub(crate) enum PartData {
+enum PartData {
     Whole(std::vec::IntoIter<Block>),
     Zeros {
         blocks: u64,
@@ -30,6 +37,38 @@ pub(crate) enum PartData {
     Again(Vec<Block>),
 }
 
+/// Consecutive whole blocks of one write, which are numbered and sent together.
+pub(crate) struct Piece {
+    pub write: WriteId,
+    pub start: BlockAddr,
+    pub blocks: Vec<Block>,
+}
+
+/// Bytes within one block. They become a piece when they are merged onto the block's old content.
+pub(crate) struct PartialBlock {
+    write: WriteId,
+    addr: BlockAddr,
+    offset: usize,
+    bytes: Bytes,
+}
+
+impl PartialBlock {
+    pub fn addr(&self) -> BlockAddr {
+        self.addr
+    }
+
+    pub fn merge_onto(self, base: &Block) -> Piece {
+        let mut merged = **base;
+        merged[self.offset..self.offset + self.bytes.len()].copy_from_slice(&self.bytes);
+        Piece { write: self.write, start: self.addr, blocks: vec![Block::new(&merged)] }
+    }
+}
+
+pub(crate) enum NextWrite {
+    Piece(Piece),
+    Partial(PartialBlock),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct WriteId {
     connection: ConnectionId,
@@ -38,6 +77,7 @@ pub(crate) struct WriteId {
 
 struct Unanswered {
     cookie: u64,
+    /// How many of its parts are not done yet.
     parts: usize,
     failed: bool,
 }
@@ -53,9 +93,10 @@ struct Connection {
 #[derive(Default)]
 pub(crate) struct ClientWrites {
     connections: BTreeMap<ConnectionId, Connection>,
-    pub queue: VecDeque<WritePart>,
+    /// The parts that are ready to be numbered.
+    queue: VecDeque<WritePart>,
     /// Partial blocks whose old content is being read.
-    pub parked: Vec<WritePart>,
+    parked: Vec<WritePart>,
     /// The count that was proposed, and for whom.
     counting: Option<(u64, Vec<ConnectionId>)>,
 }
@@ -67,27 +108,32 @@ impl ClientWrites {
 
     pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64) {
         let (uncounted, unanswered) = Default::default();
-        self.connections.insert(
-            id,
-            Connection { count_at_handshake, counted: planted!(FirstWriteNotCounted), uncounted, unanswered },
-        );
+        let mut connection = Connection { count_at_handshake, counted: false, uncounted, unanswered };
+        if planted!(FirstWriteNotCounted) {
+            connection.counted = true;
+        }
+        self.connections.insert(id, connection);
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
         self.connections.remove(&id);
-        self.queue.retain(|part| part.write.connection != id || planted!(HungUpWritesStay));
         self.parked.retain(|part| part.write.connection != id);
+        if planted!(HungUpWritesStay) {
+            return;
+        }
+        self.queue.retain(|part| part.write.connection != id);
     }
 
     pub fn is_connected(&self, id: ConnectionId) -> bool {
         self.connections.contains_key(&id)
     }
 
+    /// Whether any write is unanswered, at whatever stage.
     pub fn are_pending(&self) -> bool {
         self.connections.values().any(|connection| !connection.unanswered.is_empty())
     }
 
-    /// `bytes` is None for zeros.
+    /// Cuts a write into parts, and queues them. `bytes` is None for zeros.
     pub fn push(&mut self, id: RequestId, serial: u64, offset: u64, length: u64, mut bytes: Option<Bytes>) {
         let Some(connection) = self.connections.get_mut(&id.connection) else { return };
         let write = WriteId { connection: id.connection, serial };
@@ -114,8 +160,44 @@ impl ClientWrites {
         connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts, failed: false });
     }
 
-    /// Puts back what is left of a part whose beginning has been numbered.
-    pub fn push_rest(&mut self, rest: WritePart) {
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn next_is_trim(&self) -> bool {
+        self.queue.front().is_some_and(|part| matches!(part.data, PartData::Zeros { .. }))
+    }
+
+    /// Takes up to `piece_bytes` of log from the head of the queue.
+    pub fn pop(&mut self, piece_bytes: usize) -> Option<NextWrite> {
+        let WritePart { write, start, data } = self.queue.pop_front()?;
+        let (blocks, rest) = match data {
+            PartData::Partial { offset, bytes } => {
+                return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
+            }
+            PartData::Again(blocks) => (blocks, None),
+            PartData::Whole(mut blocks) => {
+                let piece = blocks.by_ref().take(piece_bytes / FULL_ENTRY_BYTES).collect();
+                (piece, (blocks.len() > 0).then_some(PartData::Whole(blocks)))
+            }
+            PartData::Zeros { blocks } => {
+                let taken = blocks.min(trims::SLICE_BLOCKS.min(piece_bytes / ENTRY_BYTES) as u64);
+                let rest = (blocks > taken).then_some(PartData::Zeros { blocks: blocks - taken });
+                (vec![Block::ZERO; taken as usize], rest)
+            }
+        };
+        if let Some(data) = rest {
+            self.push_rest(WritePart { write, start: start + blocks.len() as u64, data });
+        }
+        Some(NextWrite::Piece(Piece { write, start, blocks }))
+    }
+
+    /// Puts back what is left of a part whose beginning has been taken.
+    fn push_rest(&mut self, rest: WritePart) {
         let connection = self.connections.get_mut(&rest.write.connection);
         if let Some(unanswered) = connection.and_then(|connection| connection.unanswered.get_mut(&rest.write.serial)) {
             unanswered.parts += 1;
@@ -123,21 +205,42 @@ impl ClientWrites {
         }
     }
 
-    /// Puts these ahead of everything else, but for those of connections that are gone.
-    pub fn push_again(&mut self, parts: Vec<WritePart>) {
-        for part in parts.into_iter().rev().filter(|part| self.connections.contains_key(&part.write.connection)) {
-            self.queue.push_front(part);
+    /// Queues pieces that an ended ownership had numbered, ahead of all else. Those of closed connections are dropped.
+    pub fn push_again(&mut self, pieces: Vec<Piece>) {
+        for Piece { write, start, blocks } in pieces.into_iter().rev() {
+            if self.is_connected(write.connection) {
+                self.queue.push_front(WritePart { write, start, data: PartData::Again(blocks) });
+            }
         }
     }
 
-    /// They go behind any parts that are being numbered again, whose content doesn't include them.
+    /// Sets a partial block aside while its old content is read.
+    pub fn park(&mut self, PartialBlock { write, addr, offset, bytes }: PartialBlock) {
+        self.parked.push(WritePart { write, start: addr, data: PartData::Partial { offset, bytes } });
+    }
+
+    /// Fails the write of a partial block whose old content can't be read.
+    pub fn fail(&mut self, io: &mut Io, partial: PartialBlock) {
+        self.part_done(io, partial.write, false);
+        if planted!(UnreadableBaseFailsAll) {
+            for next in std::mem::take(&mut self.queue) {
+                self.part_done(io, next.write, false);
+            }
+        }
+    }
+
+    /// Queues the parked blocks again. They go behind any pieces from `push_again`, which would otherwise undo them.
     pub fn unpark(&mut self) {
+        if self.parked.is_empty() {
+            return;
+        }
         let again = self.queue.iter().take_while(|part| matches!(part.data, PartData::Again(_))).count();
         for part in self.parked.drain(..).rev() {
             self.queue.insert(again, part);
         }
     }
 
+    /// Answers the write, if this was the last of its parts.
     pub fn part_done(&mut self, io: &mut Io, write: WriteId, succeeded: bool) {
         let Some(connection) = self.connections.get_mut(&write.connection) else { return };
         let Some(unanswered) = connection.unanswered.get_mut(&write.serial) else { return };
@@ -154,9 +257,9 @@ impl ClientWrites {
     /// With no `first_writes` the disk is gone, and all are closed.
     pub fn close_ghosts(&mut self, io: &mut Io, me: Incarnation, first_writes: Option<&FirstWrites>) {
         let is_ghost = |connection: &Connection| {
-            first_writes.is_none_or(|counts| {
-                !connection.unanswered.is_empty() && !counts.allows(me, connection.count_at_handshake)
-            })
+            let Some(first_writes) = first_writes else { return true };
+            let wants_to_write = !connection.unanswered.is_empty();
+            wants_to_write && !first_writes.allows(me, connection.count_at_handshake)
         };
         while let Some((&id, _)) = self.connections.iter().find(|(_, connection)| is_ghost(connection)) {
             self.disconnect(id);
@@ -164,6 +267,7 @@ impl ClientWrites {
         }
     }
 
+    /// Whether a connection waits for its first write to be counted.
     pub fn need_counting(&self) -> bool {
         self.connections.values().any(|connection| !connection.uncounted.is_empty())
     }
@@ -177,7 +281,7 @@ impl ClientWrites {
         }
     }
 
-    /// The revision has changed, so a proposed count has been decided.
+    /// Call when the record's revision changes, which shows whether a proposed count was applied.
     pub fn observe(&mut self, me: Incarnation, first_writes: &FirstWrites) {
         let Some((count, ids)) = self.counting.take() else { return };
         if first_writes.count == count && first_writes.last_host == Some(me) {

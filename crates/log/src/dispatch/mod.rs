@@ -1,0 +1,411 @@
+//! Hands each event to the part of the log that it is for, and gives the parts their turns.
+
+pub mod disks;
+pub mod heartbeats;
+pub mod load;
+pub mod scheduler;
+
+use crate::interface::client::{ConnectionId, DiskStatus, FirstBlock, Request, RequestId, Stats};
+use crate::interface::config::Config;
+use crate::interface::etcd::EtcdReply;
+use crate::interface::ids::SegmentId;
+use crate::interface::io::{Caller, DestageOp};
+use crate::interface::message::{AppendOutcome, Forwarded, Message};
+use crate::interface::output::Output;
+use crate::policy::backpressure::limits::TICK;
+use crate::safety::destage::extents::ImageCache;
+use crate::safety::disk::Disk;
+use crate::safety::metadata::record::Revised;
+use crate::safety::owner::stream::AppendReply;
+use crate::safety::replica::{AppendRequest, Replicas};
+use crate::safety::takeover::seal::SealAnswer;
+use crate::shared::Shared;
+use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, Members, Store, Time};
+use disks::Disks;
+use heartbeats::HeartbeatReply;
+use scheduler::Scheduler;
+
+/// All the writable disks of one host.
+///
+/// A driver calls [`set_time`](Log::set_time) and a `handle_*` for each event. After one event or a batch of them it
+/// calls [`advance`](Log::advance), and then the `poll_*`.
+pub struct Log {
+    shared: Shared,
+    disks: Disks,
+    replicas: Replicas,
+    scheduler: Scheduler,
+    next_tick: Time,
+    ticks: u64,
+    has_left: bool,
+    /// For `poll_members`.
+    new_members: Option<Vec<Member>>,
+}
+
+impl Log {
+    pub fn new(config: Config, store: Store, now: Time) -> Log {
+        let (disks, replicas, scheduler) = Default::default();
+        let shared = Shared::new(config, store, now);
+        Log { shared, disks, replicas, scheduler, next_tick: now, ticks: 0, has_left: false, new_members: None }
+    }
+
+    /// Call before each event, with a time read after the event arrived (R9).
+    pub fn set_time(&mut self, now: Time) {
+        self.shared.io.set_time(now);
+    }
+
+    /// Acts on the events so far. Call before polling.
+    pub fn advance(&mut self, images: &dyn ImageCache) {
+        self.disks.step_touched(&mut self.shared);
+        while let Some(message) = self.shared.io.pop_loopback() {
+            self.handle_message(self.shared.io.me(), message);
+            self.disks.step_touched(&mut self.shared);
+        }
+        if std::mem::take(&mut self.shared.array.is_destage_wanted) {
+            self.scheduler.run(&mut self.shared, &mut self.disks, images);
+        }
+        if self.shared.hosts.peers.beat_wanted {
+            heartbeats::send(&mut self.shared, &self.disks);
+        }
+        if self.shared.hosts.this_host_is_leaving {
+            self.try_to_leave();
+        }
+        self.shared.power_offs.step(&mut self.shared.io);
+        self.shared.array.session.step(&mut self.shared.io);
+        self.shared.memory.charge_tables(self.disks.map_bytes());
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.shared.io.pop_output()
+    }
+
+    /// The members of this host's cell, if they have changed. Unlike etcd's list, this keeps hosts that still answer.
+    pub fn poll_members(&mut self) -> Option<Vec<Member>> {
+        self.new_members.take()
+    }
+
+    /// When to call `handle_timeout`.
+    pub fn poll_timeout(&self) -> Time {
+        self.shared.io.next_alarm().into_iter().chain(self.scheduler.wake_at()).fold(self.next_tick, Time::min)
+    }
+
+    pub fn handle_timeout(&mut self) {
+        let now = self.shared.io.now();
+        while let Some(disk) = self.shared.io.pop_due_alarm() {
+            self.disks.touch(disk);
+        }
+        self.shared.array.is_destage_wanted |= self.scheduler.wake_at().is_some_and(|at| at <= now);
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick(now);
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.ticks += 1;
+        self.disks.tick();
+        self.shared.array.is_destage_wanted = true;
+        self.shared.array.session.tick();
+        self.shared.hosts.failure_detector.tick(&mut self.shared.io, now);
+        self.follow_liveness();
+        self.shared.power_offs.tick(&mut self.shared.io);
+        self.replicas.read_silent_records(&mut self.shared.io, &self.shared.hosts, false);
+        load::tick(&mut self.shared, &self.disks, self.scheduler.is_busy());
+        heartbeats::tick(&mut self.shared, &self.disks, self.ticks);
+        self.disks.shrink_maps_to(self.shared.memory.limits().map_bytes);
+    }
+
+    // Clients and operators
+
+    /// `known` is the record as the handshake saw it (R10).
+    pub fn handle_connect(&mut self, connection: ConnectionId, known: &Revised) {
+        self.open(known);
+        self.disks.connect(connection, &known.record);
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.disks.disconnect(connection);
+    }
+
+    pub fn handle_request(&mut self, id: RequestId, request: Request) {
+        if let Some(disk) = self.disks.touch_by_connection(id.connection) {
+            disk.handle_request(&mut self.shared.io, id, request);
+        }
+    }
+
+    pub fn handle_drain(&mut self, tag: u64, known: &Revised) {
+        self.open(known).drain(tag);
+    }
+
+    pub fn handle_quiesce(&mut self, tag: u64, known: &Revised) {
+        let now = self.shared.io.now();
+        self.open(known).quiesce(now, tag, known.record.epoch);
+    }
+
+    pub fn handle_leave(&mut self) {
+        self.shared.hosts.this_host_is_leaving = true;
+        self.shared.array.is_destage_wanted = true;
+        self.disks.touch_all();
+    }
+
+    fn try_to_leave(&mut self) {
+        let has_work = self.shared.power_offs.is_busy() || !self.disks.iter().all(Disk::is_dispensable);
+        if has_work || self.replicas.is_needed() {
+            self.shared.array.session.stay_open();
+        } else if self.shared.array.session.close() && !self.has_left {
+            self.has_left = true;
+            self.shared.io.output(Output::Left);
+        }
+    }
+
+    // Records
+
+    /// Every record passes through here, wherever it came from.
+    fn observe(&mut self, known: &Revised) {
+        let own_bytes = |shared: &Shared| shared.memory.own_usage().size().bytes();
+        let bytes_before = own_bytes(&self.shared);
+        let writer_log = self.disks.touch(known.record.id).and_then(|disk| disk.observe(&mut self.shared, known));
+        self.replicas.observe(&mut self.shared.memory, known, writer_log);
+        let dropped_bytes = bytes_before.saturating_sub(own_bytes(&self.shared));
+        self.shared.backpressure.throttle.handed_on(dropped_bytes);
+    }
+
+    /// Touches a disk that may be new to this host.
+    fn open(&mut self, known: &Revised) -> &mut Disk {
+        // `known` may be old. A view that went back in time would take this host's earlier swaps for new ones.
+        self.disks.add(self.replicas.newest_record(known.record.id).unwrap_or(known));
+        self.observe(known);
+        self.disks.touch(known.record.id).expect("just added")
+    }
+
+    /// Dirty data must reach the array even if its desktop never comes back. Call only for a silent log: an owner
+    /// that is cut off only from etcd still sends heartbeats, and is left alone.
+    fn adopt_if_orphaned(&mut self, known: &Revised) {
+        let Shared { io, hosts, .. } = &mut self.shared;
+        known.record.owner.inspect(|owner| hosts.look_up(io, *owner));
+        if !known.record.owner.is_some_and(|owner| hosts.liveness(owner).seems_alive()) {
+            self.open(known).invite(known.record.epoch);
+        }
+    }
+
+    // Other hosts
+
+    pub fn handle_members(&mut self, members: Members) {
+        self.shared.hosts.failure_detector.handle_members(&mut self.shared.io, members);
+        self.follow_liveness();
+    }
+
+    pub fn handle_link_down(&mut self, host: Incarnation) {
+        self.shared.hosts.peers.link_down(self.shared.io.now(), host);
+        self.shared.hosts.failure_detector.handle_link_down(host);
+        self.follow_liveness();
+        self.disks.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
+    }
+
+    /// Acts on any change in who is alive.
+    fn follow_liveness(&mut self) {
+        let Shared { io, hosts, .. } = &mut self.shared;
+        if std::mem::take(&mut hosts.failure_detector.has_changed) {
+            hosts.peers.set_members(self.new_members.insert(hosts.failure_detector.members()));
+            self.replicas.read_silent_records(io, hosts, true);
+            self.disks.touch_all();
+        }
+    }
+
+    pub fn handle_message(&mut self, from: Incarnation, message: Message) {
+        let Shared { io, memory, backpressure, hosts, array, power_offs } = &mut self.shared;
+        power_offs.heard_from(from);
+        match message {
+            // The process is about to end, so it must not be taken for a peer.
+            _ if self.has_left => {}
+            Message::Append { head, append: number, spent, entries } => {
+                self.replicas.handle_append(io, memory, from, AppendRequest { head, number, spent, entries });
+            }
+            Message::Appended { disk, segment, append: number, outcome, credit } => {
+                heartbeats::handle_credit(&mut hosts.peers, &mut self.disks, from, credit);
+                let Some(disk) = self.disks.touch(disk) else { return };
+                if outcome == AppendOutcome::Refused {
+                    disk.view_mut().read_again();
+                } else if let Some((owner, _)) = disk.as_owner() {
+                    owner.handle_appended(&mut self.shared, AppendReply { peer: from, segment, number, outcome });
+                }
+            }
+            Message::Heartbeat { asked_at, spent, segments, idle } => {
+                array.pacer.idle.hear(io.now(), idle);
+                self.replicas.handle_heartbeat(io, memory, from, asked_at, spent, segments);
+            }
+            Message::HeartbeatReply { asked_at, credit, room_bytes, leased, refused } => {
+                let reply = HeartbeatReply { asked_at, credit, room_bytes, leased, refused };
+                heartbeats::handle_reply(io.now(), &mut hosts.peers, &mut self.disks, from, reply);
+            }
+            Message::Seal { record, source, cursor } => {
+                self.observe(&record);
+                let Shared { io, array, .. } = &mut self.shared;
+                self.replicas.handle_seal(io, &array.session, from, &record.record, source, cursor);
+            }
+            Message::Sealed { disk, epoch, source, cursor, reply } => {
+                if let Some((takeover, view)) = self.disks.touch(disk).and_then(Disk::as_takeover)
+                    && takeover.epoch() == epoch
+                {
+                    let answer = SealAnswer { host: from, source, cursor, reply };
+                    backpressure.throttle.inherited(takeover.handle_sealed(io, memory, view, answer));
+                }
+            }
+            Message::Record(known) => self.observe(&known),
+            Message::Adopt(_) if hosts.this_host_is_leaving => {}
+            Message::Adopt(known) => self.open(&known).invite(known.record.epoch),
+            Message::Read { disk, tag, range } => {
+                let owner = self.disks.touch(disk).ok_or(Forwarded::NotOwner);
+                if let Err(reply) = owner.and_then(|disk| disk.handle_forwarded(from, tag, range)) {
+                    io.send(from, Message::ReadReply { disk, tag, reply });
+                }
+            }
+            Message::ReadReply { disk, tag, reply } => {
+                if let Some(disk) = self.disks.touch(disk) {
+                    disk.handle_read_reply(io, from, tag, reply);
+                }
+            }
+            // A host that etcd has dropped can't announce that it is leaving. An answer would keep it on as a peer.
+            Message::Probe if hosts.this_host_is_leaving => {}
+            Message::Probe => io.send(from, Message::ProbeReply),
+            Message::ProbeReply => {
+                hosts.failure_detector.handle_probe_reply(from);
+                self.follow_liveness();
+            }
+            Message::RollCall { number } => io.send(from, Message::RollCallReply { number }),
+            Message::RollCallReply { number } => power_offs.handle_roll_call_reply(io, from, number),
+        }
+    }
+
+    // Answers to outputs
+
+    /// The pool's answer to `ReadImage` or `Fetch`.
+    pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
+        if let Caller::Read(disk) = self.shared.io.answered(tag)
+            && let Some((owner, view)) = self.disks.touch(disk).and_then(Disk::as_owner)
+        {
+            owner.handle_found(&mut self.shared.io, view.record(), tag, blocks);
+        }
+    }
+
+    pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
+        let Shared { io, backpressure, hosts, array, power_offs, .. } = &mut self.shared;
+        let caller = io.answered(tag);
+        // What a fence says of its host is news even if the takeover has been abandoned.
+        if let Caller::Fence { host, .. } = caller {
+            power_offs.handle_fence_result(io, host, &result);
+        }
+        match caller {
+            Caller::Session => {
+                array.session.handle_array(result);
+                self.disks.touch_where(Disk::has_takeover);
+            }
+            Caller::Lingering(session) => array.session.handle_lingering(io, session, result),
+            Caller::Takeover(disk) | Caller::Fence { disk, .. } => {
+                if let Some((takeover, view)) = self.disks.touch(disk).and_then(Disk::as_takeover) {
+                    takeover.handle_array(io, hosts, &mut array.session, view.record(), tag, result);
+                }
+            }
+            Caller::Read(disk) => {
+                if let Some((owner, view)) = self.disks.touch(disk).and_then(Disk::as_owner) {
+                    owner.handle_array_read(io, view.record(), tag, result);
+                }
+            }
+            Caller::Destage { disk, session, kind } => {
+                array.handle_result(io.now(), disk, session, kind, &result);
+                match kind {
+                    DestageOp::Extent { bytes, .. } if result.is_ok() => backpressure.throttle.destaged(bytes),
+                    // It may have made room for the writers of any disk.
+                    DestageOp::Flush => self.disks.touch_where(|disk| disk.writes().has_queued()),
+                    DestageOp::Extent { .. } | DestageOp::Bitmap => {}
+                }
+                if let Some((owner, view)) = self.disks.touch(disk).and_then(Disk::as_owner) {
+                    owner.handle_destaged(&mut self.shared, view.record(), tag, result);
+                }
+            }
+            Caller::Nobody | Caller::FailureDetector(_) | Caller::Replicas(_) | Caller::Record(_) => {}
+            Caller::PowerOff(_) | Caller::Orders => {}
+        }
+    }
+
+    pub fn handle_etcd(&mut self, tag: u64, reply: EtcdReply) {
+        let (now, caller) = (self.shared.io.now(), self.shared.io.answered(tag));
+        if self.shared.power_offs.observe(&reply) {
+            self.shared.hosts.peers.set_under_order(self.shared.power_offs.hosts_under_order());
+            self.disks.touch_all();
+        }
+        let found = match (&reply, caller) {
+            (EtcdReply::Record(found), Caller::Record(disk) | Caller::Replicas(disk)) if found.record.id == disk => {
+                self.observe(found);
+                Some(&**found)
+            }
+            _ => None,
+        };
+        let Shared { io, hosts, array, power_offs, .. } = &mut self.shared;
+        match caller {
+            Caller::Session => {
+                if array.session.handle_etcd(&reply) {
+                    io.stats_mut().sessions_opened += 1;
+                    array.is_destage_wanted = true;
+                    self.disks.touch_where(Disk::has_takeover);
+                }
+            }
+            Caller::Record(disk) => {
+                if let Some(disk) = self.disks.touch(disk) {
+                    disk.view_mut().handle_etcd(now, tag, found);
+                    array.is_destage_wanted = true;
+                }
+            }
+            Caller::FailureDetector(host) => {
+                hosts.failure_detector.handle_etcd(io, now, host, &reply);
+                self.follow_liveness();
+            }
+            Caller::PowerOff(host) => power_offs.handle_etcd(io, host, reply),
+            Caller::Orders => power_offs.orders_were_read(now),
+            Caller::Replicas(disk) => {
+                let is_silent = self.replicas.record_was_read(now, disk);
+                if let Some(found) = found.filter(|_| is_silent) {
+                    self.adopt_if_orphaned(found);
+                }
+            }
+            Caller::Takeover(disk) => {
+                if let Some((takeover, _)) = self.disks.touch(disk).and_then(Disk::as_takeover) {
+                    takeover.handle_etcd(now, hosts, tag, reply);
+                }
+            }
+            Caller::Nobody | Caller::Lingering(_) | Caller::Fence { .. } => {}
+            Caller::Read(_) | Caller::Destage { .. } => {}
+        }
+    }
+
+    /// The fence agent has ended, and has either said that the host is off or not.
+    pub fn handle_agent(&mut self, tag: u64, is_off: bool) {
+        if let Caller::PowerOff(host) = self.shared.io.answered(tag) {
+            self.shared.power_offs.handle_agent(&mut self.shared.io, host, is_off);
+        }
+    }
+
+    /// The host has sent the array a read, for the log or for the pool.
+    pub fn note_miss(&mut self) {
+        self.shared.array.timing.note_miss();
+    }
+
+    // Reports
+
+    /// The disks that this host owns.
+    pub fn disks(&self) -> Vec<DiskStatus> {
+        self.disks.iter().filter_map(|disk| disk.status(self.shared.io.now(), &self.shared.hosts)).collect()
+    }
+
+    /// The segments that this host holds as a peer.
+    pub fn mirrored_segments(&self) -> Vec<(DiskId, SegmentId)> {
+        self.replicas.mirrored_segments()
+    }
+
+    pub fn first_block(&self, disk: DiskId) -> FirstBlock {
+        self.disks.get(disk).map_or(FirstBlock::Unknown, Disk::first_block)
+    }
+
+    pub fn stats(&self) -> Stats {
+        load::stats(&self.shared, &self.disks(), self.scheduler.is_busy())
+    }
+}

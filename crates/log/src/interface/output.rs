@@ -1,0 +1,63 @@
+//! All that the log asks of the world around it.
+
+use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
+use super::etcd::EtcdOp;
+use super::ids::Epoch;
+use super::message::Message;
+use crate::safety::power_off::AgentAction;
+use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation};
+
+/// An output with a `tag` gets one answer, which must carry the same tag.
+#[derive(Debug)]
+pub enum Output {
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
+    Close {
+        connection: ConnectionId,
+    },
+    Send {
+        to: Incarnation,
+        message: Message,
+    },
+    Array {
+        tag: u64,
+        op: ArrayOp,
+    },
+    Etcd {
+        tag: u64,
+        op: EtcdOp,
+    },
+    /// Its answer goes to `handle_agent`.
+    RunAgent {
+        tag: u64,
+        host: String,
+        action: AgentAction,
+    },
+    /// For the pool, whose answer goes to `handle_found`.
+    ReadImage {
+        tag: u64,
+        disk: DiskId,
+        image: Image,
+        range: BlockRange,
+    },
+    /// For the pool, whose answer goes to `handle_found`.
+    Fetch {
+        tag: u64,
+        fingerprints: Vec<Fingerprint>,
+    },
+    /// For the pool: clean blocks that may be asked for again.
+    Keep(Vec<Block>),
+    /// For the pool: clean blocks that their disk has no more use for.
+    Overwritten(Vec<Fingerprint>),
+    Drained {
+        tag: u64,
+        result: Result<(), DrainError>,
+    },
+    Quiesced {
+        tag: u64,
+        result: Result<Epoch, QuiesceError>,
+    },
+    Left,
+}

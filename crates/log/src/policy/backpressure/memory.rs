@@ -1,0 +1,124 @@
+//! How much of a host's memory its logs take, and how much more they may.
+
+use super::limits::Limits;
+use super::memory_split::MemorySplit;
+use super::usage::{LogSize, Usage};
+use blockpool_block::{Block, Random, Store, Time};
+use std::time::Duration;
+
+/// How long one call of `want_room` counts. It is longer than a takeover waits before it tries again.
+const ROOM_WANTED_FOR: Duration = Duration::from_millis(500);
+
+pub(crate) struct Memory {
+    store: Store,
+    limits: Limits,
+    split: MemorySplit,
+    /// The logs of the disks that this host owns, recovers, or has yet to hand over.
+    own: Usage,
+    /// The logs that this host holds as a peer.
+    mirrored: LogSize,
+    /// As of the last tick.
+    has_dirty_blocks: bool,
+    room_wanted_until: Time,
+}
+
+impl Memory {
+    pub fn new(store: Store, replicas: usize) -> Memory {
+        let limits = Limits::new(store.capacity_bytes(), replicas);
+        let (own, mirrored, room_wanted_until) = Default::default();
+        let split = MemorySplit::new(&limits);
+        Memory { store, limits, split, own, mirrored, has_dirty_blocks: false, room_wanted_until }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// What the logs of this host's own disks are charged to.
+    pub fn own_usage(&self) -> &Usage {
+        &self.own
+    }
+
+    pub fn own_bytes(&self) -> usize {
+        self.bytes_of(self.own.size())
+    }
+
+    /// The present limit on `own_bytes`.
+    pub fn own_limit_bytes(&self) -> usize {
+        self.split.dirty_bytes()
+    }
+
+    /// How full the buffers for this host's own writes are, from 0 to about 1.
+    pub fn pressure(&self) -> f64 {
+        self.own_bytes() as f64 / self.own_limit_bytes() as f64
+    }
+
+    pub fn mirrored(&self) -> LogSize {
+        self.mirrored
+    }
+
+    pub fn set_mirrored(&mut self, size: LogSize) {
+        self.mirrored = size;
+    }
+
+    pub fn mirrored_bytes(&self) -> usize {
+        self.bytes_of(self.mirrored)
+    }
+
+    /// An upper bound on what some logs take. Where blocks are shared, that is less than their size.
+    fn bytes_of(&self, size: LogSize) -> usize {
+        size.bytes().min(self.store.pinned_bytes() + size.overhead_bytes())
+    }
+
+    fn overhead_bytes(&self) -> usize {
+        self.own.size().plus(self.mirrored).overhead_bytes()
+    }
+
+    /// What all logs take.
+    pub fn log_bytes(&self) -> usize {
+        self.store.pinned_bytes() + self.overhead_bytes()
+    }
+
+    /// Takes the memory for the logs' tables, and this much for the disks' maps, from the cache.
+    pub fn charge_tables(&self, map_bytes: usize) {
+        self.store.set_log_overhead_bytes(self.overhead_bytes() + map_bytes);
+    }
+
+    /// Whether the logs can take these blocks too. Those that are pinned already cost only their entries.
+    pub fn fits<'a>(&self, blocks: impl Iterator<Item = &'a Block> + Clone) -> bool {
+        let entries = blocks.clone().count();
+        let fits = |blocks: usize| self.log_bytes() + LogSize { entries, blocks }.bytes() <= self.limits.ceiling_bytes;
+        let is_new = |block: &&Block| !block.is_zero() && !self.store.is_pinned(&block.fingerprint());
+        fits(entries) || fits(blocks.filter(is_new).count())
+    }
+
+    /// Whether any of the reserve for takeovers and for replacing peers is left.
+    pub fn has_reserve(&self) -> bool {
+        self.log_bytes() < self.limits.recovery_bytes
+    }
+
+    pub fn destage_can_make_room(&self) -> bool {
+        self.has_dirty_blocks
+    }
+
+    /// A takeover has found no room for its log, so destage should hurry.
+    pub fn want_room(&mut self, now: Time) {
+        self.room_wanted_until = now + ROOM_WANTED_FOR;
+    }
+
+    pub fn is_room_wanted(&self, now: Time) -> bool {
+        now < self.room_wanted_until
+    }
+
+    /// `drained_bytes` is about what destage frees in a tick.
+    pub fn tick(&mut self, random: &mut Random, has_dirty_blocks: bool, drained_bytes: f64) {
+        self.has_dirty_blocks = has_dirty_blocks;
+        let own_bytes = self.own_bytes();
+        self.split.sample(&self.store, random);
+        self.split.adjust(&self.limits, own_bytes, drained_bytes);
+    }
+}

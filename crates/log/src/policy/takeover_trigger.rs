@@ -1,0 +1,103 @@
+//! Decides when a host that is not a disk's owner takes it over. The rules allow that at any time (R7).
+
+use super::members::hosts::Hosts;
+use super::members::liveness::Liveness;
+use crate::interface::ids::Epoch;
+use crate::interface::io::Io;
+use blockpool_block::{Incarnation, Time};
+use std::time::Duration;
+
+/// How long a forwarded read waits for an owner whose link is down or whose lease has expired.
+const SUSPECT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it waits for any other owner.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Another host's takeover is left alone for one to two of these, doubled for each takeover in a row that didn't end.
+/// The record counts those, and not this host, since a guest that is restarted elsewhere brings a new rival each time.
+const PREEMPTION_WAIT: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 4;
+/// Nobody announces the end of a takeover, so the record is read this often while one is left alone.
+const READ_RECORD_EVERY: Duration = Duration::from_millis(250);
+
+/// What the record says of the disk's owner.
+pub(crate) struct Incumbent {
+    pub epoch: Epoch,
+    /// None if there is none but this host.
+    pub host: Option<Incarnation>,
+    pub is_recovering: bool,
+    pub abandoned_takeovers: u32,
+}
+
+/// What waits on this host for the disk.
+pub(crate) struct Waiting {
+    pub has_writes: bool,
+    pub has_drains: bool,
+    /// How long the oldest forwarded read has had no answer.
+    pub read_wait: Option<Duration>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Wait,
+    ReadRecord,
+    TakeOver,
+}
+
+#[derive(Default)]
+pub(crate) struct TakeoverTrigger {
+    /// An epoch whose owner is dead, is leaving, or has no client of its own.
+    invited: Option<Epoch>,
+    /// When the takeover of this epoch may be interrupted.
+    preempt: Option<(Epoch, Time)>,
+    read_record_at: Time,
+}
+
+impl TakeoverTrigger {
+    /// Asks this host to take the disk over from the owner of this epoch, unless somebody does so first.
+    pub fn invite(&mut self, epoch: Epoch) {
+        self.invited = self.invited.max(Some(epoch));
+    }
+
+    pub fn is_invited(&self, epoch: Epoch) -> bool {
+        self.invited == Some(epoch)
+    }
+
+    pub fn decide(&mut self, io: &mut Io, hosts: &mut Hosts, incumbent: &Incumbent, waiting: &Waiting) -> Decision {
+        let now = io.now();
+        let is_needed = waiting.has_writes || self.is_invited(incumbent.epoch);
+        if !is_needed && !waiting.has_drains && waiting.read_wait.is_none() {
+            return Decision::Wait;
+        }
+        incumbent.host.inspect(|host| hosts.look_up(io, *host));
+        let liveness = incumbent.host.map_or(Liveness::Dead, |host| hosts.liveness(host));
+        let is_link_down = incumbent.host.is_some_and(|host| hosts.is_link_down(now, host));
+        let patience = match liveness {
+            Liveness::Dead => Duration::ZERO,
+            _ if is_link_down || !liveness.may_be_listed() => SUSPECT_PATIENCE,
+            _ => PATIENCE,
+        };
+        let read_is_overdue = waiting.read_wait.is_some_and(|wait| wait >= patience);
+        // The operator's command finds hosts through etcd, so it can't take its drain to one that etcd has dropped.
+        let drain_is_stranded = waiting.has_drains && !liveness.may_be_listed();
+        if !(is_needed || drain_is_stranded || read_is_overdue) {
+            return Decision::Wait;
+        }
+        let has_live_rival = incumbent.is_recovering && liveness.may_be_listed();
+        if !has_live_rival || self.may_preempt(io, incumbent) {
+            Decision::TakeOver
+        } else if now >= self.read_record_at {
+            self.read_record_at = now + READ_RECORD_EVERY;
+            Decision::ReadRecord
+        } else {
+            Decision::Wait
+        }
+    }
+
+    fn may_preempt(&mut self, io: &mut Io, incumbent: &Incumbent) -> bool {
+        if let Some((_, at)) = self.preempt.filter(|(epoch, _)| *epoch == incumbent.epoch) {
+            return io.now() >= at;
+        }
+        let wait = PREEMPTION_WAIT * (1 << incumbent.abandoned_takeovers.min(MOST_DOUBLINGS));
+        self.preempt = Some((incumbent.epoch, io.now() + wait.mul_f64(1.0 + io.random().fraction())));
+        false
+    }
+}

@@ -1,0 +1,53 @@
+//! Holds reads back until this host is sure that it still owns their disk (R9).
+//!
+//! A lease from every peer shows that. Without one, so does a read of the record that began after the item was queued.
+
+use super::view::{RecordView, Ticket};
+use std::collections::VecDeque;
+
+pub(crate) struct OwnershipCheck<T> {
+    /// Oldest first, so tickets rise along it, and the items that have none yet come last.
+    waiting: VecDeque<(T, Option<Ticket>)>,
+}
+
+impl<T> Default for OwnershipCheck<T> {
+    fn default() -> Self {
+        OwnershipCheck { waiting: VecDeque::new() }
+    }
+}
+
+impl<T> OwnershipCheck<T> {
+    pub fn push(&mut self, item: T) {
+        self.waiting.push_back((item, None));
+    }
+
+    /// The oldest item, if ownership is certain for it. Otherwise sees to it that the record is read for all that wait.
+    pub fn pop_confirmed(&mut self, has_lease: bool, view: &mut RecordView) -> Option<T> {
+        let (_, ticket) = self.waiting.front()?;
+        if has_lease || ticket.is_some_and(|ticket| view.has_read(ticket)) {
+            return self.waiting.pop_front().map(|(item, _)| item);
+        }
+        for (_, ticket) in self.waiting.iter_mut().rev().take_while(|(_, ticket)| ticket.is_none()) {
+            *ticket = Some(view.read_again());
+        }
+        debug_assert!(self.waiting.iter().is_sorted_by_key(|(_, ticket)| *ticket), "tickets rise along the queue");
+        None
+    }
+
+    /// An ownership has ended, so a read of the record that was asked for under it confirms nothing.
+    pub fn void_tickets(&mut self) {
+        self.waiting.iter_mut().for_each(|(_, ticket)| *ticket = None);
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> {
+        self.waiting.iter().map(|(item, _)| item)
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(&T) -> bool) {
+        self.waiting.retain(|(item, _)| is_wanted(item));
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = T> {
+        self.waiting.drain(..).map(|(item, _)| item)
+    }
+}

@@ -1,0 +1,43 @@
+//! A read that has not been answered yet, and who waits for it.
+
+use crate::interface::client::{ConnectionId, Reply, RequestId};
+use crate::interface::io::Io;
+use crate::interface::message::{Forwarded, Message};
+use crate::interface::output::Output;
+use blockpool_block::{Block, BlockRange, DiskId, Incarnation};
+
+pub(crate) struct Read {
+    pub reader: Reader,
+    pub range: BlockRange,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reader {
+    Client(RequestId),
+    /// Another host, which has forwarded a client's read.
+    Host {
+        host: Incarnation,
+        tag: u64,
+    },
+    /// The owner itself, for the old content of a block that is written in part.
+    Merge,
+}
+
+impl Read {
+    /// The connection that it came by, if that is on this host.
+    pub fn connection(&self) -> Option<ConnectionId> {
+        if let Reader::Client(id) = self.reader { Some(id.connection) } else { None }
+    }
+
+    /// `blocks` is None if they could not be read.
+    pub fn answer(self, io: &mut Io, disk: DiskId, blocks: Option<Vec<Block>>) {
+        match self.reader {
+            Reader::Client(id) => io.output(Output::Reply { id, reply: blocks.map_or(Reply::Failed, Reply::Blocks) }),
+            Reader::Host { host, tag } => {
+                let reply = blocks.map_or(Forwarded::Failed, Forwarded::Blocks);
+                io.send(host, Message::ReadReply { disk, tag, reply });
+            }
+            Reader::Merge => {}
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Step 3 of a takeover (R7): lists the sessions of the disk's former owners, and fences them one by one (R12).
+
+use crate::interface::etcd::{EtcdOp, EtcdReply};
+use crate::interface::io::{Caller, Io};
+use crate::policy::backpressure::limits::TICK;
+use crate::policy::members::hosts::Hosts;
+use crate::policy::members::liveness::Liveness;
+use crate::safety::destage::session::Session;
+use crate::safety::metadata::record::Record;
+use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, Volume, VolumeId};
+use std::time::Duration;
+
+/// A fence that fails waits for the session's host, a power-off (R20) or the operator, none of which is quick.
+const FENCE_RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Fencing {
+    /// Those still to be fenced, from the last to the first. None until they have been listed.
+    sessions: Option<Vec<(Incarnation, SessionId)>>,
+    /// The tag of the call to etcd or the array that is under way.
+    call: Option<u64>,
+    retry_at: Time,
+    /// What was left to fence at the last failure. A session that has been opened since can't write this disk (R12).
+    left_at_failure: Option<Vec<(Incarnation, SessionId)>>,
+    /// The host whose fence failed last, and the dead hosts that were still to come.
+    waits_for: Vec<Incarnation>,
+}
+
+impl Fencing {
+    pub fn waits_for(&self) -> &[Incarnation] {
+        &self.waits_for
+    }
+
+    /// True once no write to the disk can land any more, this host's own included. `quiet_writer` needs no fence.
+    pub fn step(&mut self, io: &mut Io, own: &Session, record: &Record, quiet_writer: Option<Incarnation>) -> bool {
+        if self.call.is_some() || io.now() < self.retry_at {
+            return false;
+        }
+        if self.sessions.is_none() {
+            let hosts = hosts_to_fence(record, io.me(), quiet_writer);
+            if !hosts.is_empty() {
+                self.call = Some(io.etcd(Caller::Takeover(record.id), EtcdOp::ListSessions { hosts }));
+                return false;
+            }
+        }
+        if let Some(&(host, session)) = self.sessions.get_or_insert_default().last() {
+            if planted!(ForgetBeforeFence) {
+                io.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
+            }
+            self.call = Some(io.array(Caller::Fence { disk: record.id, host: host.host }, ArrayOp::Fence { session }));
+            return false;
+        }
+        let mut is_quiet = own.is_quiet(record.id);
+        if planted!(OwnWritesOutstanding) {
+            is_quiet = true;
+        }
+        if is_quiet {
+            self.waits_for.clear();
+        }
+        is_quiet
+    }
+
+    pub fn handle_etcd(&mut self, now: Time, hosts: &Hosts, tag: u64, reply: EtcdReply) {
+        if self.call.take_if(|call| *call == tag).is_none() {
+            return;
+        }
+        let EtcdReply::Sessions(mut sessions) = reply else {
+            self.retry_at = now + TICK / 2;
+            return;
+        };
+        sessions.retain(|session| self.left_at_failure.as_ref().is_none_or(|left| left.contains(session)));
+        // Being fenced ends all of a healthy host's passes. So the fences that are likeliest to fail are tried first.
+        sessions.sort_by_key(|(host, _)| match hosts.liveness(*host) {
+            Liveness::Listed | Liveness::LeaseExpired => 0,
+            Liveness::Unknown => 1,
+            Liveness::Suspect | Liveness::Dead => 2,
+        });
+        self.sessions = Some(sessions);
+    }
+
+    pub fn handle_array(&mut self, io: &mut Io, hosts: &Hosts, record: &Record, tag: u64, result: ArrayResult) {
+        let (Some(_), Some(sessions)) = (self.call.take_if(|call| *call == tag), &mut self.sessions) else { return };
+        match result {
+            Ok(_) => {
+                if let Some((host, session)) = sessions.pop() {
+                    io.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
+                }
+            }
+            // It counts as fenced for this disk, but stays recorded for the disks that it can still change.
+            Err(ArrayError::StillWriting { volumes: Some(volumes) }) if !is_changed_by_writes_to(record, &volumes) => {
+                sessions.pop();
+            }
+            Err(error) => {
+                if self.waits_for.is_empty() {
+                    tracing::warn!(disk = %record.volume, %error, "can't fence a former owner");
+                }
+                let failed = sessions.last().map(|(host, _)| *host);
+                let is_doubtful = |host: &Incarnation| Some(*host) == failed || !hosts.liveness(*host).seems_alive();
+                self.waits_for = sessions.iter().map(|(host, _)| *host).filter(is_doubtful).collect();
+                self.waits_for.dedup();
+                // `blockpool fence --powered-off` removes a host's sessions from etcd, so they are listed again.
+                self.left_at_failure = self.sessions.take();
+                self.retry_at = io.now() + FENCE_RETRY;
+            }
+        }
+    }
+}
+
+fn hosts_to_fence(record: &Record, me: Incarnation, quiet_writer: Option<Incarnation>) -> Vec<Incarnation> {
+    let mut former_owners = record.former_owners.as_slice();
+    if planted!(NoFence) {
+        former_owners = &[];
+    }
+    if planted!(FenceLastOwnerOnly) {
+        former_owners = &former_owners[former_owners.len().saturating_sub(1)..];
+    }
+    former_owners.iter().copied().filter(|host| *host != me && Some(*host) != quiet_writer).collect()
+}
+
+fn is_changed_by_writes_to(record: &Record, volumes: &[VolumeId]) -> bool {
+    if planted!(IgnoreUnfinishedWrites) {
+        return false;
+    }
+    let changes_bitmap = record.origin.is_some() && volumes.contains(&Volume::metadata().id);
+    volumes.contains(&record.volume.id) || changes_bitmap
+}
