@@ -11,7 +11,7 @@ use blockpool_block::{
     VolumeId, mix,
 };
 use blockpool_host::{Export, Input};
-use blockpool_log::{CloneOrigin, ConnectionId, Record, Reply, Request, RequestId, bitmap};
+use blockpool_log::{CloneOrigin, ConnectionId, Reply, Request, RequestId, bitmap, redo};
 use std::rc::Rc;
 
 const DESKTOPS_PER_HOST: usize = 33;
@@ -139,7 +139,7 @@ impl Fleet {
     }
 
     fn create_clones(&mut self) {
-        let (array, count) = (&mut self.cluster.array, self.desktops.len() as u64);
+        let count = self.desktops.len() as u64;
         let mut bitmaps = Blocks::default();
         for number in 0..count {
             let (id, volume) = (DiskId(number), format!("desktop-{number}"));
@@ -147,13 +147,13 @@ impl Fleet {
             let image =
                 Image { id: image, volume: Volume::new(format!("image-{}", image.0), VolumeId(image.0), IMAGE_BYTES) };
             let base = &self.images[image.id.0 as usize];
-            array.create(&image.volume.name, IMAGE_BYTES, base.clone());
-            let volume = array.create(&volume, IMAGE_BYTES, base.clone());
+            self.cluster.array.create(&image.volume.name, IMAGE_BYTES, base.clone());
+            let volume = self.cluster.array.create(&volume, IMAGE_BYTES, base.clone());
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(Block::split(&bitmap::encode(id, std::iter::empty()))));
             let origin = CloneOrigin { image, bitmap_slot: number as u32 };
-            self.cluster.etcd.put(Record::new(id, volume, Some(origin)));
+            self.cluster.publish_disk(id, volume, Some(origin), redo::Layout::for_disk(IMAGE_BYTES));
         }
-        array.create(METADATA_VOLUME, count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
+        self.cluster.array.create(METADATA_VOLUME, count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
     }
 
     fn run(&mut self) -> Result<(), String> {

@@ -4,10 +4,12 @@ use super::identity::Route;
 use super::{Cluster, Event, Notice, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Incarnation, Map,
     SessionId, Set, Volume, VolumeId, VolumeName,
 };
 use blockpool_host::Input;
+use blockpool_log::redo;
+use blockpool_log::{CloneOrigin, Record};
 use std::rc::Rc;
 
 const BLOCKS_PER_OP: u64 = 16;
@@ -117,6 +119,15 @@ fn write_target(op: &ArrayOp) -> Option<(SessionId, VolumeId)> {
 }
 
 impl Cluster {
+    /// Gives the volume an empty redo log and a record, as the commands that make disks do.
+    pub fn publish_disk(&mut self, id: DiskId, volume: Volume, origin: Option<CloneOrigin>, ring: redo::Layout) {
+        let mut key = [0; 32];
+        key[..8].copy_from_slice(&id.0.to_le_bytes());
+        let first_note = Blocks::from_iter([redo::first_note(ring, redo::Key(key))]);
+        let redo_log = self.array.create(&format!("{volume}.redo"), ring.volume_bytes(), Rc::new(first_note));
+        self.etcd.put(Record { redo_log: Some(redo_log), ..Record::new(id, volume, origin) });
+    }
+
     pub fn cut_from_array(&mut self, machine: usize, span: Nanos) {
         let until = &mut self.machines[machine].array_cut_until;
         *until = (*until).max(self.now + span);

@@ -119,6 +119,7 @@ impl Trial {
             || known.record.segments.iter().all(|segment| segment.peers.iter().any(never_looked_dead));
         // What has landed by now is settled, so any later change is a write.
         self.cluster.array.flush(&self.disks[disk].volume);
+        self.cluster.array.flush(&self.disks[disk].redo_log.name);
         self.cluster.array.flush(&METADATA_VOLUME.into());
         if self.plan.reuses_names {
             self.cluster.reuse_name(&self.disks[disk].volume, None);
@@ -145,7 +146,7 @@ impl Trial {
     pub(super) fn check_write_is_not_late(&self, volume: &VolumeName, blocks: &BlockRange) -> Checked {
         for (number, disk) in self.disks.iter().enumerate().filter(|(_, disk)| disk.deleted.is_some()) {
             let is_in_slot = **volume == *METADATA_VOLUME && blocks.start / SLOT_BLOCKS == number as u64;
-            if is_in_slot || *volume == disk.volume {
+            if is_in_slot || *volume == disk.volume || *volume == disk.redo_log.name {
                 return Err(Symptom::WrongArray.because(format!("{volume} was written for deleted disk {number}")));
             }
         }

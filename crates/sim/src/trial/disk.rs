@@ -6,8 +6,8 @@ use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
-use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, VolumeName};
-use blockpool_log::{CloneOrigin, Record, Revised, bitmap};
+use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, Volume, VolumeName};
+use blockpool_log::{CloneOrigin, Revised, bitmap, redo};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -17,6 +17,7 @@ pub const COMMON_BLOCKS: u64 = 24;
 pub struct Disk {
     pub id: DiskId,
     pub volume: VolumeName,
+    pub redo_log: Volume,
     pub image: Option<Image>,
     /// The parts that guests use. Disks are large and sparse, so that these fall in different pages and regions.
     pub extents: Vec<Range<Cell>>,
@@ -85,7 +86,8 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
         }
         let origin = image.map(|image| CloneOrigin { image, bitmap_slot: number as u32 });
         let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
-        cluster.etcd.put(Record::new(id, volume, origin));
+        let ring = redo::Layout::with_ring(plan.ring_blocks).expect("plans have rings that are long enough");
+        cluster.publish_disk(id, volume, origin, ring);
         disks.push(Disk::new(cluster.etcd.get(id), layout));
     }
     let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
@@ -103,6 +105,7 @@ impl Disk {
         let mut disk = Disk {
             id: revised.record.id,
             volume: revised.record.volume.name.clone(),
+            redo_log: revised.record.redo_log.clone().expect("every disk is published with one"),
             image: revised.record.origin.clone().map(|origin| origin.image),
             extents: layout.extents.clone(),
             first_content: layout.blocks,

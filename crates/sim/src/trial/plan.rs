@@ -36,6 +36,8 @@ pub struct Plan {
     pub reuses_names: bool,
     pub disks: usize,
     pub extent_blocks: u64,
+    /// The shortest are lapped many times in a run, and often full.
+    pub ring_blocks: u64,
     pub longest_request_blocks: u64,
     pub write_percent: u64,
     pub queue_depth: usize,
@@ -47,7 +49,8 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(seed: u64, dice: &mut Dice) -> Plan {
-        let plan = Plan::ordinary(dice);
+        // A number of its own, so that the rest of a seed's plan doesn't depend on it.
+        let plan = Plan::ordinary(dice, Dice::new(!seed).pick(&[32, 32, 64, 256, 4096]));
         match seed {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
@@ -56,7 +59,7 @@ impl Plan {
         }
     }
 
-    fn ordinary(dice: &mut Dice) -> Plan {
+    fn ordinary(dice: &mut Dice, ring_blocks: u64) -> Plan {
         let mut faults = Fault::ALL.to_vec();
         let share = dice.pick(&[10, 25, 50, 90]);
         faults.retain(|_| dice.percent(share));
@@ -79,6 +82,7 @@ impl Plan {
             reuses_names: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
+            ring_blocks,
             longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
             write_percent: dice.pick(&[25, 50, 80]),
             queue_depth: dice.pick(&[1, 4, 16]),
