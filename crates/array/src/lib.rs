@@ -16,7 +16,7 @@ pub use files::{MOST_FILE_THREADS, serve_writes};
 pub use operation::{Operation, Outcome};
 pub use stand_in::command;
 
-use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, Volume, VolumeId, VolumeName};
+use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, VisitId, Volume, VolumeId, VolumeName};
 use bytes::Bytes;
 use files::{Files, Threads};
 use stand_in::StandIn;
@@ -148,6 +148,21 @@ impl Array {
             backend!(array, probe())
         });
         probe.await.unwrap_or_else(|error| Err(Error::Failed(error.to_string())))
+    }
+
+    /// Call this before any other use. A folder that lacks this visit's file is then refused as a copy (R19).
+    pub fn expect_visit(&self, latest: Option<VisitId>) {
+        if let Backend::Files(files) = &self.backend {
+            files.expect_visit(latest);
+        }
+    }
+
+    /// Leaves a file that no earlier copy of the array has. None for the stand-in, of which there are no copies.
+    pub async fn leave_visit(&self) -> Result<Option<VisitId>, Error> {
+        let Backend::Files(files) = self.backend.clone() else { return Ok(None) };
+        let visit = VisitId(rand::random());
+        let work = tokio::task::spawn_blocking(move || files.leave_visit(visit));
+        work.await.unwrap_or_else(|error| Err(Error::Failed(error.to_string()))).map(|()| Some(visit))
     }
 
     /// Whose array this is, if anybody's.

@@ -38,6 +38,11 @@ pub struct DiskId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
+/// Names the empty file that a daemon leaves on the array when it starts. A folder that lacks the latest one is a copy
+/// of the array, and not the array (R19).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VisitId(pub u64);
+
 impl std::fmt::Display for ClusterId {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{:016x}", self.0)

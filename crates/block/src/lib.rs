@@ -18,7 +18,7 @@ mod volume;
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
 pub use cell::{CELL_HOSTS, Cell, Members};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
-pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member};
+pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member, VisitId};
 pub use lateness::Lateness;
 pub use random::{Random, mix};
 pub use spares::stock_spares;

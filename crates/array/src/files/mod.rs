@@ -14,7 +14,7 @@ pub use threads::{MOST_FILE_THREADS, Threads, Turn};
 pub use writer::serve_writes;
 
 use crate::{Access, Adoption, Change, Error, FenceConfig, Host, check_name};
-use blockpool_block::{ClusterId, SessionId, Volume, VolumeId, VolumeName};
+use blockpool_block::{ClusterId, SessionId, VisitId, Volume, VolumeId, VolumeName};
 use bytes::Bytes;
 use directory::{Directory, if_present};
 use handles::{Handle, Handles};
@@ -40,6 +40,14 @@ impl Files {
 
     pub fn probe(&self) -> Result<(), Error> {
         self.mount.look().map(drop)
+    }
+
+    pub fn expect_visit(&self, visit: Option<VisitId>) {
+        self.mount.expect_visit(visit);
+    }
+
+    pub fn leave_visit(&self, visit: VisitId) -> Result<(), Error> {
+        self.mount.leave_visit(visit)
     }
 
     pub fn read_marker(&self) -> Result<Option<ClusterId>, Error> {

@@ -4,7 +4,7 @@ use super::direct::DirectFile;
 use super::directory::{Attributes, Directory, if_present};
 use super::pins;
 use crate::{Error, marker};
-use blockpool_block::{BLOCK_BYTES, ClusterId};
+use blockpool_block::{BLOCK_BYTES, ClusterId, VisitId};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -12,19 +12,40 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 const MARKER: &str = ".blockpool/marker";
+const VISITS: &str = ".blockpool/visits";
 
 /// Keeps the directory in which the marker was last found. A missing mount doesn't take that away: a directory that
 /// was unmounted while it was open is still the array, and the bare mount point is not.
 pub(super) struct Mount {
     path: PathBuf,
     cluster: Option<ClusterId>,
+    latest_visit: Mutex<Option<VisitId>>,
     found: Mutex<Option<Arc<Directory>>>,
     generations: AtomicU64,
 }
 
 impl Mount {
     pub fn new(path: &Path, cluster: Option<ClusterId>) -> Mount {
-        Mount { path: path.into(), cluster, found: Mutex::default(), generations: AtomicU64::default() }
+        let (latest_visit, found, generations) = Default::default();
+        Mount { path: path.into(), cluster, latest_visit, found, generations }
+    }
+
+    /// From now on only a directory with this visit's file is taken for the array.
+    pub fn expect_visit(&self, visit: Option<VisitId>) {
+        *self.latest_visit.lock().expect("not poisoned") = visit;
+        *self.found() = None;
+    }
+
+    /// Durable once it returns. The file is never removed, since a backup of etcd may name it.
+    pub fn leave_visit(&self, visit: VisitId) -> Result<(), Error> {
+        let directory = self.find()?;
+        let leave = || {
+            fs::create_dir_all(directory.join(VISITS))?;
+            directory.write_new(&visit_file(visit), &[])?;
+            directory.sync(VISITS)?;
+            directory.sync(".blockpool")
+        };
+        leave().map_err(|error| Error::Failed(format!("can't write {}: {error}", self.path.join(VISITS).display())))
     }
 
     /// As configured. Only for messages.
@@ -59,6 +80,9 @@ impl Mount {
         }
         let known = self.found().clone();
         let is_usable = known.as_ref().is_some_and(|known| is_same(known, &directory) && known.refresh().is_ok());
+        if !is_usable {
+            self.check_is_no_old_copy(&directory)?;
+        }
         let mut found = self.found();
         let is_replaced = found.as_ref().map(Arc::as_ptr) != known.as_ref().map(Arc::as_ptr);
         match &*found {
@@ -85,6 +109,20 @@ impl Mount {
             directory.sync(".blockpool")
         };
         write().map_err(|error| Error::Failed(format!("can't write {}: {error}", self.path.join(MARKER).display())))
+    }
+
+    fn check_is_no_old_copy(&self, directory: &Directory) -> Result<(), Error> {
+        let Some(visit) = *self.latest_visit.lock().expect("not poisoned") else { return Ok(()) };
+        // Asking about the folder first makes a client of NFS forget that the file was missing.
+        let found = directory.attributes(VISITS).and_then(|_| directory.attributes(&visit_file(visit)));
+        match found.map_err(|error| self.failure(&error))? {
+            Some(_) => Ok(()),
+            None => Err(Error::NoMarker(format!(
+                "{} is a copy of the array, and not the one that hosts used last; check the mount, or if this copy is \
+                 to be the array, stop all daemons and run `blockpool array init --take-over`",
+                self.path.display()
+            ))),
+        }
     }
 
     fn open(&self) -> Result<Directory, Error> {
@@ -115,6 +153,10 @@ impl Mount {
     fn found(&self) -> MutexGuard<'_, Option<Arc<Directory>>> {
         self.found.lock().expect("not poisoned")
     }
+}
+
+fn visit_file(visit: VisitId) -> String {
+    format!("{VISITS}/{:016x}", visit.0)
 }
 
 fn is_same(one: &Directory, other: &Directory) -> bool {

@@ -112,8 +112,8 @@ pub enum ArrayCommand {
     /// Hosts and commands use the array only where they find this marker, so they never take a bare mount point for it.
     /// Volumes that are there already stay as they are.
     Init {
-        /// Do so although the array is another cluster's, or this cluster has had another array. Every host of the
-        /// other cluster must be off for good
+        /// Do so although the array is another cluster's, or this cluster has had another array or another copy of it.
+        /// Every host that used the other must be stopped
         #[arg(long)]
         take_over: bool,
     },

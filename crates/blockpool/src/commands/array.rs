@@ -25,6 +25,9 @@ impl Operator {
             ),
         }
         ensure_metadata(&array).await.context("can't make the metadata volume")?;
+        if take_over {
+            self.etcd.forget_visits().await?;
+        }
         let named = self.etcd.name_cluster(cluster).await?;
         ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
         Ok(())

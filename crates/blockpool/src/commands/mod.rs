@@ -46,6 +46,7 @@ impl Operator {
         let credentials = config.credentials()?;
         let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &credentials).await?;
         let array = Array::new(&config.array, etcd.cluster().await?);
+        array.expect_visit(etcd.latest_visit().await?);
         let contacts = Contacts::new(etcd.clone(), credentials);
         Ok(Operator { etcd, array, contacts, replicas: config.replicas, shows_progress: false })
     }

@@ -10,7 +10,7 @@ use super::reception::Reception;
 use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
 use blockpool_array::{Agent, Array, Error as ArrayFailure};
-use blockpool_block::{Incarnation, Member, Members};
+use blockpool_block::{Incarnation, Member, Members, VisitId};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster};
 use blockpool_log::FenceAgent;
 use sd_notify::NotifyState;
@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const VISIT_TIMEOUT: Duration = Duration::from_secs(2);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Lets the operator who asked for an evacuation hear that it is done.
 const LAST_WORDS: Duration = Duration::from_millis(50);
@@ -114,15 +115,28 @@ async fn find_array(etcd: &Etcd, config: &Config, host: &HostConfig) -> anyhow::
     };
     let daemon = blockpool_array::Host { name: host.name.clone(), writer_arguments: vec!["writer".into()] };
     let array = Array::for_host(&config.array, cluster, daemon);
+    let seen = wait_for_array(etcd, &array, host).await?;
+    // An array that is full or silent takes no visit, which is no reason to stay away.
+    let Ok(Ok(Some(visit))) = timeout(VISIT_TIMEOUT, array.leave_visit()).await else { return Ok(array) };
+    until_etcd_answers(async || etcd.record_visit(seen, visit).await).await?;
+    // Of hosts that start at once on different copies, one has recorded its visit, and the others find it missing.
+    wait_for_array(etcd, &array, host).await?;
+    Ok(array)
+}
+
+/// Gives the latest visit, which the array is known to have unless it is silent.
+async fn wait_for_array(etcd: &Etcd, array: &Array, host: &HostConfig) -> anyhow::Result<Option<VisitId>> {
     let has_joined_before = async || {
         let hosts = until_etcd_answers(async || etcd.hosts().await).await?;
         anyhow::Ok(hosts.iter().any(|known| known.entry.name == host.name))
     };
     loop {
+        let latest_visit = until_etcd_answers(async || etcd.latest_visit().await).await?;
+        array.expect_visit(latest_visit);
         let silence = ArrayFailure::Unreachable(format!("no answer in {PROBE_TIMEOUT:?}"));
         match timeout(PROBE_TIMEOUT, array.probe()).await.unwrap_or(Err(silence)) {
-            Ok(()) => return Ok(array),
-            Err(ArrayFailure::Unreachable(_)) if has_joined_before().await? => return Ok(array),
+            Ok(()) => return Ok(latest_visit),
+            Err(ArrayFailure::Unreachable(_)) if has_joined_before().await? => return Ok(latest_visit),
             Err(error) => tracing::warn!("waiting to start: {error}"),
         }
         sleep(RETRY_PAUSE).await;

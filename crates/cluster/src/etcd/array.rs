@@ -1,9 +1,9 @@
 //! What etcd knows about the array (R19): whose it is, which volumes are in use, and which slots come next.
 
-use super::client::{count_all, decode, encode, get, put, unchanged};
+use super::client::{count_all, decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, Named, keys};
-use blockpool_block::{ClusterId, METADATA_SLOTS, VolumeId};
-use etcd_client::KeyValue;
+use blockpool_block::{ClusterId, METADATA_SLOTS, VisitId, VolumeId};
+use etcd_client::{Compare, CompareOp, KeyValue};
 use std::collections::BTreeMap;
 
 impl Etcd {
@@ -21,6 +21,24 @@ impl Etcd {
         let name = vec![put(keys::CLUSTER, encode(&proposed))];
         let outcome = self.txn(vec![unchanged(keys::CLUSTER, 0)], name, vec![get(keys::CLUSTER)]).await?;
         outcome.first(0).map_or(Ok(proposed), decode)
+    }
+
+    pub async fn latest_visit(&self) -> Result<Option<VisitId>, EtcdError> {
+        self.read(vec![get(keys::LATEST_VISIT)]).await?.first(0).map(decode).transpose()
+    }
+
+    /// Makes `new` the latest visit, unless another than `seen` is the latest by now.
+    pub async fn record_visit(&self, seen: Option<VisitId>, new: VisitId) -> Result<(), EtcdError> {
+        let is_latest = match seen {
+            Some(seen) => Compare::value(keys::LATEST_VISIT, CompareOp::Equal, encode(&seen)),
+            None => unchanged(keys::LATEST_VISIT, 0),
+        };
+        self.txn(vec![is_latest], vec![put(keys::LATEST_VISIT, encode(&new))], vec![]).await.map(drop)
+    }
+
+    /// The next daemon to start then decides which folder with the marker is the array.
+    pub async fn forget_visits(&self) -> Result<(), EtcdError> {
+        self.txn(vec![], vec![delete(keys::LATEST_VISIT)], vec![]).await.map(drop)
     }
 
     /// The volume of every image, disk and claim, with its name. A command claims an identity before it gives it to a

@@ -5,6 +5,8 @@ use blockpool_block::{Cell, DiskId, HostId, Incarnation, SessionId};
 pub const IDENTITY: &str = "/blockpool/identity";
 /// What the array's marker must say.
 pub const CLUSTER: &str = "/blockpool/cluster";
+/// The file that the last daemon to start has left on the array.
+pub const LATEST_VISIT: &str = "/blockpool/latest-visit";
 pub const REPLICAS: &str = "/blockpool/replicas";
 /// Its version is the last host number given out.
 pub const HOST_COUNTER: &str = "/blockpool/host-counter";

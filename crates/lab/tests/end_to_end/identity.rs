@@ -91,6 +91,9 @@ fn a_bitmap_that_went_to_a_folder_marked_by_mistake_is_written_again() {
 
     unmount(&cluster);
     cluster.ok("array init --take-over");
+    // With these the host can't tell the folder from the array.
+    let (visits, hidden) = (cluster.path("unmounted/.blockpool/visits"), cluster.volumes_dir().join(".blockpool"));
+    tool("cp").arg("-a").arg(visits).arg(hidden).succeeds();
     // Until the host has next read the marker.
     std::thread::sleep(Duration::from_secs(4));
     content[MIB / 2..].fill(0x33);
@@ -140,6 +143,35 @@ fn on_a_bare_mount_point_no_command_works_and_no_host_joins() {
     cluster.wait_until_serving(Node::Host(0)).unwrap();
     cluster.ok("disk clone vm --from gold");
     assert_eq!(cluster.connect(0, "vm").read(0, 4096), [1; 4096]);
+}
+
+#[test]
+fn hosts_never_share_out_a_disk_between_the_array_and_a_copy_of_it() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    (0..3).for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
+    // The array is moved, and one host's mount is forgotten.
+    let (old, config) = (cluster.path("old"), cluster.dir().join("config/host-1.toml"));
+    tool("cp").arg("-a").arg(cluster.volumes_dir()).arg(&old).succeeds();
+    let text = fs::read_to_string(&config).unwrap();
+    let directory = text.lines().find(|line| line.starts_with("directory")).unwrap();
+    fs::write(&config, text.replace(directory, &format!("directory = {old:?}"))).unwrap();
+    [0, 2].into_iter().for_each(|host| cluster.start(Node::Host(host)).unwrap());
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+
+    cluster.start(Node::Host(1)).unwrap();
+    let (refusals, starts) = ("is a copy of the array", "serving");
+    let count = |words| log_of(&cluster, 1).matches(words).count();
+    wait_until("the host has looked", || count(refusals) > 2 || count(starts) > 1);
+    assert_eq!(count(starts), 1, "it has joined");
+    let there = |words: &str| cluster.command(&["--config", config.to_str().unwrap()]).args(words.split(' ')).start();
+    assert!(there("disk create other --size 1MiB").finish().stderr.contains(refusals));
+
+    // The operator chooses the copy after all.
+    [0, 2].into_iter().for_each(|host| _ = cluster.terminate(Node::Host(host)).unwrap());
+    there("array init --take-over").succeeds();
+    wait_until("the host has joined", || count(starts) > 1);
+    assert!(cluster.fails("disk create other --size 1MiB").contains(refusals));
 }
 
 #[test]
