@@ -121,7 +121,7 @@ impl Operator {
         Ok(())
     }
 
-    /// For a host that is gone for good: it no longer counts, or is missed. Starting it undoes this.
+    /// For a host that is gone for good: it no longer counts, or is missed. Its daemon undoes this by joining again.
     pub async fn forget(&self, name: &str) -> Result<()> {
         let entry = self.host(name).await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");

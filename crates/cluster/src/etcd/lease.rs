@@ -1,6 +1,6 @@
 //! Keeps one host's entry among the members, and puts it back whenever it has expired.
 
-use super::client::{Stamped, decode, encode, get, unchanged};
+use super::client::{Stamped, decode, encode, get, put, unchanged};
 use super::endpoints::ONE_ROUND;
 use super::{Etcd, EtcdError, HostEntry, LiveHost, keys};
 use etcd_client::{Client, Compare, CompareOp, LeaseKeepAliveStream, LeaseKeeper, PutOptions, TxnOp};
@@ -110,12 +110,18 @@ impl Lease {
         }
         let same_replicas = Compare::value(keys::REPLICAS, CompareOp::Equal, encode(&entry.replicas));
         let join = TxnOp::put(key, value, Some(PutOptions::new().with_lease(lease)));
+        let mut then = vec![join];
+        // The operator took it for gone when it was only paused or cut off.
+        if entry.retired {
+            then.push(put(&host_key, self.etcd.stamp(HostEntry { retired: false, ..entry.clone() })));
+        }
         let when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
-        let outcome = self.etcd.txn(when, vec![join], vec![get(keys::REPLICAS)]).await?;
+        let outcome = self.etcd.txn(when, then, vec![get(keys::REPLICAS)]).await?;
         match outcome.first(0).map(decode).transpose()? {
             _ if outcome.held => Ok(()),
             Some(agreed) if agreed != entry.replicas => Err(EtcdError::ReplicasDiffer { mine: entry.replicas, agreed }),
-            _ => Err(EtcdError::Superseded),
+            // The next try tells whether that was a successor's doing.
+            _ => Err(EtcdError::Unreachable("this host's entry has just changed".into())),
         }
     }
 }

@@ -34,6 +34,16 @@ fn the_exit_code_follows_the_cluster() {
 }
 
 #[test]
+fn a_forgotten_host_that_was_only_paused_counts_again() {
+    let cluster = Cluster::start();
+    cluster.pause(Node::Host(2));
+    wait_for_status(&cluster, 1, "host-2: down");
+    cluster.ok("forget host-2");
+    cluster.resume(Node::Host(2));
+    wait_for_status(&cluster, 0, "OK: 3 of 3 hosts up");
+}
+
+#[test]
 fn it_shows_hits_dirty_data_and_who_is_throttled() {
     let cluster = Cluster::with(|spec| spec.memory_bytes = 64 << 20);
     cluster.import("golden", &random_bytes(1, 4 * MIB));
