@@ -62,7 +62,7 @@ pub enum QuiesceError {
     Interrupted,
 }
 
-/// Where the newest content of a disk's first block is, by the word of one host.
+/// Where the newest content of a disk's first block is, as far as one host knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FirstBlock {
     Dirty(Vec<u8>),

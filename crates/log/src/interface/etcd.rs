@@ -14,7 +14,7 @@ pub enum EtcdOp {
     /// Gives `Record`, as it is afterwards, whether or not the comparison held. Or `Missing`. Or `Orders`, if
     /// it failed only because they are no longer as `new_log` says.
     Swap { expected: Revision, record: Box<Record>, new_log: Option<NewLog> },
-    /// Gives `Done`. The entry is under no lease (R12).
+    /// Gives `Done`. The key is under no lease, so it outlasts its host (R12).
     RecordSession { host: Incarnation, session: SessionId },
     /// Gives `Done`.
     ForgetSession { host: Incarnation, session: SessionId },

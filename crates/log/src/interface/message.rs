@@ -31,7 +31,7 @@ pub enum Message {
         asked_at: Time,
         spent: u64,
         segments: Vec<SegmentHead>,
-        /// The array's, for the pacer.
+        /// The array's idle latency, for the pacer.
         idle: MinLatency,
     },
     HeartbeatReply {
@@ -57,7 +57,7 @@ pub enum Message {
         reply: SealReply,
     },
 
-    /// News of a change, so that hosts it no longer names can let go without asking etcd (R4).
+    /// News of a change, so that hosts it no longer names can drop their logs without asking etcd (R4).
     Record(Box<Revised>),
     /// A leaving owner to a peer: take this disk over.
     Adopt(Box<Revised>),
@@ -130,7 +130,7 @@ pub enum SealCursor {
 }
 
 impl SealCursor {
-    /// Past all that a holder has, for a seal that wants none of it.
+    /// Past all that a replica has, for a seal that wants none of it.
     pub const END: SealCursor = SealCursor::Entries(BlockAddr::MAX);
 }
 
@@ -150,7 +150,7 @@ pub struct SealPage {
     pub fingerprints: Vec<(BlockAddr, Fingerprint)>,
     /// None on the last page.
     pub next: Option<SealCursor>,
-    /// That page is on its way without being asked for.
+    /// The next page is on its way without being asked for.
     pub next_follows: bool,
     /// The sender has no array write to this disk in flight or of unknown outcome.
     pub quiet: bool,

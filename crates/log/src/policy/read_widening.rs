@@ -3,15 +3,15 @@
 use blockpool_block::BlockRange;
 
 const WINDOW_BLOCKS: u64 = 16;
-const MOST_CREDIT: u32 = 64;
-/// Without credit, this many misses go by between two tries.
+const ALLOWANCE: u32 = 64;
+/// With the allowance used up, this many misses go by between two tries.
 const PROBE_EVERY: u32 = 16;
 
-/// Each widened read costs a credit, and each read that the cache answers earns one. So a desktop's clustered reads
-/// stay widened, and scattered ones don't move sixteen times their bytes and flush the cache.
+/// Each widened read uses up one of an allowance, and each read that the cache answers gives one back. So a desktop's
+/// clustered reads stay widened, and scattered ones don't move sixteen times their bytes and flush the cache.
 #[derive(Default)]
 pub(crate) struct ReadWidening {
-    debt: u32,
+    spent: u32,
     narrow_reads: u32,
 }
 
@@ -30,12 +30,12 @@ impl Span {
 
 impl ReadWidening {
     pub fn hit(&mut self) {
-        self.debt = self.debt.saturating_sub(1);
+        self.spent = self.spent.saturating_sub(1);
     }
 
     fn should_widen(&mut self) -> bool {
-        if self.debt < MOST_CREDIT {
-            self.debt += 1;
+        if self.spent < ALLOWANCE {
+            self.spent += 1;
             return true;
         }
         self.narrow_reads = (self.narrow_reads + 1) % PROBE_EVERY;

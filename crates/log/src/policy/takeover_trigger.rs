@@ -101,3 +101,39 @@ impl TakeoverTrigger {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::{Cell, HostId, Member, Members};
+
+    const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
+    const OWNER: Incarnation = Incarnation { host: HostId(1), run: 1 };
+
+    /// How long something waits before a live owner's disk is taken over.
+    fn wait_for_takeover(is_recovering: bool, abandoned_takeovers: u32, has_writes: bool) -> Duration {
+        let (io, hosts) = (&mut Io::new(ME, Time::default(), 0), &mut Hosts::new(ME, 1));
+        let list = vec![Member { id: OWNER, domain: String::new(), memory_bytes: 0, leaving: false }];
+        hosts.failure_detector.handle_members(io, Members { cell: Cell::default(), list });
+        let incumbent = Incumbent { epoch: Epoch(1), host: Some(OWNER), is_recovering, abandoned_takeovers };
+        let mut trigger = TakeoverTrigger::default();
+        let takes_over = |wait: &Duration| {
+            io.set_time(Time::default() + *wait);
+            let waiting = Waiting { has_writes, has_drains: false, read_wait: (!has_writes).then_some(*wait) };
+            trigger.decide(io, hosts, &incumbent, &waiting) == Decision::TakeOver
+        };
+        (0..600).map(|tenths| Duration::from_millis(100 * tenths)).find(takes_over).expect("it never does")
+    }
+
+    #[test]
+    fn a_write_takes_the_disk_at_once_and_a_read_only_after_a_long_wait() {
+        assert_eq!(wait_for_takeover(false, 0, true), Duration::ZERO);
+        assert_eq!(wait_for_takeover(false, 0, false), PATIENCE);
+    }
+
+    #[test]
+    fn a_rival_is_left_alone_for_longer_after_each_takeover_that_did_not_end() {
+        assert!((1.0..=2.0).contains(&wait_for_takeover(true, 0, true).as_secs_f64()));
+        assert!((4.0..=8.0).contains(&wait_for_takeover(true, 2, true).as_secs_f64()));
+    }
+}

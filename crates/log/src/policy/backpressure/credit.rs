@@ -36,7 +36,7 @@ impl CreditAccounts {
         self.by_owner.values().fold(LogSize::default(), |sum, account| sum.plus(account.held.size()))
     }
 
-    /// The sum that the owner may spend up to. Unused grants can't be taken back, so together they are kept small
+    /// How many bytes the owner may have sent in all, since it began. Unused grants can't be taken back, so together they are kept small
     /// enough for the reserve to cover.
     /// `spent` is None after a copy.
     pub fn credit(&mut self, now: Time, memory: &Memory, owner: Incarnation, spent: Option<u64>) -> u64 {
@@ -53,7 +53,7 @@ impl CreditAccounts {
         spent.saturating_add(grant as u64)
     }
 
-    /// A copy leaves the last eighth of the limit to writers.
+    /// Turns into debt as much of a copy as is needed to leave an eighth of the limit free for writers.
     fn settle(&mut self, held_bytes: usize, limit: usize, is_copy: bool) {
         let before = std::mem::replace(&mut self.held_bytes, held_bytes);
         if is_copy {

@@ -3,7 +3,7 @@
 use super::usage::FULL_ENTRY_BYTES;
 use std::time::Duration;
 
-/// Heartbeats and retries happen at this beat.
+/// The interval between heartbeats, and between retries.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
 
 /// A peer that leaves this many heartbeats unanswered is replaced. Counting them, not the time, keeps an owner that
@@ -12,7 +12,7 @@ pub(crate) const MISSED_HEARTBEATS: u32 = 7;
 
 /// How long the giver of a read lease waits before it answers a seal (R9).
 pub(crate) const LEASE_GIVEN: Duration = Duration::from_millis(1000);
-/// How long its holder relies on it. The difference covers clocks whose rates differ by a tenth.
+/// How long the owner relies on it. The difference covers clocks whose rates differ by a tenth.
 pub(crate) const LEASE_HELD: Duration = Duration::from_millis(900);
 
 /// The wait after one more failure of the array in a row.
@@ -33,7 +33,7 @@ pub(crate) const MESSAGE_ENTRIES: usize = 4096;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub memory_bytes: usize,
-    /// Of each dirty block: N + 1.
+    /// How many copies there are of each dirty block: N + 1.
     pub copies: usize,
     /// For the logs of the disks that this host owns. `MemorySplit` allows less while the cache needs the room.
     pub dirty_bytes: usize,
@@ -44,7 +44,7 @@ pub(crate) struct Limits {
     pub recovery_bytes: usize,
     /// Takeovers that have begun, and credit that is out, may take the logs this far.
     pub ceiling_bytes: usize,
-    /// And slices this far, which are sure to be destaged and dropped. The rest is for maps.
+    /// Slices (R7) may take them this far, since those are sure to be destaged and dropped. The rest is for maps.
     pub slice_bytes: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,

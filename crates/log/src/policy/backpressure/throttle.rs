@@ -6,11 +6,11 @@ use crate::interface::client::Throttled;
 use blockpool_block::Time;
 use std::time::Duration;
 
-/// Heavy writers run free below this share of the buffers, and halfway to `STOP` they match the array.
+/// Heavy writers are slowed from this share of the buffers on. Halfway to `STOP`, they write as fast as destage.
 pub(crate) const START: f64 = 0.6;
-/// The rest is kept for light writers.
+/// Here heavy writers stop. The rest is kept for light writers.
 pub(crate) const STOP: f64 = 0.95;
-/// Those whose data can't drain get only half of that, or a few hung volumes would stop every disk of the host.
+/// Light writers whose data can't drain get only half of that rest, or a few hung volumes would stop every disk of the host.
 const STOP_IF_STUCK: f64 = (STOP + 1.0) / 2.0;
 const EVEN: f64 = (START + STOP) / 2.0;
 /// The pace of destage is averaged over at most this long, so that writers don't feel its every change.
@@ -74,7 +74,7 @@ impl Throttle {
         (self.writers, self.heavy_writers) = (writers, heavy_writers);
     }
 
-    /// Whether a disk may write now. If so, and it is being slowed, the seconds that each byte must be paid with.
+    /// Whether a disk may write now. If so, and it is being slowed, how many seconds it must pause for each byte.
     pub fn admit(&self, now: Time, paused_until: Time, load: &BufferLoad) -> Result<Option<f64>, Throttled> {
         let share = |bytes: usize| bytes as f64 / load.limit_bytes as f64;
         let excused = share(load.host_bytes.saturating_sub(self.debt.bytes()));

@@ -1,4 +1,4 @@
-//! Who is alive, by etcd's word and by the hosts' own.
+//! Which hosts are alive, judged by etcd's membership and by whether they answer probes.
 //!
 //! etcd tells a host only of its own cell. An *outsider*, a host of another cell, is looked up when something waits for
 //! it, and counts as alive until etcd says otherwise. Nor is etcd believed at once, since leases also lapse when etcd

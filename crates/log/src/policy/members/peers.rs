@@ -5,9 +5,10 @@ use blockpool_block::{HostId, Incarnation, Lateness, Map, Member, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Hosts in the fixed set beyond N. They spread a dead host's load, and stand ready to replace a peer.
+/// A host takes all its disks' peers from a *fixed set* of N hosts and this many more. These spread a dead host's load,
+/// and stand ready to replace a peer.
 const SPARES: usize = 2;
-/// How long a broken link or a refusal for want of room is held against a host.
+/// How long a broken link or a refusal for want of room keeps a host from being chosen.
 const AVOID_FOR: Duration = Duration::from_secs(1);
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
 const LEAST_BYTES_PER_SECOND: f64 = 50e6;
@@ -42,9 +43,9 @@ pub(crate) struct Link {
     /// When the newest heartbeat that it answered was sent.
     pub answered: Time,
     full_until: Time,
-    /// As it last said, less the logs that it has been chosen for since.
+    /// Its room for more logs as it last reported, less the logs that it has been chosen for since.
     pub room_bytes: Option<u64>,
-    /// Both count up for ever, so that a lost or repeated message can't put them out of step.
+    /// The bytes sent to it, and granted by it. Both only rise, so a lost or repeated message does no harm.
     pub spent: u64,
     pub credit: u64,
 }
@@ -105,7 +106,7 @@ impl PeerSet {
         domain(a) == domain(b)
     }
 
-    /// Of this cell, where all peers should be.
+    /// Whether it is in this cell, where all peers should be.
     pub fn is_member(&self, host: Incarnation) -> bool {
         self.members.contains_key(&host)
     }
@@ -167,27 +168,27 @@ impl PeerSet {
     }
 
     /// Counts a heartbeat to each of these as unanswered, and forgets hosts that are gone.
-    pub fn tick(&mut self, now: Time, beaten: &[Incarnation]) {
+    pub fn tick(&mut self, now: Time, sent_to: &[Incarnation]) {
         self.down_at.retain(|_, at| now.since(*at) < AVOID_FOR);
         // One that has only dropped out of the membership may be back, and would remember what we have spent.
         let has_restarted = |host: &Incarnation| {
             let runs = *host..=Incarnation { run: u32::MAX, ..*host };
             self.members.range(runs).any(|(member, _)| member != host)
         };
-        self.links.retain(|host, _| beaten.contains(host) || !has_restarted(host));
-        for host in beaten {
+        self.links.retain(|host, _| sent_to.contains(host) || !has_restarted(host));
+        for host in sent_to {
             let link = self.link(*host);
             link.unanswered = link.unanswered.saturating_add(1);
         }
-        self.time_heartbeats(now, beaten);
+        self.time_heartbeats(now, sent_to);
     }
 
     /// A host is slow if N others do far better, or all others where there are fewer.
-    fn time_heartbeats(&mut self, now: Time, beaten: &[Incarnation]) {
+    fn time_heartbeats(&mut self, now: Time, sent_to: &[Incarnation]) {
         let mut answering = Vec::new();
         for (host, link) in &mut self.links {
             link.sent_bytes = [0, link.sent_bytes[0]];
-            if beaten.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
+            if sent_to.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
                 link.lateness.asked(now, link.longest_queue());
                 answering.push(*host);
             } else {
@@ -248,7 +249,7 @@ impl PeerSet {
         (self.same_domain(host, self.me), self.is_slow(now, host))
     }
 
-    /// With as much again to spare, since other owners may be choosing it too.
+    /// It must have twice the room, since other owners may be choosing it too.
     fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
         self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
     }

@@ -1,10 +1,10 @@
 //! What a write to the array takes when nothing is queued, which the pacer measures the queue against.
 //!
-//! It is a mean and not the least ever seen: an array's latency varies by itself, and a pacer that takes that for a
-//! queue starves. And under a steady overload there is always a queue, so all hosts make a short latency probe together, by the
-//! time of day. Clocks that disagree cost fairness, and nothing else.
+//! It is the lowest mean of a *round* of answers, and not the lowest single answer. An array's latency varies by
+//! itself, and a pacer that mistook that for a queue would starve. Under a steady overload there is always a queue, so
+//! all hosts slow down briefly at the same time of day: a *latency probe*. Clocks that disagree cost only fairness.
 //!
-//! A host that thinks it higher than the others do takes more than its share, so hosts pass the lowest finding on
+//! A host whose estimate is higher than the others' takes more than its share. So hosts pass the lowest estimate on
 //! with their heartbeats.
 
 use blockpool_block::Time;
@@ -14,12 +14,12 @@ use std::time::Duration;
 const ROUND_ANSWERS: f64 = 16.0;
 const PROBE_EVERY: Duration = Duration::from_secs(150);
 const PROBE_LASTS: Duration = Duration::from_millis(1500);
-/// Of the window. The rate falls by less, since latency does too.
+/// The share of its window that a host uses during a probe. The rate falls by less, since latency falls too.
 const PROBE_SHARE: f64 = 0.33;
 
 const PERIODS: usize = 4;
 
-/// The lowest of something in each of the last periods between latency probes. Older ones are forgotten, so that an array
+/// The lowest latency in each of the last periods between latency probes. Older ones are forgotten, so that an array
 /// that has become slower is in time accepted as such.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MinLatency {
@@ -44,7 +44,7 @@ impl MinLatency {
         self.micros[..passed].fill(None);
     }
 
-    /// A finding keeps its age, or it would be passed around for ever.
+    /// Another host's figure keeps its age, or hosts would pass it around for ever.
     fn merge(&mut self, period: u64, other: MinLatency) {
         self.advance(period);
         for (age, micros) in (0..).zip(other.micros) {
@@ -67,9 +67,9 @@ pub(crate) struct IdleLatency {
     answers: f64,
     sum: f64,
     sum_of_squares: f64,
-    /// Of any host.
+    /// The means of rounds, measured by any host.
     pub rounds: MinLatency,
-    /// Of this host, which may be farther from the array than the others.
+    /// Measured by this host, which may be farther from the array than the others.
     single_answers: MinLatency,
 }
 

@@ -3,9 +3,9 @@
 //! The rate is a window divided by the recent latency, so it falls as soon as the array's queue grows. The window is
 //! fractional, because the array is full with fewer requests in flight than there are hosts.
 //!
-//! The queue is a price that all hosts see alike. Each steers its window to where the queue equals what it is willing
-//! to bear, and is willing to bear more the fewer ops it gets per writer. So all end up with the same rate per writer,
-//! and the queue is short unless many are waiting.
+//! All hosts see the same queueing delay: the array's latency less its idle latency. Each has a target for that delay,
+//! and grows its window while the delay is below the target. The fewer ops a host gets for each of its writers, the
+//! higher its target. So all hosts end up with the same rate per writer, and the queue is short unless many are waiting.
 
 use super::idle_latency::IdleLatency;
 use blockpool_block::Time;
@@ -15,21 +15,22 @@ use std::time::Duration;
 const LEAST_WINDOW: f64 = 0.02;
 const GREATEST_WINDOW: f64 = 128.0;
 
-/// The queue that a host bears if each of its writers gets one op a second. At 100 ops it bears a tenth of this.
+/// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.009;
-/// A queue this much longer or shorter than wanted says no more, so that one stray answer moves little.
+/// The error is the logarithm of wanted over measured latency. It is capped, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
 const GAIN_PER_SECOND: f64 = 1.0;
 const GAIN_PER_ROUND_TRIP: f64 = 0.3;
 /// Any array takes this many requests at once, from all hosts together, whatever its latency seems to say.
 const CLUSTER_WINDOW: f64 = 8.0;
-/// More hosts than this have a larger array, and a floor that went on falling would make them slow to start.
+/// Each host's share of that is the floor of its window, which stops falling at this many hosts. A larger cluster has a
+/// larger array, and a lower floor would only make destage slow to start.
 const FLOOR_HOSTS: usize = 128;
 /// Somebody who waits for a drain counts for this many writers.
 const DRAIN_WRITERS: f64 = 16.0;
 /// Where no writer is slowed, a backlog counts for one writer up to this age, for four at twice that, and so on. So a
-/// host catches up even if its path to the array is long or noisy, and it takes that for a queue.
+/// host catches up even if its path to the array is long or noisy, which it mistakes for a queue.
 const PATIENCE: Duration = Duration::from_secs(20);
 const MOST_BACKLOG_WRITERS: f64 = 100.0;
 
@@ -45,7 +46,7 @@ const LONGEST_GAP: Duration = Duration::from_millis(500);
 const HUNG_LATENCIES: f64 = 8.0;
 const HUNG_SECONDS: (f64, f64) = (0.8, 3.0);
 
-/// What hangs on this host's destage just now.
+/// Who is waiting for this host's destage just now.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DestageNeed {
     pub heavy_writers: usize,
@@ -73,7 +74,7 @@ pub(crate) struct Pacer {
     latest_answered: Time,
     next_send: Time,
     mean_seconds: f64,
-    /// The window has held something back since the last answer, so it has been put to the test.
+    /// The window has held a write back since the last answer. Only then does it grow.
     limited: bool,
 }
 
@@ -99,7 +100,7 @@ impl Pacer {
         (self.ops_per_second() as usize).clamp(PASS_EXTENTS.0, PASS_EXTENTS.1)
     }
 
-    /// Until the idle latency is known it is the floor, which is low enough for all hosts to learn that at once.
+    /// Until the idle latency is known, the window is the floor. That makes no queue even if all hosts measure at once.
     fn window(&self) -> f64 {
         let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
         match self.idle.seconds() {
@@ -149,7 +150,7 @@ impl Pacer {
         self.latest_answered = self.latest_answered.max(sent_at);
         let seconds = now.since(sent_at).as_secs_f64().max(1e-5);
         self.window = self.window();
-        // An answer that sat out an outage would otherwise hold the pace down long after it.
+        // An answer that was delayed by an outage would otherwise hold the pace down long after it.
         self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
         self.idle.add(now, seconds);
         if let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) {
@@ -158,18 +159,18 @@ impl Pacer {
     }
 
     fn steer(&mut self, seconds: f64, idle_seconds: f64) {
-        let bearable = QUEUE_SECONDS * (self.need.writers() / self.ops_per_second()).sqrt();
-        let error = ((1.05 * idle_seconds + bearable) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        let target_delay = QUEUE_SECONDS * (self.need.writers() / self.ops_per_second()).sqrt();
+        let error = ((1.05 * idle_seconds + target_delay) / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
         if std::mem::take(&mut self.limited) || error < 0.0 {
-            let is_wasted = self.need.is_awaited && seconds < 1.05 * idle_seconds;
-            self.window = (self.window * (self.gain(is_wasted) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+            let array_is_idle = self.need.is_awaited && seconds < 1.05 * idle_seconds;
+            self.window = (self.window * (self.gain(array_is_idle) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }
     }
 
-    /// How much of the error one answer makes good. A low gain keeps shares steady, but a host with few answers must
+    /// How much of the error one answer corrects. A low gain keeps shares steady, but a host with few answers must
     /// learn more from each, and a drain should not wait while the array is empty.
-    fn gain(&self, is_wasted: bool) -> f64 {
-        let least = if is_wasted { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
+    fn gain(&self, array_is_idle: bool) -> f64 {
+        let least = if array_is_idle { 4.0 * GAIN_PER_ANSWER } else { GAIN_PER_ANSWER };
         (GAIN_PER_SECOND / self.ops_per_second()).clamp(least, 1.0).min(GAIN_PER_ROUND_TRIP / self.window)
     }
 }

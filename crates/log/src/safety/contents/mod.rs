@@ -6,3 +6,5 @@ pub mod disk_contents;
 pub mod entries;
 pub mod maps;
 pub mod runs;
+#[cfg(test)]
+mod tests;

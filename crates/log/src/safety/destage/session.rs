@@ -18,10 +18,13 @@ enum State {
 pub(crate) struct Session {
     me: Incarnation,
     state: State,
+    /// A call to etcd or the array is under way.
     calling: bool,
     /// The last call failed, so the next waits for a tick.
     resting: bool,
+    /// The host is leaving, so the session is ended and no other is opened.
     closing: bool,
+    /// How many writes to each disk have had no answer.
     in_flight: Map<DiskId, usize>,
     /// Disks with a write or a flush of unknown outcome in the present session.
     unknown: Set<DiskId>,

@@ -51,3 +51,31 @@ impl<T> OwnershipCheck<T> {
         self.waiting.drain(..).map(|(item, _)| item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::interface::io::Io;
+    use crate::{Output, PowerOffOrders, Record, Revised, Revision};
+    use blockpool_block::{DiskId, HostId, Incarnation, Time, Volume, VolumeId};
+
+    #[test]
+    fn without_a_lease_only_a_read_of_the_record_that_began_later_confirms() {
+        let record = Record::new(DiskId(1), Volume::new("disk", VolumeId(1), 1 << 20), None);
+        let known = Revised { revision: Revision(1), record };
+        let io = &mut Io::new(Incarnation { host: HostId(0), run: 1 }, Time::default(), 0);
+        let (view, mut check) = (&mut RecordView::new(known.clone()), OwnershipCheck::default());
+
+        check.push("early");
+        assert_eq!(check.pop_confirmed(false, view), None);
+        view.step(io, None, &PowerOffOrders::default());
+        let Some(Output::Etcd { tag, .. }) = io.pop_output() else { panic!("the record is not read") };
+        check.push("late");
+        assert_eq!(check.pop_confirmed(false, view), None);
+        view.handle_etcd(io.now(), tag, Some(&known));
+
+        assert_eq!(check.pop_confirmed(false, view), Some("early"));
+        assert_eq!(check.pop_confirmed(false, view), None);
+        assert_eq!(check.pop_confirmed(true, view), Some("late"));
+    }
+}

@@ -9,6 +9,8 @@ pub mod merge;
 pub mod reads;
 pub mod replication;
 pub mod stream;
+#[cfg(test)]
+mod tests;
 
 use crate::interface::client::{DiskStatus, Throttled};
 use crate::interface::ids::{Epoch, SegmentId};

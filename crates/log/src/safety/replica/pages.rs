@@ -8,7 +8,7 @@ use crate::safety::contents::maps::DiskMaps;
 const PAGE_RUNS: usize = 32_768;
 const PAGE_FINGERPRINTS: usize = 8_192;
 
-/// A small disk's log and maps fit in one page, so that its handover takes one round trip.
+/// The page that begins at the cursor. A small disk's log and maps fit in one page, so its handover takes one round trip.
 pub(crate) fn page(entries: &Entries, maps: Option<&DiskMaps>, cursor: SealCursor) -> SealPage {
     let next = Some(cursor).filter(|cursor| *cursor != SealCursor::END);
     let mut page = SealPage { watermark: entries.watermark(), next, ..SealPage::default() };

@@ -1,0 +1,127 @@
+//! The tables, each against a model that is too simple to be wrong.
+
+use super::bitmap::{self, Diverged};
+use super::entries::{Entries, Entry};
+use super::maps::FingerprintMap;
+use crate::interface::ids::{Epoch, Version};
+use crate::policy::backpressure::usage::Usage;
+use blockpool_block::{Block, BlockAddr, DiskId, Store};
+use proptest::collection::{btree_set, vec};
+use proptest::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+const DISK: DiskId = DiskId(7);
+
+fn version(sequence: u64) -> Version {
+    Version { epoch: Epoch(1), sequence }
+}
+
+/// Every third is zeros.
+fn block(number: u64) -> Block {
+    if number.is_multiple_of(3) { Block::ZERO } else { Block::split(&number.to_le_bytes()).remove(0) }
+}
+
+/// What a peer hears from an owner.
+#[derive(Clone, Debug)]
+enum Heard {
+    Write(u64),
+    Watermark(u64),
+}
+
+/// The address of each of an owner's writes, and messages about them that are lost, repeated and reordered.
+fn history() -> impl Strategy<Value = (Vec<BlockAddr>, Vec<Heard>)> {
+    let heard = prop_oneof![8 => (1..40u64).prop_map(Heard::Write), 1 => (0..30u64).prop_map(Heard::Watermark)];
+    (vec(0..12u64, 40), vec(heard, 0..80))
+}
+
+proptest! {
+    #[test]
+    fn a_log_has_the_newest_version_of_each_block_above_the_watermark_in_any_order((addrs, heard) in history()) {
+        let (store, usage) = (Store::new(1 << 20), Usage::default());
+        let (mut log, mut newest, mut watermark) = (Entries::new(&usage), BTreeMap::new(), 0);
+        for heard in heard {
+            match heard {
+                Heard::Write(number) => {
+                    let addr = addrs[number as usize];
+                    log.insert(Entry { addr, version: version(number), block: store.pin(block(number)) });
+                    newest.insert(addr, newest.get(&addr).copied().unwrap_or(0).max(number));
+                }
+                Heard::Watermark(number) => {
+                    log.raise_watermark(version(number), |_, _| ());
+                    watermark = watermark.max(number);
+                }
+            }
+        }
+        newest.retain(|_, number| *number > watermark);
+
+        let held = Vec::from_iter(log.starting_at(0).map(|(addr, version, block)| (addr, version, block.fingerprint())));
+        let expected = newest.iter().map(|(addr, number)| (*addr, version(*number), block(*number).fingerprint()));
+        prop_assert_eq!(held, Vec::from_iter(expected));
+        let by_version = Vec::from_iter(log.after(Version::default()).map(|(_, version, _)| version.sequence));
+        prop_assert_eq!(by_version, Vec::from_iter(BTreeSet::from_iter(newest.values().copied())));
+
+        let with_content = newest.values().filter(|number| !block(**number).is_zero()).count();
+        prop_assert_eq!((usage.size().entries, usage.size().blocks), (newest.len(), with_content));
+        drop(log);
+        prop_assert_eq!((usage.size().bytes(), store.pinned_bytes()), (0, 0));
+    }
+
+    #[test]
+    fn a_stored_bitmap_marks_exactly_the_regions_that_were_written(
+        written in btree_set(0..3000u64, 0..60),
+        spare_blocks in 1..40u64,
+    ) {
+        let disk_blocks = written.last().unwrap_or(&0) + spare_blocks;
+        let stored = bitmap::decode(DISK, &bitmap::encode(DISK, written.iter().copied()), disk_blocks).unwrap();
+        let regions = BTreeSet::from_iter(written.iter().map(|addr| addr / 16));
+        for addr in 0..disk_blocks + 20 {
+            prop_assert_eq!(stored.contains(addr), addr < disk_blocks && regions.contains(&(addr / 16)), "{}", addr);
+        }
+    }
+
+    #[test]
+    fn a_damaged_bitmap_is_refused_or_unchanged(
+        written in btree_set(0..3000u64, 1..60),
+        byte in 0..200usize,
+        flipped in 1..=255u8,
+    ) {
+        let runs = |slot: &[u8]| bitmap::decode(DISK, slot, 3000).map(|it| Vec::from_iter(it.runs_from(0)));
+        let mut slot = bitmap::encode(DISK, written.into_iter());
+        let before = runs(&slot);
+        slot[byte] ^= flipped;
+        prop_assert!(runs(&slot).is_none() || runs(&slot) == before);
+    }
+
+    #[test]
+    fn a_bitmaps_runs_are_the_ranges_that_were_inserted(ranges in vec((0..500u64, 0..40u64), 0..20), start in 0..500u32) {
+        let (mut diverged, mut model) = (Diverged::default(), BTreeSet::new());
+        for (first, length) in ranges {
+            diverged.insert_range(first..first + length);
+            model.extend(first..first + length);
+        }
+        let listed = Vec::from_iter(diverged.runs_from(start).flatten().map(u64::from));
+        prop_assert_eq!(listed, Vec::from_iter(model.range(u64::from(start)..).copied()));
+    }
+
+    #[test]
+    fn a_fingerprint_map_forgets_only_when_shrunk_and_is_never_wrong(
+        changes in vec((0..200u64, proptest::option::of(1..50u64)), 0..150),
+        room in 0..3000usize,
+    ) {
+        let (mut map, mut model) = (FingerprintMap::default(), BTreeMap::new());
+        for (addr, content) in changes {
+            if let Some(fingerprint) = content.map(|number| block(number).fingerprint()) {
+                map.insert(addr, fingerprint);
+                model.insert(addr, fingerprint);
+            } else {
+                prop_assert_eq!(map.remove(addr), model.remove(&addr));
+            }
+        }
+        prop_assert_eq!(&BTreeMap::from_iter(map.starting_at(0)), &model);
+        map.shrink_to(room);
+        prop_assert!(map.bytes() <= room);
+        for addr in 0..200 {
+            prop_assert!(map.get(addr).is_none_or(|fingerprint| model.get(&addr) == Some(&fingerprint)));
+        }
+    }
+}
