@@ -21,6 +21,7 @@ test: guest
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
+	scripts/check-imports crates/log crates/pool crates/host
 	cargo clippy --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --document-private-items
 

@@ -22,6 +22,7 @@ mod safety;
 mod shared;
 
 pub use dispatch::Log;
+pub use interface::agent::{AgentAction, FenceAgent};
 pub use interface::client::*;
 pub use interface::config::Config;
 pub use interface::etcd::{EtcdOp, EtcdReply, NewLog};
@@ -32,7 +33,6 @@ pub use safety::contents::bitmap;
 pub use safety::destage::extents::ImageCache;
 pub use safety::metadata::record::{CloneOrigin, FirstWrites, Record, Revised, Segment, Writer};
 pub use safety::power_off::case::EVIDENCE_LASTS;
-pub use safety::power_off::evidence::HostFacts;
+pub use safety::power_off::facts::HostFacts;
 pub use safety::power_off::orders::{PowerOffOrder, PowerOffOrders};
-pub use safety::power_off::{AgentAction, FenceAgent};
 pub use safety::redo;

@@ -1,6 +1,6 @@
 //! How a host's log is set up.
 
-use crate::safety::power_off::FenceAgent;
+use super::agent::FenceAgent;
 use blockpool_block::Incarnation;
 use std::time::Duration;
 

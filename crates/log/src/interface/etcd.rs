@@ -2,7 +2,7 @@
 
 use super::ids::Revision;
 use crate::safety::metadata::record::{Record, Revised};
-use crate::safety::power_off::evidence::HostFacts;
+use crate::safety::power_off::facts::HostFacts;
 use crate::safety::power_off::orders::{PowerOffOrder, PowerOffOrders};
 use blockpool_block::{DiskId, HostId, Incarnation, SessionId};
 

@@ -1,10 +1,10 @@
 //! All that the log asks of the world around it.
 
+use super::agent::AgentAction;
 use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
 use super::etcd::EtcdOp;
 use super::ids::Epoch;
 use super::message::Message;
-use crate::safety::power_off::AgentAction;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation};
 
 /// An output with a `tag` gets one answer, which must carry the same tag.

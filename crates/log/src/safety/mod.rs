@@ -3,6 +3,7 @@
 pub mod contents;
 pub mod destage;
 pub mod disk;
+pub mod lease;
 pub mod metadata;
 pub mod owner;
 pub mod power_off;

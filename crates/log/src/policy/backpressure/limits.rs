@@ -10,11 +10,6 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// was itself paused from blaming its peers.
 pub(crate) const MISSED_HEARTBEATS: u32 = 7;
 
-/// How long the giver of a read lease waits before it answers a seal (R9).
-pub(crate) const LEASE_GIVEN: Duration = Duration::from_millis(1000);
-/// How long the owner relies on it. The difference covers clocks whose rates differ by a tenth.
-pub(crate) const LEASE_HELD: Duration = Duration::from_millis(900);
-
 /// The wait after one more failure of the array in a row.
 pub(crate) fn backoff(last: Duration) -> Duration {
     (last * 2).clamp(TICK / 2, Duration::from_secs(5))

@@ -5,12 +5,13 @@ use super::commit::CommitQueue;
 use crate::interface::ids::{SegmentId, Version};
 use crate::interface::io::Io;
 use crate::interface::message::{AppendOutcome, SegmentHead};
-use crate::policy::backpressure::limits::{LEASE_HELD, MESSAGE_ENTRIES, TICK};
+use crate::policy::backpressure::limits::{MESSAGE_ENTRIES, TICK};
 use crate::policy::backpressure::usage::LogSize;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::members::peers::PeerSet;
 use crate::safety::contents::disk_contents::DiskContents;
 use crate::safety::contents::entries::Entry;
+use crate::safety::lease::LEASE_HELD;
 use crate::safety::metadata::record::Segment;
 use blockpool_block::{DiskId, Incarnation, Time};
 

@@ -1,13 +1,14 @@
 //! One attempt to have one silent host powered off: read the facts, test them, place the order, run the agent, and
 //! report how that ended.
 
-use super::evidence::{Evidence, HostFacts};
+use super::evidence::Evidence;
+use super::facts::HostFacts;
 use super::orders::{Ending, PowerOffOrder, PowerOffOrders};
+use crate::interface::agent::{AgentAction, FenceAgent};
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::ids::Revision;
 use crate::interface::io::{Caller, Io};
 use crate::interface::output::Output;
-use crate::safety::power_off::{AgentAction, FenceAgent};
 use blockpool_block::{ArrayOp, HostId, Incarnation, SessionId, Time};
 use std::time::Duration;
 

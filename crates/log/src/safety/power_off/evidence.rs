@@ -1,29 +1,12 @@
 //! The test that comes before a power-off: does every disk that relies on the host have its whole log elsewhere?
 
+use super::facts::HostFacts;
 use super::orders::PowerOffOrders;
-use crate::interface::ids::Revision;
 use crate::interface::io::Io;
 use crate::interface::message::Message;
 use crate::safety::metadata::record::Record;
-use blockpool_block::{Incarnation, SessionId};
+use blockpool_block::Incarnation;
 use std::collections::BTreeSet;
-
-/// What etcd holds about a host that may have to be powered off, all at one revision.
-#[derive(Clone, Debug)]
-pub struct HostFacts {
-    pub revision: Revision,
-    /// Its latest incarnation. Nothing relies on an earlier one.
-    pub host: Incarnation,
-    /// What the fence agent knows it by.
-    pub name: String,
-    /// Those of all its incarnations.
-    pub sessions: Vec<(Incarnation, SessionId)>,
-    /// The records that rely on it.
-    pub records: Vec<Record>,
-    /// Of all cells.
-    pub members: Vec<Incarnation>,
-    pub orders: PowerOffOrders,
-}
 
 /// The facts, and which hosts have answered since the orders in them were read. An earlier answer proves nothing,
 /// since a whole order for that host may have come and gone after it.
@@ -75,7 +58,8 @@ impl Evidence {
         let (has_answered, is_under_order) = (self.answered.contains(&host), self.facts.orders.cover(host));
         if planted!(SilentHostIsCopy) {
             return !is_under_order;
-        } else if planted!(OrderedHostIsCopy) {
+        }
+        if planted!(OrderedHostIsCopy) {
             return has_answered;
         }
         has_answered && !is_under_order

@@ -6,8 +6,10 @@
 
 pub mod case;
 pub mod evidence;
+pub mod facts;
 pub mod orders;
 
+use crate::interface::agent::FenceAgent;
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
 use blockpool_block::{ArrayError, ArrayResult, HostId, Incarnation, Time};
@@ -18,21 +20,6 @@ use std::time::Duration;
 
 /// How often the orders are read while there are any. Nobody is told of an order's end.
 const READ_ORDERS_EVERY: Duration = Duration::from_secs(1);
-
-/// What this host's fence agent can do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FenceAgent {
-    /// It may cut the power whatever it is asked, so it is run only under an order.
-    OffOnly,
-    OffAndStatus,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AgentAction {
-    Off,
-    /// Asks whether the host is off, and changes nothing.
-    Status,
-}
 
 pub(crate) struct PowerOffs {
     me: Incarnation,

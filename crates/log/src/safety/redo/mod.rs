@@ -5,6 +5,8 @@
 //! hash that covers the one before it. The *chain* is the whole batches that follow from where the newest note says.
 
 mod batch;
+mod damage;
+mod key;
 mod layout;
 mod note;
 mod reader;
@@ -14,31 +16,15 @@ mod tests;
 mod unapplied;
 
 pub use batch::{Encoded, Point};
+pub use damage::Damage;
+pub use key::Key;
 pub use layout::{Layout, Position};
-pub use note::{Key, Note};
+pub use note::Note;
 pub use reader::{Chain, ChainReader, read_chain};
 pub use ring::Ring;
 pub use unapplied::{Place, Unapplied};
 
 use blockpool_block::{Block, BlockAddr};
-use serde::{Deserialize, Serialize};
-
-/// Why a redo log can't be used. Its disk waits for the operator (R8).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Damage {
-    #[error("the disk has no redo log")]
-    Missing,
-    #[error("the redo log has no readable note")]
-    NoNote,
-    #[error("the redo log has format {0}, which this version of blockpool doesn't know")]
-    UnknownFormat(u32),
-    #[error("the redo log's size is not the one that it was made with")]
-    WrongSize,
-    #[error("the redo log ends before writes that are known to have been logged")]
-    EndsEarly,
-    #[error("the redo log has writes beyond the end of the disk")]
-    OutsideDisk,
-}
 
 /// The one block that turns a volume of zeros into an empty redo log, and where to write it. The key must be random,
 /// and used for no other redo log.

@@ -2,11 +2,10 @@
 //!
 //! In every format a note's block is a signature, a checksum of the rest, the format's number, and then the body.
 
-use super::{Damage, Layout, Point};
+use super::{Damage, Key, Layout, Point};
 use crate::Version;
 use blockpool_block::{BLOCK_BYTES, Block};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 
 const SIGNATURE: &[u8; 16] = b"blockpool redo\n\0";
 /// Of the whole redo log, batches included.
@@ -14,16 +13,6 @@ const FORMAT: u32 = 1;
 const CHECKED_FROM: usize = SIGNATURE.len() + blake3::OUT_LEN;
 /// No ring gets this far, and sums of numbers below it can't overflow.
 const GREATEST_COUNT: u64 = 1 << 62;
-
-/// Keys the batches' hashes. A guest chooses what its blocks in the ring hold, but without this it can't make a header.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Key(pub [u8; 32]);
-
-impl fmt::Debug for Key {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("Key(..)")
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {

@@ -10,12 +10,12 @@ use crate::interface::message::{
     AppendOutcome, Content, Message, SealCursor, SealPage, SealReply, SealSource, SegmentHead,
 };
 use crate::policy::backpressure::credit::CreditAccounts;
-use crate::policy::backpressure::limits::LEASE_GIVEN;
 use crate::policy::backpressure::memory::Memory;
 use crate::policy::members::hosts::Hosts;
 use crate::safety::contents::entries::{Entries, Entry};
 use crate::safety::contents::maps::DiskMaps;
 use crate::safety::destage::session::Session;
+use crate::safety::lease::LEASE_GIVEN;
 use crate::safety::metadata::record::{Record, Revised};
 use blockpool_block::{BlockAddr, DiskId, Incarnation, Map, Time};
 use std::collections::BTreeMap;
