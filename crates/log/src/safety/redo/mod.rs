@@ -9,6 +9,7 @@ mod damage;
 mod key;
 mod layout;
 mod note;
+mod place;
 mod reader;
 mod ring;
 #[cfg(test)]
@@ -20,9 +21,10 @@ pub use damage::Damage;
 pub use key::Key;
 pub use layout::{Layout, Position};
 pub use note::Note;
+pub use place::Place;
 pub use reader::{Chain, ChainReader, read_chain};
 pub use ring::Ring;
-pub use unapplied::{Place, Unapplied};
+pub use unapplied::Unapplied;
 
 use blockpool_block::{Block, BlockAddr};
 

@@ -1,25 +1,10 @@
 //! The entries of a chain: where the newest logged version of each block is, until it is flushed on the volume (R15).
 
-use super::{Point, Position};
+use super::{Place, Point};
 use crate::Version;
 use crate::safety::contents::runs::{Runs, overlap, remainders};
-use blockpool_block::{BlockAddr, BlockRange, Fingerprint};
+use blockpool_block::{BlockAddr, BlockRange};
 use std::collections::BTreeSet;
-
-/// Where a logged block is, and what must be found there (R16).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    /// For zeros, that of the header which lists them.
-    pub position: Position,
-    pub fingerprint: Fingerprint,
-}
-
-impl Place {
-    /// Zeros need no reading, and only they can span more than a block.
-    pub fn is_zeros(&self) -> bool {
-        self.fingerprint == Fingerprint::ZERO
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
