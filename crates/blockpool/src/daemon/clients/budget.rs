@@ -82,6 +82,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn many_hung_connections_overdraw_the_budget_by_6_mib_and_a_block_each() {
+        let mut budget = Budget::new(4 << 20);
+        for connections in 1..=1000 {
+            let mut share = Share::default();
+            while budget.try_take(&mut share, BLOCK_BYTES) {}
+            assert!(share.bytes > 0 && budget.used_bytes() <= (10 << 20) + connections * BLOCK_BYTES);
+        }
+    }
+
+    #[test]
     fn small_requests_still_go_side_by_side_when_hung_connections_hold_the_whole_budget() {
         let mut budget = Budget::new(4 << 20);
         let mut requests_granted = || {
