@@ -28,6 +28,8 @@ pub struct Config {
     pub seed: u64,
     /// Since 1970, at the start. Only speed depends on hosts agreeing on it.
     pub time_of_day: std::time::Duration,
+    /// How soon after a commit a batch is cut for the redo log.
+    pub redo_interval: std::time::Duration,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,8 +69,8 @@ impl ImageCache for PoolCache<'_> {
 
 impl Host {
     pub fn new(config: Config, now: Time) -> Host {
-        let Config { me, replicas, memory_bytes, sharing, fence_agent, seed, time_of_day } = config;
-        let for_log = blockpool_log::Config { me, replicas, fence_agent, seed: mix(seed), time_of_day };
+        let Config { me, replicas, memory_bytes, sharing, fence_agent, seed, time_of_day, redo_interval } = config;
+        let for_log = blockpool_log::Config { me, replicas, fence_agent, seed: mix(seed), time_of_day, redo_interval };
         let store = Store::new(memory_bytes);
         Host {
             pool: Pool::new(blockpool_pool::Config { me, sharing, seed }, store.clone()),
@@ -144,9 +146,6 @@ impl Host {
             } else {
                 return None;
             };
-            if let Some(Output::Array { op: ArrayOp::Read { .. }, .. }) = output {
-                self.log.note_miss();
-            }
             if output.is_some() {
                 return output;
             }
@@ -179,7 +178,12 @@ impl Host {
         use blockpool_pool::Output as FromPool;
         match output {
             FromPool::Send { to, message } => Some(Output::Send { to, message: Message::Pool(message) }),
-            FromPool::Array { tag, op } => Some(Output::Array { tag: tag | NOT_THE_LOGS, op }),
+            FromPool::Array { tag, op } => {
+                if matches!(op, ArrayOp::Read { .. }) {
+                    self.log.note_miss();
+                }
+                Some(Output::Array { tag: tag | NOT_THE_LOGS, op })
+            }
             FromPool::Found { tag, blocks } if tag & NOT_THE_LOGS == 0 => {
                 self.log.handle_found(tag, blocks);
                 self.log_is_behind = true;

@@ -24,7 +24,7 @@ mod shared;
 pub use dispatch::Log;
 pub use interface::agent::{AgentAction, FenceAgent};
 pub use interface::client::*;
-pub use interface::config::Config;
+pub use interface::config::{Config, USUAL_REDO_INTERVAL};
 pub use interface::etcd::{EtcdOp, EtcdReply, NewLog};
 pub use interface::ids::{Epoch, Revision, SegmentId, Version};
 pub use interface::message::{self, Message};

@@ -25,9 +25,9 @@ impl Shared {
         Shared {
             io: Io::new(config.me, now, config.seed),
             memory: Memory::new(store, config.replicas),
-            backpressure: Backpressure::new(),
+            backpressure: Backpressure::default(),
             hosts: Hosts::new(config.me, config.replicas),
-            array: ArrayAccess::new(config.me, now, config.time_of_day),
+            array: ArrayAccess::new(config.me, now, config.time_of_day, config.redo_interval),
             power_offs: PowerOffs::new(config.me, config.fence_agent),
         }
     }

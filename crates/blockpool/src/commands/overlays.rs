@@ -4,7 +4,7 @@ use super::contacts::Members;
 use super::formats::backing_file;
 use super::{Operator, some_of};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::{BLOCK_BYTES, Image};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Image};
 use blockpool_log::{FirstBlock, Record};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::time::Duration;
@@ -46,6 +46,15 @@ impl Operator {
         Ok(())
     }
 
+    async fn logged_block(&self, record: &Record, addr: BlockAddr, fingerprint: Fingerprint) -> Result<Vec<u8>> {
+        let redo_log = record.redo_log.as_ref().context("it has no redo log")?;
+        let read = timeout(ARRAY_TIMEOUT, self.array.read(redo_log, addr * BLOCK_BYTES as u64, BLOCK_BYTES)).await;
+        _ = self.array.close(&[redo_log.name.to_string()]).await;
+        let bytes = read.context("the array doesn't answer")??;
+        ensure!(Block::split(&bytes).iter().map(Block::fingerprint).eq([fingerprint]), "it is being destaged");
+        Ok(bytes.into())
+    }
+
     /// From the owner if it is dirty, which needs no drain and so no room on the array. Empty if the volume is gone.
     async fn first_block(&self, record: &Record, members: &Members) -> Result<Vec<u8>> {
         if !record.is_clean() {
@@ -54,6 +63,7 @@ impl Operator {
             let answer = timeout(HOST_TIMEOUT, client.first_block(record.id)).await;
             match answer.with_context(|| format!("{} doesn't answer", owner.name))?? {
                 FirstBlock::Dirty(bytes) => return Ok(bytes),
+                FirstBlock::Logged { addr, fingerprint } => return self.logged_block(record, addr, fingerprint).await,
                 FirstBlock::OnTheArray => {}
                 FirstBlock::Unknown => bail!("it is being recovered"),
             }

@@ -51,11 +51,11 @@ impl Operator {
                 }
                 Some(Wait::FromBackup) => {
                     self.ensure_volume_outlived_backup(&record.volume).await?;
-                    record.accept_data_loss(|_| false);
+                    record.accept_data_loss();
                 }
                 Some(Wait::ToSeal(lost)) => {
                     self.ensure_gone(&lost, survey).await.with_context(|| format!("disk {name} need not lose data"))?;
-                    record.accept_data_loss(|host| survey.is_member(host) && !lost.contains(&host));
+                    record.accept_data_loss();
                 }
             }
             let before = disk.revised.revision;

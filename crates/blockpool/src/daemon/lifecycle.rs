@@ -77,8 +77,16 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
     let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let settings =
-        blockpool_host::Config { me, replicas, memory_bytes, sharing, fence_agent, seed: rand::random(), time_of_day };
+    let settings = blockpool_host::Config {
+        me,
+        replicas,
+        memory_bytes,
+        sharing,
+        fence_agent,
+        seed: rand::random(),
+        time_of_day,
+        redo_interval: blockpool_log::USUAL_REDO_INTERVAL,
+    };
     let driver = Driver::new(&host.name, settings, mailbox, errands)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     tell_systemd(NotifyState::Ready);

@@ -9,7 +9,7 @@ use crate::interface::client::{ConnectionId, DiskStatus, FirstBlock, Request, Re
 use crate::interface::config::Config;
 use crate::interface::etcd::EtcdReply;
 use crate::interface::ids::SegmentId;
-use crate::interface::io::{Caller, DestageOp};
+use crate::interface::io::{Caller, OpKind};
 use crate::interface::message::{AppendOutcome, Forwarded, Message};
 use crate::interface::output::Output;
 use crate::policy::backpressure::limits::TICK;
@@ -20,7 +20,7 @@ use crate::safety::owner::stream::AppendReply;
 use crate::safety::replica::{AppendRequest, Replicas};
 use crate::safety::takeover::seal::SealAnswer;
 use crate::shared::Shared;
-use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, Members, Store, Time};
+use blockpool_block::{ArrayResult, BLOCK_BYTES, Block, DiskId, Incarnation, Member, Members, Store, Time};
 use disks::Disks;
 use heartbeats::HeartbeatReply;
 use scheduler::Scheduler;
@@ -109,7 +109,7 @@ impl Log {
         self.follow_liveness();
         self.shared.power_offs.tick(&mut self.shared.io);
         self.replicas.read_silent_records(&mut self.shared.io, &self.shared.hosts, false);
-        load::tick(&mut self.shared, &self.disks, self.scheduler.is_busy());
+        load::tick(&mut self.shared, &self.disks, &self.scheduler);
         heartbeats::tick(&mut self.shared, &self.disks, self.ticks);
         self.disks.shrink_maps_to(self.shared.memory.limits().map_bytes);
     }
@@ -162,11 +162,13 @@ impl Log {
     /// Every record passes through here, wherever it came from.
     fn observe(&mut self, known: &Revised) {
         let own_bytes = |shared: &Shared| shared.memory.own_usage().size().bytes();
-        let bytes_before = own_bytes(&self.shared);
+        let (bytes_before, entries_before) = (own_bytes(&self.shared), self.shared.memory.backlog_entries());
         let writer_log = self.disks.touch(known.record.id).and_then(|disk| disk.observe(&mut self.shared, known));
         self.replicas.observe(&mut self.shared.memory, known, writer_log);
         let dropped_bytes = bytes_before.saturating_sub(own_bytes(&self.shared));
-        self.shared.backpressure.throttle.handed_on(dropped_bytes);
+        self.shared.backpressure.buffers.handed_on(dropped_bytes);
+        let dropped_entries = entries_before.saturating_sub(self.shared.memory.backlog_entries());
+        self.shared.backpressure.backlog.handed_on(dropped_entries * BLOCK_BYTES);
     }
 
     /// Touches a disk that may be new to this host.
@@ -247,7 +249,7 @@ impl Log {
                     && takeover.epoch() == epoch
                 {
                     let answer = SealAnswer { host: from, source, cursor, reply };
-                    backpressure.throttle.inherited(takeover.handle_sealed(io, memory, view, answer));
+                    backpressure.buffers.inherited(takeover.handle_sealed(io, memory, view, answer));
                 }
             }
             Message::Record(known) => self.observe(&known),
@@ -288,7 +290,7 @@ impl Log {
     }
 
     pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
-        let Shared { io, backpressure, hosts, array, power_offs, .. } = &mut self.shared;
+        let Shared { io, memory, backpressure, hosts, array, power_offs } = &mut self.shared;
         let caller = io.answered(tag);
         // What a fence says of its host is news even if the takeover has been abandoned.
         if let Caller::Fence { host, .. } = caller {
@@ -302,24 +304,26 @@ impl Log {
             Caller::Lingering(session) => array.session.handle_lingering(io, session, result),
             Caller::Takeover(disk) | Caller::Fence { disk, .. } => {
                 if let Some((takeover, view)) = self.disks.touch(disk).and_then(Disk::as_takeover) {
-                    takeover.handle_array(io, hosts, &mut array.session, view.record(), tag, result);
+                    takeover.handle_array(io, (hosts, memory, &mut array.session), view.record(), tag, result);
                 }
             }
             Caller::Read(disk) => {
+                array.timing.note_miss();
                 if let Some((owner, view)) = self.disks.touch(disk).and_then(Disk::as_owner) {
                     owner.handle_array_read(io, view.record(), tag, result);
                 }
             }
-            Caller::Destage { disk, session, kind } => {
-                array.handle_result(io.now(), disk, session, kind, &result);
-                match kind {
-                    DestageOp::Extent { bytes, .. } if result.is_ok() => backpressure.throttle.destaged(bytes),
-                    // It may have made room for the writers of any disk.
-                    DestageOp::Flush => self.disks.touch_where(|disk| disk.writes().has_queued()),
-                    DestageOp::Extent { .. } | DestageOp::Bitmap => {}
+            Caller::Destage(op) => {
+                array.handle_result(io.now(), op, &result);
+                if result.is_ok() {
+                    backpressure.drained_by(op.work).destaged(op.entries * BLOCK_BYTES);
                 }
-                if let Some((owner, view)) = self.disks.touch(disk).and_then(Disk::as_owner) {
-                    owner.handle_destaged(&mut self.shared, view.record(), tag, result);
+                if op.kind == OpKind::Flush {
+                    // It may have made room for the writers of any disk.
+                    self.disks.touch_where(|disk| disk.writes().has_queued());
+                }
+                if let Some((owner, view)) = self.disks.touch(op.disk).and_then(Disk::as_owner) {
+                    owner.handle_destaged(&mut self.shared, view.record(), (op.work, tag), &result);
                 }
             }
             Caller::Nobody | Caller::FailureDetector(_) | Caller::Replicas(_) | Caller::Record(_) => {}
@@ -373,7 +377,7 @@ impl Log {
                 }
             }
             Caller::Nobody | Caller::Lingering(_) | Caller::Fence { .. } => {}
-            Caller::Read(_) | Caller::Destage { .. } => {}
+            Caller::Read(_) | Caller::Destage(_) => {}
         }
     }
 
@@ -384,7 +388,7 @@ impl Log {
         }
     }
 
-    /// The host has sent the array a read, for the log or for the pool.
+    /// The pool has sent the array a read.
     pub fn note_miss(&mut self) {
         self.shared.array.timing.note_miss();
     }
@@ -402,10 +406,10 @@ impl Log {
     }
 
     pub fn first_block(&self, disk: DiskId) -> FirstBlock {
-        self.disks.get(disk).map_or(FirstBlock::Unknown, Disk::first_block)
+        self.disks.get(disk).map_or(FirstBlock::Unknown, |disk| disk.first_block(self.shared.memory.store()))
     }
 
     pub fn stats(&self) -> Stats {
-        load::stats(&self.shared, &self.disks(), self.scheduler.is_busy())
+        load::stats(&self.shared, &self.disks(), &self.scheduler)
     }
 }

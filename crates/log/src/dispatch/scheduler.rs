@@ -1,28 +1,45 @@
-//! Shares the pacer's rate among a host's disks: whole passes in turn, the oldest data first.
+//! Shares the pacer's rate among a host's disks: whole passes, by rank and then in turn.
 
 use super::disks::Disks;
+use crate::interface::io::Work;
 use crate::policy::pacing::renewal::Renewal;
-use crate::policy::pacing::urgency::Urgency;
+use crate::policy::pacing::urgency::{Rank, Turn};
+use crate::safety::destage::Destage;
 use crate::safety::destage::extents::ImageCache;
 use crate::safety::disk::Disk;
 use crate::shared::Shared;
 use blockpool_block::{DiskId, Time};
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 
-/// The next pass begins while this many seconds' work is left, so that its bitmap is flushed by its turn.
+/// The next pass begins while this many seconds' work is left before it, so that its bitmap is flushed by its turn.
 const LOOKAHEAD_SECONDS: f64 = 0.1;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    passes: VecDeque<DiskId>,
+    /// In the order in which they are served.
+    passes: Vec<Scheduled>,
     renewal: Renewal,
-    /// When the pacer will let the next extent go.
+    /// When the pacer will let the next request go.
     wake_at: Option<Time>,
 }
 
+struct Scheduled {
+    disk: DiskId,
+    work: Work,
+    rank: Rank,
+    /// As of this run of the scheduler.
+    unsent_ops: usize,
+    is_hung: bool,
+    awaits_first_answer: bool,
+}
+
+fn destage_of(disks: &mut Disks, disk: DiskId) -> Option<&mut Destage> {
+    disks.get_mut(disk).and_then(Disk::as_owner).map(|(owner, _)| owner.destage_mut())
+}
+
 impl Scheduler {
-    pub fn is_busy(&self) -> bool {
-        !self.passes.is_empty()
+    pub fn is_busy_with(&self, work: Work) -> bool {
+        self.passes.iter().any(|pass| pass.work == work)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -31,69 +48,69 @@ impl Scheduler {
 
     pub fn run(&mut self, shared: &mut Shared, disks: &mut Disks, images: &dyn ImageCache) {
         let now = shared.io.now();
-        let (mut unsent, mut unanswered, mut hung) = (0, 0, 0);
-        self.passes.retain(|id| {
-            let Some((owner, _)) = disks.get_mut(*id).and_then(Disk::as_owner) else { return false };
-            let destage = owner.destage_mut();
-            let Some(extents) = destage.unsent_extents(&shared.array.session) else { return false };
-            if destage.is_hung(now, &shared.array.pacer) {
-                destage.cut_pass_short();
-                hung += 1
-            } else if destage.awaits_first_answer() {
-                unanswered += extents
-            } else {
-                unsent += extents
-            }
-            true
-        });
+        self.review_passes(shared, disks);
+        let another_hangs = self.passes.iter().any(|pass| pass.is_hung);
         if let Some(session) = shared.array.session.spoiled().filter(|_| self.renewal.is_allowed(now)) {
             // No pass begins, and those that are making progress end first.
-            if self.passes.len() == hung {
+            if self.passes.iter().all(|pass| pass.is_hung) {
                 self.renewal.begun(now);
                 shared.array.session.give_up(session);
             }
         } else {
-            // Where one volume hangs others may, so no pass counts as work in hand before its volume has answered.
-            self.begin_passes(shared, disks, images, if hung > 0 { unsent } else { unsent + unanswered }, hung > 0);
+            self.begin_passes(shared, disks, images, another_hangs);
         }
         let Shared { io, array, .. } = shared;
-        let sent_all = self.passes.iter().all(|id| {
-            let Some((owner, view)) = disks.get_mut(*id).and_then(Disk::as_owner) else { return true };
-            let destage = owner.destage_mut();
-            destage.is_hung(now, &array.pacer) || destage.send_extents(io, array, view.record(), hung > 0)
-        });
+        let mut sent_all = true;
+        for scheduled in self.passes.iter().filter(|pass| !pass.is_hung) {
+            if let Some(pass) = destage_of(disks, scheduled.disk).and_then(|it| it.pass_mut(scheduled.work)) {
+                sent_all &= pass.send(io, array, another_hangs);
+            }
+        }
         self.wake_at = if sent_all { None } else { array.pacer.next_send() };
     }
 
-    fn begin_passes(
-        &mut self,
-        shared: &mut Shared,
-        disks: &mut Disks,
-        images: &dyn ImageCache,
-        mut unsent: usize,
-        another_hangs: bool,
-    ) {
-        let (rate, usual_extents) = (shared.array.pacer.ops_per_second(), shared.array.pacer.pass_extents());
-        let has_enough = |unsent: usize| unsent as f64 > rate * LOOKAHEAD_SECONDS;
-        let urgency = |disk: &Disk| disk.owner()?.urgency(shared, disk.record(), disk.demand());
-        let has_arrived =
-            |disk: &Disk| disk.owner().is_some_and(|it| it.admission().short_pass(usual_extents).is_some());
-        let is_eligible = |disk: &&Disk| !has_enough(unsent) || disk.record().write_through || has_arrived(disk);
-        let mut due: Vec<_> =
-            disks.iter().filter(is_eligible).filter_map(|disk| Some((urgency(disk)?, disk.record().id))).collect();
-        due.sort();
-        for (urgency, id) in due {
-            let Some(disk) = disks.get_mut(id) else { continue };
-            let Some((owner, view)) = disk.as_owner() else { continue };
-            let goes_first = urgency.goes_first();
-            if has_enough(unsent) && !goes_first {
+    /// Forgets the passes that have ended, and notes how the others stand.
+    fn review_passes(&mut self, shared: &Shared, disks: &mut Disks) {
+        self.passes.retain_mut(|scheduled| {
+            let Some(destage) = destage_of(disks, scheduled.disk) else { return false };
+            destage.drop_passes_of_ended_sessions(&shared.array.session);
+            let Some(pass) = destage.pass(scheduled.work) else { return false };
+            scheduled.is_hung = pass.is_hung(shared.io.now(), &shared.array.pacer);
+            scheduled.awaits_first_answer = pass.awaits_first_answer();
+            scheduled.unsent_ops = destage.unsent_ops(scheduled.work);
+            if scheduled.is_hung {
+                destage.cut_short(scheduled.work);
+            }
+            true
+        });
+    }
+
+    /// The requests that would be sent before those of a new pass of this rank. Where one volume hangs others may, so
+    /// then no pass counts before its volume has answered.
+    fn ops_ahead_of(&self, rank: Rank, another_hangs: bool) -> usize {
+        let is_doubtful = |pass: &Scheduled| pass.is_hung || another_hangs && pass.awaits_first_answer;
+        self.passes.iter().filter(|pass| pass.rank <= rank && !is_doubtful(pass)).map(|pass| pass.unsent_ops).sum()
+    }
+
+    fn begin_passes(&mut self, shared: &mut Shared, disks: &mut Disks, images: &dyn ImageCache, another_hangs: bool) {
+        let enough_ops = shared.array.pacer.ops_per_second() * LOOKAHEAD_SECONDS;
+        let mut due: Vec<(Turn, Work, DiskId)> = Vec::new();
+        for (disk, owner) in disks.iter().filter_map(|disk| Some((disk, disk.owner()?))) {
+            let turns = owner.turns(shared, disk.record(), disk.demand());
+            due.extend(turns.map(|(work, turn)| (turn, work, disk.record().id)));
+        }
+        due.sort_by_key(|(turn, ..)| (turn.rank, Reverse(turn.age)));
+        for (turn, work, id) in due {
+            if turn.rank != Rank::Prompt && self.ops_ahead_of(turn.rank, another_hangs) as f64 > enough_ops {
                 break;
             }
-            let extents = if let Urgency::Arrived(extents) = urgency { extents } else { usual_extents };
-            if owner.begin_pass(shared, view, images, extents) {
-                let extents = owner.destage_mut().unsent_extents(&shared.array.session);
-                unsent += extents.filter(|_| !another_hangs).unwrap_or(0);
-                if goes_first { self.passes.push_front(id) } else { self.passes.push_back(id) }
+            let Some(disk) = disks.get_mut(id) else { continue };
+            let Some((owner, view)) = disk.as_owner() else { continue };
+            if owner.begin_pass(shared, view, images, work, turn) {
+                let (rank, unsent_ops) = (turn.rank, owner.destage_mut().unsent_ops(work));
+                let scheduled =
+                    Scheduled { disk: id, work, rank, unsent_ops, is_hung: false, awaits_first_answer: true };
+                self.passes.insert(self.passes.partition_point(|pass| pass.rank <= rank), scheduled);
             }
             disk.step_view(shared);
         }

@@ -1,7 +1,8 @@
 //! What clients and operators ask of a disk, and what they are told.
 
 use super::ids::{Epoch, SegmentId};
-use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Incarnation};
+use crate::safety::redo::Damage;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fingerprint, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -18,7 +19,7 @@ pub struct RequestId {
 }
 
 /// Offsets and lengths are in bytes, with any alignment. The driver has checked that they are not empty and lie
-/// inside the export. A flush is not here: every acknowledged write is committed, so the driver answers it (R1).
+/// inside the export.
 #[derive(Clone, Debug)]
 pub enum Request {
     Read {
@@ -34,6 +35,9 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// Answered with `Written`. Every acknowledged write is committed (R1), so that is at once unless the disk has
+    /// durable flush. Then it waits until all that was acknowledged before it is logged.
+    Flush,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +70,11 @@ pub enum QuiesceError {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FirstBlock {
     Dirty(Vec<u8>),
+    /// At this block of the redo log's volume, unless that has been reused since.
+    Logged {
+        addr: BlockAddr,
+        fingerprint: Fingerprint,
+    },
     OnTheArray,
     /// The host isn't serving the disk.
     Unknown,
@@ -79,9 +88,15 @@ pub struct DiskStatus {
     /// Otherwise it is being recovered.
     pub serving: bool,
     pub clients: usize,
+    /// Not yet applied to the volume. A trim counts as one block.
     pub dirty_bytes: u64,
     pub oldest_dirty: Duration,
-    /// Some dirty data is on fewer than N peers that answer.
+    /// The part of that which is not logged either, and would be lost if every host were lost now.
+    pub unlogged_bytes: u64,
+    pub oldest_unlogged: Duration,
+    /// Why a takeover can't use the redo log.
+    pub redo_damage: Option<Damage>,
+    /// It has dirty data, and fewer than N peers that answer.
     pub short_of_copies: bool,
     /// The one segment whose peers have acknowledged the whole log. None while peers are being replaced.
     pub whole_segment: Option<SegmentId>,
@@ -102,6 +117,9 @@ impl DiskStatus {
             clients: 0,
             dirty_bytes: 0,
             oldest_dirty: Duration::ZERO,
+            unlogged_bytes: 0,
+            oldest_unlogged: Duration::ZERO,
+            redo_damage: None,
             short_of_copies: false,
             whole_segment: None,
             waits_to_seal: Vec::new(),
@@ -127,10 +145,13 @@ pub struct Stats {
     pub blocks_from_log: u64,
     /// A disk's own blocks. The pool counts those of images.
     pub blocks_from_array: u64,
+    pub blocks_from_ring: u64,
     pub reads_forwarded: u64,
     pub blocks_written: u64,
     pub blocks_mirrored_whole: u64,
     pub blocks_mirrored_by_fingerprint: u64,
+    pub blocks_logged: u64,
+    /// Applied to their volumes.
     pub blocks_destaged: u64,
     pub takeovers: u64,
     pub handovers: u64,
@@ -141,12 +162,18 @@ pub struct Stats {
     pub power_off_orders: usize,
     pub sessions_opened: u64,
     pub etcd_ops: u64,
-    /// Not yet flushed on the array, before deduplication.
+    /// Not yet flushed on their volumes, before deduplication.
     pub dirty_bytes: u64,
+    /// Not yet flushed in a redo log either: what the loss of every host would cost now.
+    pub unlogged_bytes: u64,
+    pub oldest_unlogged: Duration,
     /// Held for other hosts, before deduplication.
     pub mirrored_bytes: u64,
     /// What dirty and mirrored blocks really take.
     pub pinned_bytes: u64,
+    /// What the entries of all logs and backlogs take.
+    pub entry_bytes: u64,
+    /// For what is not logged.
     pub dirty_limit_bytes: u64,
     pub oldest_dirty: Duration,
     /// At the recent pace.

@@ -4,12 +4,17 @@ use super::agent::FenceAgent;
 use blockpool_block::Incarnation;
 use std::time::Duration;
 
+/// A batch for each of 4,000 quiet disks this often takes 1,600 ops a second.
+pub const USUAL_REDO_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: Incarnation,
     /// N: how many peers mirror each disk.
     pub replicas: usize,
     pub fence_agent: Option<FenceAgent>,
+    /// A batch is cut within this time of a commit (R14). It bounds what the loss of every host costs.
+    pub redo_interval: Duration,
     pub seed: u64,
     /// The time since 1970 when the log starts. Hosts use it only to hold their latency probes at the same moment.
     pub time_of_day: Duration,

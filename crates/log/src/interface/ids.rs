@@ -17,7 +17,7 @@ pub struct SegmentId {
     pub index: u32,
 }
 
-/// Orders a disk's writes. Each block of a write has its own.
+/// Orders a disk's writes. Each block of a write has its own, but a trim has one for its whole range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
     pub epoch: Epoch,

@@ -4,7 +4,7 @@ use super::client::Stats;
 use super::etcd::EtcdOp;
 use super::message::Message;
 use super::output::Output;
-use blockpool_block::{ArrayOp, DiskId, HostId, Incarnation, Map, Random, SessionId, Time};
+use blockpool_block::{ArrayOp, DiskId, HostId, Incarnation, Map, Random, SessionId, Time, VolumeId};
 use std::collections::{BTreeSet, VecDeque};
 
 /// The part of the log that an answer is routed to. That part may have ended or moved on, so it also checks the tag.
@@ -21,17 +21,37 @@ pub(crate) enum Caller {
     Takeover(DiskId),
     Fence { disk: DiskId, host: HostId },
     Read(DiskId),
-    Destage { disk: DiskId, session: SessionId, kind: DestageOp },
+    Destage(DestageOp),
 }
 
+/// The two steps of destage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Work {
+    /// Writing batches and notes to the redo log.
+    Logging,
+    /// Writing what is logged to the volume.
+    Applying,
+}
+
+/// One request of a pass.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum DestageOp {
-    /// A write of a disk's blocks. Only these are paced, and timed for the pacer.
-    Extent {
-        sent_at: Time,
-        bytes: usize,
-    },
-    Bitmap,
+pub(crate) struct DestageOp {
+    pub disk: DiskId,
+    pub work: Work,
+    pub session: SessionId,
+    pub volume: VolumeId,
+    pub kind: OpKind,
+    /// How many of the disk's entries it takes a step further.
+    pub entries: usize,
+    /// When the pacer let it go, unless it went without asking.
+    pub paced_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OpKind {
+    Read,
+    Write,
+    Discard,
     Flush,
 }
 

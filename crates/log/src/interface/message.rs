@@ -16,7 +16,7 @@ pub enum Message {
         append: u64,
         /// The credit that the owner has used at this peer so far. None for a copy, which draws on the reserve.
         spent: Option<u64>,
-        entries: Vec<(BlockAddr, Version, Content)>,
+        entries: Vec<(BlockRange, Version, Content)>,
     },
     Appended {
         disk: DiskId,
@@ -62,7 +62,7 @@ pub enum Message {
     /// A leaving owner to a peer: take this disk over.
     Adopt(Box<Revised>),
 
-    /// To the owner, for a client of another host.
+    /// To the owner, for a client of another host. An empty range is a flush.
     Read {
         disk: DiskId,
         tag: u64,
@@ -145,7 +145,7 @@ pub enum SealReply {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SealPage {
     pub watermark: Version,
-    pub entries: Vec<(BlockAddr, Version, Block)>,
+    pub entries: Vec<(BlockRange, Version, Block)>,
     pub diverged: Vec<RangeInclusive<u32>>,
     pub fingerprints: Vec<(BlockAddr, Fingerprint)>,
     /// None on the last page.

@@ -72,8 +72,14 @@ impl Rig {
     pub fn with_memory(hosts: &[usize]) -> Rig {
         let mut rig = Rig::default();
         for (host, &memory_bytes) in hosts.iter().enumerate() {
-            let config =
-                Config { me: incarnation(host), replicas: 1, fence_agent: None, seed: 1, time_of_day: Duration::ZERO };
+            let config = Config {
+                me: incarnation(host),
+                replicas: 1,
+                fence_agent: None,
+                seed: 1,
+                time_of_day: Duration::ZERO,
+                redo_interval: blockpool_log::USUAL_REDO_INTERVAL,
+            };
             rig.logs.push(Log::new(config, Store::new(memory_bytes), rig.now));
         }
         rig.set_members(0..hosts.len(), 0);

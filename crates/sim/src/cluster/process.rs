@@ -112,7 +112,16 @@ impl Cluster {
         let (replicas, memory_bytes, sharing) = (setup.replicas, setup.memory_bytes, setup.sharing);
         let time_of_day = std::time::Duration::from_nanos(self.now + 100 * SECOND);
         let fence_agent = setup.fence_agent;
-        let config = Config { me, replicas, memory_bytes, sharing, fence_agent, seed: self.dice.any(), time_of_day };
+        let config = Config {
+            me,
+            replicas,
+            memory_bytes,
+            sharing,
+            fence_agent,
+            seed: self.dice.any(),
+            time_of_day,
+            redo_interval: blockpool_log::USUAL_REDO_INTERVAL,
+        };
         machine.process = Some(Process {
             id: me,
             host: Host::new(config, machine.clock.read(self.now)),

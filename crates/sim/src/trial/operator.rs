@@ -61,7 +61,7 @@ impl Trial {
         if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
             return;
         }
-        record.accept_data_loss(|host| self.cluster.is_alive(host));
+        record.accept_data_loss();
         self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
         self.cluster.etcd.put(record);
         let (now, state) = (self.next_moment(), &mut self.disks[disk]);

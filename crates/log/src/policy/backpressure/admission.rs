@@ -1,75 +1,117 @@
 //! Decides whether a disk's next write may be numbered now, or must wait for room.
+//!
+//! A write needs two kinds of room. Until it is logged it takes *buffers*, here and on the peers. Until it is applied
+//! it is part of the *backlog*, which takes an entry in memory and a place in the ring. Each has its own throttle.
 
+use super::debt::Debt;
 use super::inheritance::Inheritance;
-use super::limits::LOG_ENTRIES;
 use super::memory::Memory;
-use super::throttle::{BufferLoad, Throttle};
-use super::trims::{self, TrimPace};
-use super::usage::LogSize;
+use super::throttle::{BufferLoad, START, Throttle};
+use super::usage::{ENTRY_BYTES, LogSize};
 use crate::interface::client::Throttled;
-use crate::interface::io::Io;
-use blockpool_block::{DiskId, Time};
+use crate::interface::io::{Io, Work};
+use crate::policy::pacing::urgency::Waiter;
+use blockpool_block::{BLOCK_BYTES, DiskId, Time};
 use std::time::Duration;
 
 /// A disk that was slowed this recently still counts among the heavy writers.
 const HEAVY_FOR: Duration = Duration::from_millis(1500);
 
 /// The limits on writing that all of a host's disks share.
+#[derive(Default)]
 pub(crate) struct Backpressure {
-    pub throttle: Throttle,
-    trim_pace: TrimPace,
+    pub buffers: Throttle,
+    /// It counts an entry as a block's worth of bytes.
+    pub backlog: Throttle,
 }
 
 impl Backpressure {
-    pub fn new() -> Backpressure {
-        Backpressure { throttle: Throttle::default(), trim_pace: TrimPace::for_numbering() }
+    pub fn drained_by(&mut self, work: Work) -> &mut Throttle {
+        match work {
+            Work::Logging => &mut self.buffers,
+            Work::Applying => &mut self.backlog,
+        }
     }
 }
 
 /// The state of a disk that wants to number one more piece of a write.
 pub(crate) struct Applicant {
-    pub is_trim: bool,
     /// Its log, with the writes that are not yet committed.
-    pub size: LogSize,
+    pub unlogged: LogSize,
+    /// With one more piece, what is not logged might not fit in one batch (R14).
+    pub fills_batch: bool,
+    pub unapplied_entries: usize,
+    /// How much of its ring would be taken if all were logged.
+    pub ring_share: f64,
     pub has_peers: bool,
-    /// Its dirty data can't be expected to drain.
-    pub is_stuck: bool,
+    /// That work can't be expected to get anywhere.
+    pub logging_is_stuck: bool,
+    pub applying_is_stuck: bool,
     /// It is in write-through mode, and blocks from an earlier epoch are still dirty. A new write would be answered only
     /// after those, and each move of the disk would add to them.
     pub is_behind_backlog: bool,
 }
 
-/// Allows one piece to be numbered.
+/// Allows one piece to be numbered. If the disk is being slowed, it must then pause this long for each byte.
 pub(crate) struct Permit {
-    is_trim: bool,
-    /// If the disk is being slowed, how long it must then pause for each byte.
-    seconds_per_byte: Option<f64>,
+    for_buffers: Option<f64>,
+    for_backlog: Option<f64>,
+}
+
+/// How a disk has fared with one kind of room.
+#[derive(Default)]
+struct Shortage {
+    slowed_at: Option<Time>,
+    /// The write at the head of its queue waits for this room.
+    is_waiting: bool,
+    /// And only the disk's own destage can make it.
+    is_own: bool,
 }
 
 /// One disk's history as a writer.
 pub(crate) struct Admission {
     disk: DiskId,
-    inheritance: Inheritance,
+    /// The log and the backlog that the takeover found.
+    inherited_log: Debt,
+    inherited_backlog: Inheritance,
     /// Why the write at the head of its queue waits.
     throttled: Option<Throttled>,
-    /// Only its own destage can let its writer go on.
-    is_stopped_by_own_log: bool,
+    buffers: Shortage,
+    backlog: Shortage,
     paused_until: Time,
-    slowed_at: Option<Time>,
     /// What it has numbered, halved at every tick.
     recent_bytes: f64,
 }
 
+impl Shortage {
+    fn was_slowed(&self, now: Time) -> bool {
+        self.slowed_at.is_some_and(|at| now.since(at) < HEAVY_FOR)
+    }
+
+    fn note(&mut self, now: Time, admitted: Result<Option<f64>, Throttled>) -> Result<Option<f64>, Throttled> {
+        if admitted != Ok(None) {
+            self.slowed_at = Some(now);
+        }
+        self.is_waiting = admitted == Err(Throttled::BuffersFull);
+        admitted
+    }
+
+    fn stop(&mut self, is_own: bool, why: Throttled) -> Throttled {
+        (self.is_waiting, self.is_own) = (true, is_own);
+        why
+    }
+}
+
 impl Admission {
-    /// `inherited_bytes` is the size of the log that the takeover gathered.
-    pub fn new(disk: DiskId, inherited_bytes: usize) -> Admission {
+    pub fn new(disk: DiskId, log: LogSize, unapplied_entries: usize) -> Admission {
         Admission {
             disk,
-            inheritance: Inheritance::new(inherited_bytes),
+            inherited_log: Debt::of(log.bytes()),
+            inherited_backlog: Inheritance::new((log.entries + unapplied_entries) * BLOCK_BYTES),
             throttled: None,
-            is_stopped_by_own_log: false,
+            buffers: Shortage::default(),
+            backlog: Shortage::default(),
             paused_until: Time::default(),
-            slowed_at: None,
             recent_bytes: 0.0,
         }
     }
@@ -78,12 +120,38 @@ impl Admission {
         self.throttled
     }
 
-    pub fn is_stopped_by_own_log(&self) -> bool {
-        self.is_stopped_by_own_log
+    fn shortage(&self, work: Work) -> &Shortage {
+        match work {
+            Work::Logging => &self.buffers,
+            Work::Applying => &self.backlog,
+        }
+    }
+
+    /// Whether it has lately been slowed until this work makes room.
+    pub fn is_slowed_for(&self, now: Time, work: Work) -> bool {
+        self.shortage(work).was_slowed(now)
     }
 
     pub fn is_heavy_writer(&self, now: Time) -> bool {
-        self.slowed_at.is_some_and(|at| now.since(at) < HEAVY_FOR)
+        self.buffers.was_slowed(now) || self.backlog.was_slowed(now)
+    }
+
+    /// How its writer waits for this work.
+    pub fn waiter(&self, now: Time, work: Work, usual_extents: usize) -> Waiter {
+        let shortage = self.shortage(work);
+        let has_arrived = match work {
+            Work::Logging => self.inherited_log.bytes() > 0,
+            Work::Applying => self.inherited_backlog.short_pass(usual_extents).is_some(),
+        };
+        if shortage.is_waiting && has_arrived {
+            Waiter::Guest
+        } else if shortage.is_own {
+            Waiter::Blocked
+        } else if shortage.is_waiting || shortage.was_slowed(now) {
+            Waiter::Slowed
+        } else {
+            Waiter::Nobody
+        }
     }
 
     pub fn recent_bytes(&self) -> f64 {
@@ -96,7 +164,10 @@ impl Admission {
 
     /// Forgets why the disk last had to wait. Call before trying its queue again.
     pub fn retry(&mut self) {
-        (self.throttled, self.is_stopped_by_own_log) = (None, false);
+        self.throttled = None;
+        for shortage in [&mut self.buffers, &mut self.backlog] {
+            (shortage.is_waiting, shortage.is_own) = (false, false);
+        }
     }
 
     /// None if the disk must wait. `has_credit` says whether every peer has granted room, and is asked last.
@@ -108,42 +179,42 @@ impl Admission {
         applicant: &Applicant,
         has_credit: impl FnOnce() -> bool,
     ) -> Option<Permit> {
-        let trims_resume_at = backpressure.trim_pace.ready_at();
-        if applicant.is_trim && io.now() < trims_resume_at {
-            io.set_alarm(trims_resume_at, self.disk);
-            return None;
-        }
-        let admitted = self.check_own_log(memory, applicant).and_then(|()| {
-            let seconds_per_byte = self.check_host(io, memory, &backpressure.throttle, applicant)?;
-            has_credit().then_some(Permit { is_trim: applicant.is_trim, seconds_per_byte }).ok_or(Throttled::PeerFull)
+        let admitted = self.check_own_limits(memory, applicant).and_then(|()| {
+            let for_backlog = self.check_backlog(io.now(), memory, &backpressure.backlog, applicant)?;
+            let for_buffers = self.check_buffers(io.now(), memory, &backpressure.buffers, applicant)?;
+            let permit = has_credit().then_some(Permit { for_buffers, for_backlog });
+            permit.ok_or_else(|| self.buffers.stop(false, Throttled::PeerFull))
         });
         self.throttled = admitted.as_ref().err().copied();
+        if self.throttled == Some(Throttled::HeavyWriter) {
+            io.set_alarm(self.paused_until, self.disk);
+        }
         admitted.ok()
     }
 
-    fn check_own_log(&mut self, memory: &Memory, applicant: &Applicant) -> Result<(), Throttled> {
+    /// The throttles leave what was inherited out of their counts. Without these limits, a disk that keeps moving could
+    /// outgrow every host's memory.
+    fn check_own_limits(&mut self, memory: &Memory, applicant: &Applicant) -> Result<(), Throttled> {
         if !applicant.has_peers {
             return Err(Throttled::NoPeers);
         }
-        // The throttle leaves an inherited log out of its count. Without this limit, the log of a disk that keeps
-        // moving could outgrow every host's memory.
-        let inherited_bytes = self.inheritance.bytes().saturating_sub(memory.limits().piece_bytes);
-        let is_too_large = applicant.size.bytes() >= memory.own_limit_bytes().max(inherited_bytes);
-        let has_too_many_entries = applicant.size.entries >= LOG_ENTRIES;
-        self.is_stopped_by_own_log = is_too_large || has_too_many_entries || applicant.is_behind_backlog;
-        if self.is_stopped_by_own_log {
-            return Err(Throttled::BuffersFull);
+        let limits = memory.limits();
+        let most_bytes = memory.own_limit_bytes().max(self.inherited_log.bytes().saturating_sub(limits.piece_bytes));
+        let fills_entries = applicant.unlogged.entries * ENTRY_BYTES >= limits.entry_bytes / 2;
+        if applicant.unlogged.bytes() >= most_bytes || fills_entries || applicant.fills_batch {
+            return Err(self.buffers.stop(true, Throttled::BuffersFull));
         }
-        if applicant.is_trim && applicant.size.zeros() >= trims::most_blocks(memory.limits()) {
-            return Err(Throttled::HeavyWriter);
+        let most_entries = (limits.entry_bytes / ENTRY_BYTES).max(self.inherited_backlog.bytes() / BLOCK_BYTES);
+        if applicant.unlogged.entries + applicant.unapplied_entries > most_entries || applicant.is_behind_backlog {
+            return Err(self.backlog.stop(true, Throttled::BuffersFull));
         }
         Ok(())
     }
 
     /// Returns the pause for each byte, if the disk is being slowed.
-    fn check_host(
+    fn check_buffers(
         &mut self,
-        io: &mut Io,
+        now: Time,
         memory: &Memory,
         throttle: &Throttle,
         applicant: &Applicant,
@@ -151,46 +222,65 @@ impl Admission {
         let load = BufferLoad {
             limit_bytes: memory.own_limit_bytes(),
             host_bytes: memory.own_bytes(),
-            disk_bytes: applicant.size.bytes(),
-            is_inherited: self.inheritance.bytes() > 0,
-            is_stuck: applicant.is_stuck,
+            disk_bytes: applicant.unlogged.bytes(),
+            disk_fullness: 0.0,
+            is_inherited: self.inherited_log.bytes() > 0,
+            is_stuck: applicant.logging_is_stuck,
         };
-        let admitted = throttle.admit(io.now(), self.paused_until, &load);
-        if admitted != Ok(None) {
-            self.slowed_at = Some(io.now());
-        }
-        if admitted == Err(Throttled::HeavyWriter) {
-            io.set_alarm(self.paused_until, self.disk);
-        }
-        let seconds_per_byte = admitted?;
+        let seconds_per_byte = self.buffers.note(now, throttle.admit(now, self.paused_until, &load))?;
         // A host with nothing to destage can't win its reserve back by waiting.
-        let must_restore_reserve = !memory.has_reserve() && load.host_bytes > 0;
-        if must_restore_reserve { Err(Throttled::BuffersFull) } else { Ok(seconds_per_byte) }
+        let must_restore_reserve = !memory.has_reserve() && memory.backlog_entries() > 0;
+        if must_restore_reserve {
+            self.backlog.is_waiting = true;
+            return Err(self.buffers.stop(false, Throttled::BuffersFull));
+        }
+        Ok(seconds_per_byte)
+    }
+
+    /// The same for the backlog.
+    fn check_backlog(
+        &mut self,
+        now: Time,
+        memory: &Memory,
+        throttle: &Throttle,
+        applicant: &Applicant,
+    ) -> Result<Option<f64>, Throttled> {
+        let load = BufferLoad {
+            limit_bytes: memory.limits().entry_bytes / ENTRY_BYTES * BLOCK_BYTES,
+            host_bytes: memory.backlog_entries() * BLOCK_BYTES,
+            disk_bytes: (applicant.unlogged.entries + applicant.unapplied_entries) * BLOCK_BYTES,
+            disk_fullness: applicant.ring_share,
+            is_inherited: self.inherited_backlog.bytes() > 0,
+            is_stuck: applicant.applying_is_stuck,
+        };
+        let admitted = self.backlog.note(now, throttle.admit(now, self.paused_until, &load));
+        self.backlog.is_own = self.backlog.is_waiting && applicant.ring_share > START;
+        admitted
     }
 
     /// A piece of this size has been numbered.
-    pub fn spend(&mut self, now: Time, backpressure: &mut Backpressure, permit: Permit, size: LogSize) {
+    pub fn spend(&mut self, now: Time, permit: Permit, size: LogSize) {
         self.recent_bytes += size.bytes() as f64;
-        if permit.is_trim {
-            backpressure.trim_pace.spend(now, size.entries);
+        let for_buffers = permit.for_buffers.map(|seconds| seconds * size.bytes() as f64);
+        let for_backlog = permit.for_backlog.map(|seconds| seconds * (size.entries * BLOCK_BYTES) as f64);
+        if let Some(seconds) = for_buffers.into_iter().chain(for_backlog).reduce(f64::max) {
+            self.paused_until = Throttle::pause(now, self.paused_until, seconds);
         }
-        if let Some(seconds_per_byte) = permit.seconds_per_byte {
-            self.paused_until = Throttle::pause(now, self.paused_until, seconds_per_byte * size.bytes() as f64);
-        }
     }
 
-    /// This much has left the disk's log.
-    pub fn drained(&mut self, bytes: usize) {
-        self.inheritance.drained(bytes);
+    /// A batch is logged. The first one holds all of the inherited log.
+    pub fn logged(&mut self) {
+        self.inherited_log = Debt::default();
     }
 
-    pub fn pass_ended(&mut self) {
-        self.inheritance.pass_ended();
+    /// A pass has applied this many entries.
+    pub fn applied(&mut self, entries: usize) {
+        self.inherited_backlog.drained(entries * BLOCK_BYTES);
+        self.inherited_backlog.pass_ended();
     }
 
-    /// The length of the next pass, if it should be a short one because the writer waits behind an inherited log.
-    pub fn short_pass(&self, usual_extents: usize) -> Option<usize> {
-        let lacks_room = matches!(self.throttled, Some(Throttled::BuffersFull | Throttled::PeerFull));
-        self.inheritance.short_pass(usual_extents).filter(|_| lacks_room)
+    /// The length of the next pass, which is short if the writer waits behind an inherited backlog.
+    pub fn pass_extents(&self, usual_extents: usize) -> usize {
+        self.inherited_backlog.short_pass(usual_extents).filter(|_| self.backlog.is_waiting).unwrap_or(usual_extents)
     }
 }

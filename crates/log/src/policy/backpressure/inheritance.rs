@@ -1,6 +1,6 @@
-//! The log that an owner took over, which may be as long as this host would let a log grow, or longer.
+//! The backlog that an owner took over, which may be as long as this host would let one grow, or longer.
 //!
-//! A pass that hasn't ended is lost when the disk moves. If a full log's writer had to wait for a whole pass in the usual
+//! A pass that hasn't ended is lost when the disk moves. If a full backlog's writer had to wait for a whole pass in the usual
 //! turn, a guest that is restarted elsewhere whenever it stalls would never write again.
 
 use super::debt::Debt;

@@ -15,10 +15,6 @@ pub(crate) fn backoff(last: Duration) -> Duration {
     (last * 2).clamp(TICK / 2, Duration::from_secs(5))
 }
 
-/// The most entries in one disk's log: 2 GiB. A takeover indexes them all at once, and trims take so little memory
-/// that they could otherwise stall the new owner for seconds.
-pub(crate) const LOG_ENTRIES: usize = 1 << 19;
-
 /// The most blocks in one message.
 pub(crate) const MESSAGE_BLOCKS: usize = 256;
 /// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.
@@ -41,6 +37,10 @@ pub(crate) struct Limits {
     pub ceiling_bytes: usize,
     /// Slices (R7) may take them this far, since those are sure to be destaged and dropped. The rest is for maps.
     pub slice_bytes: usize,
+    /// For the entries of all that this host's disks have yet to apply.
+    pub entry_bytes: usize,
+    /// The most that one pass applies. It holds those blocks in memory until they are written.
+    pub pass_bytes: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
@@ -58,6 +58,8 @@ impl Limits {
             recovery_bytes: memory_bytes * 88 / 100,
             ceiling_bytes: memory_bytes * 92 / 100,
             slice_bytes: memory_bytes * 95 / 100,
+            entry_bytes: memory_bytes / 4,
+            pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }

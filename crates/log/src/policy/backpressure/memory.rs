@@ -2,12 +2,15 @@
 
 use super::limits::Limits;
 use super::memory_split::MemorySplit;
-use super::usage::{LogSize, Usage};
+use super::usage::{ENTRY_BYTES, FULL_ENTRY_BYTES, LogSize, Usage};
 use blockpool_block::{Block, Random, Store, Time};
 use std::time::Duration;
 
 /// How long one call of `want_room` counts. It is longer than a takeover waits before it tries again.
 const ROOM_WANTED_FOR: Duration = Duration::from_millis(500);
+
+/// A flood is the work of at most about this many disks.
+const FLOODING_DISKS: usize = 32;
 
 pub(crate) struct Memory {
     store: Store,
@@ -15,6 +18,8 @@ pub(crate) struct Memory {
     split: MemorySplit,
     /// The logs of the disks that this host owns, recovers, or has yet to hand over.
     own: Usage,
+    /// The entries of what those disks have logged, and not yet applied.
+    unapplied: Usage,
     /// The logs that this host holds as a peer.
     mirrored: LogSize,
     /// As of the last tick.
@@ -25,9 +30,9 @@ pub(crate) struct Memory {
 impl Memory {
     pub fn new(store: Store, replicas: usize) -> Memory {
         let limits = Limits::new(store.capacity_bytes(), replicas);
-        let (own, mirrored, room_wanted_until) = Default::default();
+        let (own, unapplied, mirrored, room_wanted_until) = Default::default();
         let split = MemorySplit::new(&limits);
-        Memory { store, limits, split, own, mirrored, has_dirty_blocks: false, room_wanted_until }
+        Memory { store, limits, split, own, unapplied, mirrored, has_dirty_blocks: false, room_wanted_until }
     }
 
     pub fn store(&self) -> &Store {
@@ -57,6 +62,26 @@ impl Memory {
         self.own_bytes() as f64 / self.own_limit_bytes() as f64
     }
 
+    pub fn unapplied_usage(&self) -> &Usage {
+        &self.unapplied
+    }
+
+    /// All that this host's own disks have yet to apply, whether it is logged or not.
+    pub fn backlog_entries(&self) -> usize {
+        self.own.size().entries + self.unapplied.size().entries
+    }
+
+    /// How full the room for those entries is, from 0 to about 1.
+    pub fn entry_pressure(&self) -> f64 {
+        (self.backlog_entries() * ENTRY_BYTES) as f64 / self.limits.entry_bytes as f64
+    }
+
+    /// Whether a disk with this many dirty entries is a large part of a backlog that the buffers could not have held.
+    pub fn is_flood(&self, disk_entries: usize) -> bool {
+        let limit_entries = self.own_limit_bytes() / FULL_ENTRY_BYTES;
+        self.backlog_entries() > limit_entries && disk_entries > limit_entries / FLOODING_DISKS
+    }
+
     pub fn mirrored(&self) -> LogSize {
         self.mirrored
     }
@@ -74,8 +99,9 @@ impl Memory {
         size.bytes().min(self.store.pinned_bytes() + size.overhead_bytes())
     }
 
-    fn overhead_bytes(&self) -> usize {
-        self.own.size().plus(self.mirrored).overhead_bytes()
+    /// What all entries take in tables.
+    pub fn overhead_bytes(&self) -> usize {
+        self.own.size().plus(self.unapplied.size()).plus(self.mirrored).overhead_bytes()
     }
 
     /// What all logs take.

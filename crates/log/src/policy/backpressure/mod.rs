@@ -8,5 +8,4 @@ pub mod limits;
 pub mod memory;
 pub mod memory_split;
 pub mod throttle;
-pub mod trims;
 pub mod usage;

@@ -37,6 +37,8 @@ pub(crate) struct BufferLoad {
     pub limit_bytes: usize,
     pub host_bytes: usize,
     pub disk_bytes: usize,
+    /// How full some room is that only this disk uses, and only its own destage frees.
+    pub disk_fullness: f64,
     pub is_inherited: bool,
     pub is_stuck: bool,
 }
@@ -81,7 +83,8 @@ impl Throttle {
         // Debt stops no writer. But the disk that brought it may write only as fast as the array drains, or a disk that
         // keeps moving would grow without bound.
         let fullness = if load.is_inherited { excused.max(share(load.host_bytes).min(EVEN)) } else { excused };
-        let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes;
+        let fullness = fullness.max(load.disk_fullness);
+        let is_light = load.disk_bytes * 2 * self.writers.max(1) < load.host_bytes && load.disk_fullness <= START;
         let stop = match (is_light, load.is_stuck) {
             (false, _) => STOP,
             (true, true) => STOP_IF_STUCK,

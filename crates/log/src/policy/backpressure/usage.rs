@@ -21,10 +21,6 @@ impl LogSize {
         self.blocks * BLOCK_BYTES + self.overhead_bytes()
     }
 
-    pub fn zeros(self) -> usize {
-        self.entries - self.blocks
-    }
-
     pub fn overhead_bytes(self) -> usize {
         self.entries * ENTRY_BYTES
     }
@@ -70,6 +66,11 @@ impl Charge {
     pub fn add(&mut self, size: LogSize) {
         self.size = self.size.plus(size);
         self.usage.0.set(self.usage.size().plus(size));
+    }
+
+    pub fn set(&mut self, size: LogSize) {
+        self.remove(self.size);
+        self.add(size);
     }
 
     pub fn remove(&mut self, size: LogSize) {

@@ -32,6 +32,8 @@ const DRAIN_WRITERS: f64 = 16.0;
 /// Where no writer is slowed, a backlog counts for one writer up to this age, for four at twice that, and so on. So a
 /// host catches up even if its path to the array is long or noisy, which it mistakes for a queue.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// Logging that is late counts for more and more writers: 16 when it is half an interval late.
+const LATENESS_POWER: i32 = 7;
 const MOST_BACKLOG_WRITERS: f64 = 100.0;
 
 /// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
@@ -52,14 +54,17 @@ pub(crate) struct DestageNeed {
     pub heavy_writers: usize,
     /// A drain, a write-through disk, or data that can't be mirrored.
     pub is_awaited: bool,
-    pub oldest_dirty: Duration,
+    /// The age of the oldest write that is not logged, in units of the time after which it should be cut.
+    pub unlogged_intervals: f64,
+    pub oldest_unapplied: Duration,
     pub hosts: usize,
 }
 
 impl DestageNeed {
     fn writers(&self) -> f64 {
-        let by_age = self.oldest_dirty.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
+        let by_age = self.oldest_unapplied.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
         let writers = if self.heavy_writers > 0 { self.heavy_writers as f64 } else { by_age };
+        let writers = writers.max(self.unlogged_intervals.powi(LATENESS_POWER).min(MOST_BACKLOG_WRITERS));
         if self.is_awaited { writers.max(DRAIN_WRITERS) } else { writers }
     }
 }

@@ -1,60 +1,106 @@
-//! Decides when a disk's dirty data should be destaged. Waiting lets overwrites cancel and neighbours share a write.
+//! Decides when a disk's writes should be logged and applied, and whose turn comes first.
+//!
+//! Waiting lets overwrites cancel and neighbours share a write. So a batch waits for the interval, and applying waits
+//! for a quiet moment, unless somebody needs either sooner.
 
 use super::pacer::Pacer;
+use crate::interface::io::Work;
 use crate::policy::backpressure::limits::TICK;
 use crate::policy::backpressure::memory::Memory;
-use crate::policy::backpressure::trims;
-use blockpool_block::Time;
+use crate::policy::backpressure::usage::LogSize;
+use blockpool_block::BLOCK_BYTES;
 use std::time::Duration;
 
-/// No dirty data waits longer than this.
+/// Nothing waits longer than this to be applied, if the array has the time.
 const GREATEST_AGE: Duration = Duration::from_secs(30);
-/// A burst of at least `BURST_BLOCKS` is destaged once the disk has been quiet for this long.
+/// A burst of at least `BURST_ENTRIES` is destaged once the disk has been quiet for this long.
 const QUIET: Duration = Duration::from_secs(1);
-const BURST_BLOCKS: usize = 64;
+const BURST_ENTRIES: usize = 64;
 /// A host that reads the array this often has a cold cache. Its reads come first, so bursts wait.
 const COLD_MISSES_PER_SECOND: f64 = 8.0;
-/// Nothing waits once this share of the buffers is full.
+/// Nothing waits once this share of the buffers, of the room for entries, or of a ring is full.
 const PRESSURE: f64 = 0.3;
+/// Nor does a batch that would take this share of the ring, which is half of what may be unlogged.
+const LARGE_BATCH_SHARE: f64 = 1.0 / 8.0;
+/// A note is worth a pass of its own if it frees this share of a ring that is filling.
+const USEFUL_NOTE_SHARE: f64 = 1.0 / 64.0;
+const SMALL_BATCH_BYTES: usize = 256 * BLOCK_BYTES;
+/// A guest that waits for a pass should not wait for the pacer too, unless the pass is longer than this.
+const PROMPT_OPS: usize = 4;
 
-/// How soon a disk should be destaged; the least goes first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Urgency {
-    /// Its writes are acknowledged only once flushed.
-    WriteThrough,
-    /// It has just moved here, and its writer waits for room. The pass has this many extents.
-    Arrived(usize),
-    /// Somebody waits for it, or it has too few copies.
-    Awaited(Time),
-    Due(Time),
+/// Who waits for one kind of work on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Waiter {
+    Nobody,
+    /// Its writer is being slowed.
+    Slowed,
+    /// A drain, a takeover, a host that is leaving, or a writer that only this can free.
+    Blocked,
+    /// A guest, for the answer to a flush, to a write in write-through mode, or to its first write after a move.
+    Guest,
 }
 
-impl Urgency {
-    /// Whether its pass overtakes those that are under way.
-    pub fn goes_first(self) -> bool {
-        matches!(self, Urgency::WriteThrough | Urgency::Arrived(_))
-    }
+/// Passes are served in this order, and those of one rank in turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    Prompt,
+    /// So that quiet disks are logged on time beside a flood.
+    SmallBatch,
+    Needed,
+    Background,
 }
 
-/// One disk's dirty data.
-pub(crate) struct DirtyData {
-    pub blocks: usize,
-    /// The entries of zeros in its log.
-    pub zeros: usize,
-    /// The time since its oldest dirty block was written, and since its last write.
+/// A pass that should begin.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub rank: Rank,
+    /// Within a rank, the oldest data goes first.
     pub age: Duration,
-    pub quiet: Duration,
-    pub clients: usize,
-    pub is_throttled: bool,
+    /// How many extents it may apply.
+    pub extents: usize,
+    pub unpaced_ops: usize,
 }
 
-#[derive(Default)]
+/// What one disk has yet to log and to apply.
+pub(crate) struct Backlog {
+    pub has_batch: bool,
+    pub has_room_for_batch: bool,
+    pub unlogged: LogSize,
+    pub unapplied_entries: usize,
+    pub unlogged_age: Duration,
+    pub unapplied_age: Duration,
+    /// The time since its last write.
+    pub quiet: Duration,
+    /// Shares of its ring: what a batch would take, what the chain takes, and what a note would free.
+    pub batch_share: f64,
+    pub chain_share: f64,
+    pub note_share: f64,
+}
+
+/// A disk's backlog, and who waits for it.
+pub(crate) struct Situation {
+    pub backlog: Backlog,
+    pub for_logging: Waiter,
+    pub for_applying: Waiter,
+    pub clients: usize,
+}
+
 pub(crate) struct DestageTiming {
-    /// How often this host has lately read the array.
+    /// A batch is cut within this time of a commit.
+    interval: Duration,
+    /// How often this host has lately read the array for a guest.
     misses_per_second: f64,
 }
 
 impl DestageTiming {
+    pub fn new(interval: Duration) -> DestageTiming {
+        DestageTiming { interval, misses_per_second: 0.0 }
+    }
+
+    pub fn interval(&self) -> Duration {
+        self.interval
+    }
+
     pub fn note_miss(&mut self) {
         self.misses_per_second += 1.0;
     }
@@ -63,14 +109,68 @@ impl DestageTiming {
         self.misses_per_second *= 1.0 - TICK.as_secs_f64();
     }
 
-    /// Whether to destage a disk that nobody is waiting for.
-    pub fn is_due(&self, memory: &Memory, pacer: &Pacer, dirty: &DirtyData) -> bool {
-        let is_burst = dirty.blocks >= BURST_BLOCKS;
-        let has_settled = dirty.quiet >= QUIET && (is_burst || dirty.clients == 0);
+    /// None if the work should wait, or there is none.
+    pub fn turn(&self, memory: &Memory, pacer: &Pacer, work: Work, disk: &Situation) -> Option<Turn> {
+        let (rank, age) = match work {
+            Work::Logging => {
+                let rank = self.rank_of_batch(memory, pacer, disk).or_else(|| rank_of_note(disk))?;
+                (rank, disk.backlog.unlogged_age)
+            }
+            Work::Applying => (self.rank_of_applying(memory, pacer, disk)?, disk.backlog.unapplied_age),
+        };
+        let unpaced_ops = if rank == Rank::Prompt { PROMPT_OPS } else { 0 };
+        Some(Turn { rank, age, extents: pacer.pass_extents(), unpaced_ops })
+    }
+
+    fn rank_of_batch(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
+        let backlog = &disk.backlog;
+        let is_awaited = disk.for_logging > Waiter::Nobody || disk.for_applying >= Waiter::Blocked;
+        let is_old = backlog.unlogged_age + TICK >= self.interval;
+        let frees_buffers = memory.pressure() >= PRESSURE && backlog.unlogged.entries >= BURST_ENTRIES;
+        let needs_room = frees_buffers || backlog.batch_share >= LARGE_BATCH_SHARE;
+        let is_due = is_awaited || is_old || needs_room || self.is_convenient(pacer, disk, backlog.unlogged.entries);
+        let rank = match disk.for_logging {
+            Waiter::Guest => Rank::Prompt,
+            _ if backlog.unlogged.bytes() <= SMALL_BATCH_BYTES => Rank::SmallBatch,
+            _ => Rank::Needed,
+        };
+        (backlog.has_batch && backlog.has_room_for_batch && is_due).then_some(rank)
+    }
+
+    fn rank_of_applying(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
+        let backlog = &disk.backlog;
+        let holds_up_batch = backlog.has_batch && !backlog.has_room_for_batch;
+        let needs_room = memory.entry_pressure() >= PRESSURE || backlog.chain_share >= PRESSURE;
+        let is_old = backlog.unapplied_age >= GREATEST_AGE;
+        match disk.for_applying {
+            _ if backlog.unapplied_entries == 0 => None,
+            Waiter::Guest => Some(Rank::Prompt),
+            Waiter::Blocked | Waiter::Slowed => Some(Rank::Needed),
+            Waiter::Nobody if holds_up_batch => Some(Rank::Needed),
+            Waiter::Nobody => {
+                let is_due = needs_room || is_old || self.is_convenient(pacer, disk, backlog.unapplied_entries);
+                is_due.then_some(Rank::Background)
+            }
+        }
+    }
+
+    /// Whether this many entries are best destaged now, although nothing needs that.
+    fn is_convenient(&self, pacer: &Pacer, disk: &Situation, entries: usize) -> bool {
+        let is_burst = entries >= BURST_ENTRIES;
+        let has_settled = disk.backlog.quiet >= QUIET && (is_burst || disk.clients == 0);
         // The pacer should learn the array's latency before there is a queue.
         let teaches_pacer = is_burst && pacer.idle.seconds().is_none();
-        let is_convenient = (has_settled || teaches_pacer) && self.misses_per_second < COLD_MISSES_PER_SECOND;
-        let needs_room = dirty.is_throttled || memory.pressure() >= PRESSURE || dirty.zeros >= trims::DUE_BLOCKS;
-        dirty.age >= GREATEST_AGE || is_convenient || needs_room
+        (has_settled || teaches_pacer) && self.misses_per_second < COLD_MISSES_PER_SECOND
     }
+}
+
+/// A note usually shares the flush of the next batch. This is for when it can't wait for one.
+fn rank_of_note(disk: &Situation) -> Option<Rank> {
+    let backlog = &disk.backlog;
+    let holds_up_batch = backlog.has_batch && !backlog.has_room_for_batch;
+    let is_worth_it = backlog.note_share >= USEFUL_NOTE_SHARE || disk.for_applying > Waiter::Nobody;
+    let frees_ring = backlog.chain_share + backlog.batch_share >= PRESSURE && is_worth_it;
+    let is_at_rest = backlog.quiet >= QUIET || disk.clients == 0 || disk.for_applying == Waiter::Blocked;
+    let empties_chain = !backlog.has_batch && backlog.unapplied_entries == 0 && is_at_rest;
+    (backlog.note_share > 0.0 && (holds_up_batch || frees_ring || empties_chain)).then_some(Rank::SmallBatch)
 }

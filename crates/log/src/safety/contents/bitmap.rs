@@ -56,8 +56,9 @@ impl Diverged {
         u32::try_from(addr).map_or(true, |addr| self.0.contains(addr))
     }
 
-    pub(crate) fn insert(&mut self, addr: BlockAddr) {
-        self.0.extend(u32::try_from(addr).ok());
+    pub(crate) fn contains_range(&self, range: &BlockRange) -> bool {
+        let last = u32::try_from(range.end - 1).unwrap_or(u32::MAX);
+        u32::try_from(range.start).map_or(true, |start| self.0.contains_range(start..=last))
     }
 
     pub(crate) fn insert_range(&mut self, range: BlockRange) {

@@ -1,46 +1,70 @@
-//! What an owner has committed: its log, which of that is dirty, and the maps for the blocks that are not in the log.
+//! What an owner has committed, and where each block's newest content is: in memory, in the ring or on the volume.
 
-use super::dirty::Dirty;
+use super::ages::Ages;
 use super::entries::{Entries, Entry};
 use super::maps::DiskMaps;
 use crate::interface::client::blocks_of;
 use crate::interface::ids::Version;
+use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
 use crate::safety::metadata::record::Record;
-use blockpool_block::{Block, BlockAddr, Fingerprint, ImageId, Time};
+use crate::safety::redo::{Place, Point, Unapplied};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint, ImageId, Time};
+
+/// A longer run of zeros stays out of the disk's map, where it would take memory from the cache.
+const MAPPED_ZEROS: u64 = 128;
 
 /// Where the newest committed content of a block is.
 pub(crate) enum Location<'a> {
     /// The clone has not changed it.
-    Image(ImageId),
+    Image,
     Log(&'a Block),
+    /// In the redo log, and perhaps in the pool under its fingerprint.
+    Ring(Place),
     /// On the disk's volume, and perhaps in the pool under this fingerprint.
     Mapped(Fingerprint),
     Volume,
 }
 
-/// Every dirty block is in the log (R2). Every block in a clone's log is marked as diverged, and no block in the log is
-/// in the fingerprint map (R11).
+/// A block is *dirty* while it is in the log or unapplied. Every dirty block of a clone is marked as diverged, and no
+/// dirty block is in the fingerprint map (R11).
 pub(crate) struct DiskContents {
     /// For a clone, its image and how many blocks that has.
     image: Option<(ImageId, u64)>,
+    /// What is committed and not logged. Its watermark is the logged mark.
     log: Entries,
-    dirty: Dirty,
+    unapplied: Unapplied,
+    unapplied_charge: Charge,
+    ages: Ages,
     maps: DiskMaps,
     committed: Version,
 }
 
 impl DiskContents {
-    /// All that is in `log`, which the takeover has gathered, counts as dirty.
-    pub fn new(now: Time, record: &Record, log: Entries, maps: DiskMaps) -> DiskContents {
+    /// `log` and `unapplied` are what the takeover has found. The entries of `unapplied` are charged to `usage`.
+    pub fn new(
+        now: Time,
+        record: &Record,
+        (log, maps): (Entries, DiskMaps),
+        (unapplied, usage): (Unapplied, &Usage),
+    ) -> DiskContents {
         let image = record.origin.as_ref().map(|origin| &origin.image);
         let image = image.map(|image| (image.id, blocks_of(0, image.volume.size_bytes).end));
         let committed = Version { epoch: record.epoch, sequence: 0 };
-        let recovered: Vec<_> = log.after(Version::default()).map(|(addr, version, _)| (addr, version)).collect();
-        let mut contents = DiskContents { image, log, dirty: Dirty::default(), maps, committed };
-        for (addr, version) in recovered {
-            debug_assert!(version < committed, "a takeover gathers only the writes of earlier epochs");
-            contents.mark_written(now, addr, version);
+        let (unapplied_charge, mut ages) = (usage.charge(), Ages::default());
+        if !unapplied.is_empty() {
+            ages.written(now);
+            ages.cut();
+            ages.logged(Version::default());
         }
+        if !log.is_empty() {
+            ages.written(now);
+        }
+        let mut contents = DiskContents { image, log, unapplied, unapplied_charge, ages, maps, committed };
+        let recovered = contents.log.starting_at(0).map(|(range, ..)| range);
+        for range in recovered.chain(contents.unapplied.starting_at(0).map(|(range, _)| range)) {
+            contents.maps.mark_written(range, image.is_some(), |_| ());
+        }
+        contents.charge_unapplied();
         contents
     }
 
@@ -48,8 +72,12 @@ impl DiskContents {
         &self.log
     }
 
-    pub fn dirty(&self) -> &Dirty {
-        &self.dirty
+    pub fn unapplied(&self) -> &Unapplied {
+        &self.unapplied
+    }
+
+    pub fn ages(&self) -> &Ages {
+        &self.ages
     }
 
     pub fn maps(&self) -> &DiskMaps {
@@ -61,17 +89,37 @@ impl DiskContents {
         self.committed
     }
 
-    /// Whether the array has each write up to this one, or a later write of the same block.
-    pub fn has_flushed(&self, through: Version) -> bool {
-        self.dirty.oldest().is_none_or(|oldest| oldest > through)
+    /// A block that is in both the log and the ring counts twice, and a range of zeros once.
+    pub fn dirty_entries(&self) -> usize {
+        self.log.size().entries + self.unapplied.len()
+    }
+
+    pub fn is_dirty(&self, addr: BlockAddr) -> bool {
+        self.log.get(addr).is_some() || self.unapplied.get(addr).is_some()
+    }
+
+    /// Whether the redo log has flushed each write up to this one, or a later write of the same block.
+    pub fn has_logged(&self, through: Version) -> bool {
+        self.log.is_empty() || self.log.watermark() >= through
+    }
+
+    /// The same for the volume.
+    pub fn has_applied(&self, through: Version) -> bool {
+        self.has_logged(through) && self.applied_mark() >= through.min(self.log.watermark())
+    }
+
+    pub fn applied_mark(&self) -> Version {
+        self.unapplied.applied_mark().unwrap_or(self.log.watermark())
     }
 
     /// Needs `&mut` only to note that a mapped block is in use.
     pub fn locate(&mut self, addr: BlockAddr) -> Location<'_> {
-        if let Some(image) = self.image_of(addr) {
-            Location::Image(image)
-        } else if let Some((_, block)) = self.log.get(addr) {
+        if self.image_of(addr).is_some() {
+            Location::Image
+        } else if let Some(block) = self.log.get(addr) {
             Location::Log(block)
+        } else if let Some((_, place)) = self.unapplied.get(addr) {
+            Location::Ring(place)
         } else {
             self.maps.own.get(addr).map_or(Location::Volume, Location::Mapped)
         }
@@ -83,24 +131,21 @@ impl DiskContents {
         (addr < blocks && !self.maps.diverged.contains(addr)).then_some(image)
     }
 
-    /// Returns the fingerprint that the map had for the block's old content.
-    pub fn commit(&mut self, now: Time, entry: Entry) -> Option<Fingerprint> {
+    /// The fingerprint of a block that the volume holds, and that no write is on its way to.
+    pub fn clean_fingerprint(&self, addr: BlockAddr) -> Option<Fingerprint> {
+        self.maps.own.peek(addr)
+    }
+
+    /// Adds to `overwritten` the fingerprints that the map had for the old content.
+    pub fn commit(&mut self, now: Time, entry: Entry, overwritten: &mut Vec<Fingerprint>) {
         debug_assert_eq!(entry.version.epoch, self.committed.epoch, "an owner commits only its own writes");
-        let overwritten = self.mark_written(now, entry.addr, entry.version);
+        self.maps.mark_written(entry.range.clone(), self.image.is_some(), |old| overwritten.push(old));
+        self.ages.written(now);
         self.committed = entry.version;
         self.log.insert(entry);
-        overwritten
     }
 
-    fn mark_written(&mut self, now: Time, addr: BlockAddr, version: Version) -> Option<Fingerprint> {
-        self.dirty.written(now, addr, version);
-        if self.image.is_some() {
-            self.maps.diverged.insert(addr);
-        }
-        self.maps.own.remove(addr)
-    }
-
-    /// Maps a block that was read from the volume. It must not have been in the log at any time during that read (R11).
+    /// Maps a block that was read from the volume. It must not have been dirty at any time during that read (R16).
     pub fn learn(&mut self, addr: BlockAddr, fingerprint: Fingerprint) {
         self.maps.own.insert(addr, fingerprint);
     }
@@ -109,30 +154,40 @@ impl DiskContents {
         self.maps.own.shrink_to(bytes);
     }
 
-    /// The array has flushed this version of the block, in a pass that held no write later than `pass_committed`. If the
-    /// block has been written again since, it stays dirty.
-    pub fn mark_flushed(&mut self, addr: BlockAddr, version: Version, pass_committed: Version) {
-        debug_assert!(version <= pass_committed, "a pass holds only committed writes");
-        let mut is_overwritten = self.log.get(addr).is_some_and(|(newest, _)| newest > version);
-        if planted!(MarkPastOverwritten) {
-            is_overwritten = false;
-        }
-        self.dirty.flushed(addr, is_overwritten.then(|| pass_committed.next()));
+    /// A batch has been cut from all that is in the log.
+    pub fn mark_cut(&mut self) {
+        self.ages.cut();
     }
 
-    /// Raises the watermark over the log's oldest entry, unless that is dirty, and moves it to the map (R2). A block of
-    /// zeros is mapped only if `maps_zeros`.
-    pub fn drop_oldest_if_clean(&mut self, maps_zeros: bool) -> Option<Block> {
-        let (version, _) = self.log.oldest().filter(|(_, addr)| !self.dirty.contains(*addr))?;
-        let mut dropped = None;
-        self.log.raise_watermark(version, |addr, block| {
-            if maps_zeros || !block.is_zero() {
-                self.maps.own.insert(addr, block.fingerprint());
-            }
-            dropped = Some(block.clone());
-        });
-        debug_assert!(self.dirty.blocks() <= self.log.size().entries, "every dirty block is in the log");
-        dropped
+    /// That batch is flushed, so the watermark rises over it (R2). Returns the fingerprints that it has replaced.
+    pub fn mark_logged(&mut self, through: Version, entries: Vec<(BlockRange, Place)>) -> Vec<Fingerprint> {
+        let (after, mut replaced) = (self.log.watermark(), Vec::new());
+        for (range, place) in entries {
+            self.unapplied.insert(range, place, after, |old| replaced.push(old.fingerprint));
+        }
+        self.log.raise_watermark(through);
+        self.ages.logged(after);
+        self.ages.applied(self.unapplied.applied_mark());
+        self.charge_unapplied();
+        replaced
+    }
+
+    /// The volume has flushed these blocks as they were when the chain ended at `as_of`.
+    pub fn mark_applied(&mut self, ranges: &[BlockRange], as_of: Point) {
+        for range in ranges {
+            self.unapplied.applied(range, as_of, |run, place| {
+                if run.end - run.start <= MAPPED_ZEROS {
+                    let clean = run.filter(|addr| self.log.get(*addr).is_none());
+                    clean.for_each(|addr| self.maps.own.insert(addr, place.fingerprint));
+                }
+            });
+        }
+        self.ages.applied(self.unapplied.applied_mark());
+        self.charge_unapplied();
+    }
+
+    fn charge_unapplied(&mut self) {
+        self.unapplied_charge.set(LogSize { entries: self.unapplied.len(), blocks: 0 });
     }
 
     pub fn into_parts(self) -> (Entries, DiskMaps) {

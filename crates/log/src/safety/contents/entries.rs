@@ -2,28 +2,30 @@
 
 use crate::interface::ids::Version;
 use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
-use blockpool_block::{Block, BlockAddr, Pinned};
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use crate::safety::contents::runs::{Runs, remainders};
+use blockpool_block::{Block, BlockAddr, BlockRange, Pinned};
+use std::collections::BTreeSet;
 
+/// One block, or a range of zeros.
 #[derive(Clone)]
 pub(crate) struct Entry {
-    pub addr: BlockAddr,
+    pub range: BlockRange,
     pub version: Version,
     pub block: Pinned,
 }
 
 pub(crate) struct Entries {
     watermark: Version,
-    by_addr: BTreeMap<BlockAddr, (Version, Pinned)>,
-    by_version: BTreeMap<Version, BlockAddr>,
+    by_addr: Runs<(Version, Pinned)>,
+    /// A range that a later write has cut in two is here twice, with one version.
+    by_version: BTreeSet<(Version, BlockAddr)>,
     charge: Charge,
 }
 
 impl Entries {
     pub fn new(usage: &Usage) -> Entries {
         let charge = usage.charge();
-        Entries { watermark: Version::default(), by_addr: BTreeMap::new(), by_version: BTreeMap::new(), charge }
+        Entries { watermark: Version::default(), by_addr: Runs::default(), by_version: BTreeSet::new(), charge }
     }
 
     pub fn watermark(&self) -> Version {
@@ -34,69 +36,106 @@ impl Entries {
         self.charge.size()
     }
 
-    pub fn get(&self, addr: BlockAddr) -> Option<(Version, &Block)> {
-        self.by_addr.get(&addr).map(|(version, block)| (*version, &**block))
+    pub fn is_empty(&self) -> bool {
+        self.by_version.is_empty()
     }
 
-    /// Ignores a version that is no longer needed, so entries may come late, twice or out of order.
-    pub fn insert(&mut self, Entry { addr, version, block }: Entry) {
-        let mut is_superseded = self.get(addr).is_some_and(|(held, _)| held >= version);
-        if planted!(PeerKeepsLastArrived) {
-            is_superseded = false;
-        }
-        let is_flushed = version <= self.watermark;
-        // Only a faulty sender gives one version to two blocks.
-        let is_version_taken = self.by_version.contains_key(&version);
-        if is_superseded || is_flushed || is_version_taken {
+    pub fn get(&self, addr: BlockAddr) -> Option<&Block> {
+        self.by_addr.get(addr).map(|(_, (_, block))| &**block)
+    }
+
+    /// Ignores what is no longer needed, so entries may come late, twice or out of order.
+    pub fn insert(&mut self, Entry { mut range, version, block }: Entry) {
+        let is_well_formed = block.is_zero() || range.end.checked_sub(range.start) == Some(1);
+        if version <= self.watermark || !is_well_formed {
             return;
         }
-        self.charge.add(LogSize::of(&block));
-        self.by_version.insert(version, addr);
-        if let Some((version, block)) = self.by_addr.insert(addr, (version, block)) {
-            self.by_version.remove(&version);
-            self.charge.remove(LogSize::of(&block));
+        while !range.is_empty() {
+            let Some(held) = self.remove_overlapping(&range) else { return self.add(Entry { range, version, block }) };
+            let mut is_newer = held.version >= version;
+            if planted!(PeerKeepsLastArrived) {
+                is_newer = false;
+            }
+            if is_newer {
+                if held.range.end < range.end {
+                    self.add(Entry { range: held.range.end..range.end, version, block: block.clone() });
+                }
+                range.end = held.range.start;
+                self.add(held);
+            } else {
+                remainders(&held.range, &range).for_each(|range| self.add(Entry { range, ..held.clone() }));
+            }
         }
-        self.check();
     }
 
-    fn check(&self) {
-        debug_assert_eq!(self.by_addr.len(), self.by_version.len(), "both indexes hold every entry");
-        debug_assert_eq!(self.by_addr.len(), self.size().entries, "every entry is charged for");
-    }
-
-    pub fn oldest(&self) -> Option<(Version, BlockAddr)> {
-        self.by_version.first_key_value().map(|(version, addr)| (*version, *addr))
-    }
-
-    /// The only way in which a log forgets (R2). Hands each dropped block to `dropped`.
-    pub fn raise_watermark(&mut self, watermark: Version, mut dropped: impl FnMut(BlockAddr, &Block)) {
+    /// The only way to forget.
+    pub fn raise_watermark(&mut self, watermark: Version) {
         self.watermark = self.watermark.max(watermark);
-        while let Some(oldest) = self.by_version.first_entry().filter(|oldest| *oldest.key() <= watermark) {
-            let addr = oldest.remove();
-            let (_, block) = self.by_addr.remove(&addr).expect("both indexes hold every entry");
-            self.charge.remove(LogSize::of(&block));
-            dropped(addr, &block);
+        while let Some(&(_, addr)) = self.by_version.first().filter(|(oldest, _)| *oldest <= watermark) {
+            self.remove_overlapping(&(addr..addr + 1)).expect("both indexes hold every entry");
         }
-        self.check();
     }
 
-    /// Shortens a slice (R7). This is safe only because the sealed hosts still hold the block, and the next slice
-    /// gathers it again.
-    pub fn drop_last_block(&mut self) -> Option<BlockAddr> {
-        let (addr, (version, block)) = self.by_addr.pop_last()?;
-        self.by_version.remove(&version);
+    /// Cuts a slice short, and returns where it ends now. No log that anyone relies on may forget like this.
+    pub fn drop_last_entry(&mut self) -> Option<BlockAddr> {
+        self.remove_overlapping(&(0..BlockAddr::MAX)).map(|entry| entry.range.start)
+    }
+
+    /// In order of address. The first is clipped if it starts earlier.
+    pub fn starting_at(&self, start: BlockAddr) -> impl Iterator<Item = (BlockRange, Version, &Pinned)> {
+        self.by_addr.starting_at(start).map(|(range, (version, block))| (range, *version, block))
+    }
+
+    /// In order of version, and then of address.
+    pub fn oldest_first(&self, from: (Version, BlockAddr)) -> impl Iterator<Item = Entry> {
+        self.by_version.range(from..).filter_map(|(_, addr)| {
+            let (range, (version, block)) = self.by_addr.get(*addr)?;
+            Some(Entry { range, version: *version, block: block.clone() })
+        })
+    }
+
+    fn add(&mut self, Entry { range, version, block }: Entry) {
+        self.charge.add(LogSize::of(&block));
+        self.by_version.insert((version, range.start));
+        self.by_addr.insert(range, (version, block));
+    }
+
+    fn remove_overlapping(&mut self, range: &BlockRange) -> Option<Entry> {
+        let (range, (version, block)) = self.by_addr.pop_overlapping(range)?;
+        self.by_version.remove(&(version, range.start));
         self.charge.remove(LogSize::of(&block));
-        Some(addr)
+        Some(Entry { range, version, block })
     }
+}
 
-    /// In order of address.
-    pub fn starting_at(&self, start: BlockAddr) -> impl Iterator<Item = (BlockAddr, Version, &Block)> {
-        self.by_addr.range(start..).map(|(addr, (version, block))| (*addr, *version, &**block))
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::interface::ids::Epoch;
+    use blockpool_block::Store;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use std::collections::BTreeMap;
 
-    /// In order of version.
-    pub fn after(&self, version: Version) -> impl Iterator<Item = (BlockAddr, Version, &Pinned)> {
-        let newer = self.by_version.range((Bound::Excluded(version), Bound::Unbounded));
-        newer.map(|(version, addr)| (*addr, *version, &self.by_addr[addr].1))
+    proptest! {
+        #[test]
+        fn each_block_keeps_its_newest_version_in_whatever_order_ranges_arrive(
+            trims in vec((0..40u64, 1..20u64, 1..12u64), 0..30),
+            watermark in 0..6u64,
+        ) {
+            let (store, mut log, mut newest) = (Store::new(1 << 20), Entries::new(&Usage::default()), BTreeMap::new());
+            let version = |sequence| Version { epoch: Epoch(1), sequence };
+            for (start, blocks, sequence) in trims {
+                let range = start..start + blocks;
+                log.insert(Entry { range: range.clone(), version: version(sequence), block: store.pin(Block::ZERO) });
+                for addr in range.filter(|_| sequence > watermark) {
+                    newest.entry(addr).and_modify(|held| *held = sequence.max(*held)).or_insert(sequence);
+                }
+            }
+            log.raise_watermark(version(watermark));
+            let held = log.starting_at(0).flat_map(|(range, version, _)| range.map(move |addr| (addr, version.sequence)));
+            prop_assert_eq!(held.collect::<BTreeMap<_, _>>(), newest);
+            prop_assert_eq!(log.size().entries, log.oldest_first(Default::default()).count());
+        }
     }
 }

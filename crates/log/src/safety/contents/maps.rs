@@ -1,7 +1,8 @@
 //! The fingerprints of a disk's own blocks. Any of them may be forgotten at any time.
 
 use super::bitmap::Diverged;
-use blockpool_block::{BlockAddr, Fingerprint};
+use super::runs::overlap;
+use blockpool_block::{BlockAddr, BlockRange, Fingerprint};
 use std::collections::BTreeMap;
 
 const CHUNK_BLOCKS: u64 = 32;
@@ -49,6 +50,13 @@ impl FingerprintMap {
         found.then(|| chunk.fingerprints[index])
     }
 
+    /// Like `get`, but doesn't count as a use.
+    pub fn peek(&self, addr: BlockAddr) -> Option<Fingerprint> {
+        let chunk = self.chunks.get(&(addr / CHUNK_BLOCKS))?;
+        let (found, index) = chunk.find(addr);
+        found.then(|| chunk.fingerprints[index])
+    }
+
     pub fn insert(&mut self, addr: BlockAddr, fingerprint: Fingerprint) {
         let chunk = self.chunks.entry(addr / CHUNK_BLOCKS).or_default();
         match chunk.find(addr) {
@@ -62,12 +70,17 @@ impl FingerprintMap {
         }
     }
 
-    pub fn remove(&mut self, addr: BlockAddr) -> Option<Fingerprint> {
-        let chunk = self.chunks.get_mut(&(addr / CHUNK_BLOCKS))?;
-        let (true, index) = chunk.find(addr) else { return None };
-        chunk.present &= !bit(addr);
-        self.fingerprints -= 1;
-        Some(chunk.fingerprints.remove(index))
+    /// Hands each fingerprint that was there to `removed`.
+    pub fn remove(&mut self, range: BlockRange, mut removed: impl FnMut(Fingerprint)) {
+        for (key, chunk) in self.chunks.range_mut(range.start / CHUNK_BLOCKS..range.end.div_ceil(CHUNK_BLOCKS)) {
+            for addr in overlap(&range, &(key * CHUNK_BLOCKS..(key + 1) * CHUNK_BLOCKS)) {
+                if let (true, index) = chunk.find(addr) {
+                    chunk.present &= !bit(addr);
+                    self.fingerprints -= 1;
+                    removed(chunk.fingerprints.remove(index));
+                }
+            }
+        }
     }
 
     /// Gives chunks that were read since the hand last passed a second chance.
@@ -100,4 +113,14 @@ pub(crate) struct DiskMaps {
     pub own: FingerprintMap,
     /// Unused unless the disk is a clone.
     pub diverged: Diverged,
+}
+
+impl DiskMaps {
+    /// What a committed or recovered write does to the maps (R11). Hands the old fingerprints to `overwritten`.
+    pub fn mark_written(&mut self, range: BlockRange, is_clone: bool, overwritten: impl FnMut(Fingerprint)) {
+        if is_clone {
+            self.diverged.insert_range(range.clone());
+        }
+        self.own.remove(range, overwritten);
+    }
 }

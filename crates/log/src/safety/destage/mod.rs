@@ -1,7 +1,279 @@
-//! Writes dirty blocks to the array (R6), through a session that can be fenced (R12), and then drops them from the log.
+//! Takes a disk's committed writes to the array: first to its redo log (R14), and later to its volume (R15). All of it
+//! goes through a session that can be fenced (R6, R12).
 
+mod applying;
 pub mod array_access;
 pub mod extents;
-pub mod passes;
+mod logging;
+pub mod pass;
 pub mod session;
-pub mod truncation;
+
+use crate::interface::ids::{Epoch, Version};
+use crate::interface::io::{Io, Work};
+use crate::policy::backpressure::memory::Memory;
+use crate::policy::pacing::urgency::{Backlog, Turn};
+use crate::safety::contents::disk_contents::DiskContents;
+use crate::safety::metadata::record::Record;
+use crate::safety::metadata::view::RecordView;
+use crate::safety::redo::{Note, Ring};
+use applying::{Applied, Applier, Plan};
+use array_access::ArrayAccess;
+use blockpool_block::{ArrayResult, BLOCK_BYTES, BlockAddr, DiskId, Fingerprint, Pinned, SessionId, Time, Volume};
+use extents::{Budget, ImageCache};
+use logging::{Cut, Logger};
+use pass::{Errand, Pass};
+use session::Session;
+
+/// What an owner has of its disk. A takeover that lacks the memory for all of it has several owners in turn, of which
+/// only the last serves (R17).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Whole,
+    /// The chain's entries for the addresses below `end`, and nothing of the sealed logs. It only applies.
+    ChainRange {
+        end: BlockAddr,
+        is_last: bool,
+    },
+    /// The sealed logs' entries for the addresses below `end`, after an empty chain. It only logs them, as a part of
+    /// one batch with the other slices.
+    Slice {
+        end: BlockAddr,
+        is_last: bool,
+    },
+}
+
+/// Where a takeover begins, or goes on after an owner with less than [`Scope::Whole`].
+pub(crate) enum Resume {
+    Start,
+    /// The chain has been applied below this address. It is whole up to `logged`.
+    ChainFrom {
+        start: BlockAddr,
+        logged: Version,
+    },
+    /// The chain is empty, and the sealed logs have been written to the ring below this address.
+    LogFrom {
+        start: BlockAddr,
+        ring: Box<Ring>,
+    },
+}
+
+/// What the end of a pass has changed.
+pub(crate) enum Progress {
+    Logged { blocks: Vec<Pinned>, replaced: Vec<Fingerprint> },
+    Applied,
+}
+
+pub(crate) struct Destage {
+    disk: DiskId,
+    epoch: Epoch,
+    scope: Scope,
+    /// A batch must be logged even if it is empty, and before the disk is served.
+    owes_batch: bool,
+    logger: Logger,
+    applier: Applier,
+}
+
+impl Destage {
+    pub fn new(record: &Record, redo_log: Volume, ring: Ring, scope: Scope) -> Destage {
+        let owes_batch = match scope {
+            Scope::Whole => ring.has_torn_tail(),
+            Scope::ChainRange { .. } => false,
+            Scope::Slice { .. } => true,
+        };
+        let (logger, applier) = (Logger::new(redo_log, ring), Applier::default());
+        Destage { disk: record.id, epoch: record.epoch, scope, owes_batch, logger, applier }
+    }
+
+    pub fn scope(&self) -> Scope {
+        self.scope
+    }
+
+    pub fn owes_batch(&self) -> bool {
+        self.owes_batch
+    }
+
+    pub fn redo_log(&self) -> &Volume {
+        self.logger.volume()
+    }
+
+    pub fn ring(&self) -> &Ring {
+        self.logger.ring()
+    }
+
+    /// Whether all is applied, a durable note says so, and no write can still land.
+    pub fn is_done(&self, contents: &DiskContents, session: &Session) -> bool {
+        let has_work = contents.dirty_entries() > 0 || self.owes_batch || self.next_note(contents).is_some();
+        !has_work && self.logger.pass().is_none() && session.is_quiet(self.disk)
+    }
+
+    /// How the takeover goes on once `is_done`. None if it has ended.
+    pub fn resume(&self) -> Option<Resume> {
+        let (logged, ring) = (self.ring().end().version, || Box::new(self.ring().clone()));
+        match self.scope {
+            Scope::Whole => None,
+            Scope::ChainRange { end, is_last: false } => Some(Resume::ChainFrom { start: end, logged }),
+            Scope::ChainRange { is_last: true, .. } => Some(Resume::LogFrom { start: 0, ring: ring() }),
+            Scope::Slice { end, is_last: false } => Some(Resume::LogFrom { start: end, ring: ring() }),
+            Scope::Slice { is_last: true, .. } => Some(Resume::ChainFrom { start: 0, logged }),
+        }
+    }
+
+    /// A note that would free some of the ring. Only an owner that knows of every unapplied entry may write one.
+    fn next_note(&self, contents: &DiskContents) -> Option<Note> {
+        let knows_every_entry = matches!(self.scope, Scope::Whole | Scope::ChainRange { is_last: true, .. });
+        self.logger.next_note(contents.applied_mark()).filter(|_| knows_every_entry)
+    }
+
+    fn has_batch(&self, contents: &DiskContents) -> bool {
+        self.owes_batch || !contents.log().is_empty()
+    }
+
+    pub fn backlog(&self, now: Time, contents: &DiskContents) -> Backlog {
+        let ring_blocks = self.ring().layout().ring_blocks() as f64;
+        let note_frees = self.next_note(contents).map_or(0, |note| self.ring().blocks_freed_by(&note));
+        Backlog {
+            has_batch: self.has_batch(contents),
+            has_room_for_batch: self.logger.has_room_for(contents.log()),
+            unlogged: contents.log().size(),
+            unapplied_entries: contents.unapplied().len(),
+            unlogged_age: contents.ages().oldest_unlogged(now),
+            unapplied_age: contents.ages().oldest_unapplied(now),
+            quiet: contents.ages().since_last_write(now),
+            batch_share: contents.log().size().entries as f64 / ring_blocks,
+            chain_share: self.chain_share(),
+            note_share: note_frees as f64 / ring_blocks,
+        }
+    }
+
+    /// How much of the ring may not be reused yet.
+    pub fn chain_share(&self) -> f64 {
+        1.0 - self.ring().free_blocks() as f64 / self.ring().layout().ring_blocks() as f64
+    }
+
+    // Passes
+
+    pub fn pass(&self, work: Work) -> Option<&Pass> {
+        match work {
+            Work::Logging => self.logger.pass(),
+            Work::Applying => self.applier.pass(),
+        }
+    }
+
+    pub fn pass_mut(&mut self, work: Work) -> Option<&mut Pass> {
+        match work {
+            Work::Logging => self.logger.pass_mut(),
+            Work::Applying => self.applier.pass_mut(),
+        }
+    }
+
+    pub fn unsent_ops(&self, work: Work) -> usize {
+        match work {
+            Work::Logging => self.logger.pass().map_or(0, Pass::unsent_ops),
+            Work::Applying => self.applier.unsent_ops(),
+        }
+    }
+
+    /// What a pass wrote through a session that has ended is written again (R6).
+    pub fn drop_passes_of_ended_sessions(&mut self, session: &Session) {
+        let has_ended = |pass: &Pass| Some(pass.errand().session) != session.usable();
+        if self.logger.pass().is_some_and(has_ended) {
+            self.logger.abandon_pass();
+        }
+        if self.applier.pass().is_some_and(has_ended) {
+            self.applier.abandon_round();
+        }
+    }
+
+    /// Frees what memory a pass that hangs can spare. A batch is never shortened (R14).
+    pub fn cut_short(&mut self, work: Work) {
+        if work == Work::Applying {
+            self.applier.cut_round_short();
+        }
+    }
+
+    fn retries(&self, work: Work) -> &pass::Retries {
+        match work {
+            Work::Logging => self.logger.retries(),
+            Work::Applying => self.applier.retries(),
+        }
+    }
+
+    pub fn may_begin(&self, now: Time, work: Work) -> bool {
+        self.pass(work).is_none() && !self.retries(work).is_waiting(now)
+    }
+
+    /// Whether this work can't be expected to get anywhere.
+    pub fn is_stuck(&self, now: Time, array: &ArrayAccess, work: Work) -> bool {
+        let is_hung = self.pass(work).is_some_and(|pass| pass.is_hung(now, &array.pacer));
+        is_hung || self.retries(work).is_failing() || array.session.lingers_for(self.disk)
+    }
+
+    /// None if a write of a failed pass may still land (R6), or the disk can't be written through the session yet (R12).
+    pub fn session_for(&self, work: Work, session: &Session, view: &mut RecordView) -> Option<SessionId> {
+        let is_quiet_on = |volume: &Volume| session.is_quiet_on(self.disk, volume.id);
+        let mut is_quiet = match work {
+            Work::Logging => is_quiet_on(self.redo_log()),
+            Work::Applying => is_quiet_on(&view.record().volume) && is_quiet_on(&Volume::metadata()),
+        };
+        if planted!(OwnWritesOutstanding) && !self.retries(work).is_failing() {
+            is_quiet = true;
+        }
+        session.usable().filter(|session| is_quiet && view.confirms(*session, self.epoch))
+    }
+
+    /// Cuts a batch at the present, if the ring has room for it, and adds a note if there is one to write.
+    pub fn begin_logging(&mut self, session: SessionId, contents: &mut DiskContents, turn: Turn) {
+        let errand = Errand { disk: self.disk, work: Work::Logging, session, unpaced_ops: turn.unpaced_ops };
+        let note = self.next_note(contents);
+        let cuts = self.has_batch(contents) && self.logger.has_room_for(contents.log());
+        if cuts {
+            contents.mark_cut();
+        }
+        let ends_batch = !matches!(self.scope, Scope::Slice { is_last: false, .. });
+        let cut = cuts.then(|| Cut { log: contents.log(), through: contents.committed(), ends_batch });
+        self.logger.begin_pass(errand, cut, note);
+    }
+
+    pub fn begin_applying(
+        &mut self,
+        session: SessionId,
+        (record, contents): (&Record, &DiskContents),
+        (memory, images): (&Memory, &dyn ImageCache),
+        turn: Turn,
+    ) {
+        let clean_block = |addr| match contents.image_of(addr) {
+            Some(image) => images.peek(image, addr),
+            None => memory.store().peek(&contents.clean_fingerprint(addr)?),
+        };
+        let budget = Budget { extents: turn.extents, blocks: memory.limits().pass_bytes / BLOCK_BYTES };
+        let extents = extents::plan(contents.unapplied(), budget, clean_block);
+        let errand = Errand { disk: self.disk, work: Work::Applying, session, unpaced_ops: turn.unpaced_ops };
+        let plan = Plan { errand, extents, as_of: self.ring().end() };
+        let redo_log = (self.logger.volume(), self.logger.ring().layout());
+        self.applier.begin_round(memory.store(), (record, &contents.maps().diverged), redo_log, plan);
+    }
+
+    pub fn handle_result(
+        &mut self,
+        io: &mut Io,
+        (record, contents): (&Record, &mut DiskContents),
+        (work, tag): (Work, u64),
+        result: &ArrayResult,
+    ) -> Option<Progress> {
+        if work == Work::Applying {
+            let applied = self.applier.handle_array(io, (record, &contents.maps().diverged), tag, result);
+            let (Applied { ranges, as_of }, entries_before) = (applied?, contents.unapplied().len());
+            contents.mark_applied(&ranges, as_of);
+            io.stats_mut().blocks_destaged += entries_before.saturating_sub(contents.unapplied().len()) as u64;
+            return Some(Progress::Applied);
+        }
+        let mut batch = self.logger.handle_array(io, tag, result)?;
+        self.owes_batch = false;
+        io.stats_mut().blocks_logged += batch.entries.len() as u64;
+        if self.scope != Scope::Whole {
+            // They count only once the last slice is there. The chain is then read again.
+            batch.entries.clear();
+        }
+        Some(Progress::Logged { replaced: contents.mark_logged(batch.through, batch.entries), blocks: batch.blocks })
+    }
+}

@@ -25,9 +25,9 @@ pub(crate) struct Session {
     /// The host is leaving, so the session is ended and no other is opened.
     closing: bool,
     /// How many writes to each disk have had no answer.
-    in_flight: Map<DiskId, usize>,
-    /// Disks with a write or a flush of unknown outcome in the present session.
-    unknown: Set<DiskId>,
+    in_flight: Map<(DiskId, VolumeId), usize>,
+    /// The volumes of disks that have a write or a flush of unknown outcome in the present session.
+    unknown: Set<(DiskId, VolumeId)>,
     /// Which volumes the present session has written, and for which disks.
     written: Set<(DiskId, VolumeId)>,
     lingering: Vec<Lingering>,
@@ -65,38 +65,52 @@ impl Session {
 
     /// Whether none of this host's writes to the disk can still land.
     pub fn is_quiet(&self, disk: DiskId) -> bool {
-        !self.in_flight.contains_key(&disk) && !self.unknown.contains(&disk) && !self.lingers_for(disk)
+        self.may_land().all(|(written_for, _)| *written_for != disk)
+    }
+
+    /// The same for just one of the volumes that the disk uses.
+    pub fn is_quiet_on(&self, disk: DiskId, volume: VolumeId) -> bool {
+        self.may_land().all(|target| *target != (disk, volume))
     }
 
     /// Whether a write to the disk has outlasted its session.
     pub fn lingers_for(&self, disk: DiskId) -> bool {
+        self.lingering_writes().any(|(written_for, _)| *written_for == disk)
+    }
+
+    fn may_land(&self) -> impl Iterator<Item = &(DiskId, VolumeId)> {
+        self.in_flight.keys().chain(&self.unknown).chain(self.lingering_writes())
+    }
+
+    fn lingering_writes(&self) -> impl Iterator<Item = &(DiskId, VolumeId)> {
+        let mut sessions = self.lingering.as_slice();
         if planted!(IgnoreLingeringSession) {
-            return false;
+            sessions = &[];
         }
-        self.lingering.iter().flat_map(|earlier| &earlier.may_land).any(|(written_for, _)| *written_for == disk)
+        sessions.iter().flat_map(|earlier| &earlier.may_land)
     }
 
     pub fn write_sent(&mut self, disk: DiskId, volume: VolumeId) {
         debug_assert!(self.usable().is_some(), "only a recorded session writes (R12)");
         self.written.insert((disk, volume));
-        *self.in_flight.entry(disk).or_default() += 1;
+        *self.in_flight.entry((disk, volume)).or_default() += 1;
     }
 
-    pub fn write_ended(&mut self, disk: DiskId) {
-        debug_assert!(self.in_flight.contains_key(&disk), "each write ends once");
-        match self.in_flight.get_mut(&disk) {
+    pub fn write_ended(&mut self, disk: DiskId, volume: VolumeId) {
+        debug_assert!(self.in_flight.contains_key(&(disk, volume)), "each write ends once");
+        match self.in_flight.get_mut(&(disk, volume)) {
             Some(count) if *count > 1 => *count -= 1,
-            _ => drop(self.in_flight.remove(&disk)),
+            _ => drop(self.in_flight.remove(&(disk, volume))),
         }
     }
 
-    /// The disk is not written again until the session has been fenced. Other disks may go on using it.
-    pub fn outcome_unknown(&mut self, disk: DiskId, session: SessionId) {
+    /// The disk does not write that volume again until the session has been fenced. Other disks may go on using it.
+    pub fn outcome_unknown(&mut self, disk: DiskId, volume: VolumeId, session: SessionId) {
         if planted!(RewriteWithoutFence) {
             return;
         }
         if [State::Usable(session), State::Fencing(session)].contains(&self.state) {
-            self.unknown.insert(disk);
+            self.unknown.insert((disk, volume));
         }
     }
 

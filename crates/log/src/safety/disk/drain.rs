@@ -1,4 +1,4 @@
-//! Requests to flush on the array all that a disk has acknowledged.
+//! Requests to flush on its volume all that a disk has acknowledged.
 
 use super::ownership::Ownership;
 use crate::interface::client::DrainError;
@@ -77,7 +77,7 @@ impl Drain {
                 let through = *self.through.get_or_insert(owner.contents().committed());
                 // An unused disk's record is made clean too, so that every host may be switched off afterwards.
                 let waits_for_clean_record = clients == 0 && !owner.has_uncommitted();
-                (owner.contents().has_flushed(through) && !waits_for_clean_record).then_some(Ok(()))
+                (owner.contents().has_applied(through) && !waits_for_clean_record).then_some(Ok(()))
             }
             Ownership::None => {
                 let is_reachable = |owner: &Incarnation| *owner != me && hosts.liveness(*owner) == Liveness::Listed;

@@ -8,14 +8,16 @@ pub mod forward;
 pub mod ownership;
 pub mod quiesce;
 
-use crate::interface::client::{ConnectionId, DiskStatus, FirstBlock, Request, RequestId, blocks_of};
+use crate::interface::client::{ConnectionId, DiskStatus, FirstBlock, Reply, Request, RequestId, blocks_of};
 use crate::interface::ids::Epoch;
 use crate::interface::io::{Caller, Io};
 use crate::interface::message::{Forwarded, Message};
+use crate::interface::output::Output;
 use crate::policy::backpressure::limits::MESSAGE_BLOCKS;
 use crate::policy::idleness::Demand;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::takeover_trigger::{Decision, Incumbent, TakeoverTrigger, Waiting};
+use crate::safety::destage::Resume;
 use crate::safety::metadata::ownership_check::OwnershipCheck;
 use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::metadata::view::RecordView;
@@ -26,7 +28,7 @@ use crate::safety::requests::writes::ClientWrites;
 use crate::safety::takeover::Takeover;
 use crate::safety::takeover::seal::Purpose;
 use crate::shared::Shared;
-use blockpool_block::{ArrayOp, BlockAddr, BlockRange, Incarnation, Time};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, BlockRange, Incarnation, Store, Time};
 use drain::Drains;
 use forward::Forwards;
 use ownership::Ownership;
@@ -65,9 +67,6 @@ impl Disk {
     pub fn step(&mut self, shared: &mut Shared) {
         let (me, record) = (shared.io.me(), self.view.record());
         self.writes.close_ghosts(&mut shared.io, me, (!record.deleted).then_some(&record.first_writes));
-        if let Ownership::Owner(owner) = &mut self.ownership {
-            owner.step_truncation(shared);
-        }
         self.step_takeover(shared);
         self.step_quiesce(shared);
         self.drains.step(&mut shared.io, &shared.hosts, &self.view, &self.ownership, self.writes.clients());
@@ -100,6 +99,7 @@ impl Disk {
         }
         owner.step_writes(shared, self.view.record(), &mut self.writes);
         owner.step_reads(&mut shared.io, &mut self.view, &mut self.reads);
+        shared.array.is_destage_wanted |= owner.has_flushes();
     }
 
     /// Forwards reads to the owner, and takes the disk over when that is called for.
@@ -152,7 +152,7 @@ impl Disk {
         let writer_log = if has_lost { self.resign(&mut shared.io) } else { None };
         let has_won = record.owner == Some(me) && record.epoch > before.epoch && !record.deleted;
         if has_won {
-            self.begin_takeover(shared, 0, self.quiesce.purpose_of(record.epoch));
+            self.begin_takeover(shared, Resume::Start, self.quiesce.purpose_of(record.epoch));
             self.forwards.take_all().for_each(|read| self.reads.push(read));
         } else if self.owner().is_some() {
             tell_dropped_replicas(&mut shared.io, &before, later);
@@ -161,21 +161,23 @@ impl Disk {
         writer_log
     }
 
-    fn begin_takeover(&mut self, shared: &Shared, start: BlockAddr, purpose: Purpose) {
-        let takeover = Takeover::new(shared.io.now(), &shared.memory, self.view.known(), start, purpose);
+    fn begin_takeover(&mut self, shared: &Shared, resume: Resume, purpose: Purpose) {
+        let takeover = Takeover::new(shared.io.now(), &shared.memory, self.view.known(), resume, purpose);
         self.ownership = Ownership::Recovering(Box::new(takeover));
     }
 
     fn step_takeover(&mut self, shared: &mut Shared) {
-        if let Some(start) = self.owner().and_then(|owner| owner.next_slice(&shared.array.session)) {
-            self.begin_takeover(shared, start, Purpose::Serve);
+        if let Some(resume) = self.owner().and_then(|owner| owner.resume_takeover(&shared.array.session)) {
+            self.begin_takeover(shared, resume, Purpose::Serve);
         }
-        let Shared { io, memory, hosts, array, .. } = shared;
+        let Shared { io, memory, backpressure, hosts, array, .. } = shared;
         if let Ownership::Recovering(takeover) = &mut self.ownership
             && takeover.step(io, memory, hosts, &array.session, &mut self.view)
             && let Ownership::Recovering(takeover) = std::mem::replace(&mut self.ownership, Ownership::None)
         {
             let recovered = takeover.finish(io, self.view.record());
+            backpressure.backlog.inherited((recovered.log.size().entries + recovered.unapplied.len()) * BLOCK_BYTES);
+            array.is_destage_wanted = true;
             self.ownership = Ownership::Owner(Box::new(Owner::new(io.now(), memory, self.view.record(), recovered)));
         }
     }
@@ -185,7 +187,7 @@ impl Disk {
             return;
         }
         if planted!(ServeAtQuiescedEpoch) && !self.quiesce.is_requested() {
-            return self.begin_takeover(shared, 0, Purpose::Serve);
+            return self.begin_takeover(shared, Resume::Start, Purpose::Serve);
         }
         if self.view.is_settled() {
             self.view.propose(|record| {
@@ -201,7 +203,9 @@ impl Disk {
         let record = self.view.record();
         self.drains.restart();
         self.reads.void_tickets();
-        io.array(Caller::Nobody, ArrayOp::Close { volume: record.volume.clone() });
+        for volume in record.redo_log.iter().chain([&record.volume]) {
+            io.array(Caller::Nobody, ArrayOp::Close { volume: volume.clone() });
+        }
         let Ownership::Owner(owner) = std::mem::replace(&mut self.ownership, Ownership::None) else { return None };
         tracing::info!(disk = %record.volume, epoch = owner.epoch().0, "no longer the owner");
         let (log, reads) = owner.stop(io.now(), &mut self.writes);
@@ -238,6 +242,8 @@ impl Disk {
             }
             Request::Write { offset, data } => self.writes.push(id, io.serial(), offset, data.len() as u64, Some(data)),
             Request::Zero { offset, length } => self.writes.push(id, io.serial(), offset, length.into(), None),
+            Request::Flush if self.view.record().durable_flush => self.reads.push(Read::flush(Reader::Client(id))),
+            Request::Flush => io.output(Output::Reply { id, reply: Reply::Written }),
         }
     }
 
@@ -252,7 +258,7 @@ impl Disk {
     /// Takes another host's read, or says why not.
     pub fn handle_forwarded(&mut self, host: Incarnation, tag: u64, range: BlockRange) -> Result<(), Forwarded> {
         let record = self.view.record();
-        let fits_one_message = !range.is_empty() && range.end - range.start <= MESSAGE_BLOCKS as u64;
+        let fits_one_message = range.end.checked_sub(range.start).is_some_and(|blocks| blocks <= MESSAGE_BLOCKS as u64);
         let is_about_to_serve = record.is_recovering() && self.ownership.quiescing().is_none();
         if !fits_one_message || range.end > record.blocks() {
             return Err(Forwarded::Failed);
@@ -345,9 +351,9 @@ impl Disk {
         Some(status)
     }
 
-    pub fn first_block(&self) -> FirstBlock {
+    pub fn first_block(&self, store: &Store) -> FirstBlock {
         let Some(owner) = self.owner().filter(|_| !self.record().is_recovering()) else { return FirstBlock::Unknown };
-        owner.newest(0).map_or(FirstBlock::OnTheArray, |block| FirstBlock::Dirty(block.to_vec()))
+        owner.first_block(store)
     }
 }
 

@@ -176,11 +176,11 @@ impl Record {
         Vec::from_iter(BTreeSet::from_iter(replica_hosts.map(|replica| replica.host)))
     }
 
-    /// For `disk reopen --accept-data-loss` (R8): gives up the segments that no live host holds. Those before them go too, or their
-    /// older versions would be replayed over what the lost ones destaged. A drain then completes the takeover.
-    pub fn accept_data_loss(&mut self, alive: impl Fn(Incarnation) -> bool) {
-        let last_lost = self.segments.iter().rposition(|segment| !segment.peers.iter().any(|peer| alive(*peer)));
-        self.segments.drain(..last_lost.map_or(0, |index| index + 1));
+    /// For `disk reopen --accept-data-loss` (R8, R18): gives up every segment, so that the next owner serves the end of
+    /// the chain. What only some segments hold would make a state that the disk never had. A drain then completes the
+    /// takeover.
+    pub fn accept_data_loss(&mut self) {
+        self.segments.clear();
         self.writer = None;
         self.raise_epoch(None);
     }

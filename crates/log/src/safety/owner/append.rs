@@ -87,7 +87,7 @@ impl Append {
     ) {
         self.sent_at = io.now();
         let stats = io.stats_mut();
-        let entries = self.entries.iter().enumerate().map(|(index, Entry { addr, version, block })| {
+        let entries = self.entries.iter().enumerate().map(|(index, Entry { range, version, block })| {
             let content = if is_known(index) && !block.is_zero() {
                 stats.blocks_mirrored_by_fingerprint += 1;
                 Content::Known(block.fingerprint())
@@ -95,7 +95,7 @@ impl Append {
                 stats.blocks_mirrored_whole += u64::from(!block.is_zero());
                 Content::Whole((**block).clone())
             };
-            (*addr, *version, content)
+            (range.clone(), *version, content)
         });
         let entries = entries.collect();
         let link = peers.link(to);

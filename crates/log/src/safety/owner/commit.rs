@@ -5,8 +5,9 @@ use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::Io;
 use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
 use crate::safety::contents::entries::{Entries, Entry};
+use crate::safety::contents::runs::overlap;
 use crate::safety::requests::writes::{ClientWrites, Piece, WriteId};
-use blockpool_block::{Block, BlockAddr, Store};
+use blockpool_block::{Block, BlockAddr, BlockRange, Store};
 use std::collections::VecDeque;
 
 /// A piece of a write that has its versions.
@@ -16,13 +17,15 @@ struct Numbered {
 }
 
 impl Numbered {
-    fn start(&self) -> BlockAddr {
-        self.append.entries()[0].addr
+    fn range(&self) -> BlockRange {
+        let entries = self.append.entries();
+        entries[0].range.start..entries[entries.len() - 1].range.end
     }
 
     fn get(&self, addr: BlockAddr) -> Option<&Block> {
-        let index = usize::try_from(addr.checked_sub(self.start())?).ok()?;
-        self.append.entries().get(index).map(|entry| &*entry.block)
+        let entries = self.append.entries();
+        let entry = entries.get(entries.partition_point(|entry| entry.range.end <= addr))?;
+        entry.range.contains(&addr).then_some(&*entry.block)
     }
 }
 
@@ -32,7 +35,7 @@ pub(crate) struct CommitQueue {
     /// Oldest first.
     uncommitted: VecDeque<Numbered>,
     uncommitted_charge: Charge,
-    /// Committed in write-through mode, and not answered until they are flushed on the array. Oldest first.
+    /// Committed in write-through mode, and not answered until they are applied. Oldest first.
     unflushed: VecDeque<Numbered>,
 }
 
@@ -56,12 +59,12 @@ impl CommitQueue {
         !self.unflushed.is_empty()
     }
 
-    /// Gives each block the next version and pins it. Returns the append, for sending to the peers.
-    pub fn number(&mut self, io: &mut Io, store: &Store, Piece { write, start, blocks }: Piece) -> &mut Append {
-        debug_assert!(!blocks.is_empty(), "a piece has a block");
-        let entries = (start..).zip(blocks).map(|(addr, block)| {
+    /// Gives each change the next version and pins it. Returns the append, for sending to the peers.
+    pub fn number(&mut self, io: &mut Io, store: &Store, Piece { write, changes }: Piece) -> &mut Append {
+        debug_assert!(!changes.is_empty(), "a piece has a block");
+        let entries = changes.into_iter().map(|(range, block)| {
             self.last_numbered = self.last_numbered.next();
-            Entry { addr, version: self.last_numbered, block: store.pin(block) }
+            Entry { range, version: self.last_numbered, block: store.pin(block) }
         });
         let append = Append::of_write(io, entries.collect());
         self.uncommitted_charge.add(append.size());
@@ -120,7 +123,7 @@ impl CommitQueue {
 
     /// The newest numbered content of a block, if its write is unanswered or it is in the committed `log`.
     pub fn newest<'a>(&'a self, log: &'a Entries, addr: BlockAddr) -> Option<&'a Block> {
-        let committed = || log.get(addr).map(|(_, block)| block);
+        let committed = || log.get(addr);
         if planted!(MergeOntoCommitted) {
             return committed();
         }
@@ -136,10 +139,13 @@ impl CommitQueue {
     /// The next owner may or may not have recovered such a write, so it may be made twice. Each block therefore carries
     /// its newest content, or the repeat could undo a later write.
     pub fn stop(self, log: &mut Entries) -> Vec<Piece> {
+        let mut newest = Entries::new(&Usage::default());
+        self.unanswered().flat_map(|numbered| numbered.append.entries()).for_each(|entry| newest.insert(entry.clone()));
         let again = self.unanswered().map(|numbered| {
-            let newest = |entry: &Entry| self.newest(log, entry.addr).unwrap_or(&entry.block).clone();
-            let blocks = numbered.append.entries().iter().map(newest).collect();
-            Piece { write: numbered.write, start: numbered.start(), blocks }
+            let range = numbered.range();
+            let entries = newest.starting_at(range.start).take_while(|(run, ..)| run.start < range.end);
+            let changes = entries.map(|(run, _, block)| (overlap(&run, &range), (**block).clone())).collect();
+            Piece { write: numbered.write, changes }
         });
         let again = again.collect();
         let uncommitted = self.uncommitted.into_iter().flat_map(|numbered| numbered.append.into_entries());

@@ -1,6 +1,7 @@
 //! The old content of blocks that are written in part and are not in the log, which has to be read first (R1).
 
-use blockpool_block::{Block, BlockAddr, BlockRange, Map};
+use blockpool_block::{Block, BlockAddr, BlockRange};
+use std::collections::BTreeMap;
 
 pub(crate) enum Base {
     Reading { read: u64 },
@@ -9,7 +10,7 @@ pub(crate) enum Base {
 }
 
 #[derive(Default)]
-pub(crate) struct MergeBases(Map<BlockAddr, Base>);
+pub(crate) struct MergeBases(BTreeMap<BlockAddr, Base>);
 
 impl MergeBases {
     /// What is known of the block's old content. A finished read is used only once. If there is no read at all,
@@ -33,7 +34,7 @@ impl MergeBases {
 
     /// A write to these blocks has been numbered, so what was read of them is out of date.
     pub fn void(&mut self, blocks: BlockRange) {
-        blocks.for_each(|addr| drop(self.0.remove(&addr)));
+        self.0.extract_if(blocks, |_, _| true).for_each(drop);
     }
 
     pub fn clear(&mut self) {

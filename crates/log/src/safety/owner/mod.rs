@@ -5,6 +5,7 @@
 
 pub mod append;
 pub mod commit;
+mod destaging;
 pub mod merge;
 pub mod reads;
 pub mod replication;
@@ -12,22 +13,19 @@ pub mod stream;
 #[cfg(test)]
 mod tests;
 
-use crate::interface::client::{DiskStatus, Throttled};
-use crate::interface::ids::{Epoch, SegmentId};
-use crate::interface::io::Io;
+use crate::interface::client::{DiskStatus, FirstBlock, Throttled};
+use crate::interface::ids::{Epoch, SegmentId, Version};
+use crate::interface::io::{Io, Work};
 use crate::interface::message::SegmentHead;
 use crate::interface::output::Output;
 use crate::policy::backpressure::admission::{Admission, Applicant, Permit};
 use crate::policy::backpressure::memory::Memory;
-use crate::policy::backpressure::usage::LogSize;
+use crate::policy::backpressure::usage::{FULL_ENTRY_BYTES, LogSize};
 use crate::policy::idleness::{Demand, Idleness};
 use crate::policy::members::hosts::Hosts;
-use crate::policy::pacing::urgency::{DirtyData, Urgency};
 use crate::safety::contents::disk_contents::DiskContents;
-use crate::safety::destage::extents::{ImageCache, plan_extents};
-use crate::safety::destage::passes::Destage;
 use crate::safety::destage::session::Session;
-use crate::safety::destage::truncation::Truncated;
+use crate::safety::destage::{Destage, Resume, Scope};
 use crate::safety::metadata::ownership_check::OwnershipCheck;
 use crate::safety::metadata::record::Record;
 use crate::safety::metadata::view::RecordView;
@@ -36,18 +34,17 @@ use crate::safety::requests::read::{Read, Reader};
 use crate::safety::requests::writes::{ClientWrites, NextWrite, Piece};
 use crate::safety::takeover::Recovered;
 use crate::shared::Shared;
-use blockpool_block::{ArrayResult, BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Role, Time};
+use blockpool_block::{ArrayResult, BLOCK_BYTES, Block, BlockAddr, DiskId, Incarnation, Store, Time};
 use commit::CommitQueue;
 use merge::{Base, MergeBases};
 use reads::{Gathered, Reads};
 use replication::{LogState, Replication};
+use std::collections::VecDeque;
 use stream::AppendReply;
 
 pub(crate) struct Owner {
     disk: DiskId,
     epoch: Epoch,
-    /// The log is only a slice that ends here (R7). It is destaged, and never served or copied.
-    slice_end: Option<BlockAddr>,
     admission: Admission,
     bases: MergeBases,
     queue: CommitQueue,
@@ -56,25 +53,28 @@ pub(crate) struct Owner {
     destage: Destage,
     reads: Reads,
     /// Reads that have all their blocks, but had to wait for them. Ownership is checked once more (R9), since the disk
-    /// may have been deleted meanwhile.
+    /// may have been deleted meanwhile, or a later owner may have reused its ring.
     gathered: OwnershipCheck<Gathered>,
+    /// Durable flushes, oldest first, each with the last write that it waits to see logged.
+    flushes: VecDeque<(Read, Version)>,
     idleness: Idleness,
 }
 
 impl Owner {
-    pub fn new(now: Time, memory: &Memory, record: &Record, Recovered { log, maps, slice_end }: Recovered) -> Owner {
+    pub fn new(now: Time, memory: &Memory, record: &Record, recovered: Recovered) -> Owner {
+        let Recovered { log, maps, redo_log, ring, unapplied, scope } = recovered;
         Owner {
             disk: record.id,
             epoch: record.epoch,
-            slice_end,
-            admission: Admission::new(record.id, log.size().bytes()),
+            admission: Admission::new(record.id, log.size(), unapplied.len()),
             bases: MergeBases::default(),
             queue: CommitQueue::new(record.epoch, memory.own_usage()),
             replication: Replication::new(record),
-            contents: DiskContents::new(now, record, log, maps),
-            destage: Destage::new(record.id, record.epoch),
-            reads: Reads::default(),
+            contents: DiskContents::new(now, record, (log, maps), (unapplied, memory.unapplied_usage())),
+            reads: Reads::new(redo_log.clone(), ring.layout()),
+            destage: Destage::new(record, redo_log, ring, scope),
             gathered: OwnershipCheck::default(),
+            flushes: VecDeque::new(),
             idleness: Idleness::new(now),
         }
     }
@@ -85,6 +85,7 @@ impl Owner {
         writes.push_again(self.queue.stop(&mut entries));
         writes.unpark();
         let reads = self.reads.into_unanswered().chain(self.gathered.drain().map(|gathered| gathered.read));
+        let reads = reads.filter(|read| read.reader != Reader::Merge).chain(self.flushes.drain(..).map(|(it, _)| it));
         (WriterLog { epoch: self.epoch, stopped_at: now, entries, maps }, reads.collect())
     }
 
@@ -96,10 +97,10 @@ impl Owner {
         writes.unpark();
         self.admission.retry();
         while writes.has_queued() {
-            let Some(permit) = self.admit(shared, record, writes.next_is_trim()) else { return };
+            let Some(permit) = self.admit(shared, record) else { return };
             if let Some(piece) = self.next_piece(shared, record, writes) {
                 let size = self.number_and_send(shared, piece);
-                self.admission.spend(shared.io.now(), &mut shared.backpressure, permit, size);
+                self.admission.spend(shared.io.now(), permit, size);
             }
         }
         if !writes.has_parked() {
@@ -111,14 +112,20 @@ impl Owner {
         }
     }
 
-    fn admit(&mut self, shared: &mut Shared, record: &Record, is_trim: bool) -> Option<Permit> {
+    fn admit(&mut self, shared: &mut Shared, record: &Record) -> Option<Permit> {
         let Shared { io, memory, backpressure, hosts, array, .. } = shared;
-        let has_older_dirty_blocks = || self.contents.dirty().oldest().is_some_and(|it| it.epoch < self.epoch);
+        let (layout, uncommitted) = (self.destage.ring().layout(), self.queue.uncommitted_size());
+        let unlogged = self.contents.log().size().plus(uncommitted);
+        let has_older_dirty_blocks = || !self.contents.has_applied(Version { epoch: self.epoch, sequence: 0 });
         let applicant = Applicant {
-            is_trim,
-            size: self.contents.log().size().plus(self.queue.uncommitted_size()),
+            unlogged,
+            // A write that is yet to commit may cut a range of zeros in two.
+            fills_batch: unlogged.entries + uncommitted.entries >= layout.most_unlogged_entries().0,
+            unapplied_entries: self.contents.unapplied().len(),
+            ring_share: self.destage.chain_share() + unlogged.entries as f64 / layout.ring_blocks() as f64,
             has_peers: self.replication.takes_writes(),
-            is_stuck: self.destage.is_stuck(io.now(), array),
+            logging_is_stuck: self.destage.is_stuck(io.now(), array, Work::Logging),
+            applying_is_stuck: self.destage.is_stuck(io.now(), array, Work::Applying),
             is_behind_backlog: record.write_through && has_older_dirty_blocks(),
         };
         self.admission.admit(io, memory, backpressure, &applicant, || hosts.all_give_credit(self.replication.peers()))
@@ -126,19 +133,20 @@ impl Owner {
 
     /// None if the next write is of a partial block whose old content is not at hand.
     fn next_piece(&mut self, shared: &mut Shared, record: &Record, writes: &mut ClientWrites) -> Option<Piece> {
-        let partial = match writes.pop(shared.memory.limits().piece_bytes)? {
+        let (_, fit_in_ring) = self.destage.ring().layout().most_unlogged_entries();
+        let partial = match writes.pop(fit_in_ring.min(shared.memory.limits().piece_bytes / FULL_ENTRY_BYTES))? {
             NextWrite::Piece(piece) => return Some(piece),
             NextWrite::Partial(partial) => partial,
         };
         let addr = partial.addr();
-        if let Some(block) = self.newest(addr) {
-            return Some(partial.merge_onto(block));
+        if let Some(block) = self.newest(shared.memory.store(), addr) {
+            return Some(partial.merge_onto(&block));
         }
         // This read needs no lease: if the block has changed under a later owner, the write can't commit.
         let begin_read = || {
             let read = Read { reader: Reader::Merge, range: addr..addr + 1 };
             let (number, gathered) = self.reads.begin(&mut shared.io, &mut self.contents, record, read);
-            debug_assert!(gathered.is_none(), "the block is not in the log");
+            debug_assert!(gathered.is_none(), "the block is not at hand");
             number
         };
         match self.bases.take(addr, begin_read) {
@@ -152,8 +160,9 @@ impl Owner {
     fn number_and_send(&mut self, shared: &mut Shared, piece: Piece) -> LogSize {
         let (io, store) = (&mut shared.io, shared.memory.store());
         // A block that is here already was probably written by another disk, and so is on the peers too.
-        let is_known: Vec<bool> = piece.blocks.iter().map(|block| store.peek(&block.fingerprint()).is_some()).collect();
-        self.bases.void(piece.start..piece.start + piece.blocks.len() as u64);
+        let is_known: Vec<bool> =
+            piece.changes.iter().map(|(_, block)| store.peek(&block.fingerprint()).is_some()).collect();
+        self.bases.void(piece.range());
         let append = self.queue.number(io, store, piece);
         self.replication.send_write(io, &mut shared.hosts.peers, &self.contents, append, &is_known);
         append.size()
@@ -166,13 +175,13 @@ impl Owner {
     fn commit(&mut self, shared: &mut Shared, record: &Record, writes: &mut ClientWrites) {
         let (now, mut overwritten) = (shared.io.now(), Vec::new());
         shared.array.is_destage_wanted |= self.queue.commit(&mut shared.io, writes, record.write_through, |entry| {
-            self.reads.note_write(entry.addr);
-            overwritten.extend(self.contents.commit(now, entry));
+            self.reads.note_write(&entry.range);
+            self.contents.commit(now, entry, &mut overwritten);
         });
         if !overwritten.is_empty() {
             shared.io.output(Output::Overwritten(overwritten));
         }
-        let is_durable = |version| !record.write_through || self.contents.has_flushed(version);
+        let is_durable = |version| !record.write_through || self.contents.has_applied(version);
         self.queue.answer_flushed(&mut shared.io, writes, is_durable);
     }
 
@@ -186,7 +195,8 @@ impl Owner {
         let log = LogState {
             contents: &self.contents,
             is_empty: self.is_empty(&shared.array.session),
-            is_slice: self.slice_end.is_some(),
+            is_slice: self.destage.scope() != Scope::Whole,
+            owes_batch: self.destage.owes_batch(),
             has_clients: demand.clients > 0,
             is_unused: self.idleness.is_unused(now, demand, shared.hosts.this_host_is_leaving),
             piece_bytes: shared.memory.limits().piece_bytes,
@@ -195,12 +205,12 @@ impl Owner {
     }
 
     fn is_empty(&self, session: &Session) -> bool {
-        self.contents.dirty().blocks() == 0 && !self.queue.has_uncommitted() && session.is_quiet(self.disk)
+        !self.queue.has_uncommitted() && self.destage.is_done(&self.contents, session)
     }
 
-    /// Where the takeover goes on, if the log is a slice and the array has all of it.
-    pub fn next_slice(&self, session: &Session) -> Option<BlockAddr> {
-        self.slice_end.filter(|_| self.is_empty(session))
+    /// Where the takeover goes on, if this owner has only a part of the disk and is done with that.
+    pub fn resume_takeover(&self, session: &Session) -> Option<Resume> {
+        (self.destage.scope() != Scope::Whole && self.is_empty(session)).then(|| self.destage.resume())?
     }
 
     pub fn heads(&self) -> impl Iterator<Item = (Incarnation, SegmentHead)> {
@@ -216,20 +226,27 @@ impl Owner {
     /// Answers the gathered reads, and begins the `new` ones, as far as ownership is certain for them (R9).
     pub fn step_reads(&mut self, io: &mut Io, view: &mut RecordView, new: &mut OwnershipCheck<Read>) {
         let mut has_lease = self.replication.has_lease(io.now());
-        while let Some(Gathered { read, blocks, .. }) = self.gathered.pop_confirmed(has_lease, view) {
-            read.answer(io, self.disk, blocks);
+        while let Some(gathered) = self.gathered.pop_confirmed(has_lease, view) {
+            self.deliver(io, gathered);
         }
         if planted!(NoLease) {
             has_lease = true;
         }
         while let Some(read) = new.pop_confirmed(has_lease, view) {
-            let (_, gathered) = self.reads.begin(io, &mut self.contents, view.record(), read);
-            self.finish_read(io, gathered);
+            if read.is_flush() {
+                self.flushes.push_back((read, self.contents.committed()));
+            } else {
+                let (_, gathered) = self.reads.begin(io, &mut self.contents, view.record(), read);
+                self.finish_read(io, gathered);
+            }
+        }
+        while let Some((flush, _)) = self.flushes.pop_front_if(|(_, through)| self.contents.has_logged(*through)) {
+            flush.answer(io, self.disk, Some(Vec::new()));
         }
     }
 
     pub fn handle_found(&mut self, io: &mut Io, record: &Record, tag: u64, found: Vec<Option<Block>>) {
-        let gathered = self.reads.handle_found(io, &self.contents, record, tag, found);
+        let gathered = self.reads.handle_found(io, &mut self.contents, record, tag, found);
         self.finish_read(io, gathered);
     }
 
@@ -241,105 +258,30 @@ impl Owner {
     fn finish_read(&mut self, io: &mut Io, gathered: Option<Gathered>) {
         let Some(gathered) = gathered else { return };
         let has_waited = gathered.began != io.now();
-        if gathered.read.reader == Reader::Merge {
-            let block = gathered.blocks.and_then(|mut blocks| blocks.pop());
-            self.bases.was_read(gathered.number, gathered.read.range.start, block);
-        } else if has_waited && !self.replication.has_lease(io.now()) {
+        // A write can't commit onto a base that is out of date. But it could fail for one that a later owner has moved.
+        let is_harmless = gathered.read.reader == Reader::Merge && gathered.blocks.is_some();
+        if has_waited && !is_harmless && !self.replication.has_lease(io.now()) {
             self.gathered.push(gathered);
         } else {
-            gathered.read.answer(io, self.disk, gathered.blocks);
+            self.deliver(io, gathered);
+        }
+    }
+
+    fn deliver(&mut self, io: &mut Io, Gathered { number, read, blocks, .. }: Gathered) {
+        match read.reader {
+            Reader::Merge => self.bases.was_read(number, read.range.start, blocks.and_then(|mut blocks| blocks.pop())),
+            _ => read.answer(io, self.disk, blocks),
         }
     }
 
     pub fn is_reading_for(&self, reader: Reader) -> bool {
-        self.reads.is_reading_for(reader) || self.gathered.iter().any(|gathered| gathered.read.reader == reader)
+        let gathered = self.gathered.iter().map(|gathered| &gathered.read);
+        let mut waiting = gathered.chain(self.flushes.iter().map(|(flush, _)| flush));
+        self.reads.is_reading_for(reader) || waiting.any(|read| read.reader == reader)
     }
 
-    // Destage
-
-    /// None if a pass is under way, or none is wanted yet.
-    pub fn urgency(&self, shared: &Shared, record: &Record, demand: Demand) -> Option<Urgency> {
-        let (now, dirty) = (shared.io.now(), self.contents.dirty());
-        let is_copying_to_peers = record.is_recovering() && !self.replication.lacks_peers();
-        if !self.destage.may_begin_pass(now) || is_copying_to_peers {
-            return None;
-        }
-        let (oldest, newest) = dirty.oldest_time().zip(dirty.newest_time())?;
-        if self.queue.waits_for_flush() {
-            return Some(Urgency::WriteThrough);
-        } else if let Some(extents) = self.admission.short_pass(shared.array.pacer.pass_extents()) {
-            return Some(Urgency::Arrived(extents));
-        } else if self.is_awaited(shared, demand) {
-            return Some(Urgency::Awaited(oldest));
-        }
-        let dirty = DirtyData {
-            blocks: dirty.blocks(),
-            zeros: self.contents.log().size().zeros(),
-            age: now.since(oldest),
-            quiet: now.since(newest),
-            clients: demand.clients,
-            is_throttled: self.admission.throttled().is_some(),
-        };
-        shared.array.timing.is_due(&shared.memory, &shared.array.pacer, &dirty).then_some(Urgency::Due(oldest))
-    }
-
-    /// Whether something can't go on until this disk's dirty blocks are destaged.
-    pub fn is_awaited(&self, shared: &Shared, demand: Demand) -> bool {
-        let by_writer = self.queue.waits_for_flush() || self.admission.is_stopped_by_own_log();
-        let by_host = shared.hosts.this_host_is_leaving || shared.memory.is_room_wanted(shared.io.now());
-        let is_wanted = by_writer || by_host || demand.is_draining || self.replication.lacks_peers();
-        is_wanted && self.contents.dirty().blocks() > 0
-    }
-
-    pub fn begin_pass(
-        &mut self,
-        shared: &mut Shared,
-        view: &mut RecordView,
-        images: &dyn ImageCache,
-        most_extents: usize,
-    ) -> bool {
-        let Some(session) = self.destage.session_for_pass(&shared.array.session, view) else { return false };
-        let extents = plan_extents(&mut self.contents, &shared.memory, images, most_extents);
-        self.destage.begin_pass(
-            &mut shared.io,
-            &mut shared.array.session,
-            session,
-            view.record(),
-            &self.contents,
-            extents,
-        );
-        true
-    }
-
-    pub fn handle_destaged(&mut self, shared: &mut Shared, record: &Record, tag: u64, result: ArrayResult) {
-        if self.destage.handle_result(&mut shared.io, &mut shared.array.session, record, tag, result) {
-            self.step_truncation(shared);
-        }
-    }
-
-    /// Drops from the log what the last pass flushed, and hands it to the cache.
-    pub fn step_truncation(&mut self, shared: &mut Shared) {
-        while let Some(Truncated { clean, bytes, ends_pass }) =
-            self.destage.truncate(&mut shared.io, &mut self.contents)
-        {
-            self.admission.drained(bytes);
-            if self.admission.is_heavy_writer(shared.io.now()) {
-                // These stay out of the pool, so that a flood of writes doesn't evict what desktops read.
-                clean.iter().for_each(|block| _ = shared.memory.store().insert(block, Role::Cached));
-            } else if !clean.is_empty() {
-                shared.io.output(Output::Keep(clean));
-            }
-            if ends_pass {
-                self.admission.pass_ended();
-                // The peers free their memory, and renew our credit, when they hear of the new watermark.
-                shared.hosts.peers.beat_wanted = true;
-                shared.array.is_destage_wanted = true;
-            }
-        }
-    }
-
-    pub fn destage_mut(&mut self) -> &mut Destage {
-        &mut self.destage
+    pub fn has_flushes(&self) -> bool {
+        !self.flushes.is_empty()
     }
 
     // Upkeep and reports
@@ -368,15 +310,28 @@ impl Owner {
         self.queue.has_uncommitted()
     }
 
-    /// The newest numbered content of a block, if it is in the log or its write is unanswered.
-    pub fn newest(&self, addr: BlockAddr) -> Option<&Block> {
-        self.queue.newest(self.contents.log(), addr)
+    /// The newest numbered content of a block, if its write is unanswered or it is dirty, and it is in memory.
+    fn newest(&self, store: &Store, addr: BlockAddr) -> Option<Block> {
+        let logged = || store.peek(&self.contents.unapplied().get(addr)?.1.fingerprint);
+        self.queue.newest(self.contents.log(), addr).cloned().or_else(logged)
+    }
+
+    pub fn first_block(&self, store: &Store) -> FirstBlock {
+        match (self.newest(store, 0), self.contents.unapplied().get(0)) {
+            (Some(block), _) => FirstBlock::Dirty(block.to_vec()),
+            (None, Some((_, place))) => {
+                let addr = self.destage.ring().layout().address(place.position);
+                FirstBlock::Logged { addr, fingerprint: place.fingerprint }
+            }
+            (None, None) => FirstBlock::OnTheArray,
+        }
     }
 
     pub fn report(&self, now: Time, hosts: &Hosts, record: &Record, status: &mut DiskStatus) {
-        let dirty = self.contents.dirty();
-        status.dirty_bytes = (dirty.blocks() * BLOCK_BYTES) as u64;
-        status.oldest_dirty = dirty.age(now);
+        status.dirty_bytes = (self.contents.dirty_entries() * BLOCK_BYTES) as u64;
+        status.oldest_dirty = self.contents.ages().oldest_unapplied(now);
+        status.unlogged_bytes = (self.contents.log().size().entries * BLOCK_BYTES) as u64;
+        status.oldest_unlogged = self.contents.ages().oldest_unlogged(now);
         let was_slowed = self.admission.is_heavy_writer(now);
         status.throttled = self.admission.throttled().or(was_slowed.then_some(Throttled::HeavyWriter));
         status.whole_segment = match record.segments.as_slice() {
@@ -385,6 +340,6 @@ impl Owner {
         };
         let is_changing_peers = record.is_recovering() || record.segments.len() > 1;
         let has_failing_peer = hosts.any_is_failing(self.replication.peers());
-        status.short_of_copies = dirty.blocks() > 0 && (is_changing_peers || has_failing_peer);
+        status.short_of_copies = status.dirty_bytes > 0 && (is_changing_peers || has_failing_peer);
     }
 }

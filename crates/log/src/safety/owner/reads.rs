@@ -1,28 +1,40 @@
-//! Gathers the blocks of reads from wherever each one is: the image, the log, the pool or the disk's volume.
+//! Gathers the blocks of reads from wherever each one is: the image, the log, the pool, the ring or the disk's volume.
+//!
+//! A block can move while it is being fetched. So whatever comes back is checked, and looked up again if need be (R16).
 
 use crate::interface::io::{Caller, Io};
 use crate::interface::output::Output;
 use crate::policy::read_widening::{ReadWidening, Span};
 use crate::safety::contents::disk_contents::{DiskContents, Location};
+use crate::safety::contents::runs::overlap;
 use crate::safety::metadata::record::Record;
+use crate::safety::redo::{Layout, Place};
 use crate::safety::requests::read::{Read, Reader};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, BlockRange, Map, Time};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, BlockRange, Map, Time, Volume};
 
-#[derive(Default)]
+/// Blocks that lie this near each other in the ring share a read.
+const RING_REACH_BLOCKS: u64 = 16;
+
 pub(crate) struct Reads {
+    redo_log: Volume,
+    layout: Layout,
     /// By the read's number.
     open: Map<u64, Open>,
     /// By tag.
     in_pool: Map<u64, PoolPart>,
-    in_array: Vec<ArrayPart>,
+    in_ring: Map<u64, RingPart>,
+    in_volume: Vec<VolumePart>,
     widening: ReadWidening,
 }
 
 struct Open {
+    number: u64,
     read: Read,
     blocks: Vec<Block>,
     /// How many requests to the pool and the array it waits for.
     parts: usize,
+    /// Places in the ring that did not hold what they should.
+    mismatches: Vec<Place>,
     failed: bool,
     began: Time,
 }
@@ -34,16 +46,30 @@ struct PoolPart {
 
 enum Wanted {
     Image(BlockRange),
-    Mapped(Vec<BlockAddr>),
+    ByFingerprint(Vec<BlockAddr>),
 }
 
-struct ArrayPart {
+struct RingPart {
+    read: u64,
+    /// Of the redo log's volume.
+    range: BlockRange,
+    wanted: Vec<(BlockAddr, Place)>,
+}
+
+struct VolumePart {
     tag: u64,
     read: u64,
     span: Span,
-    /// Whether each block has been in the log at any time since this request was sent. If so, what the array returns
-    /// may be out of date, and must not enter the map (R11).
-    was_written: Vec<bool>,
+    /// Whether each block has been dirty at any time since this request was sent. If so, what the array returns may be
+    /// out of date or half applied.
+    was_dirty: Vec<bool>,
+}
+
+/// Whether to try the pool before the array.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pool {
+    First,
+    Skip,
 }
 
 /// A read that waits for no more blocks.
@@ -62,7 +88,12 @@ impl Open {
 }
 
 impl Reads {
-    /// Returns a number for the read, and the read itself if the log had all its blocks.
+    pub fn new(redo_log: Volume, layout: Layout) -> Reads {
+        let (open, in_pool, in_ring, in_volume, widening) = Default::default();
+        Reads { redo_log, layout, open, in_pool, in_ring, in_volume, widening }
+    }
+
+    /// Returns a number for the read, and the read itself if all its blocks were at hand.
     pub fn begin(
         &mut self,
         io: &mut Io,
@@ -70,80 +101,123 @@ impl Reads {
         record: &Record,
         read: Read,
     ) -> (u64, Option<Gathered>) {
-        let (number, disk, range) = (io.serial(), record.id, read.range.clone());
+        let (number, range) = (io.serial(), read.range.clone());
         let blocks = vec![Block::ZERO; range.clone().count()];
-        let mut open = Open { blocks, read, parts: 0, failed: false, began: io.now() };
-        let (mut mapped, mut fingerprints, mut image_runs, mut volume_runs) = (vec![], vec![], vec![], vec![]);
-        for addr in range {
-            match contents.locate(addr) {
-                Location::Image(_) => extend_runs(&mut image_runs, addr),
-                Location::Log(block) => {
+        let open = Open { number, blocks, read, parts: 0, mismatches: Vec::new(), failed: false, began: io.now() };
+        (number, self.look_up(io, (contents, record), open, range, Pool::First))
+    }
+
+    /// Takes or asks for these blocks, which are in rising order. Returns the read if it waits for nothing more.
+    fn look_up(
+        &mut self,
+        io: &mut Io,
+        (contents, record): (&mut DiskContents, &Record),
+        mut open: Open,
+        addrs: impl IntoIterator<Item = BlockAddr>,
+        pool: Pool,
+    ) -> Option<Gathered> {
+        let (mut known, mut image_runs, mut in_ring, mut volume_runs) = (vec![], vec![], vec![], vec![]);
+        for addr in addrs {
+            match (contents.locate(addr), pool) {
+                (Location::Log(block), _) => {
                     io.stats_mut().blocks_from_log += 1;
                     open.set(addr, block.clone());
                 }
-                Location::Mapped(fingerprint) => {
-                    mapped.push(addr);
-                    fingerprints.push(fingerprint);
+                (Location::Ring(place), _) if place.is_zeros() => open.set(addr, Block::ZERO),
+                (Location::Image, Pool::First) => extend_runs(&mut image_runs, addr),
+                (Location::Ring(Place { fingerprint, .. }) | Location::Mapped(fingerprint), Pool::First) => {
+                    known.push((addr, fingerprint));
                 }
-                Location::Volume => extend_runs(&mut volume_runs, addr),
+                (Location::Ring(place), Pool::Skip) => in_ring.push((addr, place)),
+                (Location::Image | Location::Mapped(_), Pool::Skip) | (Location::Volume, _) => {
+                    extend_runs(&mut volume_runs, addr);
+                }
             }
         }
-        let spans = self.widening.cover(volume_runs, record.blocks());
-        open.parts = usize::from(!mapped.is_empty()) + image_runs.len() + spans.len();
-        if !mapped.is_empty() {
+        let disk = record.id;
+        if !known.is_empty() {
+            let (addrs, fingerprints) = known.into_iter().unzip();
             let tag = io.call(Caller::Read(disk), |tag| Output::Fetch { tag, fingerprints });
-            self.in_pool.insert(tag, PoolPart { read: number, wanted: Wanted::Mapped(mapped) });
+            self.await_pool(&mut open, tag, Wanted::ByFingerprint(addrs));
         }
         for (range, origin) in image_runs.into_iter().filter_map(|range| Some((range, record.origin.as_ref()?))) {
             let (image, wanted) = (origin.image.clone(), Wanted::Image(range.clone()));
             let tag = io.call(Caller::Read(disk), |tag| Output::ReadImage { tag, disk, image, range });
-            self.in_pool.insert(tag, PoolPart { read: number, wanted });
+            self.await_pool(&mut open, tag, wanted);
         }
-        spans.into_iter().for_each(|span| self.read_volume(io, contents, record, number, span));
-        (number, self.finish_if_whole(number, open))
+        self.read_ring(io, record, &mut open, in_ring);
+        for span in self.widening.cover(volume_runs, record.blocks()) {
+            self.read_volume(io, (contents, record), &mut open, span);
+        }
+        self.finish_if_whole(open)
     }
 
-    fn read_volume(&mut self, io: &mut Io, contents: &DiskContents, record: &Record, read: u64, span: Span) {
+    fn await_pool(&mut self, open: &mut Open, tag: u64, wanted: Wanted) {
+        open.parts += 1;
+        self.in_pool.insert(tag, PoolPart { read: open.number, wanted });
+    }
+
+    fn read_ring(&mut self, io: &mut Io, record: &Record, open: &mut Open, mut wanted: Vec<(BlockAddr, Place)>) {
+        let address = |(_, place): &(BlockAddr, Place)| self.layout.address(place.position);
+        wanted.sort_by_key(address);
+        for near in wanted.chunk_by(|one, next| address(next) - address(one) < RING_REACH_BLOCKS) {
+            let range = address(&near[0])..address(&near[near.len() - 1]) + 1;
+            let op = ArrayOp::Read { volume: self.redo_log.clone(), range: range.clone() };
+            open.parts += 1;
+            let part = RingPart { read: open.number, range, wanted: near.to_vec() };
+            self.in_ring.insert(io.array(Caller::Read(record.id), op), part);
+        }
+    }
+
+    fn read_volume(&mut self, io: &mut Io, (contents, record): (&DiskContents, &Record), open: &mut Open, span: Span) {
         let op = ArrayOp::Read { volume: record.volume.clone(), range: span.range.clone() };
-        let was_written = span.range.clone().map(|addr| contents.log().get(addr).is_some()).collect();
-        self.in_array.push(ArrayPart { tag: io.array(Caller::Read(record.id), op), read, span, was_written });
+        let was_dirty = span.range.clone().map(|addr| contents.is_dirty(addr)).collect();
+        open.parts += 1;
+        self.in_volume.push(VolumePart {
+            tag: io.array(Caller::Read(record.id), op),
+            read: open.number,
+            span,
+            was_dirty,
+        });
     }
 
-    /// Call for each block that is committed.
-    pub fn note_write(&mut self, addr: BlockAddr) {
-        for part in self.in_array.iter_mut().filter(|part| part.span.range.contains(&addr)) {
-            part.was_written[(addr - part.span.range.start) as usize] = true;
+    /// Call for each write that is committed.
+    pub fn note_write(&mut self, written: &BlockRange) {
+        for VolumePart { span, was_dirty, .. } in &mut self.in_volume {
+            overlap(&span.range, written).for_each(|addr| was_dirty[(addr - span.range.start) as usize] = true);
         }
     }
 
-    /// The pool's answer. What it lacks is read from the disk's volume, which was up to date when the read began.
+    /// Takes a read out of the table, since one of its requests has been answered.
+    fn resume(&mut self, read: u64) -> Option<Open> {
+        self.open.remove(&read).map(|open| Open { parts: open.parts - 1, ..open })
+    }
+
+    /// The pool's answer. What it lacks is read from the array.
     pub fn handle_found(
         &mut self,
         io: &mut Io,
-        contents: &DiskContents,
+        contents: &mut DiskContents,
         record: &Record,
         tag: u64,
         found: Vec<Option<Block>>,
     ) -> Option<Gathered> {
         let PoolPart { read, wanted } = self.in_pool.remove(&tag)?;
-        let mut open = self.open.remove(&read)?;
+        let mut open = self.resume(read)?;
         let (mut found, mut missed) = (found.into_iter(), Vec::new());
         let take = |addr| match found.next().flatten() {
             Some(block) => open.set(addr, block),
-            None => extend_runs(&mut missed, addr),
+            None => missed.push(addr),
         };
-        let is_mapped = matches!(wanted, Wanted::Mapped(_));
+        let is_own = matches!(wanted, Wanted::ByFingerprint(_));
         match wanted {
             Wanted::Image(range) => range.for_each(take),
-            Wanted::Mapped(addrs) => addrs.into_iter().for_each(take),
+            Wanted::ByFingerprint(addrs) => addrs.into_iter().for_each(take),
         }
-        if is_mapped && missed.is_empty() {
+        if is_own && missed.is_empty() {
             self.widening.hit();
         }
-        let spans = self.widening.cover(missed, record.blocks());
-        open.parts = open.parts + spans.len() - 1;
-        spans.into_iter().for_each(|span| self.read_volume(io, contents, record, read, span));
-        self.finish_if_whole(read, open)
+        self.look_up(io, (contents, record), open, missed, Pool::Skip)
     }
 
     pub fn handle_array(
@@ -154,45 +228,88 @@ impl Reads {
         tag: u64,
         result: ArrayResult,
     ) -> Option<Gathered> {
-        let index = self.in_array.iter().position(|part| part.tag == tag)?;
-        let ArrayPart { read, span, mut was_written, .. } = self.in_array.swap_remove(index);
-        if planted!(StaleReadEntersMap) {
-            was_written.fill(false);
-        }
-        let mut open = self.open.remove(&read)?;
-        let was_widened = span.wanted.first() != Some(&span.range);
-        match result {
-            Ok(ArrayReply::Blocks(blocks)) if blocks.len() == was_written.len() => {
-                for addr in span.wanted.into_iter().flatten() {
-                    io.stats_mut().blocks_from_array += 1;
-                    open.set(addr, blocks[(addr - span.range.start) as usize].clone());
-                }
-                let mut learned = Vec::new();
-                for ((addr, block), was_written) in span.range.zip(blocks).zip(was_written) {
-                    if !was_written && contents.image_of(addr).is_none() {
-                        contents.learn(addr, block.fingerprint());
-                        learned.push(block);
-                    }
-                }
-                io.output(Output::Keep(learned));
-            }
-            // The bad block may be one that nobody asked for.
-            _ if was_widened => {
-                open.parts += span.wanted.len();
-                span.wanted.into_iter().for_each(|run| self.read_volume(io, contents, record, read, Span::exact(run)));
-            }
-            _ => open.failed = true,
-        }
-        open.parts -= 1;
-        self.finish_if_whole(read, open)
+        let blocks = if let Ok(ArrayReply::Blocks(blocks)) = result { blocks } else { Vec::new() };
+        let (open, mut again) = if let Some(part) = self.in_ring.remove(&tag) {
+            let mut open = self.resume(part.read)?;
+            let again = self.take_from_ring(io, &mut open, part, &blocks);
+            (open, again)
+        } else {
+            let part = self.in_volume.swap_remove(self.in_volume.iter().position(|part| part.tag == tag)?);
+            let mut open = self.resume(part.read)?;
+            let again = self.take_from_volume(io, (contents, record), &mut open, part, blocks);
+            (open, again)
+        };
+        again.sort();
+        self.look_up(io, (contents, record), open, again, Pool::Skip)
     }
 
-    fn finish_if_whole(&mut self, number: u64, open: Open) -> Option<Gathered> {
+    /// Returns the blocks to look up again. Their places may have been reused since they were applied.
+    fn take_from_ring(&self, io: &mut Io, open: &mut Open, part: RingPart, blocks: &[Block]) -> Vec<BlockAddr> {
+        let (mut again, mut found) = (Vec::new(), Vec::new());
+        for (addr, place) in part.wanted {
+            let block = blocks.get((self.layout.address(place.position) - part.range.start) as usize);
+            if let Some(block) = block.filter(|block| block.fingerprint() == place.fingerprint) {
+                open.set(addr, block.clone());
+                found.push(block.clone());
+            } else if open.mismatches.contains(&place) {
+                open.failed = true;
+            } else {
+                open.mismatches.push(place);
+                again.push(addr);
+            }
+        }
+        io.stats_mut().blocks_from_ring += found.len() as u64;
+        io.output(Output::Keep(found));
+        again
+    }
+
+    /// Returns the blocks to look up again.
+    fn take_from_volume(
+        &mut self,
+        io: &mut Io,
+        (contents, record): (&mut DiskContents, &Record),
+        open: &mut Open,
+        VolumePart { span, mut was_dirty, .. }: VolumePart,
+        blocks: Vec<Block>,
+    ) -> Vec<BlockAddr> {
+        if planted!(StaleReadEntersMap) {
+            was_dirty.fill(false);
+        }
+        let index = |addr: BlockAddr| (addr - span.range.start) as usize;
+        let (again, clean): (Vec<_>, Vec<_>) =
+            span.wanted.iter().cloned().flatten().partition(|it| was_dirty[index(*it)]);
+        if blocks.len() != was_dirty.len() {
+            let was_widened = span.wanted.first() != Some(&span.range);
+            if was_widened {
+                // The bad block may be one that nobody asked for.
+                let mut runs = Vec::new();
+                clean.into_iter().for_each(|addr| extend_runs(&mut runs, addr));
+                runs.into_iter().for_each(|run| self.read_volume(io, (contents, record), open, Span::exact(run)));
+            } else {
+                open.failed = true;
+            }
+            return again;
+        }
+        io.stats_mut().blocks_from_array += clean.len() as u64;
+        clean.into_iter().for_each(|addr| open.set(addr, blocks[index(addr)].clone()));
+        let mut learned = Vec::new();
+        for ((addr, block), was_dirty) in span.range.zip(blocks).zip(was_dirty) {
+            if !was_dirty && contents.image_of(addr).is_none() {
+                contents.learn(addr, block.fingerprint());
+                learned.push(block);
+            }
+        }
+        io.output(Output::Keep(learned));
+        again
+    }
+
+    fn finish_if_whole(&mut self, open: Open) -> Option<Gathered> {
+        let number = open.number;
         if open.parts > 0 {
             self.open.insert(number, open);
             return None;
         }
-        debug_assert!(self.in_array.iter().all(|part| part.read != number), "a read counts all its requests");
+        debug_assert!(self.in_volume.iter().all(|part| part.read != number), "a read counts all its requests");
         Some(Gathered { number, read: open.read, blocks: (!open.failed).then_some(open.blocks), began: open.began })
     }
 
@@ -200,9 +317,8 @@ impl Reads {
         self.open.values().any(|open| open.read.reader == reader)
     }
 
-    /// The reads that somebody other than the owner waits for.
     pub fn into_unanswered(self) -> impl Iterator<Item = Read> {
-        self.open.into_values().map(|open| open.read).filter(|read| read.reader != Reader::Merge)
+        self.open.into_values().map(|open| open.read)
     }
 }
 

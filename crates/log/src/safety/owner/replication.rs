@@ -21,10 +21,12 @@ const ADOPTION_RETRY: Duration = Duration::from_millis(500);
 /// What replication needs to know of the rest of the owner, for one step.
 pub(crate) struct LogState<'a> {
     pub contents: &'a DiskContents,
-    /// Nothing is dirty or uncommitted, and no array write can still land. So the record needs no segment.
+    /// Nothing is dirty or uncommitted, the chain is empty, and no array write can still land. So the record needs no segment.
     pub is_empty: bool,
-    /// The log is a slice (R7), which is destaged and never copied.
+    /// The owner has only a part of the disk (R17), which is destaged and never copied.
     pub is_slice: bool,
+    /// A batch has to be logged before the disk may be served (R17).
+    pub owes_batch: bool,
     pub has_clients: bool,
     /// No client is expected soon.
     pub is_unused: bool,
@@ -158,6 +160,7 @@ impl Replication {
         }
         self.lacks_peers = self.stream.is_none();
         let segments = match &self.stream {
+            _ if log.owes_batch => return,
             Some(stream) if stream.is_copied() && stream.is_known_to_peers() => vec![stream.segment().clone()],
             None if log.is_empty => Vec::new(),
             _ => return,

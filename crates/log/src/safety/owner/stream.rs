@@ -1,4 +1,4 @@
-//! An owner's traffic with the peers of one segment: appends, the copy of older dirty blocks (R3), and read leases (R9).
+//! An owner's traffic with the peers of one segment: appends, the copy of older unlogged blocks (R3), and read leases (R9).
 
 use super::append::Append;
 use super::commit::CommitQueue;
@@ -10,10 +10,9 @@ use crate::policy::backpressure::usage::LogSize;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::members::peers::PeerSet;
 use crate::safety::contents::disk_contents::DiskContents;
-use crate::safety::contents::entries::Entry;
 use crate::safety::lease::LEASE_HELD;
 use crate::safety::metadata::record::Segment;
-use blockpool_block::{DiskId, Incarnation, Time};
+use blockpool_block::{BlockAddr, DiskId, Incarnation, Time};
 
 /// Few enough that the disks' own writes, on the same links, don't wait long behind a copy.
 const COPIES_IN_FLIGHT: usize = 8;
@@ -31,8 +30,8 @@ pub(crate) struct SegmentStream {
     segment: Segment,
     /// For each peer.
     leases_until: Vec<Time>,
-    /// What is still to be copied: the dirty blocks with versions after the first and up to the second.
-    to_copy: Option<(Version, Version)>,
+    /// What is still to be copied: the entries from this version and address on, up to that version.
+    to_copy: Option<((Version, BlockAddr), Version)>,
     /// Sent, and not yet held by all.
     copies: Vec<Append>,
     /// A peer has had no room for an append.
@@ -41,7 +40,7 @@ pub(crate) struct SegmentStream {
 }
 
 impl SegmentStream {
-    /// The dirty blocks up to `copy_through` have to be copied. Later writes will go through the stream.
+    /// The unlogged blocks up to `copy_through` have to be copied. Later writes will go through the stream.
     pub fn new(peers: &mut PeerSet, disk: DiskId, segment: Segment, copy_through: Version) -> SegmentStream {
         // A heartbeat tells the peers of the segment, and brings their leases.
         peers.beat_wanted = true;
@@ -49,7 +48,7 @@ impl SegmentStream {
             disk,
             leases_until: vec![Time::default(); segment.peers.len()],
             segment,
-            to_copy: Some((Version::default(), copy_through)),
+            to_copy: Some((Default::default(), copy_through)),
             copies: Vec::new(),
             has_full_peer: false,
             resend_at: Time::default(),
@@ -94,7 +93,7 @@ impl SegmentStream {
         self.segment.peers.iter().position(|other| *other == peer)
     }
 
-    /// Whether every peer holds all the dirty blocks that are older than the stream.
+    /// Whether every peer holds all the unlogged blocks that are older than the stream.
     pub fn is_copied(&self) -> bool {
         if planted!(SwapBeforeCopy) {
             return true;
@@ -123,7 +122,7 @@ impl SegmentStream {
         }
     }
 
-    /// Sends on the next dirty blocks that are older than the stream, in appends of about `piece_bytes`.
+    /// Sends on the next unlogged blocks that are older than the stream, in appends of about `piece_bytes`.
     pub fn copy(
         &mut self,
         io: &mut Io,
@@ -132,19 +131,16 @@ impl SegmentStream {
         piece_bytes: usize,
         has_blocks: impl Fn(Incarnation) -> bool,
     ) {
-        while let Some((after, through)) = self.to_copy.filter(|_| self.copies.len() < COPIES_IN_FLIGHT) {
+        while let Some((from, through)) = self.to_copy.filter(|_| self.copies.len() < COPIES_IN_FLIGHT) {
             let (mut entries, mut size) = (Vec::new(), LogSize::default());
             self.to_copy = None;
-            for (addr, version, block) in contents.log().after(after).take_while(|(_, version, _)| *version <= through)
-            {
-                if contents.dirty().contains(addr) {
-                    size = size.plus(LogSize::of(block));
-                    entries.push(Entry { addr, version, block: block.clone() });
-                }
+            for entry in contents.log().oldest_first(from).take_while(|entry| entry.version <= through) {
                 if size.bytes() >= piece_bytes || size.entries == MESSAGE_ENTRIES {
-                    self.to_copy = Some((version, through));
+                    self.to_copy = Some(((entry.version, entry.range.start), through));
                     break;
                 }
+                size = size.plus(LogSize::of(&entry.block));
+                entries.push(entry);
             }
             if !entries.is_empty() {
                 let mut append = Append::of_copies(io, entries);

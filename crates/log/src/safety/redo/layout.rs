@@ -56,6 +56,12 @@ impl Layout {
         entries + entries / (self.stripe_blocks - 1) + 2
     }
 
+    /// How many entries a disk may have that are not logged, and how many more one piece of a write may add (R14). Their
+    /// batch then takes less than half of the ring, and fits in all of it even as slices of one entry each.
+    pub fn most_unlogged_entries(self) -> (usize, usize) {
+        (self.ring_blocks as usize / 4, self.ring_blocks as usize / 16)
+    }
+
     /// Where a position is in the volume.
     pub fn address(self, position: Position) -> BlockAddr {
         RING_START + position % self.ring_blocks

@@ -167,7 +167,7 @@ impl ChainReader {
         ring.extend_to(Point { position: header.end(), hash, version });
         self.stage(&header)?;
         if header.ends_batch {
-            self.staged.drain(..).for_each(|(range, place)| self.unapplied.insert(range, place, after));
+            self.staged.drain(..).for_each(|(range, place)| self.unapplied.insert(range, place, after, |_| ()));
         }
         self.shed();
         Ok(true)

@@ -47,7 +47,7 @@ impl Ring {
         self.end
     }
 
-    pub(super) fn tip(&self) -> Point {
+    pub fn tip(&self) -> Point {
         self.tip
     }
 

@@ -54,11 +54,14 @@ impl Unapplied {
         self.by_age.first().map(|(behind, _)| *behind)
     }
 
-    /// Adds an entry of the batch that follows the logged mark `after`.
-    pub fn insert(&mut self, range: BlockRange, place: Place, after: Version) {
+    /// Adds an entry of the batch that follows the logged mark `after`. Hands what it overwrites to `replaced`.
+    pub fn insert(&mut self, range: BlockRange, place: Place, after: Version, mut replaced: impl FnMut(Place)) {
         let mut behind = after;
-        while let Some((_, replaced)) = self.cut(&range) {
-            behind = behind.min(replaced.behind);
+        while let Some((_, old)) = self.cut(&range) {
+            behind = behind.min(old.behind);
+            if old.place.fingerprint != place.fingerprint {
+                replaced(old.place);
+            }
         }
         self.add(range, Entry { place, behind });
     }
@@ -71,7 +74,11 @@ impl Unapplied {
             && let Some((piece, entry)) = self.cut(&rest)
         {
             rest.end = piece.start;
-            if entry.place.position < as_of.position {
+            let mut is_unchanged = entry.place.position < as_of.position;
+            if planted!(MarkPastOverwritten) {
+                is_unchanged = true;
+            }
+            if is_unchanged {
                 removed(piece, entry.place);
             } else {
                 self.add(piece, Entry { behind: as_of.version, ..entry });

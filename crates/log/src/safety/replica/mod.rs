@@ -17,7 +17,7 @@ use crate::safety::contents::maps::DiskMaps;
 use crate::safety::destage::session::Session;
 use crate::safety::lease::LEASE_GIVEN;
 use crate::safety::metadata::record::{Record, Revised};
-use blockpool_block::{BlockAddr, DiskId, Incarnation, Map, Time};
+use blockpool_block::{BlockRange, DiskId, Incarnation, Map, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -71,7 +71,7 @@ pub(crate) struct AppendRequest {
     pub head: SegmentHead,
     pub number: u64,
     pub spent: Option<u64>,
-    pub entries: Vec<(BlockAddr, Version, Content)>,
+    pub entries: Vec<(BlockRange, Version, Content)>,
 }
 
 impl Replica {
@@ -139,7 +139,7 @@ impl Replicas {
             Mirror { owner, stamp: head.stamp, entries, lease_until: Time::default(), heard_at: now }
         });
         mirror.heard_at = now;
-        mirror.entries.raise_watermark(head.watermark, |_, _| ());
+        mirror.entries.raise_watermark(head.watermark);
         Some(mirror)
     }
 
@@ -285,17 +285,17 @@ impl Replicas {
 }
 
 /// Pins the entries in the log, but for those sent as a fingerprint that this host doesn't know.
-fn insert_all(memory: &Memory, log: &mut Entries, entries: Vec<(BlockAddr, Version, Content)>) -> AppendOutcome {
+fn insert_all(memory: &Memory, log: &mut Entries, entries: Vec<(BlockRange, Version, Content)>) -> AppendOutcome {
     let (store, sent) = (memory.store(), entries.len());
-    let find = |(addr, version, content)| match content {
-        Content::Whole(block) => Some((addr, version, block)),
-        Content::Known(fingerprint) => Some((addr, version, store.peek(&fingerprint)?)),
+    let find = |(range, version, content)| match content {
+        Content::Whole(block) => Some((range, version, block)),
+        Content::Known(fingerprint) => Some((range, version, store.peek(&fingerprint)?)),
     };
     let found: Vec<_> = entries.into_iter().filter_map(find).collect();
     if !memory.fits(found.iter().map(|(.., block)| block)) {
         return AppendOutcome::NoRoom;
     }
     let outcome = if found.len() == sent { AppendOutcome::Held } else { AppendOutcome::SendWhole };
-    found.into_iter().for_each(|(addr, version, block)| log.insert(Entry { addr, version, block: store.pin(block) }));
+    found.into_iter().for_each(|(range, version, block)| log.insert(Entry { range, version, block: store.pin(block) }));
     outcome
 }

@@ -15,13 +15,13 @@ pub(crate) fn page(entries: &Entries, maps: Option<&DiskMaps>, cursor: SealCurso
     if let Some(SealCursor::Entries(start)) = page.next {
         page.next = maps.map(|_| SealCursor::Diverged(0));
         let mut blocks = 0;
-        for (addr, version, block) in entries.starting_at(start) {
+        for (range, version, block) in entries.starting_at(start) {
             if blocks == MESSAGE_BLOCKS || page.entries.len() == MESSAGE_ENTRIES {
-                page.next = Some(SealCursor::Entries(addr));
+                page.next = Some(SealCursor::Entries(range.start));
                 break;
             }
             blocks += usize::from(!block.is_zero());
-            page.entries.push((addr, version, block.clone()));
+            page.entries.push((range, version, (**block).clone()));
         }
     }
     let Some(maps) = maps else { return page };

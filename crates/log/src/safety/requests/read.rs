@@ -1,4 +1,6 @@
 //! A read that has not been answered yet, and who waits for it.
+//!
+//! A durable flush counts as a read of no blocks, since it too must reach the owner, and be sure that it is one (R9).
 
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
@@ -24,6 +26,14 @@ pub(crate) enum Reader {
 }
 
 impl Read {
+    pub fn flush(reader: Reader) -> Read {
+        Read { reader, range: 0..0 }
+    }
+
+    pub fn is_flush(&self) -> bool {
+        self.range.is_empty()
+    }
+
     /// The connection that it came by, if that is on this host.
     pub fn connection(&self) -> Option<ConnectionId> {
         if let Reader::Client(id) = self.reader { Some(id.connection) } else { None }
@@ -32,6 +42,9 @@ impl Read {
     /// `blocks` is None if they could not be read.
     pub fn answer(self, io: &mut Io, disk: DiskId, blocks: Option<Vec<Block>>) {
         match self.reader {
+            Reader::Client(id) if self.is_flush() && blocks.is_some() => {
+                io.output(Output::Reply { id, reply: Reply::Written });
+            }
             Reader::Client(id) => io.output(Output::Reply { id, reply: blocks.map_or(Reply::Failed, Reply::Blocks) }),
             Reader::Host { host, tag } => {
                 let reply = blocks.map_or(Forwarded::Failed, Forwarded::Blocks);

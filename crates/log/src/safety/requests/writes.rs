@@ -7,10 +7,8 @@
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
-use crate::policy::backpressure::trims;
-use crate::policy::backpressure::usage::{ENTRY_BYTES, FULL_ENTRY_BYTES};
 use crate::safety::metadata::record::FirstWrites;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Incarnation, Map};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -34,14 +32,22 @@ enum PartData {
         bytes: Bytes,
     },
     /// Numbered under an ownership that has ended, and to be numbered again.
-    Again(Vec<Block>),
+    Again(std::vec::IntoIter<Change>),
 }
+
+/// The new content of one block, or a range of zeros.
+pub(crate) type Change = (BlockRange, Block);
 
 /// Consecutive whole blocks of one write, which are numbered and sent together.
 pub(crate) struct Piece {
     pub write: WriteId,
-    pub start: BlockAddr,
-    pub blocks: Vec<Block>,
+    pub changes: Vec<Change>,
+}
+
+impl Piece {
+    pub fn range(&self) -> BlockRange {
+        self.changes[0].0.start..self.changes[self.changes.len() - 1].0.end
+    }
 }
 
 /// Bytes within one block. They become a piece when they are merged onto the block's old content.
@@ -60,7 +66,7 @@ impl PartialBlock {
     pub fn merge_onto(self, base: &Block) -> Piece {
         let mut merged = **base;
         merged[self.offset..self.offset + self.bytes.len()].copy_from_slice(&self.bytes);
-        Piece { write: self.write, start: self.addr, blocks: vec![Block::new(&merged)] }
+        Piece { write: self.write, changes: vec![(self.addr..self.addr + 1, Block::new(&merged))] }
     }
 }
 
@@ -168,32 +174,28 @@ impl ClientWrites {
         !self.parked.is_empty()
     }
 
-    pub fn next_is_trim(&self) -> bool {
-        self.queue.front().is_some_and(|part| matches!(part.data, PartData::Zeros { .. }))
-    }
-
-    /// Takes up to `piece_bytes` of log from the head of the queue.
-    pub fn pop(&mut self, piece_bytes: usize) -> Option<NextWrite> {
+    /// Takes up to this many entries from the head of the queue.
+    pub fn pop(&mut self, most_entries: usize) -> Option<NextWrite> {
         let WritePart { write, start, data } = self.queue.pop_front()?;
-        let (blocks, rest) = match data {
+        let (changes, rest) = match data {
             PartData::Partial { offset, bytes } => {
                 return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
             }
-            PartData::Again(blocks) => (blocks, None),
+            PartData::Again(mut changes) => {
+                let piece = changes.by_ref().take(most_entries).collect();
+                (piece, (changes.len() > 0).then_some(PartData::Again(changes)))
+            }
             PartData::Whole(mut blocks) => {
-                let piece = blocks.by_ref().take(piece_bytes / FULL_ENTRY_BYTES).collect();
+                let piece = (start..).map(|addr| addr..addr + 1).zip(blocks.by_ref().take(most_entries)).collect();
                 (piece, (blocks.len() > 0).then_some(PartData::Whole(blocks)))
             }
-            PartData::Zeros { blocks } => {
-                let taken = blocks.min(trims::SLICE_BLOCKS.min(piece_bytes / ENTRY_BYTES) as u64);
-                let rest = (blocks > taken).then_some(PartData::Zeros { blocks: blocks - taken });
-                (vec![Block::ZERO; taken as usize], rest)
-            }
+            PartData::Zeros { blocks } => (vec![(start..start + blocks, Block::ZERO)], None),
         };
+        let piece = Piece { write, changes };
         if let Some(data) = rest {
-            self.push_rest(WritePart { write, start: start + blocks.len() as u64, data });
+            self.push_rest(WritePart { write, start: piece.range().end, data });
         }
-        Some(NextWrite::Piece(Piece { write, start, blocks }))
+        Some(NextWrite::Piece(piece))
     }
 
     /// Puts back what is left of a part whose beginning has been taken.
@@ -207,9 +209,10 @@ impl ClientWrites {
 
     /// Queues pieces that an ended ownership had numbered, ahead of all else. Those of closed connections are dropped.
     pub fn push_again(&mut self, pieces: Vec<Piece>) {
-        for Piece { write, start, blocks } in pieces.into_iter().rev() {
-            if self.is_connected(write.connection) {
-                self.queue.push_front(WritePart { write, start, data: PartData::Again(blocks) });
+        for piece in pieces.into_iter().rev() {
+            if self.is_connected(piece.write.connection) {
+                let (write, start) = (piece.write, piece.range().start);
+                self.queue.push_front(WritePart { write, start, data: PartData::Again(piece.changes.into_iter()) });
             }
         }
     }

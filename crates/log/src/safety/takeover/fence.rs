@@ -27,6 +27,11 @@ pub(crate) struct Fencing {
 }
 
 impl Fencing {
+    /// For a later round of a takeover, whose first has fenced the former owners.
+    pub fn done_already() -> Fencing {
+        Fencing { sessions: Some(Vec::new()), ..Fencing::default() }
+    }
+
     pub fn waits_for(&self) -> &[Incarnation] {
         &self.waits_for
     }
@@ -122,5 +127,6 @@ fn is_changed_by_writes_to(record: &Record, volumes: &[VolumeId]) -> bool {
         return false;
     }
     let changes_bitmap = record.origin.is_some() && volumes.contains(&Volume::metadata().id);
-    volumes.contains(&record.volume.id) || changes_bitmap
+    let changes_redo_log = record.redo_log.as_ref().is_some_and(|redo_log| volumes.contains(&redo_log.id));
+    volumes.contains(&record.volume.id) || changes_redo_log || changes_bitmap
 }

@@ -1,14 +1,18 @@
-//! Steps 2 to 4 of a takeover (R7): seal and gather the log, fence the former owners, and flush the volume.
+//! Steps 2 to 4 of a takeover (R7): seal and gather the log, fence the former owners, flush, and follow the chain (R17).
 //!
 //! Step 1, raising the epoch, is in `disk`. Step 5, copying the log to new peers, is in `owner/replication.rs`.
+//!
+//! If memory doesn't hold both the chain's entries and the log, the takeover goes in rounds. It applies the chain in
+//! ranges of addresses, then logs the sealed logs in slices, and then applies those in turn. See [`Scope`].
 
+mod chain;
 pub mod fence;
 pub mod flush;
 pub mod seal;
 
 use crate::interface::client::DiskStatus;
 use crate::interface::etcd::EtcdReply;
-use crate::interface::ids::Epoch;
+use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::memory::Memory;
 use crate::policy::members::hosts::Hosts;
@@ -16,9 +20,12 @@ use crate::safety::contents::bitmap::{self, SLOT_BLOCKS};
 use crate::safety::contents::entries::Entries;
 use crate::safety::contents::maps::DiskMaps;
 use crate::safety::destage::session::Session;
+use crate::safety::destage::{Resume, Scope};
 use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::metadata::view::RecordView;
+use crate::safety::redo::{Chain, Ring, Unapplied};
 use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BlockAddr, Time, Volume};
+use chain::ChainFollower;
 use fence::Fencing;
 use flush::VolumeFlush;
 use seal::{Purpose, SealAnswer, Sealing};
@@ -36,6 +43,9 @@ pub(crate) struct Takeover {
     sealing: Sealing,
     fencing: Fencing,
     flush: VolumeFlush,
+    source: ChainSource,
+    /// An earlier round has begun with the chain, so this one can't be the whole of it.
+    is_later_range: bool,
     /// From the writer, or else made from the durable bitmap.
     maps: Option<DiskMaps>,
     /// The tag of the read of that bitmap.
@@ -47,30 +57,58 @@ pub(crate) struct Takeover {
 enum Stage {
     Seal,
     Fence,
-    Flush,
+    /// Flush the volume, load the maps and follow the chain, side by side.
+    Read,
     /// Where a takeover for [`Purpose::Quiesce`] ends.
     Quiesced,
 }
 
+enum ChainSource {
+    /// It will be followed after the fences, for the entries from this address on.
+    Unread(BlockAddr),
+    Following(Box<ChainFollower>),
+    /// An earlier round has emptied it, and written slices up to this address.
+    Empty(Box<Ring>, BlockAddr),
+}
+
 /// What a takeover hands to the new owner.
 pub(crate) struct Recovered {
+    /// What is newer than the end of the chain.
     pub log: Entries,
     pub maps: DiskMaps,
-    /// If the log is only a slice, where that ends.
-    pub slice_end: Option<BlockAddr>,
+    pub redo_log: Volume,
+    pub ring: Ring,
+    pub unapplied: Unapplied,
+    pub scope: Scope,
 }
 
 impl Takeover {
-    /// `start` is 0, or the end of the slice that has just been destaged.
-    pub fn new(now: Time, memory: &Memory, known: &Revised, start: BlockAddr, purpose: Purpose) -> Takeover {
+    pub fn new(now: Time, memory: &Memory, known: &Revised, resume: Resume, purpose: Purpose) -> Takeover {
+        let is_later_range = matches!(resume, Resume::ChainFrom { .. });
+        let (source, gather_from) = match resume {
+            Resume::Start => (ChainSource::Unread(0), (0, Version::default())),
+            Resume::ChainFrom { start, logged } => (ChainSource::Unread(start), (0, logged)),
+            Resume::LogFrom { start, ring } => {
+                let logged = ring.end().version;
+                (ChainSource::Empty(ring, start), (start, logged))
+            }
+        };
+        // A batch of this epoch has all that the sealed logs do.
+        let needs_log = !is_later_range && gather_from.1.epoch < known.record.epoch;
         Takeover {
             epoch: known.record.epoch,
             purpose,
-            stage: Stage::Seal,
+            stage: if needs_log { Stage::Seal } else { Stage::Fence },
             stage_began: now,
-            sealing: Sealing::new(now, memory, known, start, purpose),
-            fencing: Fencing::default(),
+            sealing: Sealing::new(now, memory, known, gather_from, purpose),
+            fencing: if matches!((&source, is_later_range), (ChainSource::Unread(_), false)) {
+                Fencing::default()
+            } else {
+                Fencing::done_already()
+            },
             flush: VolumeFlush::default(),
+            source,
+            is_later_range,
             maps: None,
             bitmap_call: None,
             read_record_at: now + STUCK,
@@ -93,7 +131,7 @@ impl Takeover {
         self.stage == Stage::Quiesced
     }
 
-    /// True once the log is gathered, no former owner's write can land, and the volume is flushed.
+    /// True once the log is gathered, no former owner's write can land, the volume is flushed and the chain is known.
     pub fn step(
         &mut self,
         io: &mut Io,
@@ -120,12 +158,40 @@ impl Takeover {
                 Purpose::Quiesce => Stage::Quiesced,
                 Purpose::Serve => {
                     self.load_maps(io, record);
-                    Stage::Flush
+                    self.begin_following(memory);
+                    Stage::Read
                 }
             };
         }
-        let is_flushed = self.stage == Stage::Flush && self.flush.step(io, session, record);
-        is_flushed && self.maps.is_some()
+        if self.stage != Stage::Read {
+            return false;
+        }
+        let is_flushed = self.flush.step(io, session, record.id, &record.volume);
+        let has_chain = self.step_chain(io, session, view);
+        is_flushed && has_chain && self.maps.is_some()
+    }
+
+    fn begin_following(&mut self, memory: &Memory) {
+        if let ChainSource::Unread(start) = self.source {
+            self.sealing.drop_slice();
+            self.source = ChainSource::Following(Box::new(ChainFollower::new(memory, start, self.sealing.watermark())));
+        }
+    }
+
+    /// True once the chain is known, and this epoch's writes can follow it.
+    fn step_chain(&mut self, io: &mut Io, session: &Session, view: &mut RecordView) -> bool {
+        let ChainSource::Following(follower) = &mut self.source else { return true };
+        follower.step(io, session, view.record());
+        let Some(last_epoch) = follower.chain().map(|chain| chain.ring.end().version.epoch) else { return false };
+        let is_newer = self.is_later_range || last_epoch < self.epoch;
+        // The record comes from a backup of etcd (R18). Or this host has been deposed, and then the swap fails.
+        if !is_newer && view.is_settled() && last_epoch.0 < u32::MAX {
+            view.propose(|record| {
+                record.epoch = last_epoch;
+                record.raise_epoch(Some(io.me()));
+            });
+        }
+        is_newer
     }
 
     /// Nobody else can write the bitmap any more, so it is read beside the flush and not after it.
@@ -163,8 +229,7 @@ impl Takeover {
     pub fn handle_array(
         &mut self,
         io: &mut Io,
-        hosts: &Hosts,
-        session: &mut Session,
+        (hosts, memory, session): (&Hosts, &Memory, &mut Session),
         record: &Record,
         tag: u64,
         result: ArrayResult,
@@ -174,7 +239,10 @@ impl Takeover {
         } else if self.stage == Stage::Fence {
             self.fencing.handle_array(io, hosts, record, tag, result);
         } else {
-            self.flush.handle_array(io.now(), session, tag, result);
+            self.flush.handle_array(io.now(), session, tag, &result);
+            if let ChainSource::Following(follower) = &mut self.source {
+                follower.handle_array(io.now(), (memory, session), record, tag, &result);
+            }
         }
     }
 
@@ -188,12 +256,34 @@ impl Takeover {
         } else {
             io.stats_mut().takeovers += 1;
         }
-        let (log, slice_end) = self.sealing.into_log();
-        Recovered { log, maps: self.maps.expect("`step` waits for the maps"), slice_end }
+        let (mut log, slice_end) = self.sealing.into_log();
+        let (ring, unapplied, scope) = match self.source {
+            ChainSource::Unread(_) => unreachable!("`step` waits for the chain"),
+            ChainSource::Following(follower) => {
+                let Chain { ring, unapplied, covers } = follower.into_chain().expect("`step` waits for the chain");
+                let is_last = covers.end == record.blocks();
+                let is_whole = is_last && !self.is_later_range && slice_end.is_none();
+                (ring, unapplied, if is_whole { Scope::Whole } else { Scope::ChainRange { end: covers.end, is_last } })
+            }
+            ChainSource::Empty(ring, start) => {
+                let end = slice_end.unwrap_or(record.blocks());
+                let is_last = end == record.blocks();
+                let scope = if start == 0 && is_last { Scope::Whole } else { Scope::Slice { end, is_last } };
+                (*ring, Unapplied::default(), scope)
+            }
+        };
+        while matches!(scope, Scope::ChainRange { .. }) && log.drop_last_entry().is_some() {}
+        log.raise_watermark(ring.end().version);
+        let maps = self.maps.expect("`step` waits for the maps");
+        let redo_log = record.redo_log.clone().expect("the chain was read from it");
+        Recovered { log, maps, redo_log, ring, unapplied, scope }
     }
 
     pub fn report(&self, now: Time, status: &mut DiskStatus) {
         status.dirty_bytes = self.sealing.size().bytes() as u64;
+        if let ChainSource::Following(follower) = &self.source {
+            status.redo_damage = follower.damage();
+        }
         if now.since(self.stage_began) >= STUCK {
             status.waits_to_fence = self.fencing.waits_for().to_vec();
             if self.stage == Stage::Seal {

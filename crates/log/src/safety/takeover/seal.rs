@@ -1,7 +1,7 @@
 //! Steps 2 and 4 of a takeover (R7): seal the writer, or one peer of every segment, and merge their logs.
 //!
 //! A log that doesn't fit waits while destage can make room. Failing that it is recovered in *slices*: as many blocks
-//! as fit, by address, are gathered and destaged, and the takeover begins again from the next. Otherwise hosts whose
+//! as fit, by address, are gathered and logged (R17), and the takeover begins again from the next. Otherwise hosts whose
 //! memory is full of each other's logs would wait for ever.
 
 use crate::interface::ids::Version;
@@ -13,6 +13,7 @@ use crate::policy::members::hosts::Hosts;
 use crate::policy::members::liveness::Liveness;
 use crate::safety::contents::entries::{Entries, Entry};
 use crate::safety::contents::maps::DiskMaps;
+use crate::safety::contents::runs::overlap;
 use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::metadata::view::RecordView;
 use blockpool_block::{BlockAddr, Incarnation, Time};
@@ -44,7 +45,7 @@ pub(crate) struct Sealing {
     known: Revised,
     purpose: Purpose,
     entries: Entries,
-    /// The blocks below this have been destaged by earlier slices.
+    /// The blocks below this have been logged by earlier slices.
     start: BlockAddr,
     /// If this is a slice, where it ends.
     slice_end: Option<BlockAddr>,
@@ -64,7 +65,16 @@ struct Asked {
 }
 
 impl Sealing {
-    pub fn new(now: Time, memory: &Memory, known: &Revised, start: BlockAddr, purpose: Purpose) -> Sealing {
+    /// It gathers the blocks from `start` on, as far as they are newer than `logged`.
+    pub fn new(
+        now: Time,
+        memory: &Memory,
+        known: &Revised,
+        (start, logged): (BlockAddr, Version),
+        purpose: Purpose,
+    ) -> Sealing {
+        let mut entries = Entries::new(memory.own_usage());
+        entries.raise_watermark(logged);
         let record = &known.record;
         let writer = record.writer.map(|writer| (writer.host, SealSource::Writer));
         let peers = record
@@ -76,7 +86,7 @@ impl Sealing {
         Sealing {
             known: known.clone(),
             purpose,
-            entries: Entries::new(memory.own_usage()),
+            entries,
             start,
             slice_end: None,
             maps: DiskMaps::default(),
@@ -94,6 +104,16 @@ impl Sealing {
     /// The writer, if its whole log is here and it has no array write that could still land.
     pub fn quiet_writer(&self) -> Option<Incarnation> {
         self.quiet_writer
+    }
+
+    /// The highest of the sealed logs'.
+    pub fn watermark(&self) -> Version {
+        self.entries.watermark()
+    }
+
+    /// Gives up a log that has turned out to be a slice, since the chain has to be applied before one is logged.
+    pub fn drop_slice(&mut self) {
+        while self.slice_end.is_some() && self.entries.drop_last_entry().is_some() {}
     }
 
     /// The log, and where it ends if it is a slice.
@@ -187,7 +207,8 @@ impl Sealing {
             }
             // No earlier owner can have such a watermark, and it would hide our own writes.
             SealReply::Page(page) if page.watermark.epoch >= self.known.record.epoch => {}
-            SealReply::Page(page) => {
+            SealReply::Page(mut page) => {
+                page.entries.retain(|(_, version, _)| *version > self.entries.watermark());
                 if !self.find_room(memory, &page) {
                     return memory.want_room(now);
                 }
@@ -215,22 +236,19 @@ impl Sealing {
         if memory.destage_can_make_room() || !has_room_for_slice {
             return false;
         }
-        tracing::warn!(disk = %self.known.record.volume, "no room for the log: destaging it in slices");
+        tracing::warn!(disk = %self.known.record.volume, "no room for the log: logging it in slices");
         self.slice_end = Some(self.known.record.blocks());
         true
     }
 
     /// Step 4: keeps the highest watermark, and above it the newest version of each block.
-    fn merge(&mut self, memory: &Memory, source: SealSource, mut page: SealPage) {
+    fn merge(&mut self, memory: &Memory, source: SealSource, page: SealPage) {
         let (epoch, blocks) = (self.known.record.epoch, self.known.record.blocks());
-        if planted!(IgnoreMarks) {
-            page.watermark = Version::default();
-        }
-        self.entries.raise_watermark(page.watermark, |_, _| ());
-        for (addr, version, block) in page.entries {
-            let is_in_range = (self.start..self.slice_end.unwrap_or(blocks)).contains(&addr);
-            if is_in_range && version.epoch < epoch {
-                self.entries.insert(Entry { addr, version, block: memory.store().pin(block) });
+        self.entries.raise_watermark(page.watermark);
+        for (range, version, block) in page.entries {
+            let range = overlap(&range, &(self.start..self.slice_end.unwrap_or(blocks)));
+            if !range.is_empty() && version.epoch < epoch {
+                self.entries.insert(Entry { range, version, block: memory.store().pin(block) });
             }
             self.shorten_slice(memory);
         }
@@ -248,7 +266,7 @@ impl Sealing {
     fn shorten_slice(&mut self, memory: &Memory) {
         let is_too_large = || memory.log_bytes() > memory.limits().slice_bytes;
         while self.slice_end.is_some() && is_too_large() && self.size().entries > 1 {
-            self.slice_end = self.entries.drop_last_block();
+            self.slice_end = self.entries.drop_last_entry();
         }
     }
 

@@ -1,0 +1,113 @@
+//! Flushes a disk's redo log, and then follows its chain to the end (R17).
+
+use super::flush::VolumeFlush;
+use crate::interface::ids::Version;
+use crate::interface::io::{Caller, Io};
+use crate::policy::backpressure::limits::TICK;
+use crate::policy::backpressure::memory::Memory;
+use crate::policy::backpressure::usage::{Charge, ENTRY_BYTES, LogSize};
+use crate::safety::destage::session::Session;
+use crate::safety::metadata::record::Record;
+use crate::safety::redo::{Chain, ChainReader, Damage, Layout};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BlockAddr, BlockRange, Map, Time, Volume};
+use std::time::Duration;
+
+/// The operator may put a damaged redo log right, so it is read again this often.
+const DAMAGE_RETRY: Duration = Duration::from_secs(2);
+
+pub(super) struct ChainFollower {
+    /// The first address whose entries are wanted.
+    start: BlockAddr,
+    /// A watermark, up to which the chain must reach.
+    logged: Version,
+    flush: VolumeFlush,
+    reader: Option<ChainReader>,
+    /// By tag.
+    reads: Map<u64, BlockRange>,
+    retry_at: Time,
+    /// For the entries that have been read.
+    charge: Charge,
+    chain: Option<Chain>,
+    damage: Option<Damage>,
+}
+
+fn redo_log_of(record: &Record) -> Result<(&Volume, Layout), Damage> {
+    let volume = record.redo_log.as_ref().ok_or(Damage::Missing)?;
+    Ok((volume, Layout::of_volume(volume.size_bytes).ok_or(Damage::WrongSize)?))
+}
+
+impl ChainFollower {
+    /// Call once no former owner's write can land.
+    pub fn new(memory: &Memory, start: BlockAddr, logged: Version) -> ChainFollower {
+        let (flush, reader, reads, retry_at, chain, damage) = Default::default();
+        let charge = memory.unapplied_usage().charge();
+        ChainFollower { start, logged, flush, reader, reads, retry_at, charge, chain, damage }
+    }
+
+    pub fn chain(&self) -> Option<&Chain> {
+        self.chain.as_ref()
+    }
+
+    pub fn into_chain(self) -> Option<Chain> {
+        self.chain
+    }
+
+    pub fn damage(&self) -> Option<Damage> {
+        self.damage
+    }
+
+    pub fn step(&mut self, io: &mut Io, session: &Session, record: &Record) {
+        if self.chain.is_some() || io.now() < self.retry_at {
+            return;
+        }
+        let (volume, layout) = match redo_log_of(record) {
+            Ok(redo_log) => redo_log,
+            Err(damage) => return self.wait_for_repair(io.now(), record, damage),
+        };
+        if !self.flush.step(io, session, record.id, volume) {
+            return;
+        }
+        let reader =
+            self.reader.get_or_insert_with(|| ChainReader::new(layout, self.start..record.blocks(), self.logged));
+        while let Some(range) = reader.poll_read() {
+            let read = ArrayOp::Read { volume: volume.clone(), range: range.clone() };
+            self.reads.insert(io.array(Caller::Takeover(record.id), read), range);
+        }
+    }
+
+    pub fn handle_array(
+        &mut self,
+        now: Time,
+        (memory, session): (&Memory, &mut Session),
+        record: &Record,
+        tag: u64,
+        result: &ArrayResult,
+    ) {
+        self.flush.handle_array(now, session, tag, result);
+        let (Some(range), Some(reader)) = (self.reads.remove(&tag), &mut self.reader) else { return };
+        let Ok(ArrayReply::Blocks(blocks)) = result else {
+            self.retry_at = now + TICK / 2;
+            return reader.read_failed(&range);
+        };
+        let room_bytes = memory.limits().slice_bytes.saturating_sub(memory.log_bytes());
+        reader.limit_entries(reader.entries() + room_bytes / ENTRY_BYTES);
+        let outcome = reader.handle_read(&range, blocks);
+        let mut entries = reader.entries();
+        if let Some(outcome) = outcome {
+            (self.reader, self.reads) = Default::default();
+            entries = outcome.as_ref().map_or(0, |chain| chain.unapplied.len());
+            match outcome {
+                Ok(chain) => (self.chain, self.damage) = (Some(chain), None),
+                Err(damage) => self.wait_for_repair(now, record, damage),
+            }
+        }
+        self.charge.set(LogSize { entries, blocks: 0 });
+    }
+
+    fn wait_for_repair(&mut self, now: Time, record: &Record, damage: Damage) {
+        if self.damage.replace(damage).is_none() {
+            tracing::warn!(disk = %record.volume, %damage, "the disk waits");
+        }
+        self.retry_at = now + DAMAGE_RETRY;
+    }
+}
