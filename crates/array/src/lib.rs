@@ -7,6 +7,7 @@ mod error;
 mod files;
 mod marker;
 mod operation;
+mod redo_log_name;
 mod stand_in;
 
 pub use agent::{Agent, AgentConfigError};
@@ -14,6 +15,7 @@ pub use config::{ArrayConfig, FenceConfig};
 pub use error::{Error, check_name};
 pub use files::{MOST_FILE_THREADS, serve_writes};
 pub use operation::{Operation, Outcome};
+pub use redo_log_name::RedoLogName;
 pub use stand_in::command;
 
 use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, VisitId, Volume, VolumeId, VolumeName};
@@ -291,12 +293,17 @@ impl Array {
         backend!(self, has(name))
     }
 
-    /// In order, and without the metadata volume.
+    /// In order, and without the metadata volume and the redo logs.
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         let mut names = backend!(self, list())?;
-        names.retain(|name| name != METADATA_VOLUME);
+        names.retain(|name| name != METADATA_VOLUME && RedoLogName::parse(name).is_none());
         names.sort();
         Ok(names)
+    }
+
+    /// It reads the names of all volumes, so a command on many disks should call it once for all of them.
+    pub async fn list_redo_logs(&self) -> Result<Vec<RedoLogName>, Error> {
+        Ok(backend!(self, list())?.iter().filter_map(|name| RedoLogName::parse(name)).collect())
     }
 
     async fn change(&self, session: Option<SessionId>, volume: &Volume, change: Change) -> Result<(), Error> {

@@ -143,7 +143,7 @@ impl Files {
 
     pub fn list(&self) -> Result<Vec<String>, Error> {
         let directory = self.mount.find()?;
-        let entries = fs::read_dir(directory.path()).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
+        let entries = directory.refresh().and_then(|_| fs::read_dir(directory.path())?.collect::<io::Result<Vec<_>>>());
         let entries = entries.map_err(|error| self.failure("", directory.generation, &error))?;
         let volumes = entries.iter().filter(|entry| !entry.file_type().is_ok_and(|kind| kind.is_dir()));
         let names = volumes.filter_map(|entry| entry.file_name().into_string().ok());

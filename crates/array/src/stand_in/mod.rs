@@ -111,8 +111,9 @@ impl StandIn {
         self.command(Command::Release(id)).await.map(|_| None)
     }
 
-    /// An idle connection holds nothing on the array, and closes by itself.
-    pub async fn close(&self, _names: &[String]) -> Result<(), Error> {
+    /// Requests that are under way keep their connection until they are answered.
+    pub async fn close(&self, names: &[String]) -> Result<(), Error> {
+        names.iter().for_each(|name| self.connections.close(name));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Making images and disks: claim the name, prepare the volume, and only then publish.
 
+use super::redo_logs::redo_log_of;
 use super::{Content, Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::{Access, Adoption};
@@ -250,7 +251,15 @@ impl Operator {
         if is_published { Ok(()) } else { Err(self.give_up(claimed).await) }
     }
 
-    async fn publish_disk(&self, claimed: &Claimed, record: Record) -> Result<()> {
+    /// Makes the disk's redo log first (R18).
+    async fn publish_disk(&self, claimed: &Claimed, mut record: Record) -> Result<()> {
+        let make_redo_log = async {
+            let redo_log = redo_log_of(&record.volume, claimed.claim.redo_log.context("the claim names none")?);
+            self.make_redo_log(&redo_log).await.map(|()| redo_log)
+        };
+        let explained =
+            async { make_redo_log.await.with_context(|| format!("can't make a redo log for {}", claimed.name)) };
+        record.redo_log = Some(self.or_undo(claimed, explained).await?);
         if self.etcd.publish_disk(claimed, &record).await? { Ok(()) } else { Err(self.give_up(claimed).await) }
     }
 

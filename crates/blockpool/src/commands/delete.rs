@@ -132,9 +132,7 @@ impl Operator {
             "can't stop the writes to disk {name}, so it is not deleted; see `blockpool status`"
         );
         let claimed = match target {
-            Target::Claim(found, left) => {
-                self.etcd.reclaim(&found, Claim::new(left.volume, left.delete_volume, left.slot)).await?
-            }
+            Target::Claim(found, left) => self.etcd.reclaim(&found, &left).await?,
             Target::FromBackup(disk) => {
                 self.ensure_no_host_outlived_etcd().await?;
                 self.etcd.claim_disk(&disk, true).await?

@@ -12,6 +12,7 @@ mod hosts;
 mod list;
 mod overlays;
 mod power_off;
+mod redo_logs;
 mod remove;
 mod reopen;
 mod scan;

@@ -3,8 +3,9 @@
 use super::create::{SLOT_BYTES, slot_offset};
 use super::{Operator, Overlays};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::RedoLogName;
 use blockpool_block::{DiskId, Image, Volume, VolumeId};
-use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
+use blockpool_cluster::etcd::{Claimed, Name, Named};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -82,7 +83,7 @@ impl Operator {
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
                     self.ensure_no_clients(kind, name).await?;
-                    self.etcd.reclaim(&found, Claim::new(left.volume, left.delete_volume, left.slot)).await?
+                    self.etcd.reclaim(&found, left).await?
                 }
             };
             if let Some(claimed) = claimed {
@@ -150,9 +151,12 @@ impl Operator {
         Ok(())
     }
 
-    /// Touches only the claim's own volume and slot, so it does no harm however late it comes (R19).
+    /// Touches only the claim's own volume, redo log and slot, so it does no harm however late it comes (R19).
     /// Gives the name of a released volume that could not keep its own.
     pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<Option<String>> {
+        if let Some(id) = claim.redo_log {
+            self.remove_redo_log(&RedoLogName { disk: name.clone(), volume: claim.volume, id }).await?;
+        }
         let kept_as = match claim.delete_volume {
             true => self.array.delete(name, claim.volume).await.map(|()| None)?,
             false => self.array.release(name, claim.volume).await?,

@@ -31,16 +31,19 @@ pub struct Claim {
     pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
     pub delete_volume: bool,
+    /// The redo log that is made or removed under this claim. Whoever clears the claim deletes it.
+    #[serde(default)]
+    pub redo_log: Option<VolumeId>,
     pub slot: Option<u32>,
 }
 
 impl Claim {
-    pub fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), placed_in: 0, volume, delete_volume, slot }
+    fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
+        Claim { token: rand::random(), placed_in: 0, volume, delete_volume, redo_log: None, slot }
     }
 
     fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim::new(VolumeId(rand::random()), delete_volume, slot)
+        Claim { redo_log: Some(VolumeId(rand::random())), ..Claim::new(VolumeId(rand::random()), delete_volume, slot) }
     }
 }
 
@@ -175,7 +178,8 @@ impl Etcd {
     }
 
     /// Takes another command's claim. Gives `None` if it has changed since it was read.
-    pub async fn reclaim(&self, name: &Name, claim: Claim) -> Result<Option<Claimed>, EtcdError> {
+    pub async fn reclaim(&self, name: &Name, left: &Claim) -> Result<Option<Claimed>, EtcdError> {
+        let claim = Claim { token: rand::random(), ..left.clone() };
         self.claim_when(&name.name, claim, vec![name.is_unchanged()], vec![]).await
     }
 
@@ -184,11 +188,9 @@ impl Etcd {
         let key = keys::record(disk.record.id);
         let tombstone = put(&key, self.stamp(disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
-        let claim = Claim::new(
-            disk.record.volume.id,
-            delete_volume,
-            disk.record.origin.as_ref().map(|origin| origin.bitmap_slot),
-        );
+        let slot = disk.record.origin.as_ref().map(|origin| origin.bitmap_slot);
+        let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
+        let claim = Claim { redo_log, ..Claim::new(disk.record.volume.id, delete_volume, slot) };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }
@@ -246,8 +248,10 @@ impl Etcd {
         let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
         let mut named = decode(stored)?;
         // A claim from a backup condemns nothing: its command may have finished, and the volume be a disk's by now.
-        if let Named::Claimed(claim) = &mut named {
-            claim.delete_volume &= claim.placed_in == self.identity_number();
+        if let Named::Claimed(claim) = &mut named
+            && claim.placed_in != self.identity_number()
+        {
+            (claim.delete_volume, claim.redo_log) = (false, None);
         }
         Ok(Name { name, named, revision: stored.mod_revision() })
     }
