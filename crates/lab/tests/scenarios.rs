@@ -82,7 +82,7 @@ fn a_workday_mostly_writes_and_a_stream_writes_twice_the_pool() {
 #[test]
 fn a_virtio_guest_reads_the_right_bytes_through_qemu_in_every_setting() {
     let report = run_as_given("qemu --sample 64 --memory 256MiB");
-    for way in ["nbd", "nbd_iothread", "nbd_polling", "file", "file_io_uring"] {
+    for way in ["nbd", "nbd_iothread", "nbd_polling", "nbd_long_polling", "file", "file_io_uring"] {
         assert!(report.figure(&format!("{way}/wait_s")) > Some(0.0), "{way}");
     }
 }

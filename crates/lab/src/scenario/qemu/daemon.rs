@@ -21,6 +21,8 @@ pub enum Thread {
     Sleeping,
     /// An iothread as QEMU makes it by default.
     Polling,
+    /// An iothread that polls for up to 200 µs, which is longer than a hit takes.
+    LongPolling,
 }
 
 pub struct Daemon {
@@ -45,6 +47,7 @@ impl Daemon {
             Thread::Main => None,
             Thread::Sleeping => Some("iothread,id=io,poll-max-ns=0"),
             Thread::Polling => Some("iothread,id=io"),
+            Thread::LongPolling => Some("iothread,id=io,poll-max-ns=200000"),
         };
         let mut export = "type=vhost-user-blk,id=virtio,node-name=disk,writable=on,addr.type=unix".to_owned();
         export += &format!(",addr.path={}{}", socket.display(), iothread.map_or("", |_| ",iothread=io"));

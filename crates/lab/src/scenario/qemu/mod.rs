@@ -53,6 +53,7 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
         ("nbd", nbd, Thread::Main),
         ("nbd_iothread", nbd, Thread::Sleeping),
         ("nbd_polling", nbd, Thread::Polling),
+        ("nbd_long_polling", nbd, Thread::LongPolling),
         ("file", Storage::File { path: &file, aio: "threads" }, Thread::Main),
         ("file_io_uring", Storage::File { path: &file, aio: "io_uring" }, Thread::Main),
     ];
