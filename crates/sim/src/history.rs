@@ -7,6 +7,7 @@
 
 use crate::content::{CELLS_PER_BLOCK, Cell, Value};
 use blockpool_block::{BlockAddr, Map, Set};
+use std::ops::RangeInclusive;
 
 /// Orders all that clients see. Finer than time, since much happens in one instant.
 pub type Moment = u64;
@@ -115,6 +116,53 @@ impl History {
             || versions.any(|version| version.value == value && version.effective_by >= sent)
     }
 
+    /// The latest moment at which the disk may have held all these values at once.
+    pub fn last_moment_of(&self, cells: &[(Cell, Value)]) -> Result<Moment, String> {
+        let is_ordered = |cell: Cell| !self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK));
+        let ordered = cells.iter().filter(|(cell, value)| is_ordered(*cell) || *value == Value::Garbage);
+        let spans: Vec<_> = ordered.map(|&(cell, value)| (cell, value, self.spans_of(cell, value))).collect();
+        // Each cell in turn pushes the moment back to its own latest, until none has to.
+        let (mut moment, mut pushed_by) = (Moment::MAX, None);
+        loop {
+            let before = moment;
+            for (cell, value, spans) in &spans {
+                let latest = spans.iter().filter(|span| *span.start() <= moment).map(|span| *span.end()).max();
+                match latest {
+                    None => return Err(format!("cell {cell} never held {value:?} together with {pushed_by:?}")),
+                    Some(latest) if latest < moment => (moment, pushed_by) = (latest, Some((cell, value))),
+                    Some(_) => {}
+                }
+            }
+            if moment == before {
+                return Ok(moment);
+            }
+        }
+    }
+
+    /// When the cell may have held the value: from the sending of a write until a later one had surely taken effect.
+    fn spans_of(&self, cell: Cell, value: Value) -> Vec<RangeInclusive<Moment>> {
+        let versions = self.cells.get(&cell).map_or(&[][..], Vec::as_slice);
+        let span = |(index, version): (usize, &Version)| {
+            let others = versions[..index].iter().chain(&versions[index + 1..]);
+            let later = others.filter(|other| other.took_effect && version.precedes(other));
+            version.sent..=later.map(|other| other.effective_by).min().unwrap_or(Moment::MAX)
+        };
+        let matching = versions.iter().enumerate().filter(|(_, version)| version.value == value);
+        matching.map(span).filter(|span| !span.is_empty()).collect()
+    }
+
+    /// After a loss in which no open write survived, and that left these values. They count as written `at` a moment
+    /// after `now`, over whatever the volume may still hold.
+    pub fn accept_loss_leaving(&mut self, cells: &[(Cell, Value)], drained: Moment, now: Moment, at: Moment) {
+        let unordered = self.unordered_blocks.clone();
+        self.accept_loss(drained, now);
+        self.unordered_blocks = unordered;
+        for &(cell, value) in cells {
+            self.write(cell, value, 0, at);
+            self.acknowledge(cell, 0, at, at);
+        }
+    }
+
     /// After the operator accepts a loss, each cell may settle on any value that it had since the last drain (R8).
     /// A write that is still open may later bring back the lost rest of its block, so such blocks keep no order.
     pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
@@ -191,6 +239,21 @@ mod tests {
         history.write(0, B, 2, 2);
         history.acknowledge(0, 2, 2, 3);
         assert!(history.read(0, A, 4, 5).is_err());
+    }
+
+    #[test]
+    fn a_state_is_one_that_the_disk_had_only_if_no_earlier_write_is_missing() {
+        let mut history = after_sending_a();
+        history.begin_with(1, OLD);
+        history.acknowledge(0, 1, 1, 2);
+        history.write(1, B, 1, 3);
+        history.acknowledge(1, 1, 3, 4);
+        let last_moment = |first, second| history.last_moment_of(&[(0, first), (1, second)]).ok();
+        assert_eq!(last_moment(OLD, OLD), Some(2));
+        assert_eq!(last_moment(A, OLD), Some(4));
+        assert_eq!(last_moment(A, B), Some(Moment::MAX));
+        assert_eq!(last_moment(OLD, B), None);
+        assert_eq!(last_moment(B, B), None);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The simulator, as continuous integration runs it.
 
 use blockpool_sim::scale::{Trouble, measure};
-use blockpool_sim::{DELETING_SEEDS, FENCE_AGENT_SEEDS, run, search};
+use blockpool_sim::{DELETING_SEEDS, FENCE_AGENT_SEEDS, POWER_CUT_SEEDS, run, search};
 
 /// A few more, so that the seeds with special plans leave 9,400 ordinary ones.
 #[test]
@@ -17,6 +17,12 @@ fn deletes_keep_the_promises_amid_writers_moves_and_crashes() {
         let findings = search(first..first + count, None, 3, || ());
         assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     }
+}
+
+#[test]
+fn a_power_cut_leaves_each_disk_as_it_once_was() {
+    let findings = search(POWER_CUT_SEEDS.start..POWER_CUT_SEEDS.start + 3_000, None, 3, || ());
+    assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
 }
 
 #[test]

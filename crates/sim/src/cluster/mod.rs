@@ -13,7 +13,7 @@ mod process;
 mod tamper;
 mod trap;
 
-pub use array::{Array, Blocks};
+pub use array::{Array, Blocks, StoredVolume};
 pub use digest::Digest;
 pub use etcd::Etcd;
 pub use process::Machine;

@@ -12,7 +12,8 @@ impl Trial {
     pub(super) fn check_reply(&mut self, id: RequestId, reply: Reply) -> Checked {
         let Some(open) = self.open.remove(&id.cookie) else { return Ok(()) };
         let checked = match (&open.write, &reply) {
-            (None, Reply::Blocks(blocks)) => {
+            (None, Reply::Written) if open.is_flush() => self.check_flush(&open),
+            (None, Reply::Blocks(blocks)) if !open.is_flush() => {
                 self.check_not_deleted(&open).and_then(|()| self.check_read(&open, blocks))
             }
             (Some(write), Reply::Written) => {
@@ -66,11 +67,11 @@ impl Trial {
 
     fn check_acknowledgement(&mut self, open: &Open, write: &OpenWrite) -> Checked {
         let now = self.next_moment();
-        let disk = &mut self.disks[open.disk];
+        open.cells.clone().for_each(|cell| self.disks[open.disk].history.acknowledge(cell, write.life, open.sent, now));
+        let disk = &self.disks[open.disk];
         let volume = &self.cluster.array.volumes[&disk.volume];
         let is_write_through = disk.write_through_known.is_some_and(|known| known < open.sent);
         for (index, cell) in open.cells.clone().enumerate() {
-            disk.history.acknowledge(cell, write.life, open.sent, now);
             let on_array = || Value::of(&volume.read_flushed(cell / CELLS_PER_BLOCK), cell);
             let is_flushed = || disk.history.is_as_new_as(cell, on_array(), open.sent);
             if is_write_through && !is_flushed() {
@@ -80,7 +81,8 @@ impl Trial {
             }
             let peers = write.witnesses.get(index).map(|machines| machines & !(1 << machine_of(open.socket.host)));
             // A peer may also have the block from the array, if a takeover has put it there.
-            if peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas) && !is_flushed() {
+            let lacks_peers = peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas);
+            if lacks_peers && !self.is_logged(open.disk, cell, open.sent) {
                 return Err(
                     Symptom::EarlyAcknowledgement.because(format!("cell {cell} has reached fewer than N peers"))
                 );

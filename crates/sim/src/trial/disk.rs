@@ -2,12 +2,13 @@
 
 use super::delete::{Deleted, Deletion};
 use super::plan::Plan;
+use super::power_cut::Remains;
 use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
 use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, Volume, VolumeName};
-use blockpool_log::{CloneOrigin, Revised, bitmap, redo};
+use blockpool_log::{CloneOrigin, Record, Revised, bitmap, redo};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -27,6 +28,9 @@ pub struct Disk {
     pub earlier_record: Box<Revised>,
     /// The array holds nothing older than the disk was at this moment.
     pub drained: Moment,
+    /// The same of the array together with the redo log.
+    pub logged: Moment,
+    pub remains: Option<Remains>,
     /// Since when the record has asked for write-through, and since when its owner must have known.
     pub write_through_asked: Option<Moment>,
     pub write_through_known: Option<Moment>,
@@ -88,6 +92,9 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
         let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
         let ring = redo::Layout::with_ring(plan.ring_blocks).expect("plans have rings that are long enough");
         cluster.publish_disk(id, volume, origin, ring);
+        if plan.has_durable_flush {
+            cluster.etcd.put(Record { durable_flush: true, ..cluster.etcd.get(id).record });
+        }
         disks.push(Disk::new(cluster.etcd.get(id), layout));
     }
     let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
@@ -112,6 +119,8 @@ impl Disk {
             earlier_record: revised,
             history: History::default(),
             drained: 0,
+            logged: 0,
+            remains: None,
             write_through_asked: None,
             write_through_known: None,
             deletion: None,

@@ -33,6 +33,8 @@ pub enum Fault {
     TrapIssuer,
     /// A host dies for good with all of its rack, if none has yet.
     KillRack,
+    /// Every host crashes at once.
+    PowerCut,
     Migrate,
     RestartGuest,
     StopGuest,
@@ -80,6 +82,8 @@ impl Trial {
             CutFromEtcd,
             RestartArray,
         ]);
+        let cuts_power = self.plan.faults.contains(&PowerCut) && self.cluster.dice.percent(40);
+        let fault = if cuts_power { PowerCut } else { fault };
         let victim = if self.cluster.dice.percent(75) { machine } else { self.choose_victim(disk) };
         self.strike(fault, disk, victim);
         if self.cluster.dice.percent(40) {
@@ -133,6 +137,7 @@ impl Trial {
             Silence => self.silence(disk, victim),
             TrapIssuer => cluster.set_trap_for_power_off(),
             KillRack => self.kill_rack(victim),
+            PowerCut => self.after(0, Step::CutPower { downtime: span }),
             Migrate => self.begin_migration(disk),
             RestartGuest => self.restart_guest(disk),
             StopGuest => {

@@ -56,6 +56,10 @@ pub struct Open {
 }
 
 impl Open {
+    pub fn is_flush(&self) -> bool {
+        self.cells.is_empty()
+    }
+
     /// A write reads only the blocks that it covers in part.
     pub fn blocks_to_read(&self) -> impl Iterator<Item = BlockAddr> {
         content::blocks_of(&self.cells).filter(|addr| {
@@ -95,6 +99,8 @@ impl Trial {
             self.after(gap, Step::Burst { disk, requests: requests - 1 });
         } else if self.cluster.dice.percent(self.plan.drain_percent) {
             self.drain(disk);
+        } else if self.cluster.dice.percent(self.plan.flush_percent) {
+            self.flush(disk);
         }
     }
 
@@ -181,7 +187,7 @@ impl Trial {
         self.submit(open, request, &format!("writes {:?}.. to", values[0]));
     }
 
-    fn submit(&mut self, open: Open, request: Request, verb: &str) {
+    pub(super) fn submit(&mut self, open: Open, request: Request, verb: &str) {
         let Open { disk, socket, sent, cells, .. } = &open;
         let blocks = content::blocks_of(cells);
         self.cluster

@@ -9,12 +9,13 @@ mod faults;
 mod guest;
 mod operator;
 mod plan;
+mod power_cut;
 mod search;
 mod violation;
 
 pub use delete::DELETING_SEEDS;
 pub use digest::{SeedDigest, digests};
-pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS};
+pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, POWER_CUT_SEEDS};
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
 
@@ -64,6 +65,9 @@ enum Step {
         disk: usize,
     },
     PlanFault,
+    CutPower {
+        downtime: Nanos,
+    },
     Strike {
         fault: Fault,
         disk: usize,
@@ -86,6 +90,9 @@ struct Trial {
     phase: Phase,
     phase_began: (Nanos, Moment),
     answered: u64,
+    /// The moment of each tick.
+    ticks: Vec<(Nanos, Moment)>,
+    is_before_power_cut: bool,
 }
 
 /// The same seed always gives the same outcome. A panic in a host is a failure like any other.
@@ -120,6 +127,7 @@ impl Trial {
         let plan = plan::Plan::new(seed, &mut dice);
         let plan = if seed & DELETING_SEEDS != 0 { plan.deleting(&mut dice) } else { plan };
         let plan = if IDENTITY_SEEDS.contains(&seed) { plan.with_mistakable_volumes(&mut dice) } else { plan };
+        let plan = if POWER_CUT_SEEDS.contains(&seed) { plan.with_power_cuts(&mut dice) } else { plan };
         let mut cluster = Cluster::new(plan.setup.clone(), dice, is_traced.then(|| format!("{plan:?}\n")));
         cluster.weather = plan.weather.clone();
         Trial {
@@ -134,6 +142,8 @@ impl Trial {
             phase: Phase::Faults,
             phase_began: (0, 0),
             answered: 0,
+            ticks: Vec::new(),
+            is_before_power_cut: true,
         }
     }
 
@@ -178,7 +188,10 @@ impl Trial {
             Notice::Drained { tag, result } => self.handle_drained(tag, result)?,
             Notice::Quiesced { tag, result } => self.handle_quiesced(tag, result),
             Notice::Left(machine) => self.after(TICK, Step::Start { machine }),
-            Notice::ArrayChanged { volume, blocks } => self.check_array_change(&volume, blocks)?,
+            Notice::ArrayChanged { volume, blocks } => {
+                self.check_array_change(&volume, blocks)?;
+                self.imagine_power_cut(&volume)?;
+            }
             Notice::Received { machine, wire } => self.witness(machine, &wire),
             Notice::ReadFailed { volume, blocks } => self.excuse_readers(&volume, &blocks),
             Notice::Trapped(machine) => self.handle_trapped(machine),
@@ -197,6 +210,7 @@ impl Trial {
         match self.steps.pop().expect("there is always a next tick") {
             Step::Tick => {
                 self.after(TICK, Step::Tick);
+                self.ticks.push((self.cluster.now, self.moment));
                 self.cluster.digest_statuses();
                 self.check_memory()?;
                 self.advance()?;
@@ -212,6 +226,7 @@ impl Trial {
             Step::Burst { disk, requests } => self.burst(disk, requests),
             Step::Switch { disk } => self.begin_switch(disk),
             Step::PowerOn { disk } => self.guests[disk].is_off = false,
+            Step::CutPower { downtime } => self.cut_power(downtime)?,
             Step::PlanFault => self.plan_fault(),
             Step::Strike { fault, disk } => {
                 let victim = self.choose_victim(disk);

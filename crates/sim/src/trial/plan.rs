@@ -8,6 +8,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
+/// The seeds in which the whole site loses power, and guests flush (R14 to R18).
+pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
 pub const IDENTITY_SEEDS: std::ops::Range<u64> = 1 << 30..1 << 31;
 /// From this seed on, the array can't fence and the hosts have a fence agent (R20).
@@ -34,6 +36,11 @@ pub struct Plan {
     pub old_handshake_percent: u64,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
+    /// How often a burst ends with a flush.
+    pub flush_percent: u64,
+    pub has_durable_flush: bool,
+    /// Nothing goes wrong before the first power cut, so the array keeps up.
+    pub is_calm: bool,
     pub disks: usize,
     pub extent_blocks: u64,
     /// The shortest are lapped many times in a run, and often full.
@@ -80,6 +87,9 @@ impl Plan {
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             reuses_names: false,
+            flush_percent: 0,
+            has_durable_flush: false,
+            is_calm: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
             ring_blocks,
@@ -100,6 +110,30 @@ impl Plan {
             12..16 => self.churning(dice),
             16..19 => self.unreadable(dice),
             _ => self,
+        }
+    }
+
+    pub fn with_power_cuts(mut self, dice: &mut Dice) -> Plan {
+        self.faults.extend([Fault::PowerCut, Fault::Trap].repeat(1 + self.faults.len() / 8));
+        let (flush_percent, has_durable_flush) = (dice.pick(&[0, 30, 80]), dice.percent(70));
+        let plan = Plan { loses_too_many: true, flush_percent, has_durable_flush, ..self };
+        if dice.percent(85) { plan } else { plan.calm() }
+    }
+
+    /// Only the hosts' own timer logs anything.
+    fn calm(self) -> Plan {
+        Plan {
+            setup: Setup { array_op_time: 0, ..self.setup },
+            weather: Weather::default(),
+            faults: vec![Fault::PowerCut],
+            faults_end: 50 * SECOND,
+            fault_gap: 40 * SECOND,
+            burst_gap: 2 * SECOND,
+            follow_up_percent: 0,
+            drain_percent: 0,
+            flush_percent: 0,
+            is_calm: true,
+            ..self
         }
     }
 

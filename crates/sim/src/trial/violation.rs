@@ -15,6 +15,12 @@ pub enum Symptom {
     WrongArray,
     /// An acknowledged write is missing from the array after a drain.
     NotDrained,
+    /// A power cut would leave a redo log that can't be read.
+    DamagedRedoLog,
+    /// A power cut would leave a disk in a state that it never had.
+    NeverHad,
+    /// A power cut would lose what was drained or flushed, or is too old to lose.
+    NotLogged,
     /// A disk was deleted while it served a client, or went on serving one.
     ServedAfterDelete,
     TooMuchMemory,

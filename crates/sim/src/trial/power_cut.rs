@@ -1,0 +1,159 @@
+//! What the array alone holds of a disk (R14 to R18), and the loss of every host at once.
+//!
+//! At any moment, and whichever unflushed blocks survive, the volume with its redo log's chain must be a state that the
+//! disk really had. That is checked without cutting anything, as the array changes. Real power cuts then check that
+//! hosts serve that very state.
+
+use super::guest::Open;
+use super::{Checked, Step, Symptom, Trial, Violation};
+use crate::cluster::StoredVolume;
+use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
+use crate::history::Moment;
+use crate::queue::{MILLISECOND, Nanos, SECOND};
+use blockpool_block::{Block, BlockAddr, VolumeName, mix};
+use blockpool_log::redo::{self, Layout};
+use blockpool_log::{Request, Writer};
+
+/// While the array keeps up, a power cut loses no more than this.
+const MOST_LOST: Nanos = 10 * SECOND;
+/// A disk with this many blocks in use is checked at every change of the array, and a larger one less often.
+const BLOCKS_ALWAYS_CHECKED: u64 = 4;
+
+pub type Salvaged = Vec<(Cell, Value)>;
+
+/// Which of the blocks that were not flushed survive.
+#[derive(Clone, Copy, Debug)]
+enum Survivors {
+    None,
+    All,
+    Some { salt: u64 },
+}
+
+impl Survivors {
+    fn read(self, volume: &StoredVolume, addr: BlockAddr) -> Block {
+        match self {
+            Survivors::None => volume.read_flushed(addr),
+            Survivors::Some { salt } if mix(salt ^ addr).is_multiple_of(2) => volume.read_flushed(addr),
+            Survivors::Some { .. } | Survivors::All => volume.read(addr),
+        }
+    }
+}
+
+/// What a power cut left of a disk. Nothing can change it for as long as the record names the same writer.
+pub struct Remains {
+    writer: Option<Writer>,
+    cells: Salvaged,
+}
+
+impl Remains {
+    pub fn if_still_of(self, writer: Option<Writer>) -> Option<Salvaged> {
+        (self.writer == writer).then_some(self.cells)
+    }
+}
+
+impl Trial {
+    /// Call when a volume has changed.
+    pub(super) fn imagine_power_cut(&mut self, changed: &VolumeName) -> Checked {
+        let is_changed = |disk: &super::disk::Disk| disk.volume == *changed || disk.redo_log.name == *changed;
+        let Some(disk) = self.disks.iter().position(is_changed) else { return Ok(()) };
+        let blocks = self.disks[disk].extents.len() as u64 * self.plan.extent_blocks;
+        // Not from the dice, so that this check changes nothing in the run.
+        let chance = mix(self.next_moment() ^ self.cluster.now);
+        if chance % blocks >= BLOCKS_ALWAYS_CHECKED {
+            return Ok(());
+        }
+        let survivors = match mix(chance) % 4 {
+            0 => Survivors::None,
+            1 => Survivors::All,
+            _ => Survivors::Some { salt: chance },
+        };
+        self.check_salvage(disk, survivors).map(drop)
+    }
+
+    /// Ends every host, and often restarts the array too.
+    pub(super) fn cut_power(&mut self, downtime: Nanos) -> Checked {
+        for machine in 0..self.cluster.machines.len() {
+            self.cluster.crash(machine);
+            let delay = self.cluster.dice.span(MILLISECOND, downtime);
+            self.after(delay, Step::Start { machine });
+        }
+        if self.plan.is_calm && std::mem::replace(&mut self.is_before_power_cut, false) {
+            let too_old = self.ticks.iter().rev().find(|(at, _)| at + MOST_LOST <= self.cluster.now);
+            let too_old = too_old.map_or(0, |(_, moment)| *moment);
+            self.disks.iter_mut().for_each(|disk| disk.logged = disk.logged.max(too_old));
+        }
+        let array_survives = self.cluster.dice.percent(30);
+        if !array_survives {
+            self.cluster.restart_array(downtime / 8);
+        }
+        for disk in 0..self.disks.len() {
+            let cells = self.check_salvage(disk, Survivors::None)?;
+            let writer = self.cluster.etcd.get(self.disks[disk].id).record.writer;
+            // If the array survives, writes that are on their way may yet land.
+            self.disks[disk].remains = (!array_survives).then_some(Remains { writer, cells });
+        }
+        Ok(())
+    }
+
+    pub(super) fn flush(&mut self, disk: usize) {
+        let Some(&socket) = self.guests[disk].sockets.first() else { return };
+        let (sent, sent_at) = (self.next_moment(), self.cluster.now);
+        let open = Open { disk, socket, cells: 0..0, sent, sent_at, write: None, errand: None, may_fail: false };
+        self.submit(open, Request::Flush, "flushes");
+    }
+
+    pub(super) fn check_flush(&mut self, open: &Open) -> Checked {
+        if !self.plan.has_durable_flush {
+            return Ok(());
+        }
+        let logged = &mut self.disks[open.disk].logged;
+        *logged = open.sent.max(*logged);
+        self.check_salvage(open.disk, Survivors::None).map(drop)
+    }
+
+    /// Whether the array has flushed this write, or a later one of the same cell, on the volume or in the redo log.
+    pub(super) fn is_logged(&self, disk: usize, cell: Cell, sent: Moment) -> bool {
+        let is_new_enough = |&(it, value): &_| it == cell && self.disks[disk].history.is_as_new_as(cell, value, sent);
+        self.salvage(disk, Survivors::None).is_ok_and(|cells| cells.iter().any(is_new_enough))
+    }
+
+    fn check_salvage(&mut self, number: usize, survivors: Survivors) -> Result<Salvaged, Violation> {
+        if self.disks[number].deleted.is_some() {
+            return Ok(Vec::new());
+        }
+        let failure = |symptom: Symptom, why| symptom.because(format!("disk {number}, {survivors:?} surviving: {why}"));
+        let cells = self.salvage(number, survivors).map_err(|why| failure(Symptom::DamagedRedoLog, why))?;
+        let disk = &self.disks[number];
+        let least = disk.drained.max(disk.logged);
+        match disk.history.last_moment_of(&cells).map_err(|why| failure(Symptom::NeverHad, why))? {
+            last if last < least => Err(failure(Symptom::NotLogged, format!("it is as at #{last}, before #{least}"))),
+            _ => Ok(cells),
+        }
+    }
+
+    /// The volume, with the chain applied.
+    fn salvage(&self, disk: usize, survivors: Survivors) -> Result<Salvaged, String> {
+        let (disk, volumes) = (&self.disks[disk], &self.cluster.array.volumes);
+        let (volume, redo_log) = (&volumes[&disk.volume], &volumes[&disk.redo_log.name]);
+        let layout = Layout::of_volume(disk.redo_log.size_bytes).expect("the trial made it");
+        let read = |range: std::ops::Range<_>| range.map(|addr| survivors.read(redo_log, addr)).collect();
+        let chain = redo::read_chain(layout, disk.earlier_record.record.blocks(), read).map_err(|it| it.to_string())?;
+        let mut cells = Vec::new();
+        for extent in &disk.extents {
+            for addr in content::blocks_of(extent) {
+                let place = chain.unapplied.get(addr).map(|(_, place)| place);
+                let block = match place {
+                    None => survivors.read(volume, addr),
+                    Some(place) if place.is_zeros() => Block::ZERO,
+                    Some(place) => survivors.read(redo_log, layout.address(place.position)),
+                };
+                if place.is_some_and(|place| place.fingerprint != block.fingerprint()) {
+                    return Err(format!("the chain's block {addr} is not in the ring"));
+                }
+                let used = addr * CELLS_PER_BLOCK..extent.end.min((addr + 1) * CELLS_PER_BLOCK);
+                cells.extend(used.map(|cell| (cell, Value::of(&block, cell))));
+            }
+        }
+        Ok(cells)
+    }
+}
