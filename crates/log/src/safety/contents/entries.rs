@@ -107,35 +107,3 @@ impl Entries {
         Some(Entry { range, version, block })
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::interface::ids::Epoch;
-    use blockpool_block::Store;
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-    use std::collections::BTreeMap;
-
-    proptest! {
-        #[test]
-        fn each_block_keeps_its_newest_version_in_whatever_order_ranges_arrive(
-            trims in vec((0..40u64, 1..20u64, 1..12u64), 0..30),
-            watermark in 0..6u64,
-        ) {
-            let (store, mut log, mut newest) = (Store::new(1 << 20), Entries::new(&Usage::default()), BTreeMap::new());
-            let version = |sequence| Version { epoch: Epoch(1), sequence };
-            for (start, blocks, sequence) in trims {
-                let range = start..start + blocks;
-                log.insert(Entry { range: range.clone(), version: version(sequence), block: store.pin(Block::ZERO) });
-                for addr in range.filter(|_| sequence > watermark) {
-                    newest.entry(addr).and_modify(|held| *held = sequence.max(*held)).or_insert(sequence);
-                }
-            }
-            log.raise_watermark(version(watermark));
-            let held = log.starting_at(0).flat_map(|(range, version, _)| range.map(move |addr| (addr, version.sequence)));
-            prop_assert_eq!(held.collect::<BTreeMap<_, _>>(), newest);
-            prop_assert_eq!(log.size().entries, log.oldest_first(Default::default()).count());
-        }
-    }
-}

@@ -43,27 +43,43 @@ proptest! {
             match heard {
                 Heard::Write(number) => {
                     let addr = addrs[number as usize];
-                    log.insert(Entry { addr, version: version(number), block: store.pin(block(number)) });
+                    log.insert(Entry { range: addr..addr + 1, version: version(number), block: store.pin(block(number)) });
                     newest.insert(addr, newest.get(&addr).copied().unwrap_or(0).max(number));
                 }
                 Heard::Watermark(number) => {
-                    log.raise_watermark(version(number), |_, _| ());
+                    log.raise_watermark(version(number));
                     watermark = watermark.max(number);
                 }
             }
         }
         newest.retain(|_, number| *number > watermark);
 
-        let held = Vec::from_iter(log.starting_at(0).map(|(addr, version, block)| (addr, version, block.fingerprint())));
+        let held = Vec::from_iter(log.starting_at(0).map(|(run, version, block)| (run.start, version, block.fingerprint())));
         let expected = newest.iter().map(|(addr, number)| (*addr, version(*number), block(*number).fingerprint()));
         prop_assert_eq!(held, Vec::from_iter(expected));
-        let by_version = Vec::from_iter(log.after(Version::default()).map(|(_, version, _)| version.sequence));
+        let by_version = Vec::from_iter(log.oldest_first(Default::default()).map(|entry| entry.version.sequence));
         prop_assert_eq!(by_version, Vec::from_iter(BTreeSet::from_iter(newest.values().copied())));
 
         let with_content = newest.values().filter(|number| !block(**number).is_zero()).count();
         prop_assert_eq!((usage.size().entries, usage.size().blocks), (newest.len(), with_content));
         drop(log);
         prop_assert_eq!((usage.size().bytes(), store.pinned_bytes()), (0, 0));
+    }
+
+    #[test]
+    fn so_it_has_when_trims_overlap(trims in vec((0..40u64, 1..20u64, 1..12u64), 0..30), watermark in 0..6u64) {
+        let (store, mut log, mut newest) = (Store::new(1 << 20), Entries::new(&Usage::default()), BTreeMap::new());
+        for (start, blocks, number) in trims {
+            let range = start..start + blocks;
+            log.insert(Entry { range: range.clone(), version: version(number), block: store.pin(Block::ZERO) });
+            for addr in range.filter(|_| number > watermark) {
+                newest.insert(addr, newest.get(&addr).copied().unwrap_or(0).max(number));
+            }
+        }
+        log.raise_watermark(version(watermark));
+        let held = log.starting_at(0).flat_map(|(run, version, _)| run.map(move |addr| (addr, version.sequence)));
+        prop_assert_eq!(BTreeMap::from_iter(held), newest);
+        prop_assert_eq!(log.size().entries, log.oldest_first(Default::default()).count());
     }
 
     #[test]
@@ -114,7 +130,9 @@ proptest! {
                 map.insert(addr, fingerprint);
                 model.insert(addr, fingerprint);
             } else {
-                prop_assert_eq!(map.remove(addr), model.remove(&addr));
+                let (range, mut removed) = (addr..addr + 1 + addr % 3 * 20, Vec::new());
+                map.remove(range.clone(), |fingerprint| removed.push(fingerprint));
+                prop_assert_eq!(removed, Vec::from_iter(range.filter_map(|addr| model.remove(&addr))));
             }
         }
         prop_assert_eq!(&BTreeMap::from_iter(map.starting_at(0)), &model);
