@@ -151,15 +151,15 @@ impl History {
         matching.map(span).filter(|span| !span.is_empty()).collect()
     }
 
-    /// After a loss in which no open write survived, and that left these values. They count as written `at` a moment
-    /// after `now`, over whatever the volume may still hold.
-    pub fn accept_loss_leaving(&mut self, cells: &[(Cell, Value)], drained: Moment, now: Moment, at: Moment) {
-        let unordered = self.unordered_blocks.clone();
-        self.accept_loss(drained, now);
-        self.unordered_blocks = unordered;
+    /// After a power cut that no open write survived, and that left these values. They count as written at the
+    /// moment after `cut`, over whatever the volume may still hold. Writes that were sent since are still to come.
+    pub fn accept_loss_leaving(&mut self, cells: &[(Cell, Value)], drained: Moment, cut: Moment) {
         for &(cell, value) in cells {
-            self.write(cell, value, 0, at);
-            self.acknowledge(cell, 0, at, at);
+            let versions = self.cells.get_mut(&cell).expect("only cells with a first value are salvaged");
+            let to_come: Vec<_> = versions.extract_if(.., |version| version.sent > cut).collect();
+            loosen(versions, drained, cut);
+            versions.push(Version::new(value, 0, cut + 1).acknowledged(cut + 1));
+            versions.extend(to_come);
         }
     }
 
@@ -171,10 +171,15 @@ impl History {
             {
                 self.unordered_blocks.insert(cell / CELLS_PER_BLOCK);
             }
-            let loosen = |old| Version { life: 0, effective_by: now, in_force_at: 0, took_effect: false, ..old };
-            *versions = sources(versions, drained, now, |_| true).map(|index| loosen(versions[index])).collect();
+            loosen(versions, drained, now);
         }
     }
+}
+
+/// Keeps the versions that were possible since `drained`, in no order among themselves.
+fn loosen(versions: &mut Vec<Version>, drained: Moment, now: Moment) {
+    let unordered = |old| Version { life: 0, effective_by: now, in_force_at: 0, took_effect: false, ..old };
+    *versions = sources(versions, drained, now, |_| true).map(|index| unordered(versions[index])).collect();
 }
 
 /// The versions that a read could have returned, newest first.

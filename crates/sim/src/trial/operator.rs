@@ -61,13 +61,13 @@ impl Trial {
         if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
             return;
         }
-        let remains = self.disks[disk].remains.take().and_then(|remains| remains.if_still_of(record.writer));
+        let remains = self.disks[disk].remains.take().filter(|remains| remains.writer == record.writer);
         record.accept_data_loss();
         self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
         self.cluster.etcd.put(record);
-        let (now, later, state) = (self.next_moment(), self.next_moment(), &mut self.disks[disk]);
+        let (now, state) = (self.next_moment(), &mut self.disks[disk]);
         match remains {
-            Some(cells) => state.history.accept_loss_leaving(&cells, state.drained, now, later),
+            Some(remains) => state.history.accept_loss_leaving(&remains.cells, state.drained, remains.cut),
             None => state.history.accept_loss(state.drained, now),
         }
         // A read that is open now might rightly return a value from before the last drain, which was just forgotten.

@@ -41,14 +41,9 @@ impl Survivors {
 
 /// What a power cut left of a disk. Nothing can change it for as long as the record names the same writer.
 pub struct Remains {
-    writer: Option<Writer>,
-    cells: Salvaged,
-}
-
-impl Remains {
-    pub fn if_still_of(self, writer: Option<Writer>) -> Option<Salvaged> {
-        (self.writer == writer).then_some(self.cells)
-    }
+    pub writer: Option<Writer>,
+    pub cells: Salvaged,
+    pub cut: Moment,
 }
 
 impl Trial {
@@ -86,11 +81,14 @@ impl Trial {
         if !array_survives {
             self.cluster.restart_array(downtime / 8);
         }
+        let cut = self.next_moment();
+        // The moment after it is kept for what remains.
+        self.next_moment();
         for disk in 0..self.disks.len() {
             let cells = self.check_salvage(disk, Survivors::None)?;
             let writer = self.cluster.etcd.get(self.disks[disk].id).record.writer;
             // If the array survives, writes that are on their way may yet land.
-            self.disks[disk].remains = (!array_survives).then_some(Remains { writer, cells });
+            self.disks[disk].remains = (!array_survives).then_some(Remains { writer, cells, cut });
         }
         Ok(())
     }
