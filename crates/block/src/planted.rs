@@ -20,7 +20,7 @@ bugs! {
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
     5: SwapAssumedFailed, AppendAssumedDone;
     6: NoFlush, RewriteWithoutFence, FailedWriteCounts;
-    7: NoFence, FenceLastOwnerOnly, HandoverNeverFences, OwnWritesOutstanding, IgnoreMarks, SwapBeforeCopy,
+    7: NoFence, FenceLastOwnerOnly, HandoverNeverFences, OwnWritesOutstanding, SwapBeforeCopy,
         ServeBeforeSwap, SealSkipsLease;
     8: SealLastSegmentOnly, GiveUpSealing;
     9: NoLease, LeaseFromOnePeer, LeaseFromAnswer, DrainWithoutRead;
@@ -28,6 +28,11 @@ bugs! {
     11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty, PoolTrustsFetchedBlocks,
         PoolMapsWrongAddress, PoolServesZerosOnError, PoolSharesMapsOfImages;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
+    14: TornBatchCounts, PartOfBatchCounts, LoggedWithoutFlush, LateBatches, FlushDoesNotWait;
+    15: NoteOverwritesDurableNote, NotePassesUnapplied, DiscardBeforeNote, ReplacedCountsAsApplied;
+    16: RingBlockNotChecked;
+    17: RedoLogNotFlushed, ChainNotDiverged;
+    18: ReopenIgnoresChain;
     19: VolumeKnownByName, BareMountIsArray;
     20: SilentHostIsCopy, OrderedHostIsCopy, OrderedHostTakesLog, OrderAssumedPlaced,
         OrderForMember, OrderDespiteAnswer, StillWritingIsSilent, FencedBeforeOff, FailedAgentEndsOrder,

@@ -3,16 +3,19 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, Symptom, search_for};
+use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, POWER_CUT_SEEDS, Symptom, search_for};
 use blockpool_block::planted::{BUGS, Bug, plant};
 use std::ops::Range;
 
 /// A write that is lost shows in a read or in a drain, whichever comes first.
 const LOST_WRITE: &[Symptom] = &[Symptom::WrongRead, Symptom::NotDrained];
+/// An old write lands on a newer one, on the volume or in the redo log.
+const LATE_WRITE: &[Symptom] = &[Symptom::WrongArray, Symptom::NeverHad, Symptom::DamagedRedoLog];
 
 /// Searches for seeds in which the bug does its harm. `seeds` counts from the first seed that tests its rule.
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
     let first = match BUGS.iter().find(|(_, planted)| *planted == bug) {
+        Some((14 | 18, _)) => POWER_CUT_SEEDS.start,
         Some((19, _)) => IDENTITY_SEEDS.start,
         Some((20, _)) => FENCE_AGENT_SEEDS,
         Some((22, _)) => DELETING_SEEDS,
@@ -29,26 +32,33 @@ fn harm(bug: Bug) -> &'static [Symptom] {
         UnreadableBaseFailsAll => &[Symptom::WrongReply],
 
         CommitOutOfOrder | MergeOntoCommitted => LOST_WRITE,
-        PeerKeepsLastArrived | MarkBeforeDestage | MarkPastOverwritten => LOST_WRITE,
+        PeerKeepsLastArrived | MarkPastOverwritten => LOST_WRITE,
         DropWithoutCopy | DropSomeSegments | PeerLetsGo | PeerTrustsAnyRecord => LOST_WRITE,
-        AppendAssumedDone | IgnoreMarks | SwapBeforeCopy | ServeBeforeSwap => LOST_WRITE,
+        AppendAssumedDone | SwapBeforeCopy | ServeBeforeSwap => LOST_WRITE,
         SealLastSegmentOnly | GiveUpSealing => LOST_WRITE,
         NoFlush | FailedWriteCounts | DrainWithoutRead => &[Symptom::NotDrained],
+
+        TornBatchCounts | NoteOverwritesDurableNote | DiscardBeforeNote => &[Symptom::DamagedRedoLog],
+        PartOfBatchCounts | NotePassesUnapplied => &[Symptom::NeverHad],
+        LoggedWithoutFlush | LateBatches | FlushDoesNotWait | RedoLogNotFlushed => &[Symptom::NotLogged],
+        ReplacedCountsAsApplied | ReopenIgnoresChain => &[Symptom::NotDrained],
+        RingBlockNotChecked | ChainNotDiverged => &[Symptom::WrongRead],
+        // The peers drop a write that is not logged. A takeover notices that the chain ends too early, and waits (R17).
+        MarkBeforeDestage => &[Symptom::Stuck],
 
         // The only copy of a log is gone, and R8 then keeps the disk waiting for ever.
         SealDiesWithLog | WriterLetsGo | LeaveWhileNeeded | SwapAssumedFailed => &[Symptom::Stuck],
 
-        // An old write lands on a newer one.
-        RewriteWithoutFence | NoFence | FenceLastOwnerOnly | HandoverNeverFences => &[Symptom::WrongArray],
-        OwnWritesOutstanding | NoConfirm | SessionNotRecorded | ForgetBeforeFence => &[Symptom::WrongArray],
+        RewriteWithoutFence | NoFence | FenceLastOwnerOnly | HandoverNeverFences => LATE_WRITE,
+        OwnWritesOutstanding | NoConfirm | SessionNotRecorded | ForgetBeforeFence => LATE_WRITE,
 
         SilentHostIsCopy | OrderedHostIsCopy | OrderedHostTakesLog => &[Symptom::LostByPowerOff],
         OrderAssumedPlaced | FailedAgentEndsOrder => &[Symptom::LostByPowerOff],
         OrderForMember | OrderDespiteAnswer | StillWritingIsSilent => &[Symptom::WrongPowerOff],
-        FencedBeforeOff | IgnoreUnfinishedWrites | IgnoreLingeringSession => &[Symptom::WrongArray],
+        FencedBeforeOff | IgnoreUnfinishedWrites | IgnoreLingeringSession => LATE_WRITE,
 
-        // A read gets another volume's blocks, and a clone whose bitmap is behind gets its image's.
-        VolumeKnownByName | BareMountIsArray => &[Symptom::WrongRead],
+        VolumeKnownByName => &[Symptom::WrongRead],
+        BareMountIsArray => &[Symptom::NotDrained],
 
         DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
         DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],

@@ -310,8 +310,10 @@ impl Cluster {
     fn land(&mut self, name: &VolumeName, start: BlockAddr, blocks: impl Iterator<Item = Block>, is_torn: bool) {
         let volume = self.array.volumes.get_mut(name).expect("checked when the op was sent");
         let mut end = start;
+        // A note fits in one sector, and the redo log mustn't rely even on that being written whole.
+        let tear = if name.ends_with(".redo") { 40 } else { 512 };
         for block in blocks {
-            volume.write(end, block, if is_torn { self.dice.pick(&[0, 512, BLOCK_BYTES]) } else { BLOCK_BYTES });
+            volume.write(end, block, if is_torn { self.dice.pick(&[0, tear, BLOCK_BYTES]) } else { BLOCK_BYTES });
             end += 1;
         }
         self.notices.push_back(Notice::ArrayChanged { volume: name.clone(), blocks: start..end });

@@ -6,9 +6,7 @@
 use super::Cluster;
 use crate::content;
 use crate::queue::Nanos;
-use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, METADATA_VOLUME, Map, Volume, VolumeName, planted,
-};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, Map, Volume, VolumeName, planted};
 
 #[derive(Default)]
 pub struct Identities {
@@ -41,7 +39,7 @@ impl Cluster {
         let Some(volume) = volume_of(op) else { return Route::ToVolume };
         let remounted_at = self.identities.unmounted_until.get(&machine).filter(|until| **until > self.now);
         if let Some(remounted_at) = remounted_at {
-            if planted!(BareMountIsArray) && *volume.name == *METADATA_VOLUME {
+            if planted!(BareMountIsArray) && !matches!(op, ArrayOp::Read { .. }) {
                 return Route::Answered(on_a_stranger(op, &Block::ZERO));
             }
             return match op {

@@ -31,6 +31,7 @@ pub struct Disk {
     /// The same of the array together with the redo log.
     pub logged: Moment,
     pub remains: Option<Remains>,
+    pub is_reopening: bool,
     /// Since when the record has asked for write-through, and since when its owner must have known.
     pub write_through_asked: Option<Moment>,
     pub write_through_known: Option<Moment>,
@@ -121,6 +122,7 @@ impl Disk {
             drained: 0,
             logged: 0,
             remains: None,
+            is_reopening: false,
             write_through_asked: None,
             write_through_known: None,
             deletion: None,

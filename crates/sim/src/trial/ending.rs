@@ -30,6 +30,7 @@ impl Trial {
             self.cluster.end_stranded_orders();
         }
         for disk in 0..self.disks.len() {
+            self.finish_reopening(disk);
             if self.cluster.dice.percent(15) {
                 self.reopen_if_lost(disk);
             }

@@ -72,6 +72,16 @@ impl Trial {
         }
         // A read that is open now might rightly return a value from before the last drain, which was just forgotten.
         self.open.retain(|sent, open| open.disk != disk || open.write.is_some() || *sent > state.drained);
-        self.drain(disk);
+        self.disks[disk].is_reopening = true;
+        self.finish_reopening(disk);
+    }
+
+    /// Like the command, it asks another host if the one that was to drain the disk is lost.
+    pub(super) fn finish_reopening(&mut self, disk: usize) {
+        let record = self.cluster.etcd.get(self.disks[disk].id).record;
+        self.disks[disk].is_reopening &= record.writer.is_none() && !record.deleted;
+        if self.disks[disk].is_reopening && !self.drains.values().any(|drain| drain.disk == disk) {
+            self.drain(disk);
+        }
     }
 }

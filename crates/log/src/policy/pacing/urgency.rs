@@ -94,6 +94,7 @@ pub(crate) struct DestageTiming {
 
 impl DestageTiming {
     pub fn new(interval: Duration) -> DestageTiming {
+        let interval = if planted!(LateBatches) { 4 * interval } else { interval };
         DestageTiming { interval, misses_per_second: 0.0 }
     }
 

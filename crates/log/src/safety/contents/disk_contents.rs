@@ -61,7 +61,8 @@ impl DiskContents {
         }
         let mut contents = DiskContents { image, log, unapplied, unapplied_charge, ages, maps, committed };
         let recovered = contents.log.starting_at(0).map(|(range, ..)| range);
-        for range in recovered.chain(contents.unapplied.starting_at(0).map(|(range, _)| range)) {
+        let first_logged = if planted!(ChainNotDiverged) { record.blocks() } else { 0 };
+        for range in recovered.chain(contents.unapplied.starting_at(first_logged).map(|(range, _)| range)) {
             contents.maps.mark_written(range, image.is_some(), |_| ());
         }
         contents.charge_unapplied();

@@ -95,6 +95,11 @@ impl Logger {
         });
         ops.extend(note.map(|note| Op::write(self.ring.next_note_address(), vec![note.encode()])));
         ops.extend(self.discard_passed(batch.as_ref().map(|batch| batch.end.position)));
+        if let Some(note) = note.filter(|_| planted!(DiscardBeforeNote) && batch.is_none()) {
+            let start = self.ring.start().position;
+            let freed = self.ring.layout().addresses(start..start + self.ring.blocks_freed_by(&note));
+            ops.extend(freed.map(Op::discard));
+        }
         let pass = Pass::new(errand, self.volume.clone(), ops);
         self.under_way = Some(UnderWay { pass, batch, note });
     }

@@ -150,6 +150,9 @@ impl Pass {
         if planted!(NoFlush) {
             return true;
         }
+        if planted!(LoggedWithoutFlush) && self.errand.work == Work::Logging {
+            return true;
+        }
         if self.written.is_empty() || std::mem::replace(&mut self.is_flushing, true) {
             return true;
         }

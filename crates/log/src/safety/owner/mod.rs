@@ -233,6 +233,10 @@ impl Owner {
             has_lease = true;
         }
         while let Some(read) = new.pop_confirmed(has_lease, view) {
+            if planted!(FlushDoesNotWait) && read.is_flush() {
+                read.answer(io, self.disk, Some(Vec::new()));
+                continue;
+            }
             if read.is_flush() {
                 self.flushes.push_back((read, self.contents.committed()));
             } else {

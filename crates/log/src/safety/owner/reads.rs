@@ -248,7 +248,11 @@ impl Reads {
         let (mut again, mut found) = (Vec::new(), Vec::new());
         for (addr, place) in part.wanted {
             let block = blocks.get((self.layout.address(place.position) - part.range.start) as usize);
-            if let Some(block) = block.filter(|block| block.fingerprint() == place.fingerprint) {
+            let mut checked = block.filter(|block| block.fingerprint() == place.fingerprint);
+            if planted!(RingBlockNotChecked) {
+                checked = block;
+            }
+            if let Some(block) = checked {
                 open.set(addr, block.clone());
                 found.push(block.clone());
             } else if open.mismatches.contains(&place) {

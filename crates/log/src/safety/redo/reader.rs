@@ -157,6 +157,7 @@ impl ChainReader {
     fn link(&mut self, Part { header, hash, is_whole }: Part) -> Result<bool, Damage> {
         let ring = self.ring.as_mut().expect("parts are read after the notes");
         let after = ring.end().version;
+        let is_whole = if planted!(TornBatchCounts) { true } else { is_whole };
         if header.previous != ring.tip().hash || header.through <= after {
             return Ok(false);
         } else if !is_whole {
@@ -166,6 +167,9 @@ impl ChainReader {
         let version = if header.ends_batch { header.through } else { after };
         ring.extend_to(Point { position: header.end(), hash, version });
         self.stage(&header)?;
+        if planted!(PartOfBatchCounts) {
+            self.staged.drain(..).for_each(|(range, place)| self.unapplied.insert(range, place, after, |_| ()));
+        }
         if header.ends_batch {
             self.staged.drain(..).for_each(|(range, place)| self.unapplied.insert(range, place, after, |_| ()));
         }

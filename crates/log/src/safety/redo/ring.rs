@@ -97,6 +97,7 @@ impl Ring {
 
     /// The note that frees most of the ring, if every write up to `applied` is flushed on the volume.
     pub fn next_note(&self, applied: Version) -> Note {
+        let applied = if planted!(NotePassesUnapplied) { self.end.version } else { applied };
         let passed = self.boundaries.partition_point(|boundary| boundary.version <= applied);
         let start = if self.end.version <= applied { self.end } else { self.boundaries[passed.saturating_sub(1)] };
         Note { number: self.note.number + 1, start, logged: self.end.version, ..self.note }
@@ -109,12 +110,16 @@ impl Ring {
 
     /// Never the slot of the durable note, which a torn write would destroy.
     pub fn next_note_address(&self) -> BlockAddr {
+        if planted!(NoteOverwritesDurableNote) {
+            return NOTE_SLOTS[self.slot];
+        }
         NOTE_SLOTS[1 - self.slot]
     }
 
     /// The note from `next_note` is flushed at `next_note_address`.
     pub fn note_flushed(&mut self, note: Note) {
-        (self.note, self.slot) = (note, 1 - self.slot);
+        self.slot = usize::from(self.next_note_address() == NOTE_SLOTS[1]);
+        self.note = note;
         while self.boundaries.pop_front_if(|boundary| boundary.position <= note.start.position).is_some() {}
         self.boundaries.push_front(note.start);
     }

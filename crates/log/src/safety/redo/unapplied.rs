@@ -63,6 +63,9 @@ impl Unapplied {
                 replaced(old.place);
             }
         }
+        if planted!(ReplacedCountsAsApplied) {
+            behind = after;
+        }
         self.add(range, Entry { place, behind });
     }
 

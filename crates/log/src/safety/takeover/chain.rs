@@ -64,7 +64,9 @@ impl ChainFollower {
             Ok(redo_log) => redo_log,
             Err(damage) => return self.wait_for_repair(io.now(), record, damage),
         };
-        if !self.flush.step(io, session, record.id, volume) {
+        let is_flushed =
+            if planted!(RedoLogNotFlushed) { true } else { self.flush.step(io, session, record.id, volume) };
+        if !is_flushed {
             return;
         }
         let reader =
