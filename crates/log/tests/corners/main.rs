@@ -6,6 +6,7 @@ mod hung_volumes;
 mod isolation;
 mod membership;
 mod moves;
+mod redo_log;
 mod rig;
 
 use blockpool_block::BLOCK_BYTES;

@@ -50,10 +50,10 @@ fn a_log_that_is_too_long_for_its_new_host_shrinks_while_its_guest_writes() {
         rig.run_millis(10);
     }
     let stats = rig.logs[1].stats();
-    assert!(stats.dirty_bytes > 3 * stats.dirty_limit_bytes / 2, "the guest had to wait for {stats:?}");
-    while rig.logs[1].stats().dirty_bytes > stats.dirty_limit_bytes {
+    assert!(stats.unlogged_bytes > 3 * stats.dirty_limit_bytes / 2, "the guest had to wait for {stats:?}");
+    while rig.logs[1].stats().unlogged_bytes > stats.dirty_limit_bytes {
         assert!(rig.replies.len() < 20_000, "the log didn't shrink");
-        rig.run(1);
+        rig.run_millis(100);
     }
 }
 
@@ -127,12 +127,14 @@ fn writes_go_on_while_the_only_peer_holds_a_copy_beyond_its_limit() {
     rig.cut_off = vec![1];
     let client = rig.connect(0, disk);
     rig.run(5);
-    rig.array_is_stopped = false;
     (0..1500).for_each(|n| rig.request(0, client, write(n * 100 + 50)));
-    while rig.replies.len() < 1500 {
-        rig.run_millis(100);
-        assert!(rig.logs[2].stats().mirrored_bytes > 32 << 20, "{} writes were answered", rig.replies.len());
-    }
+    rig.run(1);
+    // With the array stopped, they have the last eighth of the peer's limit.
+    assert!(rig.replies.len() >= 800, "{} writes were answered", rig.replies.len());
+    assert!(rig.logs[2].stats().mirrored_bytes > 32 << 20);
+    rig.array_is_stopped = false;
+    rig.run(5);
+    assert_eq!(rig.replies.len(), 1500);
 }
 
 #[test]

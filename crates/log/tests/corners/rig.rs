@@ -6,11 +6,12 @@ use blockpool_block::{
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Message, Output, Record, Reply, Request, RequestId,
-    Revised, Revision,
+    Revised, Revision, redo,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub const DISK_BYTES: u64 = 1 << 44;
 const STEP: Duration = Duration::from_millis(10);
 
 struct NoImages;
@@ -35,10 +36,14 @@ pub struct Rig {
     pub failing_volumes: Option<(&'static str, ArrayError)>,
     /// Writes to the volumes whose names begin with this wait.
     pub hung_volume: Option<&'static str>,
-    /// Reads and writes wait for it. Sessions and flushes don't.
+    /// Writes to disks' volumes wait, and those to redo logs don't.
+    pub volumes_hang: bool,
+    /// Reads and writes wait for it. Sessions, flushes and reads of redo logs don't, so that disks can be taken over.
     pub array_is_stopped: bool,
     /// Every op takes a step, or this if it is longer.
     pub array_latency: Duration,
+    /// The blocks of each volume that are not zeros.
+    pub stored: Map<VolumeId, BTreeMap<BlockAddr, Block>>,
     pub array_queue: Vec<(usize, u64, Time, ArrayOp)>,
     /// These hosts hear nothing, and nothing is heard of them.
     pub cut_off: Vec<usize>,
@@ -102,14 +107,19 @@ impl Rig {
         self.last_number
     }
 
-    fn store(&mut self, record: Record) {
+    pub fn store(&mut self, record: Record) {
         let revision = Revision(self.number());
         self.records.insert(record.id, Revised { revision, record });
     }
 
     pub fn create(&mut self, volume: &str) -> DiskId {
         let disk = DiskId(self.number());
-        self.store(Record::new(disk, Volume::new(volume, VolumeId(disk.0), 1 << 44), None));
+        let layout = redo::Layout::for_disk(DISK_BYTES);
+        let redo_log = Volume::new(format!("{volume}.redo"), VolumeId(self.number()), layout.volume_bytes());
+        let (addr, note) = redo::first_note(layout, redo::Key([1; 32]));
+        self.stored.entry(redo_log.id).or_default().insert(addr, note);
+        let record = Record::new(disk, Volume::new(volume, VolumeId(disk.0), DISK_BYTES), None);
+        self.store(Record { redo_log: Some(redo_log), ..record });
         disk
     }
 
@@ -121,6 +131,10 @@ impl Rig {
 
     pub fn switch_write_through_on(&mut self, disk: DiskId) {
         self.store(Record { write_through: true, ..self.records[&disk].record.clone() });
+    }
+
+    pub fn switch_durable_flush_on(&mut self, disk: DiskId) {
+        self.store(Record { durable_flush: true, ..self.records[&disk].record.clone() });
     }
 
     pub fn connect(&mut self, host: usize, disk: DiskId) -> ConnectionId {
@@ -145,8 +159,11 @@ impl Rig {
             self.logs.iter_mut().for_each(Log::handle_timeout);
             let is_held = |op: &ArrayOp| {
                 matches!(op, ArrayOp::Write { volume, .. } if self.hung_volume.is_some_and(|prefix| volume.name.starts_with(prefix)))
+                    || self.volumes_hang
+                        && matches!(op, ArrayOp::Write { volume, .. } if !volume.name.ends_with(".redo"))
+                    || self.array_is_stopped && matches!(op, ArrayOp::Write { .. } | ArrayOp::Discard { .. })
                     || self.array_is_stopped
-                        && matches!(op, ArrayOp::Read { .. } | ArrayOp::Write { .. } | ArrayOp::Discard { .. })
+                        && matches!(op, ArrayOp::Read { volume, .. } if !volume.name.ends_with(".redo"))
             };
             let is_done = |(.., due, op): &mut (_, _, Time, ArrayOp)| *due <= self.now && !is_held(op);
             for (host, tag, _, op) in self.array_queue.extract_if(.., is_done).collect::<Vec<_>>() {
@@ -211,7 +228,18 @@ impl Rig {
             {
                 Err(ArrayError::Failed("no such volume".into()))
             }
-            ArrayOp::Read { range, .. } => Ok(ArrayReply::Blocks(range.map(|_| Block::ZERO).collect())),
+            ArrayOp::Read { volume, range } => {
+                let stored = self.stored.entry(volume.id).or_default();
+                Ok(ArrayReply::Blocks(range.map(|addr| stored.get(&addr).cloned().unwrap_or(Block::ZERO)).collect()))
+            }
+            ArrayOp::Write { volume, start, blocks, .. } => {
+                self.stored.entry(volume.id).or_default().extend((start..).zip(blocks));
+                Ok(ArrayReply::Done)
+            }
+            ArrayOp::Discard { volume, range, .. } => {
+                self.stored.entry(volume.id).or_default().extract_if(range, |_, _| true).for_each(drop);
+                Ok(ArrayReply::Done)
+            }
             ArrayOp::Fence { session } => self.fence(session),
             ArrayOp::OpenSession => Ok(ArrayReply::Session(SessionId(self.number()))),
             _ => Ok(ArrayReply::Done),

@@ -164,7 +164,9 @@ impl Cluster {
             if range.is_empty() || range.end > blocks {
                 return self.misuse(from, format!("went outside a volume with {op:?}"));
             }
-            ops = (range.end - range.start).div_ceil(BLOCKS_PER_OP);
+            if !matches!(op, ArrayOp::Discard { .. }) {
+                ops = (range.end - range.start).div_ceil(BLOCKS_PER_OP);
+            }
         }
         self.machines[machine_of(from)].traffic.array_ops += ops;
         self.array.busy_until = self.array.busy_until.max(self.now) + ops * self.setup.array_op_time;

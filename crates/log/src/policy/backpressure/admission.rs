@@ -144,7 +144,7 @@ impl Admission {
             Work::Applying => self.inherited_backlog.short_pass(usual_extents).is_some(),
         };
         if shortage.is_waiting && has_arrived {
-            Waiter::Guest
+            Waiter::Newcomer
         } else if shortage.is_own {
             Waiter::Blocked
         } else if shortage.is_waiting || shortage.was_slowed(now) {
@@ -199,7 +199,8 @@ impl Admission {
             return Err(Throttled::NoPeers);
         }
         let limits = memory.limits();
-        let most_bytes = memory.own_limit_bytes().max(self.inherited_log.bytes().saturating_sub(limits.piece_bytes));
+        // An inherited log is logged all at once (R14). A little may be added, so that its guest needn't wait for that.
+        let most_bytes = memory.own_limit_bytes().max(self.inherited_log.bytes() + limits.piece_bytes);
         let fills_entries = applicant.unlogged.entries * ENTRY_BYTES >= limits.entry_bytes / 2;
         if applicant.unlogged.bytes() >= most_bytes || fills_entries || applicant.fills_batch {
             return Err(self.buffers.stop(true, Throttled::BuffersFull));

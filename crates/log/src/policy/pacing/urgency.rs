@@ -27,6 +27,9 @@ const USEFUL_NOTE_SHARE: f64 = 1.0 / 64.0;
 const SMALL_BATCH_BYTES: usize = 256 * BLOCK_BYTES;
 /// A guest that waits for a pass should not wait for the pacer too, unless the pass is longer than this.
 const PROMPT_OPS: usize = 4;
+const NEWCOMER_OPS: usize = 128;
+/// Trims cost a guest nothing, so their entries are logged in small numbers, each of which takes the host little time.
+const MOST_TRIMS: usize = 512;
 
 /// Who waits for one kind of work on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,8 +39,10 @@ pub(crate) enum Waiter {
     Slowed,
     /// A drain, a takeover, a host that is leaving, or a writer that only this can free.
     Blocked,
-    /// A guest, for the answer to a flush, to a write in write-through mode, or to its first write after a move.
+    /// A guest, for the answer to a flush or to a write in write-through mode.
     Guest,
+    /// A guest whose disk has just moved here. If it stalls it may be moved again, and then the pass is lost.
+    Newcomer,
 }
 
 /// Passes are served in this order, and those of one rank in turn.
@@ -118,7 +123,11 @@ impl DestageTiming {
             }
             Work::Applying => (self.rank_of_applying(memory, pacer, disk)?, disk.backlog.unapplied_age),
         };
-        let unpaced_ops = if rank == Rank::Prompt { PROMPT_OPS } else { 0 };
+        let unpaced_ops = match if work == Work::Logging { disk.for_logging } else { disk.for_applying } {
+            Waiter::Guest => PROMPT_OPS,
+            Waiter::Newcomer => NEWCOMER_OPS,
+            _ => 0,
+        };
         Some(Turn { rank, age, extents: pacer.pass_extents(), unpaced_ops })
     }
 
@@ -127,10 +136,11 @@ impl DestageTiming {
         let is_awaited = disk.for_logging > Waiter::Nobody || disk.for_applying >= Waiter::Blocked;
         let is_old = backlog.unlogged_age + TICK >= self.interval;
         let frees_buffers = memory.pressure() >= PRESSURE && backlog.unlogged.entries >= BURST_ENTRIES;
-        let needs_room = frees_buffers || backlog.batch_share >= LARGE_BATCH_SHARE;
+        let has_many_trims = backlog.unlogged.entries - backlog.unlogged.blocks >= MOST_TRIMS;
+        let needs_room = frees_buffers || has_many_trims || backlog.batch_share >= LARGE_BATCH_SHARE;
         let is_due = is_awaited || is_old || needs_room || self.is_convenient(pacer, disk, backlog.unlogged.entries);
         let rank = match disk.for_logging {
-            Waiter::Guest => Rank::Prompt,
+            Waiter::Guest | Waiter::Newcomer => Rank::Prompt,
             _ if backlog.unlogged.bytes() <= SMALL_BATCH_BYTES => Rank::SmallBatch,
             _ => Rank::Needed,
         };
@@ -144,7 +154,7 @@ impl DestageTiming {
         let is_old = backlog.unapplied_age >= GREATEST_AGE;
         match disk.for_applying {
             _ if backlog.unapplied_entries == 0 => None,
-            Waiter::Guest => Some(Rank::Prompt),
+            Waiter::Guest | Waiter::Newcomer => Some(Rank::Prompt),
             Waiter::Blocked | Waiter::Slowed => Some(Rank::Needed),
             Waiter::Nobody if holds_up_batch => Some(Rank::Needed),
             Waiter::Nobody => {

@@ -23,8 +23,8 @@ use crate::safety::destage::session::Session;
 use crate::safety::destage::{Resume, Scope};
 use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::metadata::view::RecordView;
-use crate::safety::redo::{Chain, Ring, Unapplied};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BlockAddr, Time, Volume};
+use crate::safety::redo::{Chain, Place, Ring, Unapplied};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BlockAddr, BlockRange, Time, Volume};
 use chain::ChainFollower;
 use fence::Fencing;
 use flush::VolumeFlush;
@@ -257,7 +257,7 @@ impl Takeover {
             io.stats_mut().takeovers += 1;
         }
         let (mut log, slice_end) = self.sealing.into_log();
-        let (ring, unapplied, scope) = match self.source {
+        let (ring, mut unapplied, scope) = match self.source {
             ChainSource::Unread(_) => unreachable!("`step` waits for the chain"),
             ChainSource::Following(follower) => {
                 let Chain { ring, unapplied, covers } = follower.into_chain().expect("`step` waits for the chain");
@@ -275,6 +275,7 @@ impl Takeover {
         while matches!(scope, Scope::ChainRange { .. }) && log.drop_last_entry().is_some() {}
         log.raise_watermark(ring.end().version);
         let maps = self.maps.expect("`step` waits for the maps");
+        drop_applied(&mut unapplied, &ring, &maps);
         let redo_log = record.redo_log.clone().expect("the chain was read from it");
         Recovered { log, maps, redo_log, ring, unapplied, scope }
     }
@@ -290,6 +291,17 @@ impl Takeover {
                 status.waits_to_seal = self.sealing.waits_for();
             }
         }
+    }
+}
+
+/// A writer's map has only blocks that it had flushed on the volume (R11). So a handover need not apply those again,
+/// although the note has not passed them yet.
+fn drop_applied(unapplied: &mut Unapplied, ring: &Ring, maps: &DiskMaps) {
+    let is_applied = |(run, place): &(BlockRange, Place)| {
+        run.end - run.start == 1 && maps.own.peek(run.start) == Some(place.fingerprint)
+    };
+    for (run, _) in Vec::from_iter(unapplied.starting_at(0).filter(is_applied)) {
+        unapplied.applied(&run, ring.end(), |_, _| ());
     }
 }
 

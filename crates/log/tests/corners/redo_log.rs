@@ -1,0 +1,212 @@
+//! What the redo log does for sizes that the simulator doesn't reach.
+
+use crate::rig::{DISK_BYTES, Rig};
+use crate::{MEMORY, write};
+use blockpool_block::{BLOCK_BYTES, Block, DiskId};
+use blockpool_log::redo::Damage;
+use blockpool_log::{ConnectionId, Reply, Request};
+
+/// Writes blocks that are too far apart to share an op, and waits until all are logged.
+fn scatter(rig: &mut Rig, host: usize, client: ConnectionId, blocks: u64) {
+    (0..blocks).for_each(|n| rig.request(host, client, write(n * 100)));
+    while rig.answered.get(&client) != Some(&(blocks as usize)) || rig.logs[host].stats().unlogged_bytes > 0 {
+        rig.run_millis(100);
+        assert!(rig.now.since(Default::default()).as_secs() < 600, "the writes are not logged");
+    }
+}
+
+/// Checks some of what `scatter` wrote.
+fn read_back(rig: &mut Rig, host: usize, disk: DiskId, blocks: u64) {
+    let client = rig.connect(host, disk);
+    for addr in (0..blocks).step_by(97).chain([blocks - 1]).map(|n| n * 100) {
+        let Request::Write { offset, data } = write(addr) else { unreachable!() };
+        assert!(
+            matches!(ask(rig, host, client, Request::Read { offset, length: 4096 }), Reply::Blocks(it) if it == Block::split(&data))
+        );
+    }
+}
+
+fn ask(rig: &mut Rig, host: usize, client: ConnectionId, request: Request) -> Reply {
+    let deadline = rig.now + std::time::Duration::from_secs(600);
+    rig.replies.clear();
+    rig.request(host, client, request);
+    while rig.replies.is_empty() && rig.now < deadline {
+        rig.run_millis(10);
+    }
+    rig.replies.pop().expect("the request is answered")
+}
+
+fn kill(rig: &mut Rig, host: usize) {
+    rig.cut_off.push(host);
+    rig.set_members((0..rig.logs.len()).filter(|other| *other != host), 0);
+}
+
+#[test]
+fn trimming_a_whole_disk_takes_a_few_entries_and_one_write_to_the_ring() {
+    let mut rig = Rig::new(2, MEMORY);
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 100);
+    rig.hung_volume = Some("desktop");
+    let trims = DISK_BYTES >> 31;
+    (0..trims).for_each(|n| rig.request(0, client, Request::Zero { offset: n << 31, length: 1 << 31 }));
+    rig.run_millis(20);
+    assert_eq!(rig.answered[&client] as u64, 100 + trims);
+    rig.hung_volume = None;
+    rig.run(6);
+    let stats = rig.logs[0].stats();
+    assert!(stats.unlogged_bytes == 0 && stats.entry_bytes < 1000, "{stats:?}");
+    let read = Request::Read { offset: 9900 * BLOCK_BYTES as u64, length: 4096 };
+    assert!(matches!(ask(&mut rig, 0, client, read), Reply::Blocks(blocks) if blocks == [Block::ZERO]));
+}
+
+#[test]
+fn a_backlog_of_twice_the_memory_is_taken_and_later_read_back_from_the_ring() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(2, 16 << 20) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 8000);
+    assert_eq!((rig.logs[0].stats().dirty_bytes, rig.logs[0].stats().pinned_bytes), (8000 * 4096, 0));
+    read_back(&mut rig, 0, disk, 8000);
+    rig.volumes_hang = false;
+    rig.run(120);
+    assert_eq!(rig.logs[0].stats().dirty_bytes, 0);
+    assert_eq!(rig.stored[&rig.records[&disk].record.volume.id].len(), 8000);
+}
+
+#[test]
+fn the_array_gets_back_the_space_of_what_is_applied() {
+    let mut rig = Rig::new(2, MEMORY);
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    for round in 0..4 {
+        (0..10_000).for_each(|n| rig.request(0, client, write(round * 10_000 + n)));
+        rig.run(60);
+    }
+    let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap();
+    assert!(rig.stored[&redo_log.id].len() < 11_000, "{} blocks", rig.stored[&redo_log.id].len());
+}
+
+#[test]
+fn a_chain_whose_entries_do_not_fit_its_new_host_is_applied_in_ranges() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::with_memory(&[MEMORY, 1 << 20]) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 12_000);
+    kill(&mut rig, 0);
+    rig.volumes_hang = false;
+    while !rig.records[&disk].record.is_clean() {
+        rig.run_millis(100);
+        assert!(rig.logs[1].stats().entry_bytes < 1 << 20 && rig.now.since(Default::default()).as_secs() < 2000);
+    }
+    assert!(rig.logs[1].stats().takeovers >= 3);
+    read_back(&mut rig, 1, disk, 12_000);
+}
+
+#[test]
+fn a_log_that_does_not_fit_its_new_host_is_logged_in_slices() {
+    let mut rig = Rig { array_is_stopped: true, ..Rig::with_memory(&[MEMORY, MEMORY, 1 << 20]) };
+    rig.set_members(0..2, 0);
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    (0..2000).for_each(|n| rig.request(0, client, write(n * 100)));
+    rig.run(1);
+    rig.set_members(0..3, 0);
+    rig.array_queue.clear();
+    rig.array_is_stopped = false;
+    let mover = rig.connect(2, disk);
+    assert!(matches!(ask(&mut rig, 2, mover, write(1)), Reply::Written));
+    assert!(rig.logs[2].stats().takeovers + rig.logs[2].stats().handovers >= 9);
+    read_back(&mut rig, 2, disk, 2000);
+}
+
+#[test]
+fn a_handover_with_a_hundred_megabytes_unapplied_takes_few_round_trips() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 25_000);
+    rig.volumes_hang = false;
+    rig.run_millis(10);
+    let (mover, began) = (rig.connect(1, disk), rig.now);
+    ask(&mut rig, 1, mover, write(1));
+    // Each round trip to the array takes 10 ms here.
+    assert!(rig.now.since(began).as_millis() <= 250, "{:?}", rig.now.since(began));
+    assert!(rig.logs[1].stats().dirty_bytes > 100_000_000);
+    read_back(&mut rig, 1, disk, 25_000);
+}
+
+#[test]
+fn a_durable_flush_takes_two_round_trips_to_the_array() {
+    let mut rig = Rig::new(2, MEMORY);
+    let disk = rig.create("database");
+    rig.switch_durable_flush_on(disk);
+    let client = rig.connect(0, disk);
+    for addr in 0..200 {
+        ask(&mut rig, 0, client, write(addr * 100));
+        let began = rig.now;
+        ask(&mut rig, 0, client, Request::Flush);
+        // One step of the rig goes by before the host hears of the request.
+        assert_eq!((rig.now.since(began).as_millis(), rig.logs[0].stats().unlogged_bytes), (30, 0));
+    }
+}
+
+#[test]
+fn a_disk_whose_chain_ends_too_early_waits_and_says_why() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 10);
+    rig.run(1);
+    kill(&mut rig, 0);
+    let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap().id;
+    let header = rig.stored.get_mut(&redo_log).unwrap().remove_entry(&16).unwrap();
+    let client = rig.connect(1, disk);
+    rig.request(1, client, write(1));
+    rig.run(20);
+    assert_eq!((rig.answered.get(&client), rig.logs[1].disks()[0].redo_damage), (None, Some(Damage::EndsEarly)));
+
+    rig.stored.get_mut(&redo_log).unwrap().extend([header]);
+    rig.run(5);
+    read_back(&mut rig, 1, disk, 10);
+}
+
+#[test]
+fn a_block_that_is_damaged_in_the_ring_is_neither_served_nor_applied() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 10);
+    rig.run(1);
+    kill(&mut rig, 0);
+    let record = rig.records[&disk].record.clone();
+    rig.stored.get_mut(&record.redo_log.unwrap().id).unwrap().insert(17, Block::split(b"damaged").remove(0));
+    rig.array_queue.clear();
+    rig.volumes_hang = false;
+    let client = rig.connect(1, disk);
+    ask(&mut rig, 1, client, write(1));
+    assert!(matches!(ask(&mut rig, 1, client, crate::READ), Reply::Failed));
+    rig.run(60);
+    assert!(rig.stored.get(&record.volume.id).is_none_or(|volume| !volume.contains_key(&0)));
+
+    ask(&mut rig, 1, client, write(0));
+    rig.run(60);
+    assert_eq!(rig.logs[1].stats().dirty_bytes, 0);
+}
+
+#[test]
+fn a_record_from_a_backup_is_served_at_an_epoch_above_the_chains() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(4, MEMORY) };
+    let disk = rig.create("desktop");
+    let mut backup = rig.records[&disk].record.clone();
+    for host in [0, 1, 0, 1] {
+        let client = rig.connect(host, disk);
+        scatter(&mut rig, host, client, 10);
+    }
+    // Every host starts again, with only the array and the backup.
+    let mut restored = Rig { stored: rig.stored, last_number: rig.last_number, ..Rig::new(2, MEMORY) };
+    backup.accept_data_loss();
+    restored.store(backup);
+    read_back(&mut restored, 0, disk, 10);
+    assert_eq!(restored.records[&disk].record.epoch.0, 5);
+}
