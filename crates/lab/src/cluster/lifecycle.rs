@@ -125,7 +125,8 @@ impl Lab {
     pub(super) fn spawn(&self, node: Node) -> Result<()> {
         let mut command = self.layout.command(node);
         command.stdin(Ports::join(self.layout.ports.clone())?.as_stdin()?);
-        if matches!(node, Node::Host(_)) && self.spec().backend == super::Backend::Mount {
+        let is_on_network_mount = self.spec().backend == super::Backend::Mount || self.spec().mounts.is_some();
+        if matches!(node, Node::Host(_)) && is_on_network_mount {
             command.env("BLOCKPOOL_LAB_BOOT", self.boot_id(node)?);
         }
         if let Some(network) = self.layout.network() {
@@ -137,7 +138,9 @@ impl Lab {
         json_file::replace(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
     }
 
-    /// On the slow mount, as on NFS, only a reboot proves that a killed writer's writes are over.
+    /// On the slow mount, as on NFS, only a reboot proves that a killed writer's writes are over. So a host that the lab
+    /// has ended as a whole comes back with a new boot id. A real NFS client may still be sending for it then, which can
+    /// make a check fail but never pass.
     fn boot_id(&self, host: Node) -> Result<String> {
         let file = self.layout.boot_file(host);
         if !file.exists() {
