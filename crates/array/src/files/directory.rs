@@ -124,6 +124,15 @@ impl Attributes {
     }
 }
 
+/// Whether the file is on a `soft` NFS mount. There a write can return an error and still land later, so no fence holds.
+pub(super) fn is_on_soft_mount(file: &File) -> io::Result<bool> {
+    let Attributes(attributes) = Attributes::cached(file)?;
+    let device = format!("{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
+    let mounts = procfs::process::Process::myself().and_then(|me| me.mountinfo()).map_err(io::Error::other)?;
+    let mut nfs_mounts = mounts.iter().filter(|mount| mount.majmin == device && mount.fs_type.starts_with("nfs"));
+    Ok(nfs_mounts.any(|mount| ["soft", "softerr"].iter().any(|option| mount.super_options.contains_key(*option))))
+}
+
 /// A path to an open file that doesn't depend on its name.
 pub(super) fn path_through(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()

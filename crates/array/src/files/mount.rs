@@ -1,7 +1,7 @@
 //! Finding the array at its mount point, by its marker (R19).
 
 use super::direct::DirectFile;
-use super::directory::{Attributes, Directory, if_present};
+use super::directory::{Attributes, Directory, if_present, is_on_soft_mount};
 use super::pins;
 use crate::{Error, marker};
 use blockpool_block::{BLOCK_BYTES, ClusterId, VisitId};
@@ -127,7 +127,12 @@ impl Mount {
 
     fn open(&self) -> Result<Directory, Error> {
         let generation = self.generations.fetch_add(1, Ordering::Relaxed);
-        Directory::open(&self.path, generation).map_err(|error| self.failure(&error))
+        let directory = Directory::open(&self.path, generation).map_err(|error| self.failure(&error))?;
+        if is_on_soft_mount(directory.file()).map_err(|error| self.failure(&error))? {
+            let why = "is mounted `soft`, so a write that has failed could still land; mount it `hard`";
+            return Err(Error::NoMarker(format!("{} {why}", self.path.display())));
+        }
+        Ok(directory)
     }
 
     fn read_marker_in(&self, directory: &Directory) -> Result<Option<ClusterId>, Error> {

@@ -9,7 +9,7 @@
 
 use super::backing::{self, Backing};
 use super::direct::DirectFile;
-use super::directory::{Attributes, Directory, if_present, path_through};
+use super::directory::{Attributes, Directory, if_present, is_on_soft_mount, path_through};
 use super::sessions::writes_end_with_process;
 use crate::{Access, marker};
 use blockpool_block::VolumeId;
@@ -89,6 +89,9 @@ impl<'a> Pin<'a> {
             return Err(io::Error::other(
                 "it is on a file system whose writes can't be fenced here; move it into the folder",
             ));
+        }
+        if access == Access::ReadWrite && is_on_soft_mount(file.file())? {
+            return Err(io::Error::other("it is on a `soft` NFS mount; mount that `hard`"));
         }
         let backing = Backing::of(file.file())?;
         self.make_bin()?;

@@ -110,6 +110,10 @@ fn a_mount_goes_missing_and_comes_back() {
     unmount("operator");
     site.fails("disk create other --size 1MiB");
     site.fails("disk delete vm");
+    assert_untouched("/nfs/operator", &old_copy);
+    nfsctl("mount operator soft");
+    assert!(site.fails("disk create other --size 1MiB").contains("mount it `hard`"));
+    unmount("operator");
     mount("operator");
     site.assert_holds(2, "vm", &content);
     site.finish();
