@@ -56,7 +56,12 @@ With `--slowdown 25` it got through five faults and 24,804 requests with no wron
 host was killed and started again, and the takeover of its disk said "the session's holder doesn't answer" until the run
 gave up. The likely cause, not confirmed: the lab kills the writer process too but keeps the boot id, and on NFS such a
 disk waits for a reboot. Pretending one, as the lab does on its FUSE mount, is sound only once the kernel has sent that
-client's last writes. This is open.
+client's last writes.
+
+The lab now does pretend one. That can put a late write on a newer one and so fail a run, but it can't hide a fault. The same seed
+then recovered from all five faults, with no wrong byte in 22,558 requests. It still failed `Recovers`, at the very end: after the
+whole site had been restarted, one NBD handshake took longer than the checker's 3 s, while etcd's members were still finding each
+other on the emulated cores. The limit was left as it is and the run was not repeated, so `torture` has not passed on real NFS.
 
 ## Tests that skip
 
