@@ -105,7 +105,7 @@ impl Log {
         self.disks.tick();
         self.shared.array.is_destage_wanted = true;
         self.shared.array.session.tick();
-        self.shared.hosts.failure_detector.tick(&mut self.shared.io, now);
+        self.shared.hosts.membership.tick(&mut self.shared.io, now);
         self.follow_liveness();
         self.shared.power_offs.tick(&mut self.shared.io);
         self.replicas.read_silent_records(&mut self.shared.io, &self.shared.hosts, false);
@@ -190,13 +190,13 @@ impl Log {
     // Other hosts
 
     pub fn handle_members(&mut self, members: Members) {
-        self.shared.hosts.failure_detector.handle_members(&mut self.shared.io, members);
+        self.shared.hosts.membership.handle_members(&mut self.shared.io, members);
         self.follow_liveness();
     }
 
     pub fn handle_link_down(&mut self, host: Incarnation) {
         self.shared.hosts.peers.link_down(self.shared.io.now(), host);
-        self.shared.hosts.failure_detector.handle_link_down(host);
+        self.shared.hosts.membership.handle_link_down(host);
         self.follow_liveness();
         self.disks.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
     }
@@ -204,8 +204,8 @@ impl Log {
     /// Acts on any change in who is alive.
     fn follow_liveness(&mut self) {
         let Shared { io, hosts, .. } = &mut self.shared;
-        if std::mem::take(&mut hosts.failure_detector.has_changed) {
-            hosts.peers.set_members(self.new_members.insert(hosts.failure_detector.members()));
+        if std::mem::take(&mut hosts.membership.has_changed) {
+            hosts.peers.set_members(self.new_members.insert(hosts.membership.members()));
             self.replicas.read_silent_records(io, hosts, true);
             self.disks.touch_all();
         }
@@ -268,7 +268,7 @@ impl Log {
             Message::Probe if hosts.this_host_is_leaving => {}
             Message::Probe => io.send(from, Message::ProbeReply),
             Message::ProbeReply => {
-                hosts.failure_detector.handle_probe_reply(from);
+                hosts.membership.handle_probe_reply(from);
                 self.follow_liveness();
             }
             Message::RollCall { number } => io.send(from, Message::RollCallReply { number }),
@@ -322,7 +322,7 @@ impl Log {
                     owner.handle_destaged(&mut self.shared, view.record(), tag, result);
                 }
             }
-            Caller::Nobody | Caller::FailureDetector(_) | Caller::Replicas(_) | Caller::Record(_) => {}
+            Caller::Nobody | Caller::Membership(_) | Caller::Replicas(_) | Caller::Record(_) => {}
             Caller::PowerOff(_) | Caller::Orders => {}
         }
     }
@@ -355,8 +355,8 @@ impl Log {
                     array.is_destage_wanted = true;
                 }
             }
-            Caller::FailureDetector(host) => {
-                hosts.failure_detector.handle_etcd(io, now, host, &reply);
+            Caller::Membership(host) => {
+                hosts.membership.handle_etcd(io, now, host, &reply);
                 self.follow_liveness();
             }
             Caller::PowerOff(host) => power_offs.handle_etcd(io, host, reply),

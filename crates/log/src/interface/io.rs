@@ -13,7 +13,7 @@ pub(crate) enum Caller {
     Nobody,
     Session,
     Lingering(SessionId),
-    FailureDetector(Incarnation),
+    Membership(Incarnation),
     PowerOff(HostId),
     Orders,
     Replicas(DiskId),

@@ -1,12 +1,12 @@
 //! All that a host believes about the other hosts.
 
-use super::liveness::{FailureDetector, Liveness};
+use super::membership::{Liveness, Membership};
 use super::peers::PeerSet;
 use crate::interface::io::Io;
 use blockpool_block::{Incarnation, Time};
 
 pub(crate) struct Hosts {
-    pub failure_detector: FailureDetector,
+    pub membership: Membership,
     pub peers: PeerSet,
     /// This host has been told to stop in good order.
     pub this_host_is_leaving: bool,
@@ -15,17 +15,17 @@ pub(crate) struct Hosts {
 impl Hosts {
     pub fn new(me: Incarnation, replicas: usize) -> Hosts {
         let peers = PeerSet::new(me, replicas);
-        Hosts { failure_detector: FailureDetector::default(), peers, this_host_is_leaving: false }
+        Hosts { membership: Membership::default(), peers, this_host_is_leaving: false }
     }
 
     pub fn liveness(&self, host: Incarnation) -> Liveness {
-        self.failure_detector.liveness(host)
+        self.membership.liveness(host)
     }
 
     /// Keeps `liveness` fresh for a host of another cell. Call for as long as something depends on that host.
     pub fn look_up(&mut self, io: &mut Io, host: Incarnation) {
         let now = io.now();
-        self.failure_detector.look_up(io, now, host);
+        self.membership.look_up(io, now, host);
     }
 
     pub fn is_link_down(&self, now: Time, host: Incarnation) -> bool {

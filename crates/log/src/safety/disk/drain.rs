@@ -6,7 +6,7 @@ use crate::interface::ids::Version;
 use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::policy::members::hosts::Hosts;
-use crate::policy::members::liveness::Liveness;
+use crate::policy::members::membership::Liveness;
 use crate::safety::metadata::view::{RecordView, Ticket};
 use blockpool_block::Incarnation;
 

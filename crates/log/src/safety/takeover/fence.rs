@@ -4,7 +4,7 @@ use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
 use crate::policy::members::hosts::Hosts;
-use crate::policy::members::liveness::Liveness;
+use crate::policy::members::membership::Liveness;
 use crate::safety::destage::session::Session;
 use crate::safety::metadata::record::Record;
 use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, Volume, VolumeId};

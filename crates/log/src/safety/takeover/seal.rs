@@ -10,7 +10,7 @@ use crate::interface::message::{Message, SealCursor, SealPage, SealReply, SealSo
 use crate::policy::backpressure::memory::Memory;
 use crate::policy::backpressure::usage::{FULL_ENTRY_BYTES, LogSize};
 use crate::policy::members::hosts::Hosts;
-use crate::policy::members::liveness::Liveness;
+use crate::policy::members::membership::Liveness;
 use crate::safety::contents::entries::{Entries, Entry};
 use crate::safety::contents::maps::DiskMaps;
 use crate::safety::metadata::record::{Record, Revised};

@@ -42,7 +42,7 @@ impl Liveness {
 }
 
 #[derive(Default)]
-pub(crate) struct FailureDetector {
+pub(crate) struct Membership {
     cell: Cell,
     listed: BTreeMap<Incarnation, Member>,
     lapses: BTreeMap<Incarnation, Lapse>,
@@ -76,7 +76,7 @@ impl Lapse {
     }
 }
 
-impl FailureDetector {
+impl Membership {
     pub fn liveness(&self, host: Incarnation) -> Liveness {
         let is_listed = match self.cell.contains(host.host) {
             true => Some(self.listed.contains_key(&host)),
@@ -128,7 +128,7 @@ impl FailureDetector {
         let is_due = |outsider: &Outsider| outsider.answered_at.is_some_and(|at| now.since(at) >= LOOK_UP_AGAIN);
         if !self.cell.contains(host.host) && self.outsiders.get(&host).is_none_or(is_due) {
             self.outsiders.entry(host).or_default().answered_at = None;
-            io.etcd(Caller::FailureDetector(host), EtcdOp::IsMember { host });
+            io.etcd(Caller::Membership(host), EtcdOp::IsMember { host });
         }
     }
 
