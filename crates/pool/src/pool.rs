@@ -10,12 +10,9 @@ use crate::prefetch::Prefetcher;
 use crate::services::Services;
 use crate::stats::Stats;
 use blockpool_block::{
-    ArrayResult, Block, BlockAddr, BlockRange, Fingerprint, Image, ImageId, Incarnation, Member, Role, Store, Time,
+    ArrayResult, Block, BlockAddr, BlockRange, Fingerprint, Image, ImageId, Incarnation, Member, Role, Store, TICK,
+    Time,
 };
-use std::time::Duration;
-
-/// Timeouts are counted in ticks and not read off the clock, so a host that was itself paused blames no other.
-const TICK: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct Config {

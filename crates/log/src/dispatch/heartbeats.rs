@@ -7,19 +7,16 @@ use crate::policy::members::peers::PeerSet;
 use crate::safety::disk::Disk;
 use crate::safety::owner::Owner;
 use crate::shared::Shared;
-use blockpool_block::{DiskId, Incarnation, Time};
+use blockpool_block::{DiskId, IDLE_TICKS, Incarnation, Time};
 use std::collections::BTreeMap;
 
-/// A host with no segments sends heartbeats only at every so many ticks, to keep links and credit ready.
-/// It takes ten late ones to tell a slow peer, and the operator is to hear of that within 15 s.
-const IDLE_TICKS: u64 = 5;
-
-/// Sends the regular heartbeats, if they are due at this tick.
+/// Sends the regular heartbeats, if they are due at this tick. A host with no segments sends them less often, to keep
+/// links and credit ready. It takes ten late ones to tell a slow peer, and the operator is to hear of that within 15 s.
 pub(crate) fn tick(shared: &mut Shared, disks: &Disks, ticks: u64) {
     let is_in_use = disks.iter().any(|disk| !disk.is_dispensable() || disk.writes().clients() > 0);
     if is_in_use || ticks.is_multiple_of(IDLE_TICKS) {
         let sent_to = send(shared, disks);
-        shared.hosts.peers.tick(shared.io.now(), &sent_to);
+        shared.hosts.heartbeats_sent(shared.io.now(), &sent_to);
     }
 }
 

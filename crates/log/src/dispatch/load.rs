@@ -20,7 +20,7 @@ pub(crate) fn tick(shared: &mut Shared, disks: &Disks, is_destaging: bool) {
     // Destage slows down for a latency probe, but so briefly that the writers need not.
     let is_at_full_pace = is_destaging && !array.pacer.idle.is_probing(now);
     backpressure.throttle.tick(is_at_full_pace, memory.own_bytes(), writers, heavy_writers);
-    let hosts = hosts.membership.cluster_hosts();
+    let hosts = hosts.count();
     array.pacer.need = DestageNeed { heavy_writers, is_awaited, oldest_dirty, hosts };
     array.timing.tick();
     memory.tick(io.random(), writers > 0, backpressure.throttle.bytes_per_second() * TICK.as_secs_f64());

@@ -96,16 +96,16 @@ impl Log {
         self.shared.array.is_destage_wanted |= self.scheduler.wake_at().is_some_and(|at| at <= now);
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.tick(now);
+            self.tick();
         }
     }
 
-    fn tick(&mut self, now: Time) {
+    fn tick(&mut self) {
         self.ticks += 1;
         self.disks.tick();
         self.shared.array.is_destage_wanted = true;
         self.shared.array.session.tick();
-        self.shared.hosts.membership.tick(&mut self.shared.io, now);
+        self.shared.hosts.tick(&mut self.shared.io);
         self.follow_liveness();
         self.shared.power_offs.tick(&mut self.shared.io);
         self.replicas.read_silent_records(&mut self.shared.io, &self.shared.hosts, false);
@@ -190,13 +190,12 @@ impl Log {
     // Other hosts
 
     pub fn handle_members(&mut self, members: Members) {
-        self.shared.hosts.membership.handle_members(&mut self.shared.io, members);
+        self.shared.hosts.handle_members(&mut self.shared.io, members);
         self.follow_liveness();
     }
 
     pub fn handle_link_down(&mut self, host: Incarnation) {
-        self.shared.hosts.peers.link_down(self.shared.io.now(), host);
-        self.shared.hosts.membership.handle_link_down(host);
+        self.shared.hosts.handle_link_down(self.shared.io.now(), host);
         self.follow_liveness();
         self.disks.touch_where(|disk| disk.owner().is_none_or(|owner| owner.heads().any(|(peer, _)| peer == host)));
     }
@@ -204,8 +203,8 @@ impl Log {
     /// Acts on any change in who is alive.
     fn follow_liveness(&mut self) {
         let Shared { io, hosts, .. } = &mut self.shared;
-        if std::mem::take(&mut hosts.membership.has_changed) {
-            hosts.peers.set_members(self.new_members.insert(hosts.membership.members()));
+        if let Some(members) = hosts.review() {
+            self.new_members = Some(members);
             self.replicas.read_silent_records(io, hosts, true);
             self.disks.touch_all();
         }
@@ -264,11 +263,9 @@ impl Log {
                     disk.handle_read_reply(io, from, tag, reply);
                 }
             }
-            // A host that etcd has dropped can't announce that it is leaving. An answer would keep it on as a peer.
-            Message::Probe if hosts.this_host_is_leaving => {}
-            Message::Probe => io.send(from, Message::ProbeReply),
-            Message::ProbeReply => {
-                hosts.membership.handle_probe_reply(from);
+            Message::Probe => io.send(from, Message::ProbeReply { is_leaving: hosts.this_host_is_leaving }),
+            Message::ProbeReply { is_leaving } => {
+                hosts.handle_probe_reply(io.now(), from, is_leaving);
                 self.follow_liveness();
             }
             Message::RollCall { number } => io.send(from, Message::RollCallReply { number }),
@@ -356,7 +353,7 @@ impl Log {
                 }
             }
             Caller::Membership(host) => {
-                hosts.membership.handle_etcd(io, now, host, &reply);
+                hosts.handle_etcd(io, host, &reply);
                 self.follow_liveness();
             }
             Caller::PowerOff(host) => power_offs.handle_etcd(io, host, reply),

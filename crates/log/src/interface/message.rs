@@ -74,9 +74,13 @@ pub enum Message {
         reply: Forwarded,
     },
 
-    /// To a host that etcd has dropped from the membership: is it still there?
+    /// To a host that etcd has dropped from the membership: is it still there? Every host of its cell asks. Heartbeats
+    /// would not do, since it would share its credit out among them all.
     Probe,
-    ProbeReply,
+    ProbeReply {
+        /// It can no longer say so through etcd.
+        is_leaving: bool,
+    },
 
     /// Before a power-off (R20): is this host alive? Only an answer with the same number is known to be fresh.
     RollCall {

@@ -114,7 +114,7 @@ mod tests {
     fn wait_for_takeover(is_recovering: bool, abandoned_takeovers: u32, has_writes: bool) -> Duration {
         let (io, hosts) = (&mut Io::new(ME, Time::default(), 0), &mut Hosts::new(ME, 1));
         let list = vec![Member { id: OWNER, domain: String::new(), memory_bytes: 0, leaving: false }];
-        hosts.membership.handle_members(io, Members { cell: Cell::default(), list });
+        hosts.handle_members(io, Members { cell: Cell::default(), list });
         let incumbent = Incumbent { epoch: Epoch(1), host: Some(OWNER), is_recovering, abandoned_takeovers };
         let mut trigger = TakeoverTrigger::default();
         let takes_over = |wait: &Duration| {

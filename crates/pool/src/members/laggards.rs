@@ -3,12 +3,15 @@
 //! A late request puts its host under watch for a while, in which it is pinged at every tick. It is then compared
 //! with a few other hosts, and its array reads with this host's own. So what is slow for all moves no pages.
 
-use blockpool_block::{Incarnation, Lateness, Set, Time};
+use blockpool_block::{FailureDetector, Incarnation, Patience, Set, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long a late request keeps its host under watch.
 const WATCH_TICKS: u32 = 30;
+/// How many hosts a watched one is compared with. It must stand out from all of them: where every path loses packets,
+/// one may just have been lucky.
+pub const WITNESSES: usize = 2;
 /// An ask is late if it is delayed by this: a few reads of the array, which is what passing a home by costs.
 const LATE_ASK: Duration = Duration::from_millis(15);
 /// A home has lost the array if a read of its own has waited this long,
@@ -27,17 +30,12 @@ pub struct Laggards {
 #[derive(Default)]
 struct Watch {
     ticks_left: u32,
-    lateness: Lateness,
     has_lost_array: bool,
 }
 
 impl Watch {
-    fn lags(&self, now: Time) -> bool {
-        self.has_lost_array || self.lateness.is_slow(now)
-    }
-
-    fn goes_on(&self, now: Time) -> bool {
-        self.ticks_left > 0 || self.lags(now)
+    fn lags(&self, now: Time, detector: &FailureDetector, host: Incarnation) -> bool {
+        self.has_lost_array || detector.is_slow(now, host)
     }
 }
 
@@ -59,14 +57,18 @@ impl Laggards {
     }
 
     /// A home's answer may have waited for the array, which here takes `own_wait`.
-    pub fn ask_answered(&mut self, home: Incarnation, took: Duration, own_wait: Duration) {
+    pub fn ask_answered(
+        &mut self,
+        detector: &mut FailureDetector,
+        home: Incarnation,
+        took: Duration,
+        own_wait: Duration,
+    ) {
         let delay = took.saturating_sub(2 * own_wait);
         if delay > LATE_ASK {
             self.watch(home);
         }
-        if let Some(watch) = self.watched.get_mut(&home) {
-            watch.lateness.request_delayed(delay);
-        }
+        detector.request_delayed(home, delay);
     }
 
     pub fn keep_only(&mut self, members: &Set<Incarnation>) {
@@ -75,49 +77,42 @@ impl Laggards {
     }
 
     /// `its_wait` and `own_wait` say how long reads of the array take there and here.
-    pub fn answered(&mut self, now: Time, host: Incarnation, asked_at: Time, its_wait: Duration, own_wait: Duration) {
+    pub fn note_array_wait(&mut self, host: Incarnation, its_wait: Duration, own_wait: Duration) {
         if let Some(watch) = self.watched.get_mut(&host) {
-            watch.lateness.answered(now, asked_at);
             watch.has_lost_array = its_wait >= STALLED.max(own_wait.saturating_mul(TIMES_OWN_WAIT));
         }
     }
 
-    /// Begins a round, and returns the hosts to ping in it. `witnesses` are pinged too, to compare with. An absent
-    /// host is not, and its silence is not held against it.
+    /// Begins a round, and returns the hosts to ping in it. While any host is under watch, `witnesses` are too.
     pub fn begin_round(
         &mut self,
         now: Time,
+        detector: &mut FailureDetector,
         witnesses: &[Incarnation],
-        is_absent: impl Fn(Incarnation) -> bool,
     ) -> Vec<Incarnation> {
         self.watched.values_mut().for_each(|watch| watch.ticks_left = watch.ticks_left.saturating_sub(1));
-        let witnesses = if self.watched.values().any(|watch| watch.goes_on(now)) { witnesses } else { &[] };
-        self.watched.retain(|host, watch| watch.goes_on(now) || witnesses.contains(host));
+        self.watched.retain(|host, watch| watch.ticks_left > 0 || watch.lags(now, detector, *host));
+        let witnesses = if self.watched.is_empty() { &[] } else { witnesses };
         witnesses.iter().for_each(|host| _ = self.watched.entry(*host).or_default());
 
-        let mut pinged = Vec::new();
-        for (host, watch) in &mut self.watched {
-            if is_absent(*host) {
-                watch.lateness.excuse();
-            } else {
-                watch.lateness.asked(now, Duration::ZERO);
-                pinged.push(*host);
-            }
-        }
-        for host in &pinged {
-            // It must stand out from every sound witness. Where all paths lose packets, one may just have been lucky.
-            let others = witnesses.iter().filter(|witness| *witness != host && pinged.contains(witness));
-            let sound = others.map(|witness| &self.watched[witness].lateness).filter(|other| !other.is_slow(now));
-            if self.watched[host].lateness.stands_out(now, sound.clone(), sound.count()) {
-                self.watched.entry(*host).or_default().lateness.mark_slow(now);
-            }
-        }
-        pinged
+        let present = self.watched.keys().filter(|host| !detector.is_silent(**host, Patience::Home));
+        let timed = present.map(|host| (*host, Duration::ZERO)).collect();
+        detector.begin_round(now, &timed, |host| witnesses.contains(&host), WITNESSES);
+        timed.into_keys().collect()
+    }
+
+    pub fn is_watched(&self, host: Incarnation) -> bool {
+        self.watched.contains_key(&host)
     }
 
     /// Brings `contains` up to date. None if nothing has changed, and otherwise the hosts that have stopped lagging.
-    pub fn review(&mut self, now: Time) -> Option<Vec<Incarnation>> {
-        let lagging = self.watched.iter().filter(|(_, watch)| watch.lags(now)).map(|(host, _)| *host).collect();
+    pub fn review(&mut self, now: Time, detector: &FailureDetector) -> Option<Vec<Incarnation>> {
+        let lagging = self
+            .watched
+            .iter()
+            .filter(|(host, watch)| watch.lags(now, detector, **host))
+            .map(|(host, _)| *host)
+            .collect();
         let before = std::mem::replace(&mut self.lagging, lagging);
         self.times_found += self.lagging.difference(&before).count() as u64;
         (before != self.lagging).then(|| before.difference(&self.lagging).copied().collect())

@@ -1,7 +1,7 @@
 //! The hosts of the pool: which of them answer, and which is responsible for a page or a directory entry.
 //!
-//! A late answer proves nothing, since a home may be waiting for the array. It only starts a probe, and a host is
-//! judged by how long it leaves that unanswered. One that does answer may still turn out to be among the `laggards`.
+//! A late answer proves nothing, since a home may be waiting for the array. It only starts a ping, and the failure
+//! detector judges the host by that. One that does answer may still turn out to be among the `laggards`.
 
 mod laggards;
 mod placement;
@@ -13,20 +13,14 @@ pub use relays::{Relays, relay_for};
 use crate::io::Io;
 use crate::message::Message;
 use crate::page::PageId;
-use blockpool_block::{Incarnation, Member, Set, Time};
-use laggards::Laggards;
-use std::collections::{BTreeMap, BTreeSet};
+use blockpool_block::{FailureDetector, IDLE_TICKS, Incarnation, Member, Patience, Set, Time};
+use laggards::{Laggards, WITNESSES};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// A request this old starts a probe.
+/// A request this old starts a ping.
 pub const PROBE_AFTER_TICKS: u32 = 2;
-/// Lookups skip a host that has left a probe unanswered for this long. A mistake costs one array read at most.
-const SILENT_TICKS: u32 = 2;
-/// After this long its pages move to other homes. A mistake costs many array reads, hence the longer wait.
-const ABSENT_TICKS: u32 = 5;
 const GREETINGS_PER_TICK: usize = 8;
-/// How many hosts a suspected laggard is compared with.
-const WITNESSES: usize = 2;
 
 pub struct Members {
     me: Incarnation,
@@ -35,8 +29,9 @@ pub struct Members {
     directory: Placement,
     /// Over those of them that aren't avoided.
     homes: Placement,
-    /// For how many ticks each probe has gone unanswered.
-    probes: BTreeMap<Incarnation, u32>,
+    /// For the pool's lane.
+    detector: FailureDetector,
+    ticks: u64,
     laggards: Laggards,
     /// New members. Telling them of this host's room also makes the links, which a storm's first reads would wait for.
     to_greet: Vec<Incarnation>,
@@ -57,7 +52,8 @@ impl Members {
             members: Set::default(),
             directory: alone(),
             homes: alone(),
-            probes: BTreeMap::new(),
+            detector: FailureDetector::default(),
+            ticks: 0,
             laggards: Laggards::default(),
             to_greet: Vec::new(),
         }
@@ -86,11 +82,11 @@ impl Members {
 
     /// Whether a lookup should wait for this host.
     pub fn answers(&self, host: Incarnation) -> bool {
-        self.is_member(host) && self.unanswered_ticks(host) < SILENT_TICKS && !self.laggards.contains(host)
+        self.is_member(host) && !self.detector.is_silent(host, Patience::Lookup) && !self.laggards.contains(host)
     }
 
     pub fn is_absent(&self, host: Incarnation) -> bool {
-        !self.is_member(host) || self.unanswered_ticks(host) >= ABSENT_TICKS
+        !self.is_member(host) || self.detector.is_silent(host, Patience::Home)
     }
 
     /// Whether its pages have other homes for now.
@@ -103,7 +99,7 @@ impl Members {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.probes.is_empty() && self.to_greet.is_empty() && self.laggards.is_idle()
+        self.detector.is_empty() && self.to_greet.is_empty() && self.laggards.is_idle()
     }
 
     /// Takes in a new list of members. If that moves directory entries, it returns where they were.
@@ -112,7 +108,7 @@ impl Members {
         self.to_greet.extend(hosts().filter(|host| *host != self.me && !self.members.contains(host)));
         self.members = hosts().collect();
         self.to_greet.retain(|host| self.members.contains(host));
-        self.probes.retain(|host, _| self.members.contains(host));
+        self.detector.keep_members(&self.members);
         self.laggards.keep_only(&self.members);
 
         let staying = cell.iter().filter(|member| !member.leaving);
@@ -128,9 +124,9 @@ impl Members {
         if host == self.me || self.is_absent(host) {
             return false;
         }
-        self.probes.insert(host, ABSENT_TICKS);
+        self.detector.link_broke(io.now(), host);
         // The link may be back at once, and until then the host's pages are read from the array again.
-        ping(io, host);
+        self.ping(io, host);
         self.place_homes();
         true
     }
@@ -138,16 +134,17 @@ impl Members {
     /// A request to this host is late.
     pub fn probe(&mut self, io: &mut Io, host: Incarnation) {
         let is_peer = host != self.me && self.is_member(host);
-        if is_peer && !self.probes.contains_key(&host) {
-            self.probes.insert(host, 0);
+        if is_peer && !self.is_absent(host) {
             self.laggards.watch(host);
-            ping(io, host);
+            if !self.detector.is_awaited(host) {
+                self.ping(io, host);
+            }
         }
     }
 
     /// A home has answered an ask. `own_wait` is how long this host's own reads of the array take.
     pub fn note_answer(&mut self, home: Incarnation, took: Duration, own_wait: Duration) {
-        self.laggards.ask_answered(home, took, own_wait);
+        self.laggards.ask_answered(&mut self.detector, home, took, own_wait);
     }
 
     /// Returns whether the host had counted as absent.
@@ -159,8 +156,9 @@ impl Members {
         its_wait: Duration,
         own_wait: Duration,
     ) -> bool {
-        self.laggards.answered(now, from, asked_at, its_wait, own_wait);
-        let was_absent = self.probes.remove(&from).is_some_and(|ticks| ticks >= ABSENT_TICKS);
+        let was_absent = self.detector.is_silent(from, Patience::Home);
+        self.detector.answered(now, from, Some(asked_at));
+        self.laggards.note_array_wait(from, its_wait, own_wait);
         if was_absent {
             self.place_homes();
         }
@@ -176,16 +174,11 @@ impl Members {
             io.send(host, Message::Pong { asked_at: Time::default(), array_wait });
         }
 
-        self.probes.values_mut().for_each(|ticks| *ticks += 1);
-        let witnesses = self.witnesses();
-        let is_absent = |host| self.probes.get(&host).is_some_and(|ticks| *ticks >= ABSENT_TICKS);
-        let mut to_ping = BTreeSet::from_iter(self.laggards.begin_round(io.now(), &witnesses, is_absent));
-        let is_due = |ticks: u32| ticks < ABSENT_TICKS || ticks.is_multiple_of(ABSENT_TICKS);
-        to_ping.extend(self.probes.iter().filter(|(_, ticks)| is_due(**ticks)).map(|(host, _)| *host));
-        to_ping.into_iter().for_each(|host| ping(io, host));
-
-        let recovered = self.laggards.review(io.now());
-        let has_just_lost_one = self.probes.values().any(|ticks| *ticks == ABSENT_TICKS);
+        let absent_before = self.count_absent();
+        self.detector.tick();
+        let has_just_lost_one = self.count_absent() > absent_before;
+        self.send_pings(io);
+        let recovered = self.laggards.review(io.now(), &self.detector);
         let homes_have_moved = recovered.is_some() || has_just_lost_one;
         if homes_have_moved {
             self.place_homes();
@@ -193,8 +186,24 @@ impl Members {
         News { homes_have_moved, recovered: recovered.unwrap_or_default() }
     }
 
-    fn unanswered_ticks(&self, host: Incarnation) -> u32 {
-        self.probes.get(&host).copied().unwrap_or(0)
+    fn count_absent(&self) -> usize {
+        self.detector.awaited().filter(|host| self.is_absent(*host)).count()
+    }
+
+    /// To the hosts under watch, and to those that owe an answer. An absent host is pinged less often.
+    fn send_pings(&mut self, io: &mut Io) {
+        self.ticks += 1;
+        let awaited: BTreeSet<Incarnation> = self.detector.awaited().collect();
+        let witnesses = self.witnesses();
+        let mut to_ping = BTreeSet::from_iter(self.laggards.begin_round(io.now(), &mut self.detector, &witnesses));
+        to_ping.extend(awaited.iter().filter(|host| !self.is_absent(**host) || self.ticks.is_multiple_of(IDLE_TICKS)));
+        to_ping.into_iter().for_each(|host| self.ping(io, host));
+        self.detector.keep_only(io.now(), |host| awaited.contains(&host) || self.laggards.is_watched(host));
+    }
+
+    fn ping(&mut self, io: &mut Io, host: Incarnation) {
+        self.detector.asked(host);
+        io.send(host, Message::Ping { asked_at: io.now() });
     }
 
     /// The homes that follow this host, so that each is a witness for equally many.
@@ -210,10 +219,6 @@ impl Members {
     }
 }
 
-fn ping(io: &mut Io, host: Incarnation) {
-    io.send(host, Message::Ping { asked_at: io.now() });
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -225,10 +230,10 @@ mod tests {
         let (mut members, mut io) = (Members::new(me), Io::new(me, 0));
         members.replace(&[me, other].map(|id| Member { id, domain: String::new(), memory_bytes: 0, leaving: false }));
         members.probe(&mut io, other);
-        for tick in 1..=ABSENT_TICKS {
+        for tick in 1..=5 {
             let news = members.tick(&mut io, 0, Duration::ZERO);
-            assert_eq!(members.answers(other), tick < SILENT_TICKS);
-            assert_eq!(news.homes_have_moved, tick == ABSENT_TICKS);
+            assert_eq!(members.answers(other), tick < 2);
+            assert_eq!(news.homes_have_moved, tick == 5);
         }
         assert_eq!(members.homes(), [me]);
         assert!(members.handle_pong(io.now(), other, io.now(), Duration::ZERO, Duration::ZERO));

@@ -1,14 +1,8 @@
 //! How memory is shared out, and how long things may take.
 
 use super::usage::FULL_ENTRY_BYTES;
+pub(crate) use blockpool_block::TICK;
 use std::time::Duration;
-
-/// The interval between heartbeats, and between retries.
-pub(crate) const TICK: Duration = Duration::from_millis(100);
-
-/// A peer that leaves this many heartbeats unanswered is replaced. Counting them, not the time, keeps an owner that
-/// was itself paused from blaming its peers.
-pub(crate) const MISSED_HEARTBEATS: u32 = 7;
 
 /// The wait after one more failure of the array in a row.
 pub(crate) fn backoff(last: Duration) -> Duration {

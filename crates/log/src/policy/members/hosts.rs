@@ -2,11 +2,12 @@
 
 use super::membership::{Liveness, Membership};
 use super::peers::PeerSet;
+use crate::interface::etcd::EtcdReply;
 use crate::interface::io::Io;
-use blockpool_block::{Incarnation, Time};
+use blockpool_block::{Incarnation, Member, Members, Time};
 
 pub(crate) struct Hosts {
-    pub membership: Membership,
+    membership: Membership,
     pub peers: PeerSet,
     /// This host has been told to stop in good order.
     pub this_host_is_leaving: bool,
@@ -16,6 +17,46 @@ impl Hosts {
     pub fn new(me: Incarnation, replicas: usize) -> Hosts {
         let peers = PeerSet::new(me, replicas);
         Hosts { membership: Membership::default(), peers, this_host_is_leaving: false }
+    }
+
+    pub fn handle_members(&mut self, io: &mut Io, members: Members) {
+        self.membership.handle_members(io, self.peers.detector_mut(), members);
+    }
+
+    pub fn handle_etcd(&mut self, io: &mut Io, host: Incarnation, reply: &EtcdReply) {
+        self.membership.handle_etcd(io, self.peers.detector_mut(), host, reply);
+    }
+
+    pub fn handle_probe_reply(&mut self, now: Time, host: Incarnation, is_leaving: bool) {
+        self.peers.detector_mut().answered(now, host, None);
+        self.membership.handle_probe_reply(host, is_leaving);
+    }
+
+    pub fn handle_link_down(&mut self, now: Time, host: Incarnation) {
+        self.peers.detector_mut().link_broke(now, host);
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        self.peers.detector_mut().tick();
+        self.membership.tick(io, self.peers.detector_mut());
+    }
+
+    /// The regular heartbeats have gone to these hosts.
+    pub fn heartbeats_sent(&mut self, now: Time, sent_to: &[Incarnation]) {
+        self.peers.detector_mut().keep_only(now, |host| sent_to.contains(&host) || self.membership.has_lapsed(host));
+        self.peers.heartbeats_sent(now, sent_to);
+    }
+
+    /// The members of this cell, if any host's liveness may have changed since the last call.
+    pub fn review(&mut self) -> Option<Vec<Member>> {
+        let members = self.membership.review(self.peers.detector()).then(|| self.membership.members())?;
+        self.peers.set_members(&members);
+        Some(members)
+    }
+
+    /// About how many hosts the whole cluster has.
+    pub fn count(&self) -> usize {
+        self.membership.cluster_hosts()
     }
 
     pub fn liveness(&self, host: Incarnation) -> Liveness {
@@ -29,7 +70,7 @@ impl Hosts {
     }
 
     pub fn is_link_down(&self, now: Time, host: Incarnation) -> bool {
-        self.peers.is_down(now, host)
+        self.peers.detector().has_link_just_broken(now, host)
     }
 
     /// Whether any of these peers is silent, or about to stop or to be powered off.

@@ -7,15 +7,12 @@
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
 use crate::interface::message::Message;
-use crate::policy::backpressure::limits::MISSED_HEARTBEATS;
-use blockpool_block::{Cell, Incarnation, Member, Members, Time};
+use blockpool_block::{Cell, FailureDetector, IDLE_TICKS, Incarnation, Member, Members, Patience, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A host that answers but stays out of etcd can finish no takeover, and so must not be relied on for ever.
-const EXPIRED_LEASE_TICKS: u32 = 300;
-/// While it answers. Otherwise it is probed at every tick.
-const PROBE_TICKS: u32 = 5;
+const EXPIRED_LEASE_TICKS: u64 = 300;
 const LOOK_UP_AGAIN: Duration = Duration::from_millis(250);
 const FORGET_OUTSIDER: Duration = Duration::from_secs(3);
 
@@ -47,16 +44,17 @@ pub(crate) struct Membership {
     listed: BTreeMap<Incarnation, Member>,
     lapses: BTreeMap<Incarnation, Lapse>,
     outsiders: BTreeMap<Incarnation, Outsider>,
-    /// Some host's liveness may have changed.
-    pub has_changed: bool,
+    has_changed: bool,
 }
 
+/// A host that etcd has dropped.
 struct Lapse {
     /// As it was last listed. None for an outsider.
     member: Option<Member>,
-    ticks: u32,
-    unanswered: u32,
+    ticks: u64,
     has_answered: bool,
+    /// As of the last review.
+    is_silent: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +67,7 @@ struct Outsider {
 impl Lapse {
     fn liveness(&self) -> Liveness {
         match self.has_answered {
-            _ if self.unanswered > MISSED_HEARTBEATS || self.ticks >= EXPIRED_LEASE_TICKS => Liveness::Dead,
+            _ if self.is_silent => Liveness::Dead,
             true => Liveness::LeaseExpired,
             false => Liveness::Suspect,
         }
@@ -103,7 +101,7 @@ impl Membership {
         self.listed.len() * self.cell.count()
     }
 
-    pub fn handle_members(&mut self, io: &mut Io, Members { cell, list }: Members) {
+    pub fn handle_members(&mut self, io: &mut Io, detector: &mut FailureDetector, Members { cell, list }: Members) {
         let before = std::mem::replace(&mut self.listed, list.into_iter().map(|member| (member.id, member)).collect());
         if std::mem::replace(&mut self.cell, cell) != cell {
             self.outsiders.clear();
@@ -113,14 +111,19 @@ impl Membership {
         self.lapses.retain(|id, _| !is_back(id));
         let has_lapsed = |member: &Member| cell.contains(member.id.host) && !member.leaving && !is_back(&member.id);
         for member in before.into_values().filter(has_lapsed).collect::<Vec<_>>() {
-            self.suspect(io, member.id, Some(member));
+            self.suspect(io, detector, member.id, Some(member));
         }
         self.has_changed = true;
     }
 
-    fn suspect(&mut self, io: &mut Io, host: Incarnation, member: Option<Member>) {
-        self.lapses.insert(host, Lapse { member, ticks: 0, unanswered: 1, has_answered: false });
-        io.send(host, Message::Probe);
+    fn suspect(&mut self, io: &mut Io, detector: &mut FailureDetector, host: Incarnation, member: Option<Member>) {
+        self.lapses.insert(host, Lapse { member, ticks: 0, has_answered: false, is_silent: false });
+        probe(io, detector, host);
+    }
+
+    /// Whether the host's liveness depends on its answers.
+    pub fn has_lapsed(&self, host: Incarnation) -> bool {
+        self.lapses.contains_key(&host)
     }
 
     /// Keeps an outsider's liveness fresh. To be called for as long as something depends on it.
@@ -132,42 +135,51 @@ impl Membership {
         }
     }
 
-    pub fn handle_etcd(&mut self, io: &mut Io, now: Time, host: Incarnation, reply: &EtcdReply) {
+    pub fn handle_etcd(&mut self, io: &mut Io, detector: &mut FailureDetector, host: Incarnation, reply: &EtcdReply) {
         let Some(outsider) = self.outsiders.get_mut(&host) else { return };
-        outsider.answered_at = Some(now);
+        outsider.answered_at = Some(io.now());
         let EtcdReply::IsMember(is_listed) = *reply else { return };
         if outsider.is_listed.replace(is_listed) != Some(is_listed) {
             self.has_changed = true;
-            if is_listed { drop(self.lapses.remove(&host)) } else { self.suspect(io, host, None) }
+            if is_listed { drop(self.lapses.remove(&host)) } else { self.suspect(io, detector, host, None) }
         }
     }
 
-    pub fn handle_probe_reply(&mut self, host: Incarnation) {
-        if let Some(lapse) = self.lapses.get_mut(&host) {
-            self.has_changed |= lapse.liveness() == Liveness::Dead;
-            (lapse.unanswered, lapse.has_answered) = (0, true);
+    /// A host that is leaving is given up at once, as it is when etcd drops one that has announced it.
+    pub fn handle_probe_reply(&mut self, host: Incarnation, is_leaving: bool) {
+        if is_leaving {
+            self.has_changed |= self.lapses.remove(&host).is_some();
+        } else if let Some(lapse) = self.lapses.get_mut(&host) {
+            lapse.has_answered = true;
         }
     }
 
-    pub fn handle_link_down(&mut self, host: Incarnation) {
-        if let Some(lapse) = self.lapses.get_mut(&host) {
-            self.has_changed |= lapse.liveness() != Liveness::Dead;
-            lapse.unanswered = MISSED_HEARTBEATS + 1;
-        }
-    }
-
-    pub fn tick(&mut self, io: &mut Io, now: Time) {
+    pub fn tick(&mut self, io: &mut Io, detector: &mut FailureDetector) {
+        let now = io.now();
         self.outsiders.retain(|_, outsider| outsider.answered_at.is_none_or(|at| now.since(at) < FORGET_OUTSIDER));
         for (host, lapse) in &mut self.lapses {
-            let was_gone = lapse.liveness() == Liveness::Dead;
             lapse.ticks += 1;
-            if !was_gone && (lapse.unanswered > 0 || lapse.ticks.is_multiple_of(PROBE_TICKS)) {
-                lapse.unanswered += 1;
-                io.send(*host, Message::Probe);
+            self.has_changed |= lapse.ticks == EXPIRED_LEASE_TICKS && !lapse.is_silent;
+            let is_due = detector.is_awaited(*host) || lapse.ticks.is_multiple_of(IDLE_TICKS);
+            if is_due && !lapse.is_silent {
+                probe(io, detector, *host);
             }
-            self.has_changed |= !was_gone && lapse.liveness() == Liveness::Dead;
         }
         let matters = |host: &Incarnation, lapse: &Lapse| lapse.member.is_some() || self.outsiders.contains_key(host);
         self.lapses.retain(|host, lapse| lapse.ticks < EXPIRED_LEASE_TICKS && matters(host, lapse));
     }
+
+    /// Takes in the detector's verdicts, and says whether any host's liveness may have changed since the last review.
+    pub fn review(&mut self, detector: &FailureDetector) -> bool {
+        for (host, lapse) in &mut self.lapses {
+            let is_silent = detector.is_silent(*host, Patience::Log);
+            self.has_changed |= std::mem::replace(&mut lapse.is_silent, is_silent) != is_silent;
+        }
+        std::mem::take(&mut self.has_changed)
+    }
+}
+
+fn probe(io: &mut Io, detector: &mut FailureDetector, host: Incarnation) {
+    detector.asked(host);
+    io.send(host, Message::Probe);
 }

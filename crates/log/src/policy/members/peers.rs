@@ -1,14 +1,13 @@
 //! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
-use crate::policy::backpressure::limits::MISSED_HEARTBEATS;
-use blockpool_block::{HostId, Incarnation, Lateness, Map, Member, Time};
+use blockpool_block::{FailureDetector, HostId, Incarnation, Map, Member, Patience, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A host takes all its disks' peers from a *fixed set* of N hosts and this many more. These spread a dead host's load,
 /// and stand ready to replace a peer.
 const SPARES: usize = 2;
-/// How long a broken link or a refusal for want of room keeps a host from being chosen.
+/// How long a refusal for want of room keeps a host from being chosen.
 const AVOID_FOR: Duration = Duration::from_secs(1);
 /// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
 const LEAST_BYTES_PER_SECOND: f64 = 50e6;
@@ -23,7 +22,7 @@ pub(crate) struct PeerSet {
     /// The other members that aren't leaving, in order of preference.
     ring: Vec<Incarnation>,
     links: BTreeMap<Incarnation, Link>,
-    down_at: Map<Incarnation, Time>,
+    detector: FailureDetector,
     /// These may lose their power at any moment, so they take no new log (R20).
     under_order: Vec<HostId>,
     turn: usize,
@@ -36,8 +35,6 @@ pub(crate) struct PeerSet {
 /// A host that we send heartbeats to.
 #[derive(Default)]
 pub(crate) struct Link {
-    unanswered: u32,
-    lateness: Lateness,
     /// Of logs, in this tick and in the one before.
     sent_bytes: [usize; 2],
     /// When the newest heartbeat that it answered was sent.
@@ -55,10 +52,6 @@ impl Link {
         self.sent_bytes[0] += bytes;
     }
 
-    pub fn append_answered(&mut self, took: Duration) {
-        self.lateness.request_delayed(took.saturating_sub(self.longest_queue()));
-    }
-
     /// How long our own messages may keep the next one waiting.
     fn longest_queue(&self) -> Duration {
         Duration::from_secs_f64(self.sent_bytes[0].max(self.sent_bytes[1]) as f64 / LEAST_BYTES_PER_SECOND)
@@ -67,8 +60,8 @@ impl Link {
 
 impl PeerSet {
     pub fn new(me: Incarnation, replicas: usize) -> PeerSet {
-        let (members, ring, links, down_at, under_order, stay_until) = Default::default();
-        PeerSet { me, replicas, members, ring, links, down_at, under_order, turn: 0, stay_until, beat_wanted: false }
+        let (members, ring, links, detector, under_order, stay_until) = Default::default();
+        PeerSet { me, replicas, members, ring, links, detector, under_order, turn: 0, stay_until, beat_wanted: false }
     }
 
     /// Deals the hosts into a ring one domain after another, so that each host's successors are in other domains
@@ -111,30 +104,22 @@ impl PeerSet {
         self.members.contains_key(&host)
     }
 
-    pub fn link_down(&mut self, now: Time, host: Incarnation) {
-        self.down_at.insert(host, now);
-        if let Some(link) = self.links.get_mut(&host) {
-            link.unanswered = MISSED_HEARTBEATS + 1;
-        }
+    /// For the log's lane.
+    pub fn detector(&self) -> &FailureDetector {
+        &self.detector
     }
 
-    pub fn is_down(&self, now: Time, host: Incarnation) -> bool {
-        self.down_at.get(&host).is_some_and(|at| now.since(*at) < AVOID_FOR)
+    pub fn detector_mut(&mut self) -> &mut FailureDetector {
+        &mut self.detector
     }
 
     /// It doesn't answer, or is about to stop or to be powered off.
     pub fn is_failing(&self, host: Incarnation) -> bool {
-        let is_silent = self.links.get(&host).is_some_and(|link| link.unanswered > MISSED_HEARTBEATS);
-        is_silent || self.is_leaving(host) || self.is_under_order(host)
-    }
-
-    /// It answers, but takes far longer than the other hosts that we send heartbeats to.
-    fn is_slow(&self, now: Time, host: Incarnation) -> bool {
-        self.links.get(&host).is_some_and(|link| link.lateness.is_slow(now))
+        self.detector.is_silent(host, Patience::Log) || self.is_leaving(host) || self.is_under_order(host)
     }
 
     pub fn slow(&self, now: Time) -> Vec<Incarnation> {
-        self.links.keys().copied().filter(|host| self.is_member(*host) && self.is_slow(now, *host)).collect()
+        self.links.keys().copied().filter(|host| self.is_member(*host) && self.detector.is_slow(now, *host)).collect()
     }
 
     pub fn is_leaving(&self, host: Incarnation) -> bool {
@@ -150,11 +135,14 @@ impl PeerSet {
     }
 
     pub fn heartbeat_answered(&mut self, now: Time, host: Incarnation, asked_at: Time) {
-        self.down_at.remove(&host);
+        self.detector.answered(now, host, Some(asked_at));
         let link = self.link(host);
-        link.unanswered = 0;
-        link.lateness.answered(now, asked_at);
         link.answered = link.answered.max(asked_at);
+    }
+
+    pub fn append_answered(&mut self, host: Incarnation, took: Duration) {
+        let delay = took.saturating_sub(self.link(host).longest_queue());
+        self.detector.request_delayed(host, delay);
     }
 
     /// The fixed set, and the failing hosts that would be in it, so that we notice when they are back.
@@ -167,48 +155,37 @@ impl PeerSet {
         })
     }
 
-    /// Counts a heartbeat to each of these as unanswered, and forgets hosts that are gone.
-    pub fn tick(&mut self, now: Time, sent_to: &[Incarnation]) {
-        self.down_at.retain(|_, at| now.since(*at) < AVOID_FOR);
+    /// The regular heartbeats have gone to `sent_to`. A host is slow if N others do far better.
+    pub fn heartbeats_sent(&mut self, now: Time, sent_to: &[Incarnation]) {
+        self.forget_restarted(sent_to);
+        self.links.values_mut().for_each(|link| link.sent_bytes = [0, link.sent_bytes[0]]);
+        let mut answering = BTreeMap::new();
+        for host in sent_to {
+            self.detector.asked(*host);
+            if !self.detector.is_silent(*host, Patience::Log) {
+                answering.insert(*host, self.link(*host).longest_queue());
+            }
+        }
+        self.detector.begin_round(now, &answering, |_| true, self.replicas);
+        self.stay_if_all_are_late(now, answering.into_keys().collect());
+    }
+
+    fn forget_restarted(&mut self, in_use: &[Incarnation]) {
         // One that has only dropped out of the membership may be back, and would remember what we have spent.
         let has_restarted = |host: &Incarnation| {
             let runs = *host..=Incarnation { run: u32::MAX, ..*host };
             self.members.range(runs).any(|(member, _)| member != host)
         };
-        self.links.retain(|host, _| sent_to.contains(host) || !has_restarted(host));
-        for host in sent_to {
-            let link = self.link(*host);
-            link.unanswered = link.unanswered.saturating_add(1);
-        }
-        self.time_heartbeats(now, sent_to);
+        self.links.retain(|host, _| in_use.contains(host) || !has_restarted(host));
     }
 
-    /// A host is slow if N others do far better, or all others where there are fewer.
-    fn time_heartbeats(&mut self, now: Time, sent_to: &[Incarnation]) {
-        let mut answering = Vec::new();
-        for (host, link) in &mut self.links {
-            link.sent_bytes = [0, link.sent_bytes[0]];
-            if sent_to.contains(host) && link.unanswered <= MISSED_HEARTBEATS {
-                link.lateness.asked(now, link.longest_queue());
-                answering.push(*host);
-            } else {
-                link.lateness.excuse();
-            }
-        }
-        let quorum = self.replicas.min(answering.len().saturating_sub(1));
-        for host in &answering {
-            let others = answering.iter().filter(|other| *other != host).map(|other| &self.links[other].lateness);
-            if self.links[host].lateness.stands_out(now, others, quorum) {
-                self.link(*host).lateness.mark_slow(now);
-            }
-        }
-
-        let records = || answering.iter().map(|host| &self.links[host].lateness);
-        let rest = || records().filter(|lateness| !lateness.is_slow(now));
+    fn stay_if_all_are_late(&mut self, now: Time, answering: Vec<Incarnation>) {
+        let is_often_late = |host: &Incarnation| self.detector.is_often_late(*host);
+        let rest = || answering.iter().filter(|host| !self.detector.is_slow(now, **host));
         let has_tried_all = rest().count() < answering.len() && rest().count() <= self.replicas;
-        if !records().any(Lateness::is_often_late) {
+        if !answering.iter().any(is_often_late) {
             self.stay_until = now;
-        } else if has_tried_all && rest().any(Lateness::is_often_late) && now >= self.stay_until {
+        } else if has_tried_all && rest().any(is_often_late) && now >= self.stay_until {
             self.stay_until = now + STAY_FOR;
         }
     }
@@ -221,7 +198,7 @@ impl PeerSet {
 
     /// N of these hosts, if they would do as peers for a while, although they may not be in the fixed set.
     pub fn choose_among(&self, now: Time, hosts: &[Incarnation]) -> Option<Vec<Incarnation>> {
-        let fits = |host: &Incarnation| hosts.contains(host) && !self.is_down(now, *host) && !self.is_slow(now, *host);
+        let fits = |host: &Incarnation| hosts.contains(host) && !self.detector.is_slow(now, *host);
         let chosen: Vec<_> = self.usable(now).filter(fits).take(self.replicas).collect();
         (chosen.len() == self.replicas && !self.are_too_near(now, &chosen)).then_some(chosen)
     }
@@ -235,7 +212,7 @@ impl PeerSet {
 
     /// Whether `choose` would find fewer slow hosts than are among these. Another failure domain comes before speed.
     pub fn are_too_slow(&self, now: Time, peers: &[Incarnation]) -> bool {
-        let count_slow = |hosts: &[Incarnation]| hosts.iter().filter(|host| self.is_slow(now, **host)).count();
+        let count_slow = |hosts: &[Incarnation]| hosts.iter().filter(|host| self.detector.is_slow(now, **host)).count();
         if count_slow(peers) == 0 || now < self.stay_until {
             return false;
         }
@@ -246,7 +223,7 @@ impl PeerSet {
 
     /// What speaks against a host as a peer, the weightier first.
     fn drawbacks(&self, now: Time, host: Incarnation) -> (bool, bool) {
-        (self.same_domain(host, self.me), self.is_slow(now, host))
+        (self.same_domain(host, self.me), self.detector.is_slow(now, host))
     }
 
     /// It must have twice the room, since other owners may be choosing it too.
@@ -259,7 +236,7 @@ impl PeerSet {
         let is_far = |host: &Incarnation| !self.same_domain(*host, self.me);
         let is_better = |host: &Incarnation| {
             let is_no_nearer = is_far(host) || !peers.iter().any(is_far);
-            self.has_room_for(*host, log_bytes) && is_no_nearer && !self.is_slow(now, *host)
+            self.has_room_for(*host, log_bytes) && is_no_nearer && !self.detector.is_slow(now, *host)
         };
         peers.iter().any(|peer| !self.has_room_for(*peer, 0))
             && self.usable(now).take(self.replicas + SPARES).filter(is_better).count() >= self.replicas
@@ -333,11 +310,11 @@ mod tests {
         let (mut peers, peer) = (PeerSet::new(members[0].id, 1), members[1].id);
         peers.link(peer).spent = 7;
         peers.set_members(&members[..1]);
-        peers.tick(Time::default(), &[]);
+        peers.heartbeats_sent(Time::default(), &[]);
         assert_eq!(peers.link(peer).spent, 7);
         members[1].id.run += 1;
         peers.set_members(&members);
-        peers.tick(Time::default(), &[]);
+        peers.heartbeats_sent(Time::default(), &[]);
         assert!(peers.links.is_empty());
     }
 
@@ -347,7 +324,8 @@ mod tests {
         let mut peers = PeerSet::new(members[0].id, 1);
         peers.set_members(&members);
         assert!((0..4).all(|_| peers.choose(Time::default(), 0) == Some(vec![members[2].id])));
-        (0..=MISSED_HEARTBEATS).for_each(|_| peers.tick(Time::default(), &[members[2].id]));
+        peers.heartbeats_sent(Time::default(), &[members[2].id]);
+        (0..Patience::Log as u32).for_each(|_| peers.detector.tick());
         assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
         assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
         peers.heartbeat_answered(Time::default(), members[2].id, Time::default());

@@ -184,7 +184,7 @@ impl SegmentStream {
         let head = self.head(contents);
         let append = queue.find_append(number).or_else(|| self.copies.iter_mut().find(|copy| copy.number() == number));
         let Some(append) = append.filter(|append| append.awaits(index)) else { return };
-        peers.link(peer).append_answered(io.now().since(append.sent_at()));
+        peers.append_answered(peer, io.now().since(append.sent_at()));
         match outcome {
             AppendOutcome::Held => append.acknowledge(index),
             AppendOutcome::SendWhole => append.send(io, peers, peer, head, |_| false),
