@@ -18,7 +18,7 @@ const MOST_DELIVERIES: usize = 6;
 /// If the thread is this far behind, messages are dropped, as they are by a full link.
 const MOST_UNSENT_MESSAGES: usize = 8192;
 
-pub enum Order {
+pub enum Job {
     Send(Vec<(Incarnation, Message)>),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
@@ -26,7 +26,7 @@ pub enum Order {
 }
 
 #[derive(Default)]
-struct Tally {
+struct Counters {
     deliveries: usize,
     unsent_messages: usize,
     stats: LinkStats,
@@ -34,13 +34,13 @@ struct Tally {
 
 #[derive(Default)]
 struct Shared {
-    tally: Mutex<Tally>,
+    counters: Mutex<Counters>,
     delivered: Condvar,
 }
 
 impl Shared {
-    fn tally(&self) -> MutexGuard<'_, Tally> {
-        self.tally.lock().expect("nothing panics under this lock")
+    fn counters(&self) -> MutexGuard<'_, Counters> {
+        self.counters.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -52,9 +52,9 @@ pub struct Delivery {
 
 impl Drop for Delivery {
     fn drop(&mut self) {
-        let mut tally = self.shared.tally();
-        tally.deliveries -= 1;
-        if tally.deliveries == MOST_DELIVERIES - 1 {
+        let mut counters = self.shared.counters();
+        counters.deliveries -= 1;
+        if counters.deliveries == MOST_DELIVERIES - 1 {
             self.shared.delivered.notify_one();
         }
     }
@@ -62,7 +62,7 @@ impl Drop for Delivery {
 
 /// The driver's end.
 pub struct Bulk {
-    orders: Mailbox<Order>,
+    jobs: Mailbox<Job>,
     unsent: Vec<(Incarnation, Message)>,
     dropped_messages: u64,
     shared: Arc<Shared>,
@@ -71,10 +71,10 @@ pub struct Bulk {
 impl Bulk {
     /// It reports with [`Event::Delivery`] and [`Event::Dial`].
     pub fn start(me: Incarnation, driver: Mailbox) -> io::Result<Bulk> {
-        let bulk = Bulk { orders: Mailbox::new()?, unsent: Vec::new(), dropped_messages: 0, shared: Arc::default() };
-        let (orders, shared) = (bulk.orders.clone(), bulk.shared.clone());
+        let bulk = Bulk { jobs: Mailbox::new()?, unsent: Vec::new(), dropped_messages: 0, shared: Arc::default() };
+        let (jobs, shared) = (bulk.jobs.clone(), bulk.shared.clone());
         std::thread::Builder::new().name("bulk".into()).spawn(move || {
-            let error = Carrier::run(me, orders, driver, shared).unwrap_err();
+            let error = Carrier::run(me, jobs, driver, shared).unwrap_err();
             panic!("the bulk lane's loop failed: {error}");
         })?;
         Ok(bulk)
@@ -89,22 +89,22 @@ impl Bulk {
         if self.unsent.is_empty() {
             return;
         }
-        let (messages, mut tally) = (std::mem::take(&mut self.unsent), self.shared.tally());
-        if tally.unsent_messages > MOST_UNSENT_MESSAGES {
+        let (messages, mut counters) = (std::mem::take(&mut self.unsent), self.shared.counters());
+        if counters.unsent_messages > MOST_UNSENT_MESSAGES {
             self.dropped_messages += messages.len() as u64;
             return;
         }
-        tally.unsent_messages += messages.len();
-        drop(tally);
-        self.orders.post(Order::Send(messages));
+        counters.unsent_messages += messages.len();
+        drop(counters);
+        self.jobs.post(Job::Send(messages));
     }
 
-    pub fn order(&self, order: Order) {
-        self.orders.post(order);
+    pub fn post(&self, job: Job) {
+        self.jobs.post(job);
     }
 
     pub fn stats(&self) -> LinkStats {
-        self.shared.tally().stats + LinkStats { dropped_messages: self.dropped_messages, ..LinkStats::default() }
+        self.shared.counters().stats + LinkStats { dropped_messages: self.dropped_messages, ..LinkStats::default() }
     }
 }
 
@@ -119,19 +119,19 @@ struct Carrier {
 impl Carrier {
     fn run(
         me: Incarnation,
-        orders: Mailbox<Order>,
+        jobs: Mailbox<Job>,
         driver: Mailbox,
         shared: Arc<Shared>,
     ) -> io::Result<std::convert::Infallible> {
         let (poller, mut found) = (Poller::new()?, Readiness::default());
-        poller.add(&orders, MAILBOX_TOKEN)?;
+        poller.add(&jobs, MAILBOX_TOKEN)?;
         let links = Links::new(me, poller.clone(), MAILBOX_TOKEN + 1..);
         let mut carrier = Carrier { links, buffers: Buffers::default(), driver, shared };
         loop {
             poller.wait(&mut found, true)?;
             for (token, ready) in found.iter() {
                 match token {
-                    MAILBOX_TOKEN => orders.take_all().into_iter().for_each(|order| carrier.obey(order)),
+                    MAILBOX_TOKEN => jobs.take_all().into_iter().for_each(|job| carrier.run_job(job)),
                     _ => carrier.links.handle_ready(token, ready, &mut carrier.buffers),
                 }
                 carrier.links.flush();
@@ -140,17 +140,17 @@ impl Carrier {
         }
     }
 
-    fn obey(&mut self, order: Order) {
-        match order {
-            Order::Send(messages) => {
-                self.shared.tally().unsent_messages -= messages.len();
+    fn run_job(&mut self, job: Job) {
+        match job {
+            Job::Send(messages) => {
+                self.shared.counters().unsent_messages -= messages.len();
                 messages.into_iter().for_each(|(to, message)| self.links.send(to, message));
             }
-            Order::Dialled(dial, outcome) => {
+            Job::Dialled(dial, outcome) => {
                 self.links.handle_dialled(dial, outcome.map(|greeted| *greeted), &mut self.buffers);
             }
-            Order::Answered(greeted) => self.links.handle_answered(*greeted, &mut self.buffers),
-            Order::Tidy => self.links.forget_idle_routes(),
+            Job::Answered(greeted) => self.links.handle_answered(*greeted, &mut self.buffers),
+            Job::Tidy => self.links.forget_idle_routes(),
         }
     }
 
@@ -159,11 +159,12 @@ impl Carrier {
             self.driver.post(Event::Dial(dial));
         }
         let inputs: Vec<Input> = std::iter::from_fn(|| self.links.poll_input()).collect();
-        let mut tally = self.shared.tally();
-        tally.stats = self.links.stats();
+        let mut counters = self.shared.counters();
+        counters.stats = self.links.stats();
         if !inputs.is_empty() {
-            let is_full = |tally: &mut Tally| tally.deliveries >= MOST_DELIVERIES;
-            self.shared.delivered.wait_while(tally, is_full).expect("nothing panics under this lock").deliveries += 1;
+            let is_full = |counters: &mut Counters| counters.deliveries >= MOST_DELIVERIES;
+            self.shared.delivered.wait_while(counters, is_full).expect("nothing panics under this lock").deliveries +=
+                1;
             self.driver.post(Event::Delivery(Delivery { inputs, shared: self.shared.clone() }));
         }
     }

@@ -2,10 +2,10 @@
 //! without waking another thread.
 
 use super::array_watch::ArrayWatch;
-use super::bulk::{Bulk, Order};
+use super::background_io::BackgroundIo;
+use super::bulk::{Bulk, Job};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
-use super::errands::Errands;
 use super::heap::Heap;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
@@ -43,7 +43,7 @@ pub struct Driver {
     clients: Clients,
     links: Links,
     bulk: Bulk,
-    errands: Errands,
+    background: BackgroundIo,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
     poller: Poller,
@@ -70,7 +70,12 @@ struct About {
 
 impl Driver {
     /// Its own buffers come out of `config.memory_bytes`.
-    pub fn new(name: &str, config: blockpool_host::Config, mailbox: Mailbox, errands: Errands) -> io::Result<Driver> {
+    pub fn new(
+        name: &str,
+        config: blockpool_host::Config,
+        mailbox: Mailbox,
+        background: BackgroundIo,
+    ) -> io::Result<Driver> {
         let (poller, alarm, now) = (Poller::new()?, Alarm::new()?, clock::now());
         poller.add(&mailbox, MAILBOX_TOKEN)?;
         poller.add(&alarm, ALARM_TOKEN)?;
@@ -81,8 +86,8 @@ impl Driver {
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
-            array_watch: ArrayWatch::new(errands.array.has_separate_volumes()),
-            errands,
+            array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
+            background,
             mailbox,
             poller,
             alarm,
@@ -139,7 +144,7 @@ impl Driver {
             self.exchange_with_host();
             self.links.flush();
             while let Some(dial) = self.links.poll_dial() {
-                self.errands.dial(dial);
+                self.background.dial(dial);
             }
             if !self.clients.flush() && !self.links.has_input() {
                 self.bulk.flush();
@@ -154,7 +159,7 @@ impl Driver {
         if self.next_tidy <= now {
             self.next_tidy = now + TIDY_INTERVAL;
             self.links.forget_idle_routes();
-            self.bulk.order(Order::Tidy);
+            self.bulk.post(Job::Tidy);
             self.drains.retain(|_, operator| !operator.is_closed());
         }
         if let Some(bytes) = self.overrun.check(now) {
@@ -163,7 +168,7 @@ impl Driver {
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
             self.clients.close_stalled(now);
             let probes = self.array_watch.poll_probes(now, || self.clients.volumes());
-            probes.into_iter().for_each(|probe| self.errands.probe(probe));
+            probes.into_iter().for_each(|probe| self.background.probe(probe));
             self.host.handle(now, Input::Timeout);
             self.settle();
         }
@@ -198,10 +203,10 @@ impl Driver {
             Output::Send { to, message } => self.links.send(to, message),
             Output::Array { tag, op } => {
                 self.array_watch.handle_request(clock::now(), tag, &op);
-                self.errands.array(tag, op);
+                self.background.array(tag, op);
             }
-            Output::Etcd { tag, op } => self.errands.etcd(tag, op),
-            Output::RunAgent { tag, host, action } => self.errands.run_agent(tag, host, action),
+            Output::Etcd { tag, op } => self.background.etcd(tag, op),
+            Output::RunAgent { tag, host, action } => self.background.run_agent(tag, host, action),
             Output::Drained { tag, result } => {
                 if let Some(operator) = self.drains.remove(&tag) {
                     let _ = operator.send(result);
@@ -232,9 +237,9 @@ impl Driver {
                 }
             }
             Event::Client(..) => {}
-            Event::Dial(dial) => self.errands.dial(dial),
-            Event::Dialled(dial, outcome) if dial.lane == Lane::Bulk => self.bulk.order(Order::Dialled(dial, outcome)),
-            Event::Answered(greeted) if greeted.lane == Lane::Bulk => self.bulk.order(Order::Answered(greeted)),
+            Event::Dial(dial) => self.background.dial(dial),
+            Event::Dialled(dial, outcome) if dial.lane == Lane::Bulk => self.bulk.post(Job::Dialled(dial, outcome)),
+            Event::Answered(greeted) if greeted.lane == Lane::Bulk => self.bulk.post(Job::Answered(greeted)),
             Event::Delivery(mut delivery) => {
                 delivery.inputs.drain(..).for_each(|input| self.tell_host(input));
                 blockpool_block::stock_spares();
@@ -251,11 +256,11 @@ impl Driver {
                 let error = if let Outcome::Failed(error) = &outcome { Some(error) } else { None };
                 self.array_watch.handle_answer(clock::now(), tag, error);
                 let result = ArrayResult::from(outcome);
-                self.errands.stats.array_errors += u64::from(result.is_err());
+                self.background.stats.array_errors += u64::from(result.is_err());
                 self.tell_host(Input::Array { tag, result });
             }
             Event::Etcd { tag, reply } => {
-                self.errands.stats.etcd_failures += u64::from(matches!(reply, EtcdReply::Unknown));
+                self.background.stats.etcd_failures += u64::from(matches!(reply, EtcdReply::Unknown));
                 self.tell_host(Input::Etcd { tag, reply });
             }
             Event::Agent { tag, is_off } => self.tell_host(Input::Agent { tag, is_off }),
@@ -311,7 +316,7 @@ impl Driver {
             array: self
                 .array_watch
                 .health(clock::now())
-                .with_lost_writes(&self.errands.array.volumes_awaiting_reboot()),
+                .with_lost_writes(&self.background.array.volumes_awaiting_reboot()),
             host: self.host.status(),
         };
         Snapshot {
@@ -319,7 +324,7 @@ impl Driver {
             usage,
             clients: self.clients.stats(),
             links: self.links.stats() + self.bulk.stats(),
-            errands: self.errands.stats,
+            background: self.background.stats,
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Joining the cluster, and leaving it.
 
 use super::addresses::Addresses;
+use super::background_io::{BackgroundIo, BackgroundStats};
 use super::catalog::Catalog;
 use super::driver::Driver;
-use super::errands::{ErrandStats, Errands};
+use super::handshakes::Handshakes;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
-use super::reception::Reception;
 use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
 use blockpool_array::{Agent, Array, Error as ArrayFailure};
@@ -52,19 +52,19 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
     let catalog = Catalog::new(etcd.clone());
-    let reception =
-        Reception { mailbox: mailbox.clone(), catalog, array: array.clone(), evacuation: evacuation.clone() };
+    let handshakes =
+        Handshakes { mailbox: mailbox.clone(), catalog, array: array.clone(), evacuation: evacuation.clone() };
     let mut nbd = JoinSet::new();
-    nbd.spawn(reception.clone().serve_nbd_unix(listeners.nbd_unix));
-    listeners.nbd_tcp.map(|listener| nbd.spawn(reception.clone().serve_nbd_tcp(listener, nbd_tls)));
+    nbd.spawn(handshakes.clone().serve_nbd_unix(listeners.nbd_unix));
+    listeners.nbd_tcp.map(|listener| nbd.spawn(handshakes.clone().serve_nbd_tcp(listener, nbd_tls)));
     listeners.metrics.map(|listener| tokio::spawn(metrics::serve(listener, mailbox.clone())));
-    tokio::spawn(reception.serve_port(listeners.port, port_tls, me));
+    tokio::spawn(handshakes.serve_port(listeners.port, port_tls, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let departure = Departure { mailbox: mailbox.clone(), membership, nbd, nbd_socket: host.nbd_socket.clone() };
     tokio::spawn(departure.when_asked(signals, evacuation));
 
-    let errands = Errands {
+    let background = BackgroundIo {
         me,
         runtime: tokio::runtime::Handle::current(),
         mailbox: mailbox.clone(),
@@ -73,13 +73,13 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
         etcd,
         addresses,
         tls: dial_tls,
-        stats: ErrandStats::default(),
+        stats: BackgroundStats::default(),
     };
     let (replicas, memory_bytes, sharing) = (config.replicas, usize::try_from(host.memory)?, host.sharing);
     let time_of_day = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
     let settings =
         blockpool_host::Config { me, replicas, memory_bytes, sharing, fence_agent, seed: rand::random(), time_of_day };
-    let driver = Driver::new(&host.name, settings, mailbox, errands)?;
+    let driver = Driver::new(&host.name, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     tell_systemd(NotifyState::Ready);
     Ok(driver)

@@ -42,7 +42,7 @@ pub enum Event {
     FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    /// From the courier.
+    /// From the reply sender.
     Sent {
         connection: ConnectionId,
         parcel: Parcel,

@@ -1,18 +1,19 @@
 //! `blockpool host`: drives one host's state machines with real sockets and clocks.
 //!
 //! Three threads do nearly all the work. The [`driver`] owns the host, and every socket that a request waits on. The
-//! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: handshakes
-//! ([`reception`]), the array, etcd and dialling ([`errands`]), and the metrics page. Both report through the [`mailbox`].
+//! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: [`handshakes`],
+//! the array, etcd and dialling ([`background_io`]), and the metrics page. Both report through the [`mailbox`].
 
 mod acceptor;
 mod addresses;
 mod array_watch;
+mod background_io;
 mod bulk;
 mod catalog;
 mod clients;
 mod clock;
 mod driver;
-mod errands;
+mod handshakes;
 mod heap;
 mod lifecycle;
 mod listeners;
@@ -22,7 +23,6 @@ mod name;
 mod overrun;
 mod polling;
 mod process;
-mod reception;
 
 use crate::config::{Config, HostConfig};
 use anyhow::Context;

@@ -1,7 +1,7 @@
-//! One client's socket: reads while its conversation has room, and writes while the client has.
+//! One client's socket: reads while its transmission has room, and writes while the client has.
 
-use super::conversation::{Conversation, Pause, Shared};
 use super::overhead::Charge;
+use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
 use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
@@ -18,12 +18,12 @@ pub struct Connection {
     pub disk: Option<DiskId>,
     /// The export's own volume, and that of a clone's image.
     pub volumes: Vec<Volume>,
-    pub conversation: Conversation,
+    pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
     /// The client can no longer be written to.
     deaf: bool,
-    /// Received, and not yet taken by the conversation.
+    /// Received, and not yet taken by the transmission.
     unread: Vec<u8>,
     pub pause: Pause,
     /// It is on the list of connections to attend to.
@@ -34,7 +34,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(export: &Export, conversation: Conversation, socket: Socket) -> Connection {
+    pub fn new(export: &Export, transmission: Transmission, socket: Socket) -> Connection {
         let (own, disk, origin) = match export {
             Export::Image(image) => (&image.volume, None, None),
             Export::Disk(disk) => (&disk.record.volume, Some(disk.record.id), disk.record.origin.as_ref()),
@@ -45,7 +45,7 @@ impl Connection {
             export: own.name.clone(),
             disk,
             volumes,
-            conversation,
+            transmission,
             socket,
             deaf: false,
             unread,
@@ -63,19 +63,19 @@ impl Connection {
     pub fn is_finished(&self) -> bool {
         match self.pause {
             Pause::NeedsBytes => self.socket.is_none(),
-            Pause::Goodbye => !self.conversation.has_open_requests() && !self.has_unsent_replies(),
+            Pause::Goodbye => !self.transmission.has_open_requests() && !self.has_unsent_replies(),
             Pause::NeedsRoom | Pause::FirstWrite => false,
         }
     }
 
     /// It holds memory that only the client can free, by taking its replies or sending the rest of a write.
     pub fn waits_for_client(&self) -> bool {
-        self.has_unsent_replies() || self.conversation.awaited_payload_bytes() > 0
+        self.has_unsent_replies() || self.transmission.awaited_payload_bytes() > 0
     }
 
     pub fn end(mut self, shared: &mut Shared) {
         shared.overhead.set(&mut self.overhead, 0);
-        self.conversation.end(shared);
+        self.transmission.end(shared);
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
@@ -86,7 +86,7 @@ impl Connection {
                 // There is no room for the requests that it left behind, and nobody to answer.
                 return Ok(());
             }
-            limit_bytes = limit_bytes.min(self.conversation.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
+            limit_bytes = limit_bytes.min(self.transmission.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
         }
         let mut understood = Ok(());
         let received = socket.receive(buffers, limit_bytes, |bytes| {
@@ -104,24 +104,24 @@ impl Connection {
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
-            let parts_before = self.conversation.outbox.len();
+            let parts_before = self.transmission.outbox.len();
             self.take_unread(shared)?;
-            if self.conversation.outbox.len() == parts_before {
+            if self.transmission.outbox.len() == parts_before {
                 break;
             }
             self.send(shared);
         }
         self.count_overhead(shared);
-        let write = self.has_unsent_replies() && !self.conversation.outbox.is_lent();
+        let write = self.has_unsent_replies() && !self.transmission.outbox.is_lent();
         let interest = Interest { read: self.pause == Pause::NeedsBytes, write };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
     }
 
     fn count_overhead(&mut self, shared: &mut Shared) {
         if shared.overhead.is_excessive() {
-            self.conversation.shrink();
+            self.transmission.shrink();
         }
-        shared.overhead.set(&mut self.overhead, self.unread.capacity() + self.conversation.overhead_bytes());
+        shared.overhead.set(&mut self.overhead, self.unread.capacity() + self.transmission.overhead_bytes());
     }
 
     fn take(&mut self, mut bytes: &[u8], shared: &mut Shared) -> io::Result<()> {
@@ -129,14 +129,14 @@ impl Connection {
             self.unread.extend_from_slice(bytes);
             return self.take_unread(shared);
         }
-        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
+        self.pause = self.transmission.take(clock::now(), &mut bytes, shared)?;
         self.unread = bytes.to_vec();
         Ok(())
     }
 
     fn take_unread(&mut self, shared: &mut Shared) -> io::Result<()> {
         let mut bytes = &self.unread[..];
-        self.pause = self.conversation.take(clock::now(), &mut bytes, shared)?;
+        self.pause = self.transmission.take(clock::now(), &mut bytes, shared)?;
         match bytes.len() {
             0 => self.unread = Vec::new(),
             left => drop(self.unread.drain(..self.unread.len() - left)),
@@ -145,27 +145,27 @@ impl Connection {
     }
 
     fn send(&mut self, shared: &mut Shared) {
-        let outbox = &mut self.conversation.outbox;
+        let outbox = &mut self.transmission.outbox;
         if outbox.is_lent() {
             return;
         }
         let socket = self.socket.as_mut().filter(|_| !self.deaf);
-        if shared.courier.is_worth_it(outbox.lendable_replies())
+        if shared.reply_sender.is_worth_it(outbox.lendable_replies())
             && let Some(writer) = socket.as_deref().and_then(Socket::writer)
         {
-            shared.courier.lend(self.conversation.id, writer, outbox.lend());
+            shared.reply_sender.lend(self.transmission.id, writer, outbox.lend());
         } else if socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err()) {
             self.deaf = true;
             outbox.discard();
         }
         // What TLS has encrypted and could not send is still in memory.
         if self.deaf || !self.socket.as_ref().is_some_and(Socket::is_holding_back) {
-            self.conversation.free_sent_replies(shared);
+            self.transmission.free_sent_replies(shared);
         }
     }
 
     fn has_unsent_replies(&self) -> bool {
         let held_back = self.socket.as_ref().is_some_and(Socket::is_holding_back);
-        !self.deaf && (held_back || !self.conversation.outbox.is_empty())
+        !self.deaf && (held_back || !self.transmission.outbox.is_empty())
     }
 }

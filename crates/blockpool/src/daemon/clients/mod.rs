@@ -2,13 +2,13 @@
 
 mod budget;
 mod connection;
-mod conversation;
-mod courier;
 mod long_read;
 mod outbox;
 mod overhead;
+mod reply_sender;
 #[cfg(test)]
 mod tests;
+mod transmission;
 
 pub use outbox::Parcel;
 
@@ -22,12 +22,12 @@ use blockpool_log::{ConnectionId, Reply, RequestId};
 use blockpool_nbd::Negotiated;
 use budget::Budget;
 use connection::Connection;
-use conversation::{Conversation, Pause, Shared};
-use courier::Courier;
+use reply_sender::ReplySender;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{RangeFrom, RangeInclusive};
 use std::time::Duration;
+use transmission::{Pause, Shared, Transmission};
 
 /// Each connection may hold about 10 KiB whatever the others do, so their number is bounded too: one for this much of
 /// the buffers, which is 64 KiB of the host's memory.
@@ -52,7 +52,7 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, mailbox: Mailbox) -> io::Result<Clients> {
-        let courier = Courier::start(mailbox)?;
+        let reply_sender = ReplySender::start(mailbox)?;
         let (reads, writes) = (Budget::new(buffer_bytes / 2), Budget::new(buffer_bytes / 2));
         Ok(Clients {
             poller,
@@ -65,7 +65,7 @@ impl Clients {
                 writes,
                 stats: Default::default(),
                 inputs: VecDeque::new(),
-                courier,
+                reply_sender,
                 staging: Default::default(),
                 overhead: Default::default(),
             },
@@ -81,8 +81,8 @@ impl Clients {
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
         let socket = Socket::new(stream, &self.poller, id.0)?;
-        let conversation = Conversation::new(id, client.info, client.style);
-        self.connections.insert(id, Box::new(Connection::new(&client.export, conversation, socket)));
+        let transmission = Transmission::new(id, client.info, client.style);
+        self.connections.insert(id, Box::new(Connection::new(&client.export, transmission, socket)));
         self.shared.inputs.push_back(Input::Connect { connection: id, export: client.export });
         // TLS may have read past the handshake.
         self.handle_ready(id.0, Interest::READ, buffers);
@@ -98,18 +98,18 @@ impl Clients {
 
     pub fn handle_reply(&mut self, id: RequestId, reply: Reply) {
         self.update(id.connection, |connection, shared| {
-            Ok(connection.conversation.answer(clock::now(), id.cookie, reply, shared)?)
+            Ok(connection.transmission.answer(clock::now(), id.cookie, reply, shared)?)
         });
     }
 
     /// Whether the driver has other sockets to attend to in this turn.
     pub fn set_busy(&mut self, busy: bool) {
-        self.shared.courier.driver_is_busy = busy;
+        self.shared.reply_sender.driver_is_busy = busy;
     }
 
     pub fn handle_sent(&mut self, id: ConnectionId, parcel: Parcel, sent: usize) {
         self.update(id, |connection, _| {
-            connection.conversation.outbox.take_back(parcel, sent);
+            connection.transmission.outbox.take_back(parcel, sent);
             Ok(())
         });
     }
@@ -220,11 +220,11 @@ impl Clients {
         let others =
             self.connections.iter().filter(|(other, connection)| **other != id && connection.disk == Some(disk));
         let (parting, staying): (Vec<_>, Vec<_>) = others.partition(|(_, other)| other.pause == Pause::Goodbye);
-        let must_wait = parting.iter().any(|(_, other)| other.conversation.has_open_writes());
+        let must_wait = parting.iter().any(|(_, other)| other.transmission.has_open_writes());
         let ghosts: Vec<_> = staying.iter().filter(|(_, other)| other.has_hung_up()).map(|(id, _)| **id).collect();
         ghosts.into_iter().for_each(|ghost| self.close(ghost));
         if !must_wait {
-            self.connections.entry(id).and_modify(|connection| connection.conversation.allow_writes());
+            self.connections.entry(id).and_modify(|connection| connection.transmission.allow_writes());
             self.attend(id);
         } else if !self.held_back.contains(&id) {
             self.held_back.push(id);

@@ -11,18 +11,18 @@ const HEADER_BYTES: usize = 28;
 /// About what an error's text takes on the heap.
 const ERROR_BYTES: usize = 96;
 
-enum Content {
+enum Payload {
     Header([u8; HEADER_BYTES]),
     Error(Box<[u8]>),
     Block(Block),
 }
 
 struct Part {
-    content: Content,
+    content: Payload,
     unsent: Range<usize>,
 }
 
-/// The first parts of an outbox, while the courier writes them.
+/// The first parts of an outbox, while the reply sender writes them.
 pub struct Parcel(Vec<Part>);
 
 impl Parcel {
@@ -34,7 +34,7 @@ impl Parcel {
 #[derive(Default)]
 pub struct Outbox {
     is_lent: bool,
-    /// The courier could write nothing, so the next try is the driver's.
+    /// The reply sender could write nothing, so the next try is the driver's.
     came_back_whole: bool,
     parts: VecDeque<Part>,
     /// Sent or discarded since the last `take_freed_bytes`.
@@ -66,7 +66,7 @@ impl Outbox {
     /// How many replies the next parcel would begin.
     pub fn lendable_replies(&self) -> usize {
         let parts = self.parts.iter().take(if self.came_back_whole { 0 } else { SLICES_PER_WRITE });
-        parts.filter(|part| !matches!(part.content, Content::Block(_))).count()
+        parts.filter(|part| !matches!(part.content, Payload::Block(_))).count()
     }
 
     /// Nothing may be sent or discarded until the parcel is taken back.
@@ -87,12 +87,12 @@ impl Outbox {
         fill(&mut unfilled);
         let unsent = 0..HEADER_BYTES - unfilled.len();
         if !unsent.is_empty() {
-            self.parts.push_back(Part { content: Content::Header(header), unsent });
+            self.parts.push_back(Part { content: Payload::Header(header), unsent });
         }
     }
 
     pub fn push_error(&mut self, reply: Vec<u8>) {
-        self.parts.push_back(Part { unsent: 0..reply.len(), content: Content::Error(reply.into()) });
+        self.parts.push_back(Part { unsent: 0..reply.len(), content: Payload::Error(reply.into()) });
     }
 
     /// `blocks` are the whole blocks that the range touches.
@@ -101,7 +101,7 @@ impl Outbox {
         for block in blocks {
             let unsent = start..BLOCK_BYTES.min(start + left);
             (start, left) = (0, left - unsent.len());
-            self.parts.push_back(Part { content: Content::Block(block), unsent });
+            self.parts.push_back(Part { content: Payload::Block(block), unsent });
         }
     }
 
@@ -139,7 +139,7 @@ impl Outbox {
                 return;
             }
             bytes -= part.unsent.len();
-            self.freed_blocks += usize::from(matches!(part.content, Content::Block(_)));
+            self.freed_blocks += usize::from(matches!(part.content, Payload::Block(_)));
             self.parts.pop_front();
         }
         self.parts.shrink_to(2 * SLICES_PER_WRITE);
@@ -149,9 +149,9 @@ impl Outbox {
 impl Part {
     fn bytes(&self) -> &[u8] {
         let whole: &[u8] = match &self.content {
-            Content::Header(header) => header,
-            Content::Error(reply) => reply,
-            Content::Block(block) => &block[..],
+            Payload::Header(header) => header,
+            Payload::Error(reply) => reply,
+            Payload::Block(block) => &block[..],
         };
         &whole[self.unsent.clone()]
     }

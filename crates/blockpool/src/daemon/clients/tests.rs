@@ -28,11 +28,11 @@ impl Bench {
     }
 
     /// Says how many parcels came back.
-    fn hear_from_courier(&mut self) -> usize {
+    fn hear_from_reply_sender(&mut self) -> usize {
         let events = self.mailbox.take_all();
         let parcels = events.len();
         for event in events {
-            let Event::Sent { connection, parcel, bytes } = event else { panic!("not the courier's") };
+            let Event::Sent { connection, parcel, bytes } = event else { panic!("not the reply sender's") };
             self.clients.handle_sent(connection, parcel, bytes);
         }
         parcels
@@ -184,7 +184,7 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
 }
 
 #[test]
-fn replies_stay_whole_when_the_courier_finds_the_socket_full() {
+fn replies_stay_whole_when_the_reply_sender_finds_the_socket_full() {
     const READS: u64 = 200;
     let mut bench = Bench::new();
     let mut guest = bench.connect(1);
@@ -205,7 +205,7 @@ fn replies_stay_whole_when_the_courier_finds_the_socket_full() {
     let mut parcels = 0;
     while !reader.is_finished() {
         bench.serve_reads();
-        parcels += bench.hear_from_courier();
+        parcels += bench.hear_from_reply_sender();
     }
     reader.join().unwrap();
     assert!(parcels > 0);

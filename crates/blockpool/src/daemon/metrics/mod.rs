@@ -7,7 +7,7 @@ mod server;
 pub use requests::RequestStats;
 pub use server::serve;
 
-use super::errands::ErrandStats;
+use super::background_io::BackgroundStats;
 use super::process::Usage;
 use blockpool_cluster::links::{HostStatus, LinkStats};
 
@@ -17,7 +17,7 @@ pub struct Snapshot {
     pub usage: Usage,
     pub clients: ClientStats,
     pub links: LinkStats,
-    pub errands: ErrandStats,
+    pub background: BackgroundStats,
 }
 
 #[derive(Debug)]

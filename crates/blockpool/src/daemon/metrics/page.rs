@@ -121,7 +121,7 @@ impl Snapshot {
     }
 
     fn cluster(&self, page: &mut Page) -> Result {
-        let (links, errands) = (&self.links, &self.errands);
+        let (links, background) = (&self.links, &self.background);
         page.gauge("members", "Members of this host's cell, itself included", self.status.members as f64)?;
         page.gauge("cells", "Cells that the cluster is split into: 1, up to 128 hosts", self.status.cells as f64)?;
         page.gauge("links", "Open connections with other hosts", links.open as f64)?;
@@ -131,10 +131,11 @@ impl Snapshot {
         page.counter("link_dropped_messages", "Dropped because a link was down or full", links.dropped_messages)?;
         page.counter("link_failures", "Links that broke or could not be made", links.failures)?;
         page.counter("etcd_ops", "Operations on disks' records and sessions", self.status.host.log.etcd_ops)?;
-        page.counter("etcd_failures", "Those of them that got no answer", errands.etcd_failures)?;
-        let ops = [("read", errands.array_reads), ("write", errands.array_writes), ("other", errands.array_others)];
+        page.counter("etcd_failures", "Those of them that got no answer", background.etcd_failures)?;
+        let ops =
+            [("read", background.array_reads), ("write", background.array_writes), ("other", background.array_others)];
         page.counters("array_ops", "Requests to the array", "op", ops)?;
-        page.counter("array_errors", "Requests that the array failed", errands.array_errors)
+        page.counter("array_errors", "Requests that the array failed", background.array_errors)
     }
 
     fn health(&self, page: &mut Page) -> Result {

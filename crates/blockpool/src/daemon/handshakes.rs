@@ -20,7 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsStream};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
-pub struct Reception {
+pub struct Handshakes {
     pub mailbox: Mailbox,
     pub catalog: Catalog,
     pub array: Array,
@@ -28,7 +28,7 @@ pub struct Reception {
     pub evacuation: Arc<Notify>,
 }
 
-impl Reception {
+impl Handshakes {
     pub async fn serve_port(self, listener: TcpListener, tls: Arc<ServerConfig>, me: Incarnation) {
         accept_forever(
             HANDSHAKE_TIMEOUT,

@@ -12,24 +12,24 @@ use std::sync::mpsc;
 
 const LEAST_REPLIES: usize = 8;
 
-pub struct Courier {
+pub struct ReplySender {
     jobs: mpsc::Sender<(ConnectionId, Writer, Parcel)>,
     /// More than one socket was ready in this turn.
     pub driver_is_busy: bool,
 }
 
-impl Courier {
+impl ReplySender {
     /// It gives each parcel back with [`Event::Sent`].
-    pub fn start(mailbox: Mailbox) -> io::Result<Courier> {
+    pub fn start(mailbox: Mailbox) -> io::Result<ReplySender> {
         let (jobs, queue) = mpsc::channel::<(_, Writer, Parcel)>();
-        std::thread::Builder::new().name("courier".into()).spawn(move || {
+        std::thread::Builder::new().name("replies".into()).spawn(move || {
             for (connection, writer, parcel) in queue {
                 // The driver learns of an error from its own next write.
                 let bytes = writer.send(&parcel.bytes().map(IoSlice::new).collect::<Vec<_>>()).unwrap_or(0);
                 mailbox.post(Event::Sent { connection, parcel, bytes });
             }
         })?;
-        Ok(Courier { jobs, driver_is_busy: false })
+        Ok(ReplySender { jobs, driver_is_busy: false })
     }
 
     pub fn is_worth_it(&self, replies: usize) -> bool {

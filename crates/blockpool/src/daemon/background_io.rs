@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ErrandStats {
+pub struct BackgroundStats {
     pub array_reads: u64,
     pub array_writes: u64,
     pub array_others: u64,
@@ -22,7 +22,7 @@ pub struct ErrandStats {
     pub etcd_failures: u64,
 }
 
-pub struct Errands {
+pub struct BackgroundIo {
     pub me: Incarnation,
     pub runtime: Handle,
     pub mailbox: Mailbox,
@@ -31,10 +31,10 @@ pub struct Errands {
     pub etcd: Etcd,
     pub addresses: Addresses,
     pub tls: Arc<ClientConfig>,
-    pub stats: ErrandStats,
+    pub stats: BackgroundStats,
 }
 
-impl Errands {
+impl BackgroundIo {
     pub fn array(&mut self, tag: u64, op: ArrayOp) {
         match op {
             ArrayOp::Read { .. } => self.stats.array_reads += 1,
@@ -97,8 +97,8 @@ impl Errands {
         });
     }
 
-    fn run(&self, errand: impl Future<Output = Event> + Send + 'static) {
+    fn run(&self, work: impl Future<Output = Event> + Send + 'static) {
         let mailbox = self.mailbox.clone();
-        self.runtime.spawn(async move { mailbox.post(errand.await) });
+        self.runtime.spawn(async move { mailbox.post(work.await) });
     }
 }

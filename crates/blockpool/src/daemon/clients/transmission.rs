@@ -1,12 +1,13 @@
-//! One client's requests, from bytes to the host and back. No I/O.
+//! One client in NBD's transmission phase, which follows the handshake: its requests, from bytes to the host and back.
+//! No I/O.
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
 use super::budget::{Budget, PIECE_BYTES, Share, cost};
-use super::courier::Courier;
 use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
+use super::reply_sender::ReplySender;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_host::Input;
@@ -21,13 +22,13 @@ const MAX_OUTBOX_PARTS: usize = 4096;
 /// The same for open requests and replies together, while the connections' queues take too much memory.
 const LEAN_QUEUE_LENGTH: usize = 16;
 
-/// What all of a host's conversations share.
+/// What all of a host's transmissions share.
 pub struct Shared {
     pub reads: Budget,
     pub writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
-    pub courier: Courier,
+    pub reply_sender: ReplySender,
     pub staging: BytesMut,
     pub overhead: Overhead,
 }
@@ -50,7 +51,7 @@ pub enum Pause {
     NeedsBytes,
     /// Until one of its own replies has come or gone out.
     NeedsRoom,
-    /// Until [`Conversation::allow_writes`] (R10).
+    /// Until [`Transmission::allow_writes`] (R10).
     FirstWrite,
     /// The client has asked to disconnect, and its open requests are still to be finished.
     Goodbye,
@@ -88,7 +89,7 @@ enum Step {
     Goodbye,
 }
 
-pub struct Conversation {
+pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
@@ -105,9 +106,9 @@ pub struct Conversation {
 /// `Err` is a reason to stop, and no failure.
 type Progress = Result<Step, (Step, Pause)>;
 
-impl Conversation {
-    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle) -> Conversation {
-        Conversation {
+impl Transmission {
+    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle) -> Transmission {
+        Transmission {
             id,
             info,
             style,
