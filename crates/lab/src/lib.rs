@@ -9,8 +9,8 @@ pub mod fleet;
 mod json_file;
 pub mod results;
 pub mod scenario;
+pub mod single_requests;
 pub mod torture;
-pub mod yardsticks;
 
 /// The array and the load generators hold a connection for each of thousands of desktops.
 fn allow_many_open_files() -> std::io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, torture, yardsticks};
+use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, single_requests, torture};
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -32,7 +32,8 @@ enum Command {
     /// Serve the stand-in array
     Array(array::Options),
     /// Time single requests with fio, in turn with `nbdkit memory`
-    Yardsticks(yardsticks::Yardsticks),
+    #[command(alias = "yardsticks")]
+    SingleRequests(single_requests::SingleRequests),
     /// Run a scenario on a new cluster, and print its figures
     Run(Box<scenario::cli::Run>),
     /// Show a small boot storm on the bare array and through blockpool
@@ -60,7 +61,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Down(down) => down.run(),
         Command::Torture(torture) => torture.run(),
         Command::Array(array) => array.run(),
-        Command::Yardsticks(yardsticks) => yardsticks.run(),
+        Command::SingleRequests(single_requests) => single_requests.run(),
         Command::Run(run) => run.run(),
         Command::Demo(demo) => demo.run(),
         Command::Fleet(fleet) => fleet.run(),

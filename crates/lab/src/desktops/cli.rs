@@ -8,9 +8,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
 
-use super::carbon::Carbon;
 use super::desktop::Desktop;
 use super::generator::Generator;
+use super::ledger_copy::LedgerCopy;
 use super::load::Scripts;
 use super::{Assignment, Endpoint, Ledger, Plan};
 use crate::content::Image;
@@ -37,9 +37,9 @@ pub struct Desktops {
     /// The folder that keeps what each disk must hold, for later plans and for the check of the array
     #[arg(long)]
     ledgers: PathBuf,
-    /// Where to send a carbon copy of the ledgers, as they change
+    /// Where to send a copy of the ledgers, as they change
     #[arg(long)]
-    carbon: Option<SocketAddr>,
+    ledger_copy: Option<SocketAddr>,
     /// The file to write the outcome to
     #[arg(long)]
     out: PathBuf,
@@ -66,14 +66,14 @@ impl Desktops {
         let mut assignments: Vec<&Assignment> = plan.desktops.iter().filter(reachable).collect();
         // Dealt in the order of power-on, so that the processes are equally busy at all times.
         assignments.sort_by_key(|assignment| assignment.power_on);
-        let carbon = self.carbon.map(Carbon::connect).transpose()?.map(Rc::new);
+        let ledger_copy = self.ledger_copy.map(LedgerCopy::connect).transpose()?.map(Rc::new);
         let mut scripts = Scripts::default();
         let prepare = |assignment: &Assignment| {
             let path = Ledger::path(&self.ledgers, assignment.desktop);
             let ledger =
                 if path.exists() { Ledger::load(&path)? } else { Ledger::new(Image::new(plan.seed, assignment.image)) };
             let script = scripts.script(assignment.load, ledger.image(), assignment.desktop);
-            Ok(Desktop::new(assignment, script, ledger, carbon.clone()))
+            Ok(Desktop::new(assignment, script, ledger, ledger_copy.clone()))
         };
         assignments.into_iter().skip(self.share).step_by(self.shares.max(1)).map(prepare).collect()
     }

@@ -4,9 +4,9 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use super::carbon::{Carbon, Stage};
 use super::connection::Connection;
 use super::ledger::{SectorContent, Write};
+use super::ledger_copy::{LedgerCopy, Stage};
 use super::script::{Playhead, Script, Step};
 use super::{Assignment, DesktopOutcome, Kind, Ledger, Outcome};
 use crate::content::{Pattern, pieces};
@@ -39,7 +39,7 @@ impl Flight {
 pub struct Desktop {
     script: Rc<Script>,
     pub ledger: Ledger,
-    carbon: Option<Rc<Carbon>>,
+    ledger_copy: Option<Rc<LedgerCopy>>,
     pub outcome: DesktopOutcome,
     /// Absent until the disk is open.
     playhead: Option<Playhead>,
@@ -51,7 +51,12 @@ pub struct Desktop {
 }
 
 impl Desktop {
-    pub fn new(assignment: &Assignment, script: Rc<Script>, ledger: Ledger, carbon: Option<Rc<Carbon>>) -> Desktop {
+    pub fn new(
+        assignment: &Assignment,
+        script: Rc<Script>,
+        ledger: Ledger,
+        ledger_copy: Option<Rc<LedgerCopy>>,
+    ) -> Desktop {
         let Assignment { desktop, host, group, power_on, .. } = *assignment;
         let zero = Duration::ZERO;
         let outcome = DesktopOutcome {
@@ -71,7 +76,7 @@ impl Desktop {
         Desktop {
             script,
             ledger,
-            carbon,
+            ledger_copy,
             outcome,
             playhead: None,
             in_flight,
@@ -161,7 +166,7 @@ impl Desktop {
             pattern
         });
         let write = Write { offset, length: step.length, patterns: patterns.collect() };
-        self.carbon.iter().for_each(|carbon| carbon.note(self.outcome.desktop, Stage::Sent, &write));
+        self.ledger_copy.iter().for_each(|ledger_copy| ledger_copy.note(self.outcome.desktop, Stage::Sent, &write));
         write
     }
 
@@ -195,7 +200,9 @@ impl Desktop {
             read.concurrent.extend(self.ledger.replaced_by(write));
         }
         self.ledger.acknowledge(write);
-        self.carbon.iter().for_each(|carbon| carbon.note(self.outcome.desktop, Stage::Acknowledged, write));
+        self.ledger_copy
+            .iter()
+            .for_each(|ledger_copy| ledger_copy.note(self.outcome.desktop, Stage::Acknowledged, write));
         let second = now.saturating_sub(self.outcome.power_on).as_secs() as usize;
         self.outcome.writes.resize(self.outcome.writes.len().max(second + 1), 0);
         self.outcome.writes[second] += 1;

@@ -3,21 +3,21 @@
 //! A [`Plan`] says which desktop does what, where and when. Each generator process plays its share of a plan and
 //! leaves an [`Outcome`], and a [`Ledger`] of what each disk must now hold.
 
-mod carbon;
 pub mod cli;
 mod connection;
 mod desktop;
 mod generator;
 mod ledger;
+mod ledger_copy;
 mod load;
 mod outcome;
 mod plan;
 mod script;
 pub mod trace;
 
-pub use carbon::replay_carbon;
 pub use connection::Endpoint;
 pub use ledger::Ledger;
+pub use ledger_copy::replay_ledger_copy;
 pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};

@@ -24,19 +24,19 @@ pub struct Description {
     etcd_on: Vec<String>,
     hosts_on: Vec<String>,
     first_port: u16,
-    pub carbon_port: Option<u16>,
+    pub ledger_port: Option<u16>,
     failure_domains: usize,
 }
 
 pub fn write(init: Init) -> Result<()> {
-    let Init { description: folder, scenario, against, array_on, etcd_on, hosts_on, first_port, carbon_port, .. } =
+    let Init { description: folder, scenario, against, array_on, etcd_on, hosts_on, first_port, ledger_port, .. } =
         init;
     let usual = Setup::new(scenario, against, init.overrides.scale(scenario)?);
     let (seed, conditions, programs) = (init.seed.unwrap_or(usual.seed), init.conditions, init.programs);
     let setup = Setup { seed, conditions, programs, settings: init.settings, ..usual };
     setup.check()?;
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
-    let description = Description { setup, array_on, etcd_on, hosts_on, first_port, carbon_port, failure_domains };
+    let description = Description { setup, array_on, etcd_on, hosts_on, first_port, ledger_port, failure_domains };
     description.desktops()?;
     ensure!(against != Rival::Array, "the bare array needs no separate machines; use `blockpool-lab run`");
     Authority::create(&folder.join(AUTHORITY))?;

@@ -3,8 +3,8 @@
 //! The machines share a description and a start time, and nothing else: each runs the same few commands, and leaves
 //! a result file for `report` to merge.
 
-mod carbons;
 mod description;
+mod ledger_copies;
 mod steps;
 
 use std::path::PathBuf;
@@ -77,9 +77,9 @@ pub struct Init {
     /// The first of the ports, of which each process takes two
     #[arg(long, default_value_t = 7000)]
     first_port: u16,
-    /// Keep a carbon copy of every ledger on the array's machine, sent to this port, so that it can check every disk
-    #[arg(long, value_name = "PORT")]
-    carbon_port: Option<u16>,
+    /// Keep a copy of every ledger on the array's machine, sent to this port, so that it can check every disk
+    #[arg(long, alias = "carbon-port", value_name = "PORT")]
+    ledger_port: Option<u16>,
     /// Deal the hosts to this many racks, in turn [default: one for each machine]
     #[arg(long)]
     failure_domains: Option<usize>,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::description::Description;
-use super::{Play, carbons};
+use super::{Play, ledger_copies};
 use crate::cluster::{Lab, Node};
 use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
@@ -19,7 +19,7 @@ use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
 use crate::scenario::{LEAD, Observation, Report, Start, figures, start};
 
-const CARBONS: &str = "carbons";
+const LEDGER_COPIES: &str = "ledger-copies";
 /// Is there once the earlier storm has been played. On the array's machine it holds the bytes read by then.
 const EARLIER_STORM: &str = "earlier-storm.json";
 /// For a restart, hosts are killed this long before the start, so that all are dead before any is started.
@@ -60,8 +60,8 @@ impl Machine {
         Volumes::of_lab(&self.lab, with_operator)
     }
 
-    fn carbon_address(&self) -> Option<SocketAddr> {
-        Some(SocketAddr::new(self.lab.array()?.address.ip(), self.description.carbon_port?))
+    fn ledger_copy_address(&self) -> Option<SocketAddr> {
+        Some(SocketAddr::new(self.lab.array()?.address.ip(), self.description.ledger_port?))
     }
 
     fn prepare_generators(&self, play: &Play, desktops: &[Assignment]) -> Result<(Generators, usize)> {
@@ -70,8 +70,8 @@ impl Machine {
         let is_here = |desktop: &&Assignment| hosts.iter().any(|(host, _)| *host == desktop.host);
         let desktops: Vec<Assignment> = desktops.iter().filter(is_here).cloned().collect();
         let plan = Plan { seed: self.description.setup.seed, desktops, outages: play.outages.clone() };
-        let carbon = self.carbon_address().filter(|_| !play.earlier);
-        Ok((Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, carbon)?, plan.desktops.len()))
+        let ledger_copy = self.ledger_copy_address().filter(|_| !play.earlier);
+        Ok((Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, ledger_copy)?, plan.desktops.len()))
     }
 
     /// Starts new hosts at `at`. Their desktops can't wait for an agreed time, so each machine takes the moment at
@@ -164,8 +164,10 @@ pub fn play(play: &Play) -> Result<()> {
     let desktops = if play.earlier { description.earlier_desktops()? } else { description.desktops()? };
     if !play.earlier {
         machine.ensure_earlier_storm_is_over()?;
-        let carbons_arrive_at = machine.carbon_address().filter(|_| has_array);
-        carbons_arrive_at.map(|address| carbons::receive(address, &machine.work.join(CARBONS))).transpose()?;
+        let ledger_copies_arrive_at = machine.ledger_copy_address().filter(|_| has_array);
+        ledger_copies_arrive_at
+            .map(|address| ledger_copies::receive(address, &machine.work.join(LEDGER_COPIES)))
+            .transpose()?;
     }
     let (generators, count) = machine.prepare_generators(play, &desktops)?;
     let mut start = SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(play.start_at)?;
@@ -194,10 +196,10 @@ pub fn check(dir: &Path, out: &Path) -> Result<()> {
     let part: Part = json_file::read(&machine.work.join("part.json")).context("`play` has not ended here")?;
     let (volumes, Machine { description, work, .. }) = (machine.volumes(false)?, &machine);
     volumes.check(&ledgers(work))?;
-    if part.watched.is_some() && description.carbon_port.is_some() {
+    if part.watched.is_some() && description.ledger_port.is_some() {
         let restored = work.join("restored");
-        carbons::restore(&work.join(CARBONS), &description.desktops()?, description.setup.seed, &restored)?;
-        volumes.check(&restored).context("by the carbon copy of its ledger")?;
+        ledger_copies::restore(&work.join(LEDGER_COPIES), &description.desktops()?, description.setup.seed, &restored)?;
+        volumes.check(&restored).context("by the copy of its ledger")?;
     }
     json_file::write(out, &part)
 }
@@ -221,7 +223,7 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
     let fleet = json!({
         "machines": results.len(),
         "desktops_without_result": planned - reported,
-        "disks_unchecked": if description.carbon_port.is_some() { 0 } else { planned - reported },
+        "disks_unchecked": if description.ledger_port.is_some() { 0 } else { planned - reported },
     });
     let mut findings = description.findings(&seen).with("fleet", fleet);
     if seen.outcome.desktops.iter().any(|desktop| desktop.restarted.is_some()) {

@@ -28,7 +28,7 @@ impl Generators {
         hosts: &[(usize, Endpoint)],
         count: usize,
         dir: &Path,
-        carbon: Option<SocketAddr>,
+        ledger_copy: Option<SocketAddr>,
     ) -> Result<Generators> {
         let plan_path = dir.join("plan.json");
         json_file::write(&plan_path, plan)?;
@@ -38,7 +38,7 @@ impl Generators {
             let mut command = Command::new(std::env::current_exe()?);
             command.arg("desktops").args([format!("--shares={shares}"), format!("--share={share}")]);
             command.args(hosts.iter().map(|(host, endpoint)| format!("--host={host}={endpoint}")));
-            command.args(carbon.map(|address| format!("--carbon={address}")));
+            command.args(ledger_copy.map(|address| format!("--ledger-copy={address}")));
             command.arg("--plan").arg(&plan_path).arg("--ledgers").arg(ledgers(dir)).arg("--out").arg(&out);
             let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
             let progress = BufReader::new(process.stdout.take().expect("it is piped"));

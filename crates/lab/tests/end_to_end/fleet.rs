@@ -142,9 +142,9 @@ fn after_an_earlier_storm_all_machines_restart_their_hosts_and_the_pool_is_empty
 }
 
 #[test]
-fn a_destroyed_machines_disks_are_checked_by_the_carbon_copy_of_their_ledgers() {
+fn a_destroyed_machines_disks_are_checked_by_the_copy_of_their_ledgers() {
     // The slow array draws the boots out, so that the machine goes in the middle of them.
-    let fleet = Fleet::up("--carbon-port 11100 --array-latency 30ms");
+    let fleet = Fleet::up("--ledger-port 11100 --array-latency 30ms");
     let [first, second, doomed] = fleet.play();
     let lab = fleet.open(2);
     let written = || lab.metrics(Node::Host(2)).unwrap().sum("blockpool_written_blocks_total");
@@ -160,5 +160,5 @@ fn a_destroyed_machines_disks_are_checked_by_the_carbon_copy_of_their_ledgers() 
     assert_eq!(report.figure("fleet/disks_unchecked"), Some(0.0));
 
     (0..DESKTOPS_PER_MACHINE).for_each(|seat| fleet.lose_writes(2 + 3 * seat));
-    assert!(fleet.check(0).fails().contains("carbon copy"));
+    assert!(fleet.check(0).fails().contains("copy of its ledger"));
 }

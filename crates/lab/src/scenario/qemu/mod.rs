@@ -21,7 +21,7 @@ use super::{Findings, Rival, figures};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image};
 use crate::desktops::trace::{Request, touched};
 use crate::desktops::{Assignment, Group, Kind, Load, Script, disk_name};
-use crate::yardsticks::cpu_time;
+use crate::single_requests::cpu_time;
 use daemon::{Daemon, Storage, Thread};
 
 pub(super) fn run(rig: &Rig) -> Result<Findings> {

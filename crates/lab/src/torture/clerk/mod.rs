@@ -26,12 +26,12 @@ const SMALLEST_BYTES: u64 = 3 << 20;
 pub struct Office {
     images: Vec<usize>,
     sizes_used: AtomicU64,
-    tally: Tally,
+    counts: Counts,
 }
 
 /// How many commands were in a contest, and how many of those were cut short while they ran.
 #[derive(Default, Serialize)]
-pub struct Tally {
+pub struct Counts {
     contested: AtomicU64,
     killed: AtomicU64,
     paused: AtomicU64,
@@ -39,7 +39,7 @@ pub struct Tally {
 
 impl Office {
     pub fn open(rig: &Rig) -> Result<Office> {
-        let mut office = Office { images: Vec::new(), sizes_used: AtomicU64::new(0), tally: Tally::default() };
+        let mut office = Office { images: Vec::new(), sizes_used: AtomicU64::new(0), counts: Counts::default() };
         for index in 0..IMAGES {
             office.images.push(rig.import_image(&format!("form-{index}"), office.new_size(), 8 * index as u32)?);
         }
@@ -63,7 +63,7 @@ impl Office {
     }
 
     /// Once all that the clerks made has been deleted, none of it may take up space under any name.
-    pub fn close(self, rig: &Rig) -> Result<Tally> {
+    pub fn close(self, rig: &Rig) -> Result<Counts> {
         for image in &self.images {
             rig.eventually(|| rig.operate(&["image", "delete", &rig.name(*image)]))?;
         }
@@ -71,7 +71,7 @@ impl Office {
         let mut left = files_below(&rig.lab.volumes_dir());
         left.retain(|path| path.metadata().is_ok_and(|metadata| sizes.contains(&metadata.len())));
         rig.expect(Promise::NothingIsLeftBehind, left.is_empty(), || format!("deleted volumes remain as {left:?}"));
-        Ok(self.tally)
+        Ok(self.counts)
     }
 
     fn new_size(&self) -> u64 {

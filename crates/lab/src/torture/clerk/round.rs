@@ -121,12 +121,12 @@ impl<'a> Clerk<'a> {
             let fate = [None, Some(State::Killed), Some(State::Paused)][self.random.index(3)];
             interruptions.push(fate.map(|fate| (fate, usual.mul_f64(self.random.fraction()))));
             commands.push(self.start(verb)?);
-            self.office.tally.contested.fetch_add(1, Ordering::Relaxed);
+            self.office.counts.contested.fetch_add(1, Ordering::Relaxed);
         }
         while interruptions.iter().any(Option::is_some) {
             for (command, interruption) in commands.iter_mut().zip(&mut interruptions) {
                 let Some((fate, _)) = interruption.take_if(|(_, after)| command.age() >= *after) else { continue };
-                let count = if fate == State::Killed { &self.office.tally.killed } else { &self.office.tally.paused };
+                let count = if fate == State::Killed { &self.office.counts.killed } else { &self.office.counts.paused };
                 count.fetch_add(command.interrupt(fate).into(), Ordering::Relaxed);
             }
             std::thread::sleep(Duration::from_millis(1));

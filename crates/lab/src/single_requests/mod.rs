@@ -1,4 +1,4 @@
-//! `blockpool-lab yardsticks`: single requests, timed by fio. Times don't carry over between machines, so each is
+//! `blockpool-lab single-requests`: single requests, timed by fio. Times don't carry over between machines, so each is
 //! given as a ratio to `nbdkit memory`, measured just before it.
 
 mod fio;
@@ -12,7 +12,7 @@ use round::Round;
 use std::time::{Duration, SystemTime};
 
 #[derive(clap::Args)]
-pub struct Yardsticks {
+pub struct SingleRequests {
     /// Each has new content and a new cluster
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
@@ -46,7 +46,7 @@ enum Target {
     None,
 }
 
-impl Yardsticks {
+impl SingleRequests {
     /// Prints a Markdown table.
     pub fn run(self) -> Result<()> {
         let rounds = (1..=self.rounds).map(|number| self.round(number)).collect::<Result<Vec<_>>>()?;

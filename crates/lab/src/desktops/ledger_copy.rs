@@ -1,4 +1,4 @@
-//! A carbon copy of a generator's ledgers, sent to another machine as they change, so that they outlive this one.
+//! A copy of a generator's ledgers, sent to another machine as they change, so that they outlive this one.
 
 use std::io::Write as _;
 use std::net::{SocketAddr, TcpStream};
@@ -21,15 +21,15 @@ pub(super) enum Stage {
 }
 
 /// The generator's end. It doesn't wait for answers, which would be counted as the desktops' wait.
-pub struct Carbon(TcpStream);
+pub struct LedgerCopy(TcpStream);
 
-impl Carbon {
+impl LedgerCopy {
     /// The other machine was started at about the same time, and may not listen yet.
-    pub fn connect(address: SocketAddr) -> anyhow::Result<Carbon> {
+    pub fn connect(address: SocketAddr) -> anyhow::Result<LedgerCopy> {
         let began = Instant::now();
         loop {
             match TcpStream::connect(address) {
-                Ok(stream) => return Ok(stream.set_nodelay(true).map(|()| Carbon(stream))?),
+                Ok(stream) => return Ok(stream.set_nodelay(true).map(|()| LedgerCopy(stream))?),
                 Err(error) if began.elapsed() > CONNECT_WITHIN => bail!("can't send ledgers to {address}: {error}"),
                 Err(_) => std::thread::sleep(Duration::from_millis(100)),
             }
@@ -38,12 +38,12 @@ impl Carbon {
 
     pub(super) fn note(&self, desktop: u32, stage: Stage, write: &Write) {
         let note = postcard::to_stdvec(&(desktop, stage, write)).expect("writing to memory can't fail");
-        (&self.0).write_all(&note).expect("the machine that keeps the carbon copy outlives the desktops");
+        (&self.0).write_all(&note).expect("the machine that keeps the copy outlives the desktops");
     }
 }
 
 /// The ledgers that one generator's bytes stand for, by desktop. The bytes may end anywhere.
-pub fn replay_carbon(mut bytes: &[u8], blank: impl Fn(u32) -> Ledger) -> anyhow::Result<Map<u32, Ledger>> {
+pub fn replay_ledger_copy(mut bytes: &[u8], blank: impl Fn(u32) -> Ledger) -> anyhow::Result<Map<u32, Ledger>> {
     let mut ledgers = Map::default();
     loop {
         let ((desktop, stage, write), rest): ((u32, Stage, Write), _) = match postcard::take_from_bytes(bytes) {
@@ -70,7 +70,7 @@ mod tests {
         let notes = [Stage::Sent, Stage::Acknowledged].map(|stage| postcard::to_stdvec(&(7, stage, &write)).unwrap());
         let bytes = notes.concat();
         for cut in 0..=bytes.len() {
-            let ledgers = replay_carbon(&bytes[..cut], |_| Ledger::new(image)).unwrap();
+            let ledgers = replay_ledger_copy(&bytes[..cut], |_| Ledger::new(image)).unwrap();
             let ledger = ledgers.into_values().next().unwrap_or(Ledger::new(image));
             let allows = |pattern: Pattern| {
                 let mut block = [0; BLOCK_BYTES];

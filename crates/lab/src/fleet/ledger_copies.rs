@@ -1,4 +1,4 @@
-//! The array's machine keeps a carbon copy of every ledger, and so can check the disks of a machine that is destroyed.
+//! The array's machine keeps a copy of every ledger, and so can check the disks of a machine that is destroyed.
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use blockpool_block::Map;
 
 use crate::content::Image;
-use crate::desktops::{Assignment, Ledger, replay_carbon};
+use crate::desktops::{Assignment, Ledger, replay_ledger_copy};
 
 /// Writes what each generator sends to a file in `folder`, until this process ends.
 pub fn receive(address: SocketAddr, folder: &Path) -> Result<()> {
@@ -32,7 +32,7 @@ pub fn restore(folder: &Path, desktops: &[Assignment], seed: u64, ledgers: &Path
     fs::create_dir_all(ledgers)?;
     images.keys().try_for_each(|desktop| blank(*desktop).save(&Ledger::path(ledgers, *desktop)))?;
     for entry in fs::read_dir(folder)? {
-        for (desktop, ledger) in replay_carbon(&fs::read(entry?.path())?, blank)? {
+        for (desktop, ledger) in replay_ledger_copy(&fs::read(entry?.path())?, blank)? {
             ledger.save(&Ledger::path(ledgers, desktop))?;
         }
     }

@@ -35,7 +35,13 @@ impl Job {
         let (connections, depth) = if self.deep { (4, 32) } else { (1, 1) };
         let direction = if self.write { "write" } else { "read" };
         let mut fio = Command::new("fio");
-        fio.args(["--name=yardstick", "--ioengine=nbd", "--group_reporting", "--output-format=json", "--randrepeat=0"]);
+        fio.args([
+            "--name=single-requests",
+            "--ioengine=nbd",
+            "--group_reporting",
+            "--output-format=json",
+            "--randrepeat=0",
+        ]);
         // Every write has content of its own, so nothing is saved by deduplication.
         fio.args(self.write.then_some("--refill_buffers"));
         fio.args([format!("--uri={uri}"), format!("--rw=rand{direction}"), "--lat_percentiles=1".into()]);
