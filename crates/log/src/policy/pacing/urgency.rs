@@ -68,6 +68,8 @@ pub(crate) struct Turn {
 
 /// What one disk has yet to log and to apply.
 pub(crate) struct Backlog {
+    /// The disk isn't served until a pass has erased it.
+    pub has_torn_tail: bool,
     pub has_batch: bool,
     pub has_room_for_batch: bool,
     pub unlogged: LogSize,
@@ -117,6 +119,7 @@ impl DestageTiming {
     /// None if the work should wait, or there is none.
     pub fn turn(&self, memory: &Memory, pacer: &Pacer, work: Work, disk: &Situation) -> Option<Turn> {
         let (rank, age) = match work {
+            Work::Logging if disk.backlog.has_torn_tail => (Rank::Prompt, Duration::ZERO),
             Work::Logging => {
                 let rank = self.rank_of_batch(memory, pacer, disk).or_else(|| rank_of_note(disk))?;
                 (rank, disk.backlog.unlogged_age)

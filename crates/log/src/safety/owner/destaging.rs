@@ -21,7 +21,8 @@ impl Owner {
         demand: Demand,
     ) -> impl Iterator<Item = (Work, Turn)> + use<> {
         let Shared { io, memory, array, .. } = shared;
-        let needs_only_peers = record.is_recovering() && !self.replication.lacks_peers() && !self.destage.owes_batch();
+        let needs_only_peers =
+            record.is_recovering() && !self.replication.lacks_peers() && !self.destage.must_erase_tail();
         let situation = Situation {
             backlog: self.destage.backlog(io.now(), &self.contents),
             for_logging: self.waiter(shared, demand, Work::Logging),
@@ -38,7 +39,7 @@ impl Owner {
 
     fn waiter(&self, shared: &Shared, demand: Demand, work: Work) -> Waiter {
         let now = shared.io.now();
-        let holds_up_guest = self.destage.owes_batch() || !self.flushes.is_empty();
+        let holds_up_guest = self.destage.must_erase_tail() || !self.flushes.is_empty();
         let holds_up_host = shared.hosts.this_host_is_leaving || shared.memory.is_room_wanted(now);
         let waiter = if self.queue.waits_for_flush() || work == Work::Logging && holds_up_guest {
             Waiter::Guest

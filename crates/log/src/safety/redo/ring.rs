@@ -57,7 +57,7 @@ impl Ring {
     }
 
     /// Whether the chain is followed by the beginning of a batch that doesn't count. A later write to the ring could
-    /// complete it by chance, so another batch must take its place before the disk is served (R17).
+    /// complete it by chance, so its first header must be erased before the disk is served (R17).
     pub fn has_torn_tail(&self) -> bool {
         self.has_torn_tail
     }
@@ -88,6 +88,11 @@ impl Ring {
                 self.boundaries.push_back(tip);
             }
         }
+    }
+
+    /// The block at the end of the chain has been overwritten with zeros, and flushed.
+    pub fn tail_erased(&mut self) {
+        self.has_torn_tail = false;
     }
 
     /// What follows the last whole batch doesn't count, and is to be overwritten.
