@@ -136,7 +136,7 @@ impl DestageTiming {
 
     fn rank_of_batch(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
         let backlog = &disk.backlog;
-        let is_awaited = disk.for_logging > Waiter::Nobody || disk.for_applying >= Waiter::Blocked;
+        let is_awaited = disk.for_logging > Waiter::Nobody;
         let is_old = backlog.unlogged_age + TICK >= self.interval;
         let frees_buffers = memory.pressure() >= PRESSURE && backlog.unlogged.entries >= BURST_ENTRIES;
         let has_many_trims = backlog.unlogged.entries - backlog.unlogged.blocks >= MOST_TRIMS;

@@ -23,10 +23,12 @@ impl Owner {
         let Shared { io, memory, array, .. } = shared;
         let needs_only_peers =
             record.is_recovering() && !self.replication.lacks_peers() && !self.destage.must_erase_tail();
+        let [for_logging, for_applying] = [Work::Logging, Work::Applying].map(|work| self.waiter(shared, demand, work));
         let situation = Situation {
             backlog: self.destage.backlog(io.now(), &self.contents),
-            for_logging: self.waiter(shared, demand, Work::Logging),
-            for_applying: self.waiter(shared, demand, Work::Applying),
+            // Nothing is applied before it is logged.
+            for_logging: if for_applying >= Waiter::Blocked { for_logging.max(for_applying) } else { for_logging },
+            for_applying,
             clients: demand.clients,
         };
         let turn = |work| {
