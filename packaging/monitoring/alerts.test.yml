@@ -57,7 +57,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: critical, job: blockpool, instance: a, state: waiting}
-            exp_annotations: {summary: "Disks on a can't be served until a host returns or is fenced"}
+            exp_annotations: {summary: "Disks on a can't be served without a missing host or the operator"}
 
   # The first order is ended by its agent.
   - interval: 1m
@@ -146,7 +146,29 @@ tests:
         eval_time: 17m
         exp_alerts:
           - exp_labels: {severity: warning, job: blockpool, instance: a}
-            exp_annotations: {summary: "a has writes that have not reached the array in 15 minutes"}
+            exp_annotations: {summary: "a has writes that have not reached their volume in 15 minutes"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_oldest_unlogged_seconds{job="blockpool", instance="a"}', values: 4 45 5 45x9}
+    alert_rule_test:
+      - {alertname: BlockpoolUnloggedDataOld, eval_time: 3m, exp_alerts: []}
+      - alertname: BlockpoolUnloggedDataOld
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, instance: a}
+            exp_annotations: {summary: "A power cut now would lose over 30 s of the writes on a"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_damaged_redo_logs{job="blockpool", instance="a"}', values: 0 0 1x9}
+    alert_rule_test:
+      - {alertname: BlockpoolRedoLogDamaged, eval_time: 2m, exp_alerts: []}
+      - alertname: BlockpoolRedoLogDamaged
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a}
+            exp_annotations: {summary: "Disks on a wait because their redo logs are damaged"}
 
   - interval: 1m
     input_series:

@@ -35,7 +35,14 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Disks on {{ $labels.instance }} can't be served until a host returns or is fenced"
+          summary: "Disks on {{ $labels.instance }} can't be served without a missing host or the operator"
+
+      - alert: BlockpoolRedoLogDamaged
+        expr: blockpool_damaged_redo_logs > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Disks on {{ $labels.instance }} wait because their redo logs are damaged"
 
       - alert: BlockpoolPowerOffOrderStands
         expr: max by (job) (blockpool_power_off_orders) > 0
@@ -86,12 +93,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps losing its links to other hosts"
 
+      # For the usual redo.interval of 5 s.
+      - alert: BlockpoolUnloggedDataOld
+        expr: blockpool_oldest_unlogged_seconds > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A power cut now would lose over 30 s of the writes on {{ $labels.instance }}"
+
       - alert: BlockpoolDirtyDataOld
         expr: blockpool_oldest_dirty_seconds > 900
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has writes that have not reached the array in 15 minutes"
+          summary: "{{ $labels.instance }} has writes that have not reached their volume in 15 minutes"
 
       - alert: BlockpoolWritersThrottled
         expr: sum without (reason) (blockpool_disks_throttled) > 0

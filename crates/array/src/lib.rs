@@ -236,6 +236,12 @@ impl Array {
         shared.get_or_init(fence).await.clone()
     }
 
+    /// Asks for the end of every session that the array knows, for when no etcd lists them. It fails if one has a write
+    /// that is still under way. Gives the hosts that don't answer, whose sessions are over only if they are off.
+    pub async fn fence_all(&self) -> Result<Vec<String>, Error> {
+        backend!(self, fence_all())
+    }
+
     /// Only for a session whose host has been powered off.
     pub async fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
         match &self.backend {

@@ -5,12 +5,15 @@ use blockpool_cluster::tls::{Credentials, TlsError};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub const DEFAULT_PATH: &str = "/etc/blockpool/blockpool.toml";
 
 /// The least that torture runs with. The clients' buffers take 2 MiB of it.
 const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+const REDO_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +24,8 @@ pub struct Config {
     pub etcd: EtcdConfig,
     pub tls: TlsConfig,
     pub array: ArrayConfig,
+    #[serde(default)]
+    pub redo: RedoConfig,
     /// Only the daemon needs it.
     pub host: Option<HostConfig>,
 }
@@ -36,6 +41,20 @@ pub struct EtcdConfig {
 pub struct TlsConfig {
     /// What `blockpool ca enrol` wrote. The same certificate is shown to hosts and to etcd.
     pub dir: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RedoConfig {
+    /// How soon after a write its batch is cut for the redo log (R14).
+    #[serde(with = "duration")]
+    pub interval: Duration,
+}
+
+impl Default for RedoConfig {
+    fn default() -> RedoConfig {
+        RedoConfig { interval: blockpool_log::USUAL_REDO_INTERVAL }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +125,9 @@ impl Config {
         if config.replicas == 0 {
             return Err("replicas must be at least 1, or one crash would lose acknowledged writes".into());
         }
+        if !REDO_INTERVALS.contains(&config.redo.interval) {
+            return Err("redo.interval must be from \"100ms\" to \"1h\"".into());
+        }
         config.etcd.check()?;
         config.host.as_ref().map_or(Ok(()), HostConfig::check)?;
         Ok(config)
@@ -174,5 +196,19 @@ mod size {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
         bytesize::ByteSize::deserialize(deserializer).map(|size| size.0)
+    }
+}
+
+/// Text such as "5s".
+mod duration {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+    use std::time::Duration;
+
+    pub fn serialize<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&humantime::format_duration(*duration))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        humantime::parse_duration(&String::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }

@@ -96,6 +96,10 @@ impl Files {
         self.sessions.fence_own(session).unwrap_or_else(ask)
     }
 
+    pub fn fence_all(&self) -> Result<Vec<String>, Error> {
+        self.with_marks(|directory| self.sessions.fence_all(directory))?
+    }
+
     pub fn mark_fenced(&self, session: SessionId) -> Result<(), Error> {
         self.with_marks(|directory| self.sessions.mark_fenced(directory, session))
     }

@@ -36,6 +36,7 @@ pub enum Command {
     },
     Delete(VolumeId),
     Release(VolumeId),
+    FenceAll,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

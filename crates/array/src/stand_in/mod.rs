@@ -85,6 +85,10 @@ impl StandIn {
         self.command(Command::Fence(session)).await.map(drop)
     }
 
+    pub async fn fence_all(&self) -> Result<Vec<String>, Error> {
+        self.command(Command::FenceAll).await.map(|_| Vec::new())
+    }
+
     pub async fn create(&self, volume: &Volume) -> Result<(), Error> {
         self.command(Command::Create(volume.clone())).await.map(drop)
     }

@@ -113,7 +113,7 @@ pub enum ArrayCommand {
     /// Volumes that are there already stay as they are.
     Init {
         /// Do so although the array is another cluster's, or this cluster has had another array or another copy of it.
-        /// Every host that used the other must be stopped
+        /// Every host that used the other must be off. Another cluster's hosts that still answer are fenced
         #[arg(long)]
         take_over: bool,
     },
@@ -187,19 +187,28 @@ pub enum DiskCommand {
     /// Take a volume on the array as a disk, without copying it
     ///
     /// Stop whatever uses the volume first. From then on, write to it only through blockpool.
+    ///
+    /// A volume that was a disk of a cluster whose etcd is lost may have writes that are only in its redo log. It is
+    /// refused until you say what becomes of those.
     Adopt {
         /// The volume's name
         name: String,
         /// Read the volume and this image, and serve from the image what is the same in both
         #[arg(long, value_name = "IMAGE")]
         scan_against: Option<String>,
+        /// Write what its redo log holds to the volume first, which gives the disk as it was at its last logged moment
+        #[arg(long)]
+        apply_redo_log: bool,
+        /// Remove its redo log unread. The volume may then be a mix of older and newer blocks
+        #[arg(long, conflicts_with = "apply_redo_log")]
+        discard_redo_log: bool,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
     },
     /// List the disks
     ///
-    /// A disk is clean, dirty (some writes are only in memory), recovering, or waiting (see `blockpool status`).
+    /// A disk is clean, dirty (its volume may lack some writes), recovering, or waiting (see `blockpool status`).
     List {
         /// Print JSON
         #[arg(long)]
@@ -229,10 +238,21 @@ pub enum DiskCommand {
         /// The new setting
         switch: Switch,
     },
+    /// Answer a guest's flush only once all its writes are in the disk's redo log on the array
+    ///
+    /// What the guest has flushed then outlives a power cut of all hosts, and each flush waits for the array. It can
+    /// be switched while the disk is in use.
+    DurableFlush {
+        /// The disk's name
+        name: String,
+        /// The new setting
+        switch: Switch,
+    },
     /// Serve a waiting disk again, without the writes that were lost
     ///
-    /// For when more than N hosts have crashed, or etcd was restored from a backup. The disk may then hold a mix of
-    /// older and newer blocks, so check its file system.
+    /// For when more than N hosts have crashed, or etcd was restored from a backup. The disk comes back as it
+    /// was at its last logged moment, as a physical one does after a power cut. If its redo log is damaged or gone,
+    /// the command says so and starts a new one. Only then may the disk hold a mix of older and newer blocks.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]

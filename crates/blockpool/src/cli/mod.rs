@@ -5,7 +5,7 @@ mod manual;
 mod print;
 mod status;
 
-use crate::commands::{Content, Operator, Overlays, Removal};
+use crate::commands::{Content, LeftoverRedoLog, Operator, Overlays, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
 use arguments::{ArrayCommand, CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
@@ -57,7 +57,16 @@ fn run(cli: Cli) -> Result<ExitCode> {
 async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
     let operator = Operator::connect(config).await?.with_progress();
     match command {
-        ClusterCommand::Array(ArrayCommand::Init { take_over }) => operator.init_array(&config.array, take_over).await,
+        ClusterCommand::Array(ArrayCommand::Init { take_over }) => {
+            let silent = operator.init_array(&config.array, take_over).await?;
+            if !silent.is_empty() {
+                let hosts = silent.join(", ");
+                print::text(&format!(
+                    "these hosts of the other cluster didn't answer, so be sure that they are off: {hosts}"
+                ));
+            }
+            Ok(())
+        }
         ClusterCommand::Image(command) => image(&operator, command).await,
         ClusterCommand::Disk(command) => disk(&operator, command).await,
         ClusterCommand::Drain { disks } => operator.drain(&disks).await,
@@ -95,8 +104,13 @@ async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
         DiskCommand::Clone { names, from } => {
             operator.clone_disks(&names.iter().map(|name| (name, &from)).collect::<Vec<_>>()).await
         }
-        DiskCommand::Adopt { name, scan_against, as_is } => {
-            let shared = ByteSize(operator.adopt_disk(&name, scan_against.as_deref(), content(as_is)).await?);
+        DiskCommand::Adopt { name, scan_against, apply_redo_log, discard_redo_log, as_is } => {
+            let leftover = match (apply_redo_log, discard_redo_log) {
+                (true, _) => LeftoverRedoLog::Apply,
+                (_, true) => LeftoverRedoLog::Discard,
+                _ => LeftoverRedoLog::MustBeEmpty,
+            };
+            let shared = ByteSize(operator.adopt_disk(&name, scan_against.as_deref(), content(as_is), leftover).await?);
             if let Some(image) = scan_against {
                 print::text(&format!("{name} shares {shared} with {image}"));
             }
@@ -106,12 +120,19 @@ async fn disk(operator: &Operator, command: DiskCommand) -> Result<()> {
         DiskCommand::Delete { names } => operator.delete_disks(&names).await,
         DiskCommand::Release { name } => operator.release_disk(&name).await,
         DiskCommand::WriteThrough { name, switch } => operator.set_write_through(&name, switch == Switch::On).await,
+        DiskCommand::DurableFlush { name, switch } => operator.set_durable_flush(&name, switch == Switch::On).await,
         DiskCommand::Reopen { names, all: _, accept_data_loss } => {
             ensure!(
                 accept_data_loss,
                 "reopening gives up acknowledged writes; if that is meant, add --accept-data-loss"
             );
-            operator.reopen(&names).await
+            let warn = |name: &str, damage| {
+                print::text(&format!(
+                    "{name}: {damage}, so it gets a new one, and may hold a mix of older and newer blocks; \
+                     check its file system, or restore it"
+                ));
+            };
+            operator.reopen(&names, warn).await
         }
     }
 }

@@ -68,7 +68,9 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
 }
 
 pub fn disks(rows: &[DiskRow], as_json: bool) {
-    let header = ["DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "NOTES"];
+    let header = [
+        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "UNLOGGED", "NOTES",
+    ];
     if as_json {
         json(&rows)
     } else {
@@ -76,10 +78,12 @@ pub fn disks(rows: &[DiskRow], as_json: bool) {
     };
 }
 
-fn disk_cells(row: &DiskRow) -> [String; 11] {
+fn disk_cells(row: &DiskRow) -> [String; 12] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
     let notes = [
         row.write_through.then(|| "write-through".to_owned()),
+        row.durable_flush.then(|| "durable flush".to_owned()),
+        row.redo_log_damage.clone(),
         row.short_of_copies.then(|| "short of copies".to_owned()),
         (!row.unconfirmed.is_empty()).then(|| format!("not confirmed by {}", row.unconfirmed.join(", "))),
         row.throttled.map(|reason| format!("throttled: {}", throttle_words(reason))),
@@ -96,6 +100,7 @@ fn disk_cells(row: &DiskRow) -> [String; 11] {
         row.clients.to_string(),
         bytes(row.dirty_bytes),
         or_dash((row.dirty_bytes > 0).then(|| seconds(row.oldest_dirty_seconds))),
+        bytes(row.unlogged_bytes),
         notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]
 }

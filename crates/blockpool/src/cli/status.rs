@@ -97,6 +97,7 @@ fn describe(status: &Status, period: &str) -> String {
             bytes(totals.memory_bytes)
         ),
         format!("Dirty  {}", describe_dirty(status)),
+        format!("Redo   {}", describe_unlogged(status)),
     ];
     for problem in &status.problems {
         let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
@@ -125,12 +126,28 @@ fn describe_reads(totals: &Totals) -> String {
     format!("{local} from the same host, {remote} from another, {array} from the array,")
 }
 
+/// Only a disk's owner knows what is dirty, and only while it serves the disk.
+fn unserved_disks(status: &Status) -> usize {
+    [DiskState::Recovering, DiskState::Waiting].iter().map(|state| status.disks[state.word()]).sum()
+}
+
+fn describe_unlogged(status: &Status) -> String {
+    let loss = match status.totals.unlogged_bytes {
+        0 => "nothing".into(),
+        unlogged => {
+            format!("{}, written in the last {}", bytes(unlogged), seconds(status.totals.oldest_unlogged_seconds))
+        }
+    };
+    match unserved_disks(status) {
+        0 => format!("a power cut now would lose {loss}"),
+        _ => format!("on the disks that are served, a power cut now would lose {loss}"),
+    }
+}
+
 fn describe_dirty(status: &Status) -> String {
     let totals = &status.totals;
     if totals.dirty_bytes == 0 {
-        // Only a disk's owner knows, and only while it serves the disk.
-        let unserved = [DiskState::Recovering, DiskState::Waiting].map(|state| status.disks[state.word()]);
-        return match unserved.iter().sum::<usize>() {
+        return match unserved_disks(status) {
             0 => "nothing: the array has every write".into(),
             disks => format!("unknown for {disks} of the disks, and nothing on the others"),
         };

@@ -6,13 +6,22 @@ use blockpool_array::{Access, Array, ArrayConfig, Error};
 use blockpool_block::{ClusterId, METADATA_VOLUME, Volume, VolumeId};
 
 impl Operator {
-    /// Writes the marker. Where it is already, this only restores a metadata volume that is missing.
-    pub async fn init_array(&self, config: &ArrayConfig, take_over: bool) -> Result<()> {
+    /// Writes the marker. Where it is already, this only restores a metadata volume that is missing. Gives
+    /// the hosts of another cluster that only the operator's word has fenced.
+    pub async fn init_array(&self, config: &ArrayConfig, take_over: bool) -> Result<Vec<String>> {
         let ours = self.etcd.cluster().await?;
         let cluster = ours.unwrap_or_else(|| ClusterId(rand::random()));
         let array = Array::new(config, Some(cluster));
+        let mut silent_hosts = Vec::new();
         match (array.read_marker().await?, ours) {
             (Some(found), _) if found == cluster => {}
+            (Some(other), _) if take_over => {
+                // Before, so that a refusal leaves the marker. And after, since until then a host can open a new session.
+                let fence_all = async |array: &Array| array.fence_all().await.context("can't fence the other cluster");
+                fence_all(&Array::new(config, Some(other))).await?;
+                array.write_marker(cluster, true).await?;
+                silent_hosts = fence_all(&array).await?;
+            }
             _ if take_over => array.write_marker(cluster, true).await?,
             (None, None) => array.write_marker(cluster, false).await?,
             (Some(_), _) => {
@@ -30,7 +39,7 @@ impl Operator {
         }
         let named = self.etcd.name_cluster(cluster).await?;
         ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
-        Ok(())
+        Ok(silent_hosts)
     }
 }
 

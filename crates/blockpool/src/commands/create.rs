@@ -1,7 +1,7 @@
 //! Making images and disks: claim the name, prepare the volume, and only then publish.
 
 use super::redo_logs::redo_log_of;
-use super::{Content, Operator, first_failure};
+use super::{Content, LeftoverRedoLog, Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::{Access, Adoption};
 use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME, Volume};
@@ -44,7 +44,9 @@ impl Operator {
     pub async fn adopt_image(&self, name: &str, content: Content) -> Result<()> {
         check_name(name)?;
         let claimed = self.claim(name, false).await?;
-        let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly, content)).await?;
+        let volume = self
+            .or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly, content, LeftoverRedoLog::MustBeEmpty))
+            .await?;
         self.publish_image(&claimed, volume).await
     }
 
@@ -60,12 +62,19 @@ impl Operator {
     }
 
     /// Nothing else may be using the volume. With an image, gives how many of the disk's bytes it shares with it.
-    pub async fn adopt_disk(&self, name: &str, scan_against: Option<&str>, content: Content) -> Result<u64> {
+    pub async fn adopt_disk(
+        &self,
+        name: &str,
+        scan_against: Option<&str>,
+        content: Content,
+        leftover: LeftoverRedoLog,
+    ) -> Result<u64> {
         check_name(name)?;
         self.ensure_enough_hosts().await?;
         let Some(image) = scan_against else {
             let claimed = self.claim(name, false).await?;
-            let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadWrite, content)).await?;
+            let volume =
+                self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadWrite, content, leftover)).await?;
             self.publish_disk(&claimed, Record::new(claimed.new_disk_id(), volume, None)).await?;
             return Ok(0);
         };
@@ -74,7 +83,7 @@ impl Operator {
         let (claimed, origin) = self.claim_with_slot(name, false, &image, self.reserve_slots(1).await?[0]).await?;
         let id = claimed.new_disk_id();
         let scan = async {
-            let volume = self.adopt_volume(&claimed, Access::ReadWrite, content).await?;
+            let volume = self.adopt_volume(&claimed, Access::ReadWrite, content, leftover).await?;
             let diverged = self.scan(&volume, &image).await?;
             self.write_bitmap(id, origin.bitmap_slot, &diverged).await?;
             let diverged_blocks: u64 = diverged.iter().map(|range| range.end - range.start).sum();
@@ -119,7 +128,13 @@ impl Operator {
     }
 
     /// Refuses a volume that an image or a disk already reaches by another name.
-    async fn adopt_volume(&self, claimed: &Claimed, access: Access, content: Content) -> Result<Volume> {
+    async fn adopt_volume(
+        &self,
+        claimed: &Claimed,
+        access: Access,
+        content: Content,
+        leftover: LeftoverRedoLog,
+    ) -> Result<Volume> {
         let Adoption { volume, others } = self.array.adopt(&claimed.name, claimed.claim.volume, access).await?;
         check_size(volume.size_bytes).with_context(|| format!("volume {volume}"))?;
         if !others.is_empty() {
@@ -128,8 +143,10 @@ impl Operator {
             if let Some(other) = others.iter().find_map(|id| in_use.get(id)) {
                 bail!("{volume} is the same file or device as {other}; use that name, or release it first");
             }
+            self.ensure_no_host_outlived_etcd().await?;
         }
         content.check(&volume.name, &self.array.read(&volume, 0, BLOCK_BYTES).await?)?;
+        self.settle_redo_logs(&volume, &others, leftover).await?;
         // These are of records that were lost with an earlier etcd.
         for forgotten in others {
             self.array.release(&volume.name, forgotten).await?;
@@ -240,7 +257,7 @@ impl Operator {
     /// Gives the name back if `work` fails. If that fails too, the claim stays for `disk delete`.
     async fn or_undo<T>(&self, claimed: &Claimed, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = work.await;
-        if result.is_err() && self.clear(claimed).await.is_err() && !self.etcd.still_holds(claimed).await? {
+        if result.is_err() && self.clear(claimed, &[]).await.is_err() && !self.etcd.still_holds(claimed).await? {
             return Err(self.give_up(claimed).await);
         }
         result

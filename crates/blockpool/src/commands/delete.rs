@@ -9,6 +9,7 @@ use super::drain::{Since, choose_host};
 use super::list::Wait;
 use super::{Kind, Operator, first_failure, no_such_disk};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::RedoLogName;
 use blockpool_block::VolumeId;
 use blockpool_cluster::etcd::{Claim, Claimed, Name, Named};
 use blockpool_log::{Epoch, Record, Revised};
@@ -79,7 +80,7 @@ impl Operator {
 
     async fn delete_in_rounds(&self, volumes: &[(String, VolumeId)]) -> Result<Vec<Result<()>>> {
         let mut pending: Vec<Deletion> = volumes.iter().map(|(name, volume)| Deletion::new(name, *volume)).collect();
-        let mut results = Vec::new();
+        let (redo_logs, mut results) = (self.array.list_redo_logs().await?, Vec::new());
         loop {
             // Records first: a client that connects after the check changes the record before it writes (R10).
             let targets = join_all(pending.iter().map(|deletion| self.target(deletion.name))).await;
@@ -92,7 +93,7 @@ impl Operator {
                 let verdict = clients.ensure_none(Kind::Disk, deletion.name);
                 let patience = if clients.has_silent_member() { WAITING_FOR_GOOD } else { HANG_UP_WITHIN };
                 match (deletion.in_use.note(verdict.is_err()), verdict) {
-                    (_, Ok(())) => self.advance(deletion, target, &members).await,
+                    (_, Ok(())) => self.advance(deletion, target, &members, &redo_logs).await,
                     (lasted, Err(_)) if lasted < patience => Ok(Progress::NextRound),
                     (_, Err(refusal)) => Err(refusal),
                 }
@@ -125,7 +126,13 @@ impl Operator {
     }
 
     /// Takes one step with a name of which no host has had a client since `target` was read.
-    async fn advance(&self, deletion: &mut Deletion<'_>, target: Target, members: &Members) -> Result<Progress> {
+    async fn advance(
+        &self,
+        deletion: &mut Deletion<'_>,
+        target: Target,
+        members: &Members,
+        redo_logs: &[RedoLogName],
+    ) -> Result<Progress> {
         let name = deletion.name;
         ensure!(
             deletion.began.elapsed() < GIVE_UP_AFTER,
@@ -145,7 +152,7 @@ impl Operator {
             Target::Disk(disk) => return self.quiesce(deletion, disk, members).await.map(|()| Progress::NextRound),
         };
         let Some(claimed) = claimed else { return Ok(Progress::NextRound) };
-        self.clear(&claimed).await.map(|()| Progress::Deleted)
+        self.clear(&claimed, redo_logs).await.map(|()| Progress::Deleted)
     }
 
     async fn quiesce(&self, deletion: &mut Deletion<'_>, disk: Revised, members: &Members) -> Result<()> {

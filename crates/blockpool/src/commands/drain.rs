@@ -54,17 +54,6 @@ impl Operator {
         }
     }
 
-    /// Returns once the owner works by the new setting, and what it had acknowledged before is flushed.
-    pub async fn set_write_through(&self, name: &str, write_through: bool) -> Result<()> {
-        loop {
-            let disk = self.disk(name).await?.trusted()?;
-            if disk.record.write_through == write_through {
-                return self.drain_disk(*disk).await;
-            }
-            self.etcd.swap(disk.revision, &Record { write_through, ..disk.record }).await?;
-        }
-    }
-
     pub(super) async fn disks_named(&self, names: &[impl AsRef<str>]) -> Result<Vec<StoredRecord>> {
         if names.is_empty() {
             return Ok(self.etcd.records().await?);
@@ -74,22 +63,28 @@ impl Operator {
     }
 
     /// A live owner is asked even if the record is clean, since that makes it read the record again.
-    pub(super) async fn drain_disk(&self, mut disk: Revised) -> Result<()> {
+    pub(super) async fn drain_disk(&self, disk: Revised) -> Result<()> {
+        let name = disk.record.volume.name.clone();
+        match self.drain_unless_waiting(disk).await? {
+            Ok(()) => Ok(()),
+            Err(wait) => bail!("disk {name} is {}", wait.explain(&name, &self.contacts.survey().await?)),
+        }
+    }
+
+    pub(super) async fn drain_unless_waiting(&self, mut disk: Revised) -> Result<Result<(), Wait>> {
         let (mut waiting, mut unreachable) = (Since::default(), Since::default());
         let (mut hint, mut pause) = (None, FIRST_RETRY);
         let name = disk.record.volume.name.clone();
         loop {
             let members = self.contacts.members().await?;
             if disk.record.is_clean() && disk.record.owner.is_none_or(|owner| !members.contains_key(&owner)) {
-                return Ok(());
+                return Ok(Ok(()));
             }
-            let Err(setback) = self.try_drain(&disk, hint, &members).await? else { return Ok(()) };
+            let Err(setback) = self.try_drain(&disk, hint, &members).await? else { return Ok(Ok(())) };
             let waited = waiting.note(matches!(setback, Setback::Waiting(_)));
             let unanswered = unreachable.note(matches!(setback, Setback::Unreachable(_)));
             hint = match setback {
-                Setback::Waiting(wait) if waited >= WAITING_FOR_GOOD => {
-                    bail!("disk {name} is {}", wait.explain(&name, &self.contacts.survey().await?))
-                }
+                Setback::Waiting(wait) if waited >= WAITING_FOR_GOOD => return Ok(Err(wait)),
                 Setback::Unreachable(why) if unanswered >= UNREACHABLE_FOR_GOOD => {
                     bail!("can't drain disk {name}: {why}; see `blockpool status`")
                 }

@@ -6,6 +6,7 @@ use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::Incarnation;
 use blockpool_cluster::etcd::{Named, StoredRecord};
+use blockpool_log::redo::Damage;
 use blockpool_log::{DiskStatus, Record, Throttled};
 use serde::Serialize;
 
@@ -45,9 +46,16 @@ pub struct DiskRow {
     pub epoch: u32,
     pub dirty_bytes: u64,
     pub oldest_dirty_seconds: f64,
+    /// The part of the dirty data that is not in the redo log yet, and would be lost with all hosts.
+    pub unlogged_bytes: u64,
+    pub oldest_unlogged_seconds: f64,
     pub size_bytes: u64,
     pub image: Option<String>,
+    /// Its name on the array.
+    pub redo_log: Option<String>,
+    pub redo_log_damage: Option<String>,
     pub write_through: bool,
+    pub durable_flush: bool,
     pub clients: usize,
     pub short_of_copies: bool,
     /// Why its writes are being slowed.
@@ -76,6 +84,8 @@ pub(super) enum Wait {
     /// These might still write to the array (R12).
     ToFence(Vec<Incarnation>),
     FromBackup,
+    /// Its redo log can't be used (R17).
+    ToRepair(Damage),
 }
 
 impl Wait {
@@ -91,13 +101,14 @@ impl Wait {
         if !by_owner.waits_to_seal.is_empty() {
             return Some(Wait::ToSeal(by_owner.waits_to_seal.clone()));
         }
-        (!by_owner.waits_to_fence.is_empty()).then(|| Wait::ToFence(by_owner.waits_to_fence.clone()))
+        let to_fence = (!by_owner.waits_to_fence.is_empty()).then(|| Wait::ToFence(by_owner.waits_to_fence.clone()));
+        to_fence.or(by_owner.redo_damage.map(Wait::ToRepair))
     }
 
     pub fn hosts(&self) -> &[Incarnation] {
         match self {
             Wait::ToSeal(hosts) | Wait::ToFence(hosts) => hosts,
-            Wait::FromBackup => &[],
+            Wait::FromBackup | Wait::ToRepair(_) => &[],
         }
     }
 
@@ -111,6 +122,7 @@ impl Wait {
             Wait::ToSeal(_) => format!("waiting for the log in the memory of {hosts}"),
             Wait::ToFence(_) => format!("waiting for {hosts} to be fenced at the array"),
             Wait::FromBackup => "waiting because etcd was restored from a backup".into(),
+            Wait::ToRepair(damage) => format!("waiting because {damage}"),
         }
     }
 
@@ -122,6 +134,11 @@ impl Wait {
             ),
             Wait::ToFence(_) => "before you power anything off, see `blockpool status` for what that would lose".into(),
             Wait::FromBackup => "follow docs/restoring-etcd.md".into(),
+            Wait::ToRepair(Damage::UnknownFormat(_)) => "upgrade blockpool on every host".into(),
+            Wait::ToRepair(_) => format!(
+                "repair the redo log on the array, or give up all that is not on the volume with \
+                 `blockpool disk reopen {disk} --accept-data-loss`"
+            ),
         }
     }
 }
@@ -186,9 +203,14 @@ fn disk_rows(records: &[StoredRecord], survey: &Survey) -> Vec<DiskRow> {
             epoch: record.epoch.0,
             dirty_bytes: by_owner.map_or(0, |disk| disk.dirty_bytes),
             oldest_dirty_seconds: by_owner.map_or(0.0, |disk| disk.oldest_dirty.as_secs_f64()),
+            unlogged_bytes: by_owner.map_or(0, |disk| disk.unlogged_bytes),
+            oldest_unlogged_seconds: by_owner.map_or(0.0, |disk| disk.oldest_unlogged.as_secs_f64()),
             size_bytes: record.volume.size_bytes,
             image: record.origin.as_ref().map(|origin| origin.image.volume.to_string()),
+            redo_log: record.redo_log.as_ref().map(ToString::to_string),
+            redo_log_damage: by_owner.and_then(|disk| disk.redo_damage).map(|damage| damage.to_string()),
             write_through: record.write_through,
+            durable_flush: record.durable_flush,
             clients: clients.get(&*record.volume.name).copied().unwrap_or(0),
             short_of_copies: copies.is_short || by_owner.is_some_and(|disk| disk.short_of_copies),
             throttled: by_owner.and_then(|disk| disk.throttled),

@@ -9,6 +9,7 @@ mod delete;
 mod drain;
 mod formats;
 mod hosts;
+mod leftovers;
 mod list;
 mod overlays;
 mod power_off;
@@ -17,8 +18,10 @@ mod remove;
 mod reopen;
 mod scan;
 mod status;
+mod switches;
 
 pub use formats::Content;
+pub use leftovers::LeftoverRedoLog;
 pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
 pub use overlays::Overlays;
 pub use remove::Removal;

@@ -87,7 +87,7 @@ impl Operator {
                 }
             };
             if let Some(claimed) = claimed {
-                self.clear(&claimed).await?;
+                self.clear(&claimed, &self.array.list_redo_logs().await?).await?;
                 return self.prune_tombstones().await;
             }
             found = self.existing(name).await?;
@@ -139,9 +139,15 @@ impl Operator {
         Ok(self.etcd.prune_tombstones(KEEP_TOMBSTONES).await?)
     }
 
-    /// Removes what a claim stands for, and frees the name.
-    pub(super) async fn clear(&self, claimed: &Claimed) -> Result<()> {
+    /// Removes what a claim stands for, and frees the name. A disk may have a redo log among those `listed` that its
+    /// record didn't name, if a reopen was interrupted or came after the backup that the record is from.
+    pub(super) async fn clear(&self, claimed: &Claimed, listed: &[RedoLogName]) -> Result<()> {
         ensure!(self.etcd.still_holds(claimed).await?, "another command has taken {} over", claimed.name);
+        if let Some(named) = claimed.claim.redo_log {
+            for stray in listed.iter().filter(|name| name.volume == claimed.claim.volume && name.id != named) {
+                self.remove_redo_log(stray).await?;
+            }
+        }
         let kept_as = self.clear_on_array(claimed).await?;
         self.etcd.free(claimed).await?;
         if let Some(kept_as) = kept_as {

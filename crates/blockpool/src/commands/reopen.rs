@@ -1,32 +1,37 @@
-//! The operator's word of R8: serve a waiting disk from what is left.
+//! The operator's word of R8: serve a waiting disk from the end of its redo log's chain (R18).
 
 use super::contacts::Survey;
 use super::list::{DiskState, Wait};
+use super::redo_logs::redo_log_of;
 use super::{Operator, first_failure, some_of};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_block::{Incarnation, Volume};
+use blockpool_array::RedoLogName;
+use blockpool_block::{Incarnation, Volume, VolumeId};
 use blockpool_cluster::etcd::StoredRecord;
-use blockpool_log::Revised;
+use blockpool_log::redo::Damage;
+use blockpool_log::{Record, Revised};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-const REOPENS_IN_FLIGHT: usize = 256;
+const SWAPS_IN_FLIGHT: usize = 256;
+const DRAINS_IN_FLIGHT: usize = 8000;
 
 impl Operator {
-    /// Refused for a disk that is not waiting for a lost log. No names means every disk that is.
-    pub async fn reopen(&self, names: &[impl AsRef<str>]) -> Result<()> {
+    /// Refused for a disk that has lost nothing. No names means every disk that waits for this. `warn` is told of each
+    /// disk whose redo log is given up, so that it may not be in a state that it ever had.
+    pub async fn reopen(&self, names: &[impl AsRef<str>], warn: impl Fn(&str, Damage)) -> Result<()> {
         let disks = if names.is_empty() { self.lost_disks().await? } else { self.disks_named(names).await? };
         if disks.iter().any(|disk| disk.from_backup) {
             self.ensure_no_host_outlived_etcd().await?;
         }
         let survey = self.contacts.survey().await?;
         let bar = self.disk_bar("reopening", disks.len());
-        let reopen = async |disk: StoredRecord| {
-            let reopened = self.accept_data_loss(disk, &survey).await?;
-            self.drain_disk(reopened).await.inspect(|()| bar.inc(1))
-        };
-        let reopens: Vec<_> = disks.into_iter().map(reopen).collect();
-        first_failure(stream::iter(reopens).buffer_unordered(REOPENS_IN_FLIGHT).collect().await)
+        // Every disk can be served before any drain is waited for.
+        let swaps: Vec<_> = disks.into_iter().map(|disk| self.accept_data_loss(disk, &survey, &warn)).collect();
+        let swapped: Vec<_> = stream::iter(swaps).buffer_unordered(SWAPS_IN_FLIGHT).collect().await;
+        let finish = async |disk: Result<Revised>| self.finish_reopening(disk?, &warn).await.inspect(|()| bar.inc(1));
+        let drains: Vec<_> = swapped.into_iter().map(finish).collect();
+        first_failure(stream::iter(drains).buffer_unordered(DRAINS_IN_FLIGHT).collect().await)
     }
 
     async fn lost_disks(&self) -> Result<Vec<StoredRecord>> {
@@ -37,35 +42,107 @@ impl Operator {
         self.disks_named(&names).await
     }
 
-    async fn accept_data_loss(&self, mut disk: StoredRecord, survey: &Survey) -> Result<Revised> {
+    /// Only the takeover that a drain begins can tell whether the chain is damaged, since it must fence first.
+    async fn finish_reopening(&self, disk: Revised, warn: &impl Fn(&str, Damage)) -> Result<()> {
+        let (id, name) = (disk.record.id, disk.record.volume.name.clone());
+        let Err(wait) = self.drain_unless_waiting(disk).await? else { return Ok(()) };
+        let stored = self.etcd.record(id).await?.context("the disk's record has gone from etcd")?;
+        let survey = self.contacts.survey().await?;
+        ensure!(matches!(wait, Wait::ToRepair(_)), "disk {name} is {}", wait.explain(&name, &survey));
+        self.drain_disk(self.accept_data_loss(stored, &survey, warn).await?).await
+    }
+
+    async fn accept_data_loss(
+        &self,
+        mut disk: StoredRecord,
+        survey: &Survey,
+        warn: &impl Fn(&str, Damage),
+    ) -> Result<Revised> {
         let mut fresh_survey = None;
         loop {
-            let survey = fresh_survey.as_ref().unwrap_or(survey);
             let mut record = disk.revised.record.clone();
-            let name = record.volume.name.clone();
-            let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
-            match Wait::of(&disk, by_owner, survey) {
-                None => bail!("disk {name} is not waiting, so there is nothing to reopen"),
-                Some(wait @ Wait::ToFence(_)) => {
-                    bail!("disk {name} has lost nothing: it is {}", wait.explain(&name, survey))
-                }
-                Some(Wait::FromBackup) => {
-                    self.ensure_volume_outlived_backup(&record.volume).await?;
-                    record.accept_data_loss();
-                }
-                Some(Wait::ToSeal(lost)) => {
-                    self.ensure_gone(&lost, survey).await.with_context(|| format!("disk {name} need not lose data"))?;
-                    record.accept_data_loss();
-                }
+            let damage = self.assess_loss(&disk, &mut record, fresh_survey.as_ref().unwrap_or(survey)).await?;
+            let mut given_up = Vec::new();
+            if damage.is_some() {
+                given_up = self.redo_logs_on_array(&record.volume).await?;
+                record.redo_log = Some(redo_log_of(&record.volume, VolumeId(rand::random())));
             }
+            record.accept_data_loss();
             let before = disk.revised.revision;
             disk = self.etcd.swap(before, &record).await?.context("the disk's record has gone from etcd")?;
             // A host may have begun the takeover already, if the swap's first answer was lost.
-            if !disk.from_backup && disk.revised.record.writer.is_none() && disk.revised.record.epoch >= record.epoch {
+            let now = &disk.revised.record;
+            if !disk.from_backup && now.writer.is_none() && now.epoch >= record.epoch && now.redo_log == record.redo_log
+            {
+                if let Some(damage) = damage {
+                    warn(&record.volume.name, damage);
+                    self.replace_redo_log(&record, &given_up).await?;
+                }
                 return Ok(disk.revised);
             }
             fresh_survey = Some(self.contacts.survey().await?);
         }
+    }
+
+    /// Fails if the disk need not lose anything. Says what is wrong with its redo log, if that is known already. A
+    /// `record` from a backup is brought up to date with the redo log that the disk has now.
+    async fn assess_loss(&self, disk: &StoredRecord, record: &mut Record, survey: &Survey) -> Result<Option<Damage>> {
+        let name = record.volume.name.clone();
+        ensure!(!record.deleted, "disk {name} has been deleted");
+        let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
+        let wait = Wait::of(disk, by_owner.filter(|status| status.epoch == record.epoch), survey);
+        match &wait {
+            Some(wait @ (Wait::ToFence(_) | Wait::ToRepair(Damage::UnknownFormat(_)))) => {
+                bail!("disk {name} has lost nothing: it is {}", wait.explain(&name, survey))
+            }
+            Some(Wait::ToRepair(damage)) => return Ok(Some(*damage)),
+            Some(Wait::ToSeal(lost)) => {
+                self.ensure_gone(lost, survey).await.with_context(|| format!("disk {name} need not lose data"))?;
+            }
+            Some(Wait::FromBackup) => self.ensure_volume_outlived_backup(&record.volume).await?,
+            None => {}
+        }
+        if self.has_redo_log(record).await? {
+            ensure!(wait.is_some(), "disk {name} is not waiting, so there is nothing to reopen");
+            return Ok(None);
+        }
+        if disk.from_backup
+            && let Some(later) = self.redo_logs_on_array(&record.volume).await?.pop()
+        {
+            record.redo_log = Some(redo_log_of(&record.volume, later.id));
+            return Ok(None);
+        }
+        Ok(Some(Damage::Missing))
+    }
+
+    async fn has_redo_log(&self, record: &Record) -> Result<bool> {
+        let Some(redo_log) = &record.redo_log else { return Ok(false) };
+        let read = self.array.read(redo_log, 0, 1).await;
+        self.array.close(&[redo_log.to_string()]).await?;
+        match read {
+            Err(blockpool_array::Error::Gone(_)) => Ok(false),
+            read => Ok(read.map(|_| true)?),
+        }
+    }
+
+    async fn redo_logs_on_array(&self, volume: &Volume) -> Result<Vec<RedoLogName>> {
+        Ok(self.array.list_redo_logs().await?.into_iter().filter(|name| name.volume == volume.id).collect())
+    }
+
+    /// The record names the new one already, and its disk waits until that is there. So an interrupted command can be
+    /// repeated, and a redo log that is in use never has an older one beside it.
+    async fn replace_redo_log(&self, record: &Record, given_up: &[RedoLogName]) -> Result<()> {
+        for name in given_up {
+            self.remove_redo_log(name).await?;
+        }
+        let redo_log = record.redo_log.as_ref().expect("it has just been named");
+        self.make_redo_log(redo_log).await.with_context(|| format!("can't make a redo log for {}", record.volume))?;
+        let now = self.etcd.record(record.id).await?.map(|stored| stored.revised.record);
+        if !now.is_some_and(|now| !now.deleted && now.redo_log == record.redo_log) {
+            self.array.delete(&redo_log.name, redo_log.id).await?;
+            bail!("another command has deleted or reopened disk {} meanwhile", record.volume);
+        }
+        Ok(())
     }
 
     /// The disk may have been deleted or released since the backup, and its name given to another.

@@ -85,7 +85,7 @@ pub async fn start(config: &Config, host: &HostConfig) -> anyhow::Result<Driver>
         fence_agent,
         seed: rand::random(),
         time_of_day,
-        redo_interval: blockpool_log::USUAL_REDO_INTERVAL,
+        redo_interval: config.redo.interval,
     };
     let driver = Driver::new(&host.name, settings, mailbox, errands)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");

@@ -79,7 +79,7 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            Adopt, Clone, Create, Delete, Fence, Join, OpenSession, ReadMarker, Release, WriteMarker,
+            Adopt, Clone, Create, Delete, Fence, FenceAll, Join, OpenSession, ReadMarker, Release, WriteMarker,
         };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -90,6 +90,7 @@ impl Visitor {
             OpenSession => return Ok(Reply::Session(sessions.open())),
             Join(session) => self.session = Some(session),
             Fence(session) => sessions.fence(session),
+            FenceAll => sessions.fence_all(),
             ReadMarker => return volumes.read_marker().map(Reply::Marker),
             WriteMarker { content, replace } => volumes.write_marker(&content, replace)?,
             Create(volume) => volumes.create(&volume.name, Some(volume.id), volume.size_bytes, Base::Zeros)?,

@@ -20,13 +20,13 @@ pub use holder::{Holder, writes_end_with_process};
 pub use marks::{ALL_SESSIONS, Counter, Root, WriterId};
 pub use writes::Writes;
 
-use super::directory::Directory;
+use super::directory::{Directory, if_present};
 use super::handles::Handle;
 use super::writer::Writer;
 use crate::{Change, Error, FenceConfig, Host};
 use answering::PATIENCE;
 use blockpool_block::{SessionId, VolumeId, VolumeName};
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -138,6 +138,26 @@ impl Sessions {
     pub fn fence_other(&self, directory: &Directory, session: SessionId) -> io::Result<Result<(), Error>> {
         let (writer, number) = WriterId::of(session);
         asking::ask(&root_of(directory)?.marks(writer), number, self.grace)
+    }
+
+    /// Gives the hosts that are silent. Their writers still find the request if they wake up.
+    pub fn fence_all(&self, directory: &Directory) -> io::Result<Result<Vec<String>, Error>> {
+        let root = &root_of(directory)?;
+        let holders = if_present(Holder::list(root))?.unwrap_or_default();
+        let answers: Vec<_> = std::thread::scope(|scope| {
+            let ask = |writer| scope.spawn(move || asking::ask(&root.marks(writer), ALL_SESSIONS - 1, LEAST_GRACE));
+            let threads: Vec<_> = holders.iter().map(|holder| ask(holder.writer)).collect();
+            threads.into_iter().map(|thread| thread.join().expect("asking doesn't panic")).collect()
+        });
+        let mut silent = BTreeSet::new();
+        for (Holder { host, .. }, answer) in holders.into_iter().zip(answers) {
+            match answer? {
+                Ok(()) => {}
+                Err(Error::Silent) => _ = silent.insert(host),
+                Err(_) => return Ok(Err(Error::Failed(format!("{host} is still writing; power it off, and retry")))),
+            }
+        }
+        Ok(Ok(Vec::from_iter(silent)))
     }
 
     /// A host that has been powered off has lost its writer, so all the sessions of that are marked.

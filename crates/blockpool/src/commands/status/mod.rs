@@ -60,6 +60,9 @@ pub struct Totals {
     pub dirty_bytes: u64,
     pub mirrored_bytes: u64,
     pub oldest_dirty_seconds: f64,
+    /// What the loss of every host would cost now.
+    pub unlogged_bytes: u64,
+    pub oldest_unlogged_seconds: f64,
     pub drain_estimate_seconds: f64,
 }
 
@@ -72,10 +75,12 @@ impl Totals {
             cached_bytes: pool.kept_bytes,
             reads_local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log,
             reads_remote: pool.blocks_from_remote,
-            reads_array: pool.blocks_from_array + log.blocks_from_array,
+            reads_array: pool.blocks_from_array + log.blocks_from_array + log.blocks_from_ring,
             dirty_bytes: log.dirty_bytes,
             mirrored_bytes: log.mirrored_bytes,
             oldest_dirty_seconds: log.oldest_dirty.as_secs_f64(),
+            unlogged_bytes: log.unlogged_bytes,
+            oldest_unlogged_seconds: log.oldest_unlogged.as_secs_f64(),
             drain_estimate_seconds: log.drain_estimate.as_secs_f64(),
         }
     }
@@ -91,6 +96,8 @@ impl Totals {
             dirty_bytes: self.dirty_bytes + other.dirty_bytes,
             mirrored_bytes: self.mirrored_bytes + other.mirrored_bytes,
             oldest_dirty_seconds: self.oldest_dirty_seconds.max(other.oldest_dirty_seconds),
+            unlogged_bytes: self.unlogged_bytes + other.unlogged_bytes,
+            oldest_unlogged_seconds: self.oldest_unlogged_seconds.max(other.oldest_unlogged_seconds),
             // Hosts drain side by side.
             drain_estimate_seconds: self.drain_estimate_seconds.max(other.drain_estimate_seconds),
         }

@@ -5,6 +5,7 @@ use crate::commands::contacts::Survey;
 use crate::commands::list::{DiskRow, DiskState, Wait, throttle_words};
 use crate::commands::power_off::PowerOffAdvice;
 use crate::commands::some_of;
+use blockpool_array::RedoLogName;
 use blockpool_block::METADATA_VOLUME;
 use blockpool_cluster::etcd::{Name, Named};
 use blockpool_cluster::links::Trouble;
@@ -55,7 +56,8 @@ impl Problems {
     ) {
         let what = what.into();
         let new = Problem { severity, subjects: Vec::new(), what: what.clone(), next_step: next_step.into() };
-        self.0.entry((Reverse(severity), what)).or_insert(new).subjects.extend(subject.map(str::to_owned));
+        let subjects = &mut self.0.entry((Reverse(severity), what)).or_insert(new).subjects;
+        subjects.extend(subject.filter(|subject| !subjects.iter().any(|known| known == subject)).map(str::to_owned));
     }
 }
 
@@ -138,6 +140,7 @@ fn of_host(problems: &mut Problems, host: &HostRow, survey: &Survey, advice: &Po
 
 fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
     const KEEP_RUNNING: &str = "leave the daemons running, as they hold writes that the array lacks";
+    const IF_GONE: &str = "if it is gone for good, run `blockpool disk reopen DISK --accept-data-loss`";
     let mut volumes: BTreeMap<&str, (&Trouble, Vec<&str>)> = BTreeMap::new();
     for host in survey.answers() {
         for (volume, trouble) in &host.array.volumes {
@@ -153,22 +156,31 @@ fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
     }
     // A host remembers a failure for some seconds, also of a disk that has been deleted since.
     let in_use: BTreeSet<&str> = names.iter().map(|name| name.name.as_str()).chain([METADATA_VOLUME]).collect();
-    for (volume, (trouble, hosts)) in volumes.into_iter().filter(|(volume, _)| in_use.contains(volume)) {
+    for (volume, (trouble, hosts)) in volumes {
+        let redo_log = RedoLogName::parse(volume);
+        let (subject, part) = redo_log.as_ref().map_or((volume, "volume"), |name| (name.disk.as_str(), "redo log"));
+        if !in_use.contains(subject) {
+            continue;
+        }
         let what = match trouble {
             Trouble::WriteLost => {
                 let what = format!("can't be destaged or moved: the writer of {} died in a write", some_of(&hosts));
                 let step = "migrate that host's other VMs, run `blockpool evacuate HOST --disconnect`, and reboot the \
                             host when that says so";
-                problems.add(Severity::Critical, Some(volume), what, step);
+                problems.add(Severity::Critical, Some(subject), what, step);
                 continue;
             }
-            Trouble::Hung => format!("its volume doesn't answer {}", some_of(&hosts)),
+            Trouble::Hung => format!("its {part} doesn't answer {}", some_of(&hosts)),
             // Without the name, volumes that fail alike are one problem.
             Trouble::Missing(why) | Trouble::Failing(why) => {
-                format!("its volume fails on {} ({})", some_of(&hosts), why.trim_start_matches(&format!("{volume}: ")))
+                format!("its {part} fails on {} ({})", some_of(&hosts), why.trim_start_matches(&format!("{volume}: ")))
             }
         };
-        problems.add(Severity::Critical, Some(volume), what, format!("check that file or LUN; {KEEP_RUNNING}"));
+        let step = match redo_log {
+            None => format!("check that file or LUN; {KEEP_RUNNING}"),
+            Some(_) => format!("check its file, which `blockpool disk list --json` names; {KEEP_RUNNING}; {IF_GONE}"),
+        };
+        problems.add(Severity::Critical, Some(subject), what, step);
     }
 }
 

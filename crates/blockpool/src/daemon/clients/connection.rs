@@ -16,7 +16,7 @@ const LEAN_RECEIVE_BYTES: usize = 512;
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
-    /// The export's own volume, and that of a clone's image.
+    /// The export's own volume, that of a clone's image, and a disk's redo log.
     pub volumes: Vec<Volume>,
     pub conversation: Conversation,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
@@ -35,15 +35,17 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(export: &Export, conversation: Conversation, socket: Socket) -> Connection {
-        let (own, disk, origin) = match export {
-            Export::Image(image) => (&image.volume, None, None),
-            Export::Disk(disk) => (&disk.record.volume, Some(disk.record.id), disk.record.origin.as_ref()),
+        let (own, record) = match export {
+            Export::Image(image) => (&image.volume, None),
+            Export::Disk(disk) => (&disk.record.volume, Some(&disk.record)),
         };
-        let volumes = [own].into_iter().chain(origin.map(|origin| &origin.image.volume)).cloned().collect();
+        let image = record.and_then(|record| record.origin.as_ref()).map(|origin| &origin.image.volume);
+        let redo_log = record.and_then(|record| record.redo_log.as_ref());
+        let volumes = [own].into_iter().chain(image).chain(redo_log).cloned().collect();
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
             export: own.name.clone(),
-            disk,
+            disk: record.map(|record| record.id),
             volumes,
             conversation,
             socket,

@@ -20,6 +20,8 @@ use std::collections::VecDeque;
 const MAX_OUTBOX_PARTS: usize = 4096;
 /// The same for open requests and replies together, while the connections' queues take too much memory.
 const LEAN_QUEUE_LENGTH: usize = 16;
+/// Flushes carry no data, so no budget counts them, and none waits for room behind writes.
+const MAX_OPEN_FLUSHES: usize = 64;
 
 /// What all of a host's conversations share.
 pub struct Shared {
@@ -56,7 +58,7 @@ pub enum Pause {
     Goodbye,
 }
 
-/// A range of an open request.
+/// A range of an open request. An empty one is a flush, or the flush that ends a FUA write.
 #[derive(Clone, Copy)]
 struct Piece {
     open: usize,
@@ -97,6 +99,7 @@ pub struct Conversation {
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
+    open_flushes: usize,
     reads: Share,
     writes: Share,
     pub outbox: Outbox,
@@ -115,6 +118,7 @@ impl Conversation {
             may_write: false,
             open: Slab::new(),
             pieces: Slab::new(),
+            open_flushes: 0,
             reads: Share::default(),
             writes: Share::default(),
             outbox: Outbox::default(),
@@ -193,6 +197,12 @@ impl Conversation {
     pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
         let Some(piece) = self.pieces.try_remove(cookie as usize) else { return Ok(()) };
         let is_written = matches!(reply, Reply::Written);
+        if piece.length == 0 {
+            self.open_flushes -= 1;
+            self.open[piece.open].failed |= !is_written;
+            self.finish(now, piece.open, &mut shared.stats);
+            return Ok(());
+        }
         let blocks = match reply {
             Reply::Blocks(blocks) if blocks.len() * BLOCK_BYTES == piece.cost() => Some(blocks),
             _ => None,
@@ -221,7 +231,10 @@ impl Conversation {
             }
         }
         open.unanswered_bytes -= piece.length;
-        if open.unanswered_bytes == 0 {
+        let is_fua = open.request.command.changes_content() && open.request.flags & Request::FUA != 0;
+        if open.unanswered_bytes == 0 && is_fua && !open.failed {
+            self.submit_flush(piece.open, shared);
+        } else if open.unanswered_bytes == 0 {
             self.finish(now, piece.open, &mut shared.stats);
         }
         Ok(())
@@ -246,10 +259,15 @@ impl Conversation {
         let Request { offset, length, .. } = request;
         match request.command {
             Command::Disconnect => Ok(Step::Goodbye),
-            // Every acknowledged write is committed already (R1).
+            Command::Flush if self.info.read_only => {
+                let open = self.open(request, arrived).open;
+                self.finish(arrived, open, &mut shared.stats);
+                Ok(Step::Header)
+            }
+            Command::Flush if self.open_flushes >= MAX_OPEN_FLUSHES => wait(Pause::NeedsRoom),
             Command::Flush => {
-                shared.stats.record(&request, arrived.since(arrived));
-                self.outbox.push_header(|out| self.style.done(request.cookie, out));
+                let open = self.open(request, arrived).open;
+                self.submit_flush(open, shared);
                 Ok(Step::Header)
             }
             Command::Read if shared.reads.try_take(&mut self.reads, cost(offset, length)) => {
@@ -342,6 +360,11 @@ impl Conversation {
     fn submit(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
         let id = RequestId { connection: self.id, cookie: self.pieces.insert(piece) as u64 };
         shared.inputs.push_back(Input::Request { id, request });
+    }
+
+    fn submit_flush(&mut self, open: usize, shared: &mut Shared) {
+        self.open_flushes += 1;
+        self.submit(Piece { open, offset: 0, length: 0 }, log::Request::Flush, shared);
     }
 
     fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {

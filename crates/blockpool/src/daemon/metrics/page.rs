@@ -46,7 +46,7 @@ impl Snapshot {
         let sources = [
             ("local", pool.blocks_from_local),
             ("remote", pool.blocks_from_remote),
-            ("array", pool.blocks_from_array + log.blocks_from_array),
+            ("array", pool.blocks_from_array + log.blocks_from_array + log.blocks_from_ring),
             ("zero", pool.blocks_zero),
             ("log", log.blocks_from_log),
         ];
@@ -76,17 +76,21 @@ impl Snapshot {
 
     fn log(&self, page: &mut Page) -> Result {
         let log = &self.status.host.log;
-        page.gauge("dirty_bytes", "Acknowledged and not yet flushed on the array", log.dirty_bytes as f64)?;
+        page.gauge("dirty_bytes", "Acknowledged and not yet flushed on its volume", log.dirty_bytes as f64)?;
+        let help = "Acknowledged and not yet in a redo log: what the loss of every host would cost";
+        page.gauge("unlogged_bytes", help, log.unlogged_bytes as f64)?;
+        page.gauge("oldest_unlogged_seconds", "The age of the oldest such write", log.oldest_unlogged.as_secs_f64())?;
         page.gauge("mirrored_bytes", "Dirty data held for other hosts", log.mirrored_bytes as f64)?;
         page.gauge("pinned_bytes", "Dirty and mirrored data after deduplication", log.pinned_bytes as f64)?;
-        page.gauge("dirty_limit_bytes", "Writes wait when dirty data reaches this", log.dirty_limit_bytes as f64)?;
+        page.gauge("dirty_limit_bytes", "Writes wait when unlogged data reaches this", log.dirty_limit_bytes as f64)?;
         page.gauge("oldest_dirty_seconds", "The age of the oldest dirty block", log.oldest_dirty.as_secs_f64())?;
         page.gauge("drain_estimate_seconds", "A drain at the recent pace", log.drain_estimate.as_secs_f64())?;
         page.gauge("destage_ops_per_second", "The pace of destage", log.destage_ops_per_second)?;
         let mirrored = [("content", log.blocks_mirrored_whole), ("fingerprint", log.blocks_mirrored_by_fingerprint)];
         page.counters("mirrored_blocks", "Blocks sent to peers", "by", mirrored)?;
         page.counter("written_blocks", "Blocks that clients wrote", log.blocks_written)?;
-        page.counter("destaged_blocks", "Blocks written to the array", log.blocks_destaged)?;
+        page.counter("logged_blocks", "Blocks written to redo logs", log.blocks_logged)?;
+        page.counter("destaged_blocks", "Blocks written to their volumes", log.blocks_destaged)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
         page.counter("takeovers", "Disks taken over", log.takeovers)?;
         page.counter("handovers", "Disks handed over", log.handovers)?;
@@ -97,7 +101,11 @@ impl Snapshot {
     fn disks(&self, page: &mut Page) -> Result {
         let count =
             |test: &dyn Fn(&DiskStatus) -> bool| self.status.host.disks.iter().filter(|disk| test(disk)).count();
-        let waits = |disk: &DiskStatus| !disk.waits_to_seal.is_empty() || !disk.waits_to_fence.is_empty();
+        let waits = |disk: &DiskStatus| {
+            !disk.waits_to_seal.is_empty() || !disk.waits_to_fence.is_empty() || disk.redo_damage.is_some()
+        };
+        let damaged = count(&|disk| disk.redo_damage.is_some());
+        page.gauge("damaged_redo_logs", "Disks that wait because their redo log is damaged", damaged as f64)?;
         let states = [
             ("serving", count(&|disk| disk.serving)),
             ("recovering", count(&|disk| !disk.serving && !waits(disk))),
