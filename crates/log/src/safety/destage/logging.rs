@@ -6,7 +6,7 @@ use crate::interface::ids::Version;
 use crate::interface::io::Io;
 use crate::safety::contents::entries::Entries;
 use crate::safety::redo::{Encoded, Note, Place, Point, Position, Ring};
-use blockpool_block::{ArrayResult, BlockRange, Pinned, Volume};
+use blockpool_block::{ArrayResult, Block, BlockRange, Pinned, Volume};
 
 /// The array is given back the part of the ring that notes have passed, whenever that has grown to this share of it.
 const DISCARD_SHARE: u64 = 64;
@@ -24,6 +24,7 @@ struct UnderWay {
     pass: Pass,
     batch: Option<Batch>,
     note: Option<Note>,
+    erases_tail: bool,
 }
 
 pub(super) struct Batch {
@@ -101,7 +102,14 @@ impl Logger {
             ops.extend(freed.map(Op::discard));
         }
         let pass = Pass::new(errand, self.volume.clone(), ops);
-        self.under_way = Some(UnderWay { pass, batch, note });
+        self.under_way = Some(UnderWay { pass, batch, note, erases_tail: false });
+    }
+
+    /// Makes sure that what follows the chain can never count.
+    pub fn begin_erasing_tail(&mut self, errand: Errand) {
+        let erase = Op::write(self.ring.layout().address(self.ring.end().position), vec![Block::ZERO]);
+        let pass = Pass::new(errand, self.volume.clone(), vec![erase]);
+        self.under_way = Some(UnderWay { pass, batch: None, note: None, erases_tail: true });
     }
 
     fn writes_of(&self, encoded: &Encoded) -> Vec<Op> {
@@ -141,8 +149,12 @@ impl Logger {
             self.abandon_pass();
             return None;
         }
-        let UnderWay { batch, note, .. } = self.under_way.take_if(|under_way| under_way.pass.advance(io))?;
+        let UnderWay { batch, note, erases_tail, .. } =
+            self.under_way.take_if(|under_way| under_way.pass.advance(io))?;
         self.retries.succeeded();
+        if erases_tail {
+            self.ring.tail_erased();
+        }
         note.into_iter().for_each(|note| self.ring.note_flushed(note));
         batch.inspect(|batch| self.ring.extend_to(batch.end))
     }

@@ -21,11 +21,14 @@ impl Owner {
         demand: Demand,
     ) -> impl Iterator<Item = (Work, Turn)> + use<> {
         let Shared { io, memory, array, .. } = shared;
-        let needs_only_peers = record.is_recovering() && !self.replication.lacks_peers() && !self.destage.owes_batch();
+        let needs_only_peers =
+            record.is_recovering() && !self.replication.lacks_peers() && !self.destage.must_erase_tail();
+        let [for_logging, for_applying] = [Work::Logging, Work::Applying].map(|work| self.waiter(shared, demand, work));
         let situation = Situation {
             backlog: self.destage.backlog(io.now(), &self.contents),
-            for_logging: self.waiter(shared, demand, Work::Logging),
-            for_applying: self.waiter(shared, demand, Work::Applying),
+            // Nothing is applied before it is logged.
+            for_logging: if for_applying >= Waiter::Blocked { for_logging.max(for_applying) } else { for_logging },
+            for_applying,
             clients: demand.clients,
         };
         let turn = |work| {
@@ -38,7 +41,7 @@ impl Owner {
 
     fn waiter(&self, shared: &Shared, demand: Demand, work: Work) -> Waiter {
         let now = shared.io.now();
-        let holds_up_guest = self.destage.owes_batch() || !self.flushes.is_empty();
+        let holds_up_guest = self.destage.must_erase_tail() || !self.flushes.is_empty();
         let holds_up_host = shared.hosts.this_host_is_leaving || shared.memory.is_room_wanted(now);
         let waiter = if self.queue.waits_for_flush() || work == Work::Logging && holds_up_guest {
             Waiter::Guest

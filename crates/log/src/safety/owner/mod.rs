@@ -196,7 +196,7 @@ impl Owner {
             contents: &self.contents,
             is_empty: self.is_empty(&shared.array.session),
             is_slice: self.destage.scope() != Scope::Whole,
-            owes_batch: self.destage.owes_batch(),
+            must_erase_tail: self.destage.must_erase_tail(),
             has_clients: demand.clients > 0,
             is_unused: self.idleness.is_unused(now, demand, shared.hosts.this_host_is_leaving),
             piece_bytes: shared.memory.limits().piece_bytes,
