@@ -274,8 +274,9 @@ impl Takeover {
         };
         while matches!(scope, Scope::ChainRange { .. }) && log.drop_last_entry().is_some() {}
         log.raise_watermark(ring.end().version);
-        let was_reopened = record.writer.is_none();
-        let unapplied = if planted!(ReopenIgnoresChain) && was_reopened { Unapplied::default() } else { unapplied };
+        if planted!(ReopenIgnoresChain) && record.writer.is_none() {
+            unapplied = Unapplied::default();
+        }
         let maps = self.maps.expect("`step` waits for the maps");
         drop_applied(&mut unapplied, &ring, &maps);
         let redo_log = record.redo_log.clone().expect("the chain was read from it");
