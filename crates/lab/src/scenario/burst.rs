@@ -79,7 +79,7 @@ fn run(rig: &Rig, meddle: impl FnOnce(Instant) -> Result<()> + Send) -> Result<(
         desktops(scale, seed, scale.spread() / 4, 0).into_iter().filter(|desktop| desktop.group == Group::Ordinary);
     let calm = rig.play("the quiet desktops alone", quiet.collect(), Then::Drain)?;
     let (seen, ()) = rig.play_while("burst", &plan, Then::CarryOn, meddle)?;
-    let after = rig.play("booting each image again", boots(1), Then::Drain)?;
+    let after = rig.play("booting each image again", boots(1), rig.setup.after_load)?;
 
     let mut findings = findings(&seen, scale)
         .with("quiet_write_p99_us", compare(&calm, &seen, Kind::Write))

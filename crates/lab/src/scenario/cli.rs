@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use super::isolation::{self, Trouble};
+use super::rig::Then;
 use super::{Conditions, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 use crate::torture;
@@ -35,6 +36,9 @@ pub struct Run {
     /// How many processes run the desktops [default: one for every four cores]
     #[arg(long)]
     generators: Option<usize>,
+    /// End with the load, without draining and checking the array. A burst's backlog takes 20 minutes to apply
+    #[arg(long)]
+    no_drain: bool,
     /// In `isolation`, play only this. May be given more than once [default: all]
     #[arg(long = "trouble", value_enum)]
     troubles: Vec<Trouble>,
@@ -61,6 +65,7 @@ impl Run {
             programs: self.programs,
             settings: self.settings,
             generators: self.generators.unwrap_or(usual.generators).max(1),
+            after_load: if self.no_drain { Then::CarryOn } else { Then::Drain },
             ..usual
         };
         setup.check()?;

@@ -31,6 +31,8 @@ pub struct Setup {
     pub programs: Option<PathBuf>,
     pub settings: Vec<String>,
     pub generators: usize,
+    /// What follows the measured load of a storm, a burst, a workday or a stream.
+    pub after_load: Then,
 }
 
 impl Setup {
@@ -38,6 +40,7 @@ impl Setup {
         let generators = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let seed = rand::random::<u32>().into();
         Setup {
+            after_load: Then::Drain,
             scenario,
             against,
             backend: Backend::StandIn,
@@ -103,7 +106,7 @@ impl Observation {
 }
 
 /// Whether a plan is followed by a drain, and by the check of the array's bytes.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Then {
     Drain,
     CarryOn,

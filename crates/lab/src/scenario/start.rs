@@ -115,7 +115,7 @@ pub(super) fn play_storm<T: Send>(
     }
     let read_by_now = array_read_bytes(rig.lab)?;
     let read_early_bytes = read_by_earlier_storm.map_or(0.0, |read_by_then| read_by_now - read_by_then);
-    let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, Then::Drain, meddle)?;
+    let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, rig.setup.after_load, meddle)?;
     Ok((Observation { read_early_bytes, ..seen }, meddled))
 }
 

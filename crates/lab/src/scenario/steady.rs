@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::figures::{self, MIB};
-use super::rig::{Rig, Then};
+use super::rig::Rig;
 use super::watch::Measure;
 use super::{Findings, Observation, Scale, Scenario, Setup, storm};
 use crate::content::IMAGE_BYTES;
@@ -28,7 +28,7 @@ pub fn desktops(Setup { scenario, scale, seed, .. }: &Setup) -> Result<Vec<Assig
 pub(super) fn run(rig: &Rig) -> Result<Findings> {
     let desktops = desktops(rig.setup)?;
     rig.create_disks(&desktops)?;
-    Ok(findings(&rig.play("working", desktops, Then::Drain)?, rig.scale()))
+    Ok(findings(&rig.play("working", desktops, rig.setup.after_load)?, rig.scale()))
 }
 
 pub fn findings(seen: &Observation, scale: &Scale) -> Findings {
