@@ -59,3 +59,23 @@ of 1.5 s, and runs with 8 had 1.0 to 2.1 s. That shows no gain, though on machin
 - *Jain's index* is over the seconds in which buffers are full. Before that nobody is throttled, and all are equal.
 - *Copies restored* at first came out as 0.27 s after a kill, sooner than the disks served again (1.1 s). The dead owner
   still counted as a member, so its disks looked whole. It now also waits until no log names the failed host.
+
+## Starts other than cold
+
+What a cluster remembers of an image can only be measured by a second storm, and an easy second storm would flatter it.
+
+- **A restart is a kill.** Hosts that are asked to end could save what they know on the way out, which a power cut doesn't allow.
+  They are killed together as soon as the drain has left every disk clean. The clones and the generators are made ready
+  beforehand, so the storm begins 0.3 s after the hosts serve.
+- **Reading before the start counts.** A build could load a new version while the lab is still cloning it. So the array's reads
+  from the end of the earlier storm on are added to the measured storm's.
+- **Another host.** On its old host a desktop would find its blocks in local memory after `warm` and `rollout`, but not after
+  `restart`. Moving every desktop by half the cluster keeps the hosts evenly loaded, which a random move of twelve desktops wouldn't.
+- **How a new version moves its content.** A new shuffle of the regions alone would keep every 512 KiB page whole, and a design
+  that matched pages and not blocks would pass. So each 128 MiB is also shifted by its own multiple of 4 KiB. That has a price that I
+  hadn't foreseen. Each region now lies across two pages, and 5d7203d, which learns nothing from the old version, read 3.95 times
+  the boot's bytes and had a p99 of 115 s in `storm-head` (one run, on a loaded machine), where it takes 60 s from `cold`. A quarter
+  of that would be a soft target, so the results also hold `rollout` to 15 s.
+- **Running 5d7203d under today's generator.** Its hosts can't use today's stand-in array, nor its records today's commands. Teaching
+  the array both protocols would have kept dead code alive. So `--programs` takes the array and the commands from the other build too.
+  That array can't generate a new version, so the lab writes the boot's regions into it before the start.

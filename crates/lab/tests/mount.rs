@@ -1,8 +1,9 @@
 //! The lab's mount does what the file back end and the tests of its faults rely on. Needs root.
 
 use blockpool_lab::abilities::Ability;
-use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::array::{Control, MountFault, Scope};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
+use blockpool_lab::content::Image;
 use rustix::fs::{AtFlags, FallocateFlags, SeekFrom, StatxFlags};
 use std::fs::{self, File};
 use std::io;
@@ -21,7 +22,7 @@ struct Mounted {
 
 fn mounted(latency: Duration) -> Mounted {
     let dir = tempfile::tempdir().unwrap();
-    let array = ArraySpec { latency, ..ArraySpec::default() };
+    let array = ArraySpec { latency, extra_args: vec!["--store-patterns".to_owned()], ..ArraySpec::default() };
     let lab = Lab::up(dir.path(), &LabSpec { hosts: 2, backend: Backend::Mount, array, ..LabSpec::default() }).unwrap();
     // Only the test is to use the mounts.
     (0..2).for_each(|host| lab.kill(Node::Host(host)).unwrap());
@@ -43,6 +44,27 @@ fn eventually(is_so: impl Fn() -> bool) {
         assert!(Instant::now() < deadline, "it never came about");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+#[test]
+fn a_thin_file_keeps_its_content_and_stores_no_generated_block() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, second, .. } = &mounted(Duration::from_millis(1));
+    let file = File::create(lab.volumes_dir().join("ring")).unwrap();
+    file.set_len(1 << 20).and_then(|()| file.write_all_at(&[7; 4096], 8192)).unwrap();
+    let make_thin = async { Control::connect(lab.array().unwrap().address).await?.make_thin("ring").await };
+    tokio::runtime::Runtime::new().unwrap().block_on(make_thin).unwrap();
+
+    let mut expected = vec![0; 1 << 20];
+    expected[8192..][..4096].fill(7);
+    Image::new(1, 0).fill(0, &mut expected[65536..]);
+    open_direct(&first.join("ring")).write_all_at(&expected[65536..], 65536).unwrap();
+    assert!(fs::read(second.join("ring")).unwrap() == expected);
+    let stored_bytes = |entry: io::Result<fs::DirEntry>| entry.unwrap().metadata().unwrap().blocks() * 512;
+    let in_layers: u64 = fs::read_dir(lab.dir().join("generated")).unwrap().map(stored_bytes).sum();
+    assert!(in_layers + file.metadata().unwrap().blocks() * 512 < 128 << 10);
 }
 
 #[test]

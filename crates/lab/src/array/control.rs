@@ -2,15 +2,19 @@
 
 use super::layer::Base;
 use super::mount::Mounts;
+use super::volume::Volume;
 use super::volumes::failed;
 use super::{Array, Counters, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
 use blockpool_array::Error;
 use blockpool_nbd::{Address, Client, Negotiation, Stream};
+use rustix::fs::{SeekFrom, seek};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
@@ -23,6 +27,7 @@ const PAGE_BLOCKS: usize = 380;
 /// Blocks, each with its pattern if it is generated content.
 type Page = Vec<(u64, Option<u64>)>;
 
+/// New orders go at the end: the first five are also sent to other builds' arrays.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
     CreateImage {
@@ -43,6 +48,7 @@ pub(super) enum Order {
     Unmetered,
     BreakMount(MountFault, Scope),
     HealMounts(Option<String>),
+    MakeThin(String),
 }
 
 /// A block's content.
@@ -73,6 +79,11 @@ impl Control {
     /// On the mounts, a file that already has this name gets the clone's content.
     pub async fn clone_volume(&self, volume: &str, from: &str) -> anyhow::Result<()> {
         self.order(Order::Clone { volume: volume.into(), from: from.into() }).await
+    }
+
+    /// Moves the content of a file on the mounts into a volume, where generated blocks take next to no space.
+    pub async fn make_thin(&self, file: &str) -> anyhow::Result<()> {
+        self.order(Order::MakeThin(file.into())).await
     }
 
     pub async fn break_mount(&self, fault: MountFault, scope: Scope) -> anyhow::Result<()> {
@@ -151,6 +162,7 @@ impl Array {
             }
             Order::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
             Order::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
+            Order::MakeThin(file) => encode(&self.make_thin(&file)),
             Order::Counters => encode(&Ok::<_, Error>(self.counters())),
             Order::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
             Order::Unmetered => encode(&Ok::<_, Error>(())),
@@ -161,6 +173,14 @@ impl Array {
     pub(super) fn export(&self, name: &str) -> Result<(), Error> {
         let Some(mounts) = &self.mounts else { return Ok(()) };
         mounts.show(name, self.volumes.get(name)?).map_err(failed)
+    }
+
+    fn make_thin(&self, name: &str) -> Result<(), Error> {
+        let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
+        let file = mounts.open(name).map_err(failed)?;
+        self.volumes.create(name, None, file.metadata().map_err(failed)?.len(), Base::Zeros)?;
+        self.volumes.get(name)?.change(|volume| copy_data(&file, volume)).map_err(failed)?;
+        self.export(name)
     }
 
     fn with_mounts(&self, order: impl FnOnce(&Mounts) -> std::io::Result<()>) -> Result<(), Error> {
@@ -179,5 +199,20 @@ impl Array {
             blocks.iter().take(PAGE_BLOCKS).map(recognise).collect()
         });
         page.map_err(failed)
+    }
+}
+
+/// Skips the file's holes.
+fn copy_data(file: &File, volume: &mut Volume) -> std::io::Result<()> {
+    let mut end = 0;
+    loop {
+        let start = match seek(file, SeekFrom::Data(end)) {
+            Err(rustix::io::Errno::NXIO) => return volume.flush(),
+            start => start?,
+        };
+        end = seek(file, SeekFrom::Hole(start))?;
+        let mut bytes = vec![0; (end - start) as usize];
+        file.read_exact_at(&mut bytes, start)?;
+        volume.write(start, &bytes)?;
     }
 }

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blockpool::commands::{Content, Operator};
 use blockpool::config::Config;
-use blockpool_array::ArrayConfig;
+use blockpool_array::{ArrayConfig, RedoLogName};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -24,7 +24,8 @@ pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
     admin: Admin,
-    backend: Backend,
+    /// Where the files are, if the hosts reach the array through mounts.
+    exported_folder: Option<PathBuf>,
     runtime: Runtime,
 }
 
@@ -44,8 +45,8 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.backend = lab.spec().backend;
-        volumes.admin = if lab.spec().programs.is_some() && volumes.backend == Backend::StandIn {
+        volumes.exported_folder = (lab.spec().backend == Backend::Mount).then(|| lab.volumes_dir());
+        volumes.admin = if lab.spec().programs.is_some() && volumes.exported_folder.is_none() {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
             Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
@@ -56,7 +57,7 @@ impl Volumes {
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, admin: Admin::Nobody, backend: Backend::StandIn, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, exported_folder: None, runtime })
     }
 
     pub fn create_images(&self, seed: u64) -> Result<()> {
@@ -111,9 +112,21 @@ impl Volumes {
             Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones))?,
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
-        let lack_content = matches!(self.admin, Admin::Nobody) || self.backend != Backend::StandIn;
+        let lack_content = matches!(self.admin, Admin::Nobody) || self.exported_folder.is_some();
         if lack_content {
             clones.iter().try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?;
+        }
+        self.make_redo_logs_thin(&clones.iter().map(|(disk, _)| disk.as_str()).collect())
+    }
+
+    /// As files they would take as much of this machine's disk as the desktops write.
+    fn make_redo_logs_thin(&self, disks: &BTreeSet<&str>) -> Result<()> {
+        let Some(folder) = &self.exported_folder else { return Ok(()) };
+        for entry in std::fs::read_dir(folder)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if RedoLogName::parse(&name).is_some_and(|log| disks.contains(log.disk.as_str())) {
+                self.runtime.block_on(self.array.make_thin(&name))?;
+            }
         }
         Ok(())
     }

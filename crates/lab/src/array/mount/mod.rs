@@ -75,6 +75,11 @@ impl Mounts {
         Ok(())
     }
 
+    /// The exported file itself.
+    pub fn open(&self, name: &str) -> io::Result<File> {
+        File::open(self.server.folder.join(name))
+    }
+
     pub fn inject(&self, fault: MountFault, scope: &Scope) -> io::Result<()> {
         let mut points = self.points.lock().expect("not poisoned");
         let is_meant = |point: &MountPoint| scope.mount.as_ref().is_none_or(|name| *name == point.name);

@@ -50,7 +50,8 @@ impl Daemon {
             Thread::LongPolling => Some("iothread,id=io,poll-max-ns=200000"),
         };
         let mut export = "type=vhost-user-blk,id=virtio,node-name=disk,writable=on,addr.type=unix".to_owned();
-        export += &format!(",addr.path={}{}", socket.display(), iothread.map_or("", |_| ",iothread=io"));
+        export +=
+            &format!(",addr.path={}{}", socket.display(), iothread.map_or("", |_| ",iothread=io,fixed-iothread=on"));
 
         let mut command = Command::new("qemu-storage-daemon");
         command.args(iothread.into_iter().flat_map(|object| ["--object", object]));
