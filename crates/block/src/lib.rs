@@ -9,7 +9,6 @@ mod ids;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod random;
-mod spares;
 mod store;
 mod table;
 mod time;
@@ -17,11 +16,10 @@ mod volume;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
 pub use cell::{CELL_HOSTS, Cell, Members};
-pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
+pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, stock_spares};
 pub use failure_detector::{FailureDetector, IDLE_TICKS, Patience, TICK};
 pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member, VisitId};
 pub use random::{Random, mix};
-pub use spares::stock_spares;
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};
 pub use time::Time;
 pub use volume::{METADATA_SLOTS, METADATA_VOLUME, Volume, VolumeId, VolumeName};

@@ -30,7 +30,7 @@ pub(crate) fn send(shared: &mut Shared, disks: &Disks) -> Vec<Incarnation> {
     }
     let sent_to = heads.keys().copied().collect();
     for (peer, segments) in heads {
-        let (spent, idle) = (peers.link(peer).spent, shared.array.pacer.idle.rounds);
+        let (spent, idle) = (peers.link(peer).spent(), shared.array.pacer.idle.rounds);
         io.send(peer, Message::Heartbeat { asked_at: io.now(), spent, segments, idle });
     }
     sent_to
@@ -56,8 +56,7 @@ pub(crate) fn handle_reply(
     if planted!(LeaseFromAnswer) {
         asked_at = now;
     }
-    peers.heartbeat_answered(now, peer, asked_at);
-    peers.link(peer).room_bytes = Some(reply.room_bytes);
+    peers.heartbeat_answered(now, peer, asked_at, reply.room_bytes);
     handle_credit(peers, disks, peer, reply.credit);
     for (disk, segment) in reply.leased {
         if let Some((owner, _)) = disks.touch(disk).and_then(Disk::as_owner) {
@@ -72,8 +71,8 @@ pub(crate) fn handle_reply(
 /// Wakes the writers that may have been waiting for it.
 pub(crate) fn handle_credit(peers: &mut PeerSet, disks: &mut Disks, peer: Incarnation, credit: u64) {
     let link = peers.link(peer);
-    let was_short = link.spent >= link.credit;
-    link.credit = link.credit.max(credit);
+    let was_short = !link.has_credit();
+    link.handle_credit(credit);
     if was_short {
         disks.touch_where(|disk| disk.writes().has_queued());
     }

@@ -80,9 +80,6 @@ impl Hosts {
 
     /// Whether all of these peers have granted room for another write.
     pub fn all_give_credit(&mut self, peers: &[Incarnation]) -> bool {
-        peers.iter().all(|peer| {
-            let link = self.peers.link(*peer);
-            link.spent < link.credit
-        })
+        peers.iter().all(|peer| self.peers.link(*peer).has_credit())
     }
 }

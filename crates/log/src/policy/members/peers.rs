@@ -1,5 +1,6 @@
 //! What an owner knows of other hosts: who should mirror its logs, and how much they will take.
 
+use super::link::Link;
 use blockpool_block::{FailureDetector, HostId, Incarnation, Map, Member, Patience, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,10 +8,6 @@ use std::time::Duration;
 /// A host takes all its disks' peers from a *fixed set* of N hosts and this many more. These spread a dead host's load,
 /// and stand ready to replace a peer.
 const SPARES: usize = 2;
-/// How long a refusal for want of room keeps a host from being chosen.
-const AVOID_FOR: Duration = Duration::from_secs(1);
-/// A peer takes in a log at least this fast. Without that allowance a heavy writer would find every peer slow.
-const LEAST_BYTES_PER_SECOND: f64 = 50e6;
 /// If lateness has followed the logs to every host that could be tried, the fault is probably in this host's own path.
 /// Logs then stay where they are for this long, or until the lateness ends.
 const STAY_FOR: Duration = Duration::from_secs(120);
@@ -30,32 +27,6 @@ pub(crate) struct PeerSet {
     stay_until: Time,
     /// Send heartbeats without waiting for the tick.
     pub beat_wanted: bool,
-}
-
-/// A host that we send heartbeats to.
-#[derive(Default)]
-pub(crate) struct Link {
-    /// Of logs, in this tick and in the one before.
-    sent_bytes: [usize; 2],
-    /// When the newest heartbeat that it answered was sent.
-    pub answered: Time,
-    full_until: Time,
-    /// Its room for more logs as it last reported, less the logs that it has been chosen for since.
-    pub room_bytes: Option<u64>,
-    /// The bytes sent to it, and granted by it. Both only rise, so a lost or repeated message does no harm.
-    pub spent: u64,
-    pub credit: u64,
-}
-
-impl Link {
-    pub fn append_sent(&mut self, bytes: usize) {
-        self.sent_bytes[0] += bytes;
-    }
-
-    /// How long our own messages may keep the next one waiting.
-    fn longest_queue(&self) -> Duration {
-        Duration::from_secs_f64(self.sent_bytes[0].max(self.sent_bytes[1]) as f64 / LEAST_BYTES_PER_SECOND)
-    }
 }
 
 impl PeerSet {
@@ -127,17 +98,16 @@ impl PeerSet {
     }
 
     pub fn has_no_room(&mut self, now: Time, host: Incarnation) {
-        self.link(host).full_until = now + AVOID_FOR;
+        self.link(host).refused_for_room(now);
     }
 
     pub fn link(&mut self, host: Incarnation) -> &mut Link {
         self.links.entry(host).or_default()
     }
 
-    pub fn heartbeat_answered(&mut self, now: Time, host: Incarnation, asked_at: Time) {
+    pub fn heartbeat_answered(&mut self, now: Time, host: Incarnation, asked_at: Time, room_bytes: u64) {
         self.detector.answered(now, host, Some(asked_at));
-        let link = self.link(host);
-        link.answered = link.answered.max(asked_at);
+        self.link(host).heartbeat_answered(asked_at, room_bytes);
     }
 
     pub fn append_answered(&mut self, host: Incarnation, took: Duration) {
@@ -158,7 +128,7 @@ impl PeerSet {
     /// The regular heartbeats have gone to `sent_to`. A host is slow if N others do far better.
     pub fn heartbeats_sent(&mut self, now: Time, sent_to: &[Incarnation]) {
         self.forget_restarted(sent_to);
-        self.links.values_mut().for_each(|link| link.sent_bytes = [0, link.sent_bytes[0]]);
+        self.links.values_mut().for_each(Link::tick);
         let mut answering = BTreeMap::new();
         for host in sent_to {
             self.detector.asked(*host);
@@ -191,7 +161,7 @@ impl PeerSet {
     }
 
     fn usable(&self, now: Time) -> impl Iterator<Item = Incarnation> {
-        let has_room = move |host: &Incarnation| self.links.get(host).is_none_or(|link| link.full_until <= now);
+        let has_room = move |host: &Incarnation| self.links.get(host).is_none_or(|link| !link.has_just_refused(now));
         let ring = if self.is_under_order(self.me) { &[][..] } else { &self.ring };
         ring.iter().copied().filter(|host| !self.is_failing(*host)).filter(has_room)
     }
@@ -226,9 +196,8 @@ impl PeerSet {
         (self.same_domain(host, self.me), self.detector.is_slow(now, host))
     }
 
-    /// It must have twice the room, since other owners may be choosing it too.
     fn has_room_for(&self, host: Incarnation, log_bytes: u64) -> bool {
-        self.links.get(&host).and_then(|link| link.room_bytes).is_none_or(|room_bytes| room_bytes > 2 * log_bytes)
+        self.links.get(&host).is_none_or(|link| link.has_room_for(log_bytes))
     }
 
     /// Whether one of these has reached its limit, while N others, neither nearer nor slow, have room for the log.
@@ -261,9 +230,7 @@ impl PeerSet {
             };
             let best = (0..set.len()).min_by_key(|index| rank(set[*index]))?;
             let peer = set.remove(best);
-            if let Some(room_bytes) = self.links.get_mut(&peer).and_then(|link| link.room_bytes.as_mut()) {
-                *room_bytes = room_bytes.saturating_sub(log_bytes);
-            }
+            self.links.entry(peer).and_modify(|link| link.chosen_for(log_bytes));
             chosen.push(peer);
         }
         Some(chosen)
@@ -308,10 +275,10 @@ mod tests {
     fn spent_credit_outlasts_a_lapse_of_membership_but_not_a_restart() {
         let mut members = racks(2, 1);
         let (mut peers, peer) = (PeerSet::new(members[0].id, 1), members[1].id);
-        peers.link(peer).spent = 7;
+        peers.link(peer).spend(7);
         peers.set_members(&members[..1]);
         peers.heartbeats_sent(Time::default(), &[]);
-        assert_eq!(peers.link(peer).spent, 7);
+        assert_eq!(peers.link(peer).spent(), 7);
         members[1].id.run += 1;
         peers.set_members(&members);
         peers.heartbeats_sent(Time::default(), &[]);
@@ -328,7 +295,7 @@ mod tests {
         (0..Patience::Log as u32).for_each(|_| peers.detector.tick());
         assert_eq!(peers.choose(Time::default(), 0), Some(vec![members[1].id]));
         assert!(!peers.are_too_near(Time::default(), &[members[1].id]));
-        peers.heartbeat_answered(Time::default(), members[2].id, Time::default());
+        peers.heartbeat_answered(Time::default(), members[2].id, Time::default(), u64::MAX);
         assert!(peers.are_too_near(Time::default(), &[members[1].id]));
     }
 }

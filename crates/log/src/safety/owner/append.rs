@@ -100,7 +100,7 @@ impl Append {
         let entries = entries.collect();
         let link = peers.link(to);
         link.append_sent(self.size.bytes());
-        let spent = (!self.is_copy).then_some(link.spent);
+        let spent = (!self.is_copy).then_some(link.spent());
         io.send(to, Message::Append { head, append: self.number, spent, entries });
     }
 }

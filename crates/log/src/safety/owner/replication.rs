@@ -103,7 +103,7 @@ impl Replication {
         is_known: &[bool],
     ) {
         let stream = self.stream.as_ref().expect("a write is admitted only while there is a stream");
-        self.peers().iter().for_each(|peer| peers.link(*peer).spent += append.size().bytes() as u64);
+        self.peers().iter().for_each(|peer| peers.link(*peer).spend(append.size().bytes()));
         stream.send(io, peers, contents, append, |_, index| is_known[index]);
     }
 

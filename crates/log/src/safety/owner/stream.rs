@@ -165,7 +165,7 @@ impl SegmentStream {
         for append in queue.appends().chain(&mut self.copies) {
             let lost_if_answered = append.sent_at() + TICK;
             for (index, &peer) in self.segment.peers.iter().enumerate() {
-                if append.awaits(index) && peers.link(peer).answered > lost_if_answered {
+                if append.awaits(index) && peers.link(peer).has_answered_heartbeat_sent_after(lost_if_answered) {
                     append.send(io, peers, peer, head, |_| false);
                 }
             }

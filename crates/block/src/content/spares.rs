@@ -4,7 +4,7 @@
 //! things, and the heap would outgrow what it holds. And one thread makes the blocks that another drops, so spares
 //! move between threads, in batches.
 
-use crate::content::Content;
+use super::Hashed;
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -12,7 +12,7 @@ const BATCH: usize = 64;
 const MOST_BATCHES: usize = 24;
 const STOCKED_BATCHES: usize = 8;
 
-type Batch = Vec<Arc<Content>>;
+type Batch = Vec<Arc<Hashed>>;
 
 static SHARED: Mutex<Vec<Batch>> = Mutex::new(Vec::new());
 
@@ -24,7 +24,7 @@ fn shared() -> MutexGuard<'static, Vec<Batch>> {
     SHARED.lock().expect("nothing panics under this lock")
 }
 
-pub(crate) fn take() -> Option<Arc<Content>> {
+pub(super) fn take() -> Option<Arc<Hashed>> {
     OWN.with_borrow_mut(|own| {
         if own.is_empty() {
             *own = shared().pop()?;
@@ -33,7 +33,7 @@ pub(crate) fn take() -> Option<Arc<Content>> {
     })
 }
 
-pub(crate) fn put(content: Arc<Content>) {
+pub(super) fn put(content: Arc<Hashed>) {
     // The list is gone if the thread is ending.
     let _ = OWN.try_with(|own| {
         let mut own = own.borrow_mut();
@@ -51,7 +51,7 @@ pub(crate) fn put(content: Arc<Content>) {
 /// of their own, and be of no use to this thread's tables once it was freed.
 pub fn stock_spares() {
     while shared().len() < STOCKED_BATCHES {
-        let batch = (0..BATCH).map(|_| Content::blank()).collect();
+        let batch = (0..BATCH).map(|_| Hashed::blank()).collect();
         shared().push(batch);
     }
 }

@@ -1,6 +1,9 @@
 //! Blocks and their fingerprints.
 
-use crate::spares;
+mod spares;
+
+pub use spares::stock_spares;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fmt;
 use std::ops::{Deref, Range};
@@ -35,26 +38,26 @@ impl fmt::Debug for Fingerprint {
 /// 4 KiB of content, cheap to clone. Its fingerprint only ever comes from hashing its bytes, also if they came from
 /// the wire, so it is always true.
 #[derive(Clone)]
-pub struct Block(Option<Arc<Content>>);
+pub struct Block(Option<Arc<Hashed>>);
 
 /// In this order, the fingerprint usually shares a cache line with the reference count.
 #[repr(C)]
-pub(crate) struct Content {
+struct Hashed {
     fingerprint: Fingerprint,
     bytes: [u8; BLOCK_BYTES],
 }
 
-impl Content {
-    fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Content> {
-        let mut spare = spares::take().unwrap_or_else(Content::blank);
+impl Hashed {
+    fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Hashed> {
+        let mut spare = spares::take().unwrap_or_else(Hashed::blank);
         let content = Arc::get_mut(&mut spare).expect("nothing else holds a spare");
         content.bytes.copy_from_slice(bytes);
         content.fingerprint = Fingerprint(blake3::hash(&content.bytes).into());
         spare
     }
 
-    pub(crate) fn blank() -> Arc<Content> {
-        Arc::new(Content { fingerprint: Fingerprint::ZERO, bytes: ZEROS })
+    fn blank() -> Arc<Hashed> {
+        Arc::new(Hashed { fingerprint: Fingerprint::ZERO, bytes: ZEROS })
     }
 }
 
@@ -64,7 +67,7 @@ impl Block {
     pub const ZERO: Block = Block(None);
 
     pub fn new(bytes: &[u8; BLOCK_BYTES]) -> Block {
-        if *bytes == ZEROS { Block::ZERO } else { Block(Some(Content::new(bytes))) }
+        if *bytes == ZEROS { Block::ZERO } else { Block(Some(Hashed::new(bytes))) }
     }
 
     /// Cuts bytes into blocks, filling the last with zeros.
