@@ -3,7 +3,7 @@
 use blockpool_block::{Block, HostId, Incarnation, Random};
 use blockpool_cluster::links::{self, Answer, Caller, Dial, Greeted, HostClient, Lane, Links, Question};
 use blockpool_cluster::socket::{Buffers, Poller, Readiness};
-use blockpool_cluster::tls::{Authority, Credentials, Role};
+use blockpool_cluster::tls::{Authority, CertRole, Credentials};
 use blockpool_host::{Input, Message};
 use std::io;
 use std::net::SocketAddr;
@@ -23,16 +23,16 @@ impl Cluster {
     }
 
     /// The member trusts the root of `trusting`, so that a refusal is the other end's doing.
-    fn enrol(&self, role: Role, trusting: &Cluster) -> Credentials {
+    fn enrol(&self, role: CertRole, trusting: &Cluster) -> Credentials {
         let out = tempfile::tempdir().unwrap();
         Authority::open(self.0.path()).unwrap().enrol(role, "member", &[], out.path()).unwrap();
-        let prefix = if role == Role::NbdClient { "client-" } else { "" };
+        let prefix = if role == CertRole::NbdClient { "client-" } else { "" };
         let file = |name| out.path().join(format!("{prefix}{name}.pem"));
         Credentials::from_files(&trusting.0.path().join("ca.pem"), &file("cert"), &file("key")).unwrap()
     }
 
     fn host(&self) -> Credentials {
-        self.enrol(Role::Host, self)
+        self.enrol(CertRole::Host, self)
     }
 }
 
@@ -56,9 +56,9 @@ async fn only_the_clusters_hosts_get_a_link_and_only_to_the_incarnation_that_the
     let host = ours.host();
     assert!(link(&host, &host, B).await.is_some());
     assert!(link(&host, &host, Incarnation { run: 6, ..B }).await.is_none());
-    assert!(link(&theirs.enrol(Role::Host, &ours), &host, B).await.is_none());
-    assert!(link(&host, &theirs.enrol(Role::Host, &ours), B).await.is_none());
-    for role in [Role::Operator, Role::Etcd, Role::NbdClient] {
+    assert!(link(&theirs.enrol(CertRole::Host, &ours), &host, B).await.is_none());
+    assert!(link(&host, &theirs.enrol(CertRole::Host, &ours), B).await.is_none());
+    for role in [CertRole::Operator, CertRole::Etcd, CertRole::NbdClient] {
         assert!(link(&ours.enrol(role, &ours), &host, B).await.is_none(), "{role:?} dialled");
         assert!(link(&host, &ours.enrol(role, &ours), B).await.is_none(), "{role:?} answered");
     }
@@ -69,12 +69,16 @@ async fn only_operators_and_hosts_may_ask_questions() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
     let connect =
         async |caller: Credentials| meet(&ours.host(), async |at| HostClient::connect(at, &caller).await).await;
-    for caller in
-        [ours.enrol(Role::Etcd, &ours), ours.enrol(Role::NbdClient, &ours), theirs.enrol(Role::Operator, &ours)]
-    {
+    for caller in [
+        ours.enrol(CertRole::Etcd, &ours),
+        ours.enrol(CertRole::NbdClient, &ours),
+        theirs.enrol(CertRole::Operator, &ours),
+    ] {
         assert!(matches!(connect(caller).await, (Err(_), Err(_))));
     }
-    let (Ok(client), Ok(Caller::Operator(stream))) = connect(ours.enrol(Role::Operator, &ours)).await else { panic!() };
+    let (Ok(client), Ok(Caller::Operator(stream))) = connect(ours.enrol(CertRole::Operator, &ours)).await else {
+        panic!()
+    };
     tokio::spawn(links::serve_operator(stream, async |question| {
         matches!(question, Question::Leave).then_some(Answer::Left)
     }));
@@ -87,7 +91,7 @@ fn an_authority_is_never_replaced_and_an_address_claims_no_role() {
     let cluster = Cluster::new();
     assert!(Authority::create(cluster.0.path()).is_err());
     let (authority, out) = (Authority::open(cluster.0.path()).unwrap(), cluster.0.path().join("out"));
-    assert!(authority.enrol(Role::Etcd, "etcd", &["Host.Blockpool.Invalid".into()], &out).is_err());
+    assert!(authority.enrol(CertRole::Etcd, "etcd", &["Host.Blockpool.Invalid".into()], &out).is_err());
 }
 
 struct End {

@@ -1,6 +1,6 @@
 //! Hands each event to the part that it concerns, and carries results from one part to another.
 
-use crate::directory::{Directory, Finished, Purpose};
+use crate::directory::{Directory, Finished, LookupFor};
 use crate::image::Images;
 use crate::io::{Io, Output};
 use crate::members::{Members, Relays};
@@ -233,8 +233,8 @@ impl Pool {
     fn report_lookup(&mut self, finished: Option<Finished>) {
         let Some(Finished { purpose, blocks }) = finished else { return };
         match purpose {
-            Purpose::Fetch { tag } => self.services.io.reply(tag, blocks),
-            Purpose::Page { page, mask } => self.images.handle_lookup(&mut self.services, page, mask, blocks),
+            LookupFor::Fetch { tag } => self.services.io.reply(tag, blocks),
+            LookupFor::Page { page, mask } => self.images.handle_lookup(&mut self.services, page, mask, blocks),
         }
     }
 

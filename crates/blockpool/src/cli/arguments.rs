@@ -265,7 +265,7 @@ pub enum CaCommand {
         out: PathBuf,
         /// What it may do
         #[arg(long, default_value = "host")]
-        role: Role,
+        role: CertRole,
         /// A DNS name or IP address that is dialled to reach it; for etcd, and for a host that serves NBD over TCP
         #[arg(long = "address", value_name = "ADDRESS")]
         addresses: Vec<String>,
@@ -279,20 +279,20 @@ pub enum Switch {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Role {
+pub enum CertRole {
     Host,
     Operator,
     Etcd,
     NbdClient,
 }
 
-impl From<Role> for tls::Role {
-    fn from(role: Role) -> tls::Role {
+impl From<CertRole> for tls::CertRole {
+    fn from(role: CertRole) -> tls::CertRole {
         match role {
-            Role::Host => tls::Role::Host,
-            Role::Operator => tls::Role::Operator,
-            Role::Etcd => tls::Role::Etcd,
-            Role::NbdClient => tls::Role::NbdClient,
+            CertRole::Host => tls::CertRole::Host,
+            CertRole::Operator => tls::CertRole::Operator,
+            CertRole::Etcd => tls::CertRole::Etcd,
+            CertRole::NbdClient => tls::CertRole::NbdClient,
         }
     }
 }

@@ -131,7 +131,7 @@ fn ca(command: CaCommand) -> Result<()> {
             print::text(&format!("created {}; keep it off the hypervisors, and back it up", dir.display()));
         }
         CaCommand::Enrol { name, ca, out, role, addresses } => {
-            let needs_address = role == arguments::Role::Etcd && addresses.is_empty();
+            let needs_address = role == arguments::CertRole::Etcd && addresses.is_empty();
             ensure!(!needs_address, "hosts check etcd's certificate against the address that they dial; add --address");
             Authority::open(&ca)?.enrol(role.into(), &name, &addresses, &out)?;
             print::text(&format!("enrolled {name}; copy {} to it", out.display()));

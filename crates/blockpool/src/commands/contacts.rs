@@ -26,11 +26,11 @@ pub type Answer<T> = Result<T, String>;
 pub struct Contacts {
     etcd: Etcd,
     credentials: Credentials,
-    members: Recent<Arc<Members>>,
+    members: Recent<Arc<LiveHosts>>,
     by_address: Mutex<HashMap<SocketAddr, Arc<Contact>>>,
 }
 
-pub type Members = BTreeMap<Incarnation, LiveHost>;
+pub type LiveHosts = BTreeMap<Incarnation, LiveHost>;
 
 #[derive(Default)]
 struct Contact {
@@ -42,7 +42,7 @@ struct Contact {
 /// Every host and what it says, at about one moment.
 pub struct Survey {
     pub hosts: BTreeMap<HostId, HostEntry>,
-    pub members: Arc<Members>,
+    pub members: Arc<LiveHosts>,
     pub statuses: BTreeMap<Incarnation, Answer<Arc<HostStatus>>>,
     /// To power hosts off (R20).
     pub orders: PowerOffOrders,
@@ -53,11 +53,11 @@ impl Contacts {
         Contacts { etcd, credentials, members: Recent::default(), by_address: Mutex::default() }
     }
 
-    pub async fn members(&self) -> Result<Arc<Members>> {
+    pub async fn members(&self) -> Result<Arc<LiveHosts>> {
         self.members.or_else(self.members_now()).await
     }
 
-    pub async fn members_now(&self) -> Result<Arc<Members>> {
+    pub async fn members_now(&self) -> Result<Arc<LiveHosts>> {
         Ok(Arc::new(self.etcd.members().await?.into_iter().map(|live| (live.member.id, live)).collect()))
     }
 

@@ -4,7 +4,7 @@
 //! Nothing is given up before the swap, and after it the name stays claimed until the volume is gone.
 
 use super::clients::HANG_UP_WITHIN;
-use super::contacts::Members;
+use super::contacts::LiveHosts;
 use super::drain::{Since, choose_host};
 use super::list::Wait;
 use super::{Kind, Operator, first_failure, no_such_disk};
@@ -125,7 +125,7 @@ impl Operator {
     }
 
     /// Takes one step with a name of which no host has had a client since `target` was read.
-    async fn advance(&self, deletion: &mut Deletion<'_>, target: Target, members: &Members) -> Result<Progress> {
+    async fn advance(&self, deletion: &mut Deletion<'_>, target: Target, members: &LiveHosts) -> Result<Progress> {
         let name = deletion.name;
         ensure!(
             deletion.began.elapsed() < GIVE_UP_AFTER,
@@ -148,7 +148,7 @@ impl Operator {
         self.clear(&claimed).await.map(|()| Progress::Deleted)
     }
 
-    async fn quiesce(&self, deletion: &mut Deletion<'_>, disk: Revised, members: &Members) -> Result<()> {
+    async fn quiesce(&self, deletion: &mut Deletion<'_>, disk: Revised, members: &LiveHosts) -> Result<()> {
         let (name, id) = (deletion.name, disk.record.id);
         let Some(host) = choose_host(&disk.record, None, members) else {
             bail!("disk {name} is not clean, so deleting it needs a running host; start one")
@@ -175,7 +175,7 @@ impl Operator {
         &self,
         disk: &Revised,
         delete_volume: bool,
-        members: &Members,
+        members: &LiveHosts,
     ) -> Result<Option<Claimed>> {
         let claimed = self.etcd.claim_disk(disk, delete_volume).await?;
         if claimed.is_some() {
@@ -185,7 +185,7 @@ impl Operator {
     }
 
     /// So that they free their memory and close the volume now. One that misses this reads the record later.
-    async fn tell_holders(&self, disk: &Revised, members: &Members) {
+    async fn tell_holders(&self, disk: &Revised, members: &LiveHosts) {
         let tell = async |address| {
             // A drain makes a host read the record.
             let drain = async { self.contacts.client(address).await.ok()?.drain(disk.clone()).await.ok() };
@@ -227,7 +227,7 @@ impl Deletion<'_> {
 }
 
 /// The addresses of the members that the record names.
-fn hosts_of(record: &Record, members: &Members) -> BTreeSet<SocketAddr> {
+fn hosts_of(record: &Record, members: &LiveHosts) -> BTreeSet<SocketAddr> {
     let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
     let owners = record.former_owners.iter().copied().chain(record.owner);
     peers.chain(owners).filter_map(|host| members.get(&host)).map(|host| host.address).collect()

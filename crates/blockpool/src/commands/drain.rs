@@ -1,6 +1,6 @@
 //! Draining: has each disk's owner flush all that it has acknowledged, wherever the disk moves meanwhile.
 
-use super::contacts::Members;
+use super::contacts::LiveHosts;
 use super::list::Wait;
 use super::{Operator, first_failure};
 use anyhow::{Result, anyhow, bail};
@@ -107,7 +107,7 @@ impl Operator {
         &self,
         disk: &Revised,
         hint: Option<Incarnation>,
-        members: &Members,
+        members: &LiveHosts,
     ) -> Result<Result<(), Setback>> {
         let lost = disk.record.waits_for(|host| members.contains_key(&host));
         if !lost.is_empty() {
@@ -169,7 +169,7 @@ fn silent(host: &LiveHost, why: &str) -> Setback {
 pub(super) fn choose_host<'a>(
     record: &Record,
     hint: Option<Incarnation>,
-    members: &'a Members,
+    members: &'a LiveHosts,
 ) -> Option<&'a LiveHost> {
     let peers = record.segments.iter().rev().flat_map(|segment| segment.peers.iter().copied());
     let holders = record.writer.map(|writer| writer.host).into_iter().chain(peers);

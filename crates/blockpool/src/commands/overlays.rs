@@ -1,6 +1,6 @@
 //! Finding the disks that hold a qcow2 overlay on an image, so that the image is not taken from under them.
 
-use super::contacts::Members;
+use super::contacts::LiveHosts;
 use super::formats::backing_file;
 use super::{Operator, some_of};
 use anyhow::{Context, Result, bail, ensure};
@@ -47,7 +47,7 @@ impl Operator {
     }
 
     /// From the owner if it is dirty, which needs no drain and so no room on the array. Empty if the volume is gone.
-    async fn first_block(&self, record: &Record, members: &Members) -> Result<Vec<u8>> {
+    async fn first_block(&self, record: &Record, members: &LiveHosts) -> Result<Vec<u8>> {
         if !record.is_clean() {
             let owner = record.owner.and_then(|owner| members.get(&owner)).context("it has no running owner")?;
             let client = self.contacts.client(owner.address).await.map_err(anyhow::Error::msg)?;

@@ -1,7 +1,7 @@
 //! How a connection to a host's port begins: TLS, then a hello that says who is at each end.
 
 use super::frame::{read_json, write_json};
-use crate::tls::Role;
+use crate::tls::CertRole;
 use blockpool_block::Incarnation;
 use blockpool_host::{Message, PROTOCOL_VERSION};
 use rustls::{ClientConfig, ServerConfig};
@@ -48,11 +48,11 @@ impl Lane {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     version: u32,
-    purpose: Purpose,
+    purpose: CallFor,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Purpose {
+pub(super) enum CallFor {
     Link { from: Incarnation, to: Incarnation, lane: Lane },
     Operator,
 }
@@ -83,17 +83,17 @@ pub async fn dial(
 ) -> io::Result<Greeted> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     tune_link(&socket)?;
-    Ok(Greeted { peer: to, lane, stream: greet(tls, socket, Purpose::Link { from, to, lane }).await? })
+    Ok(Greeted { peer: to, lane, stream: greet(tls, socket, CallFor::Link { from, to, lane }).await? })
 }
 
 pub(super) async fn greet(
     tls: Arc<ClientConfig>,
     socket: TcpStream,
-    purpose: Purpose,
+    purpose: CallFor,
 ) -> io::Result<TlsStream<TcpStream>> {
     socket.set_nodelay(true)?;
     let exchange = async {
-        let mut stream = TlsConnector::from(tls).connect(Role::Host.server_name(), socket).await?;
+        let mut stream = TlsConnector::from(tls).connect(CertRole::Host.server_name(), socket).await?;
         write_json(&mut stream, &Hello { version: PROTOCOL_VERSION, purpose }).await?;
         read_json::<Welcome>(&mut stream, MAX_HELLO_BYTES).await?.map_err(io::Error::other)?;
         Ok(stream.into())
@@ -112,8 +112,8 @@ pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) 
         write_json(&mut stream, &welcome).await?;
         welcome.map_err(io::Error::other)?;
         match hello.purpose {
-            Purpose::Operator => Ok(Caller::Operator(stream.into())),
-            Purpose::Link { from, lane, .. } => {
+            CallFor::Operator => Ok(Caller::Operator(stream.into())),
+            CallFor::Link { from, lane, .. } => {
                 tune_link(stream.get_ref().0)?;
                 Ok(Caller::Host(Greeted { peer: from, lane, stream: stream.into() }))
             }
@@ -122,16 +122,16 @@ pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) 
     timeout(HELLO_TIMEOUT, exchange).await?
 }
 
-fn judge(hello: &Hello, me: Incarnation, holds: impl Fn(Role) -> bool) -> Welcome {
+fn judge(hello: &Hello, me: Incarnation, holds: impl Fn(CertRole) -> bool) -> Welcome {
     match hello.purpose {
-        Purpose::Operator if holds(Role::Operator) || holds(Role::Host) => Ok(()),
-        Purpose::Operator => Err("the certificate is neither an operator's nor a host's".into()),
-        Purpose::Link { .. } if !holds(Role::Host) => Err("the certificate is not a host's".into()),
-        Purpose::Link { .. } if hello.version != PROTOCOL_VERSION => {
+        CallFor::Operator if holds(CertRole::Operator) || holds(CertRole::Host) => Ok(()),
+        CallFor::Operator => Err("the certificate is neither an operator's nor a host's".into()),
+        CallFor::Link { .. } if !holds(CertRole::Host) => Err("the certificate is not a host's".into()),
+        CallFor::Link { .. } if hello.version != PROTOCOL_VERSION => {
             Err(format!("this host speaks protocol version {PROTOCOL_VERSION}, not {}", hello.version))
         }
-        Purpose::Link { from, to, .. } if to != me || from == me => Err(format!("this is {me:?}, not {to:?}")),
-        Purpose::Link { .. } => Ok(()),
+        CallFor::Link { from, to, .. } if to != me || from == me => Err(format!("this is {me:?}, not {to:?}")),
+        CallFor::Link { .. } => Ok(()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
-use super::hello::{Purpose, greet};
+use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
@@ -71,7 +71,7 @@ impl HostClient {
     pub async fn connect(address: SocketAddr, credentials: &Credentials) -> io::Result<HostClient> {
         let tls = credentials.client().map_err(io::Error::other)?;
         let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        let stream = greet(tls, socket, Purpose::Operator).await?;
+        let stream = greet(tls, socket, CallFor::Operator).await?;
         let (sender, questions) = mpsc::channel(64);
         tokio::spawn(converse(stream, questions));
         Ok(HostClient(sender))

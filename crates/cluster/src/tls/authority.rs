@@ -1,6 +1,6 @@
 //! Creating the cluster's roots, and signing certificates with them.
 
-use super::{CA_FILE, CERT_FILE, KEY_FILE, NBD_CA_FILE, Role, TlsError, file_error, read_file};
+use super::{CA_FILE, CERT_FILE, CertRole, KEY_FILE, NBD_CA_FILE, TlsError, file_error, read_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -51,18 +51,18 @@ impl Authority {
     /// `addresses` are the DNS names and IP addresses that outside clients dial: etcd needs them, and so does a host
     /// that serves NBD over TLS. An NBD client's folder has the layout that QEMU and libnbd expect; any other is for
     /// [`Credentials::load`](super::Credentials::load).
-    pub fn enrol(&self, role: Role, name: &str, addresses: &[String], out_dir: &Path) -> Result<(), TlsError> {
+    pub fn enrol(&self, role: CertRole, name: &str, addresses: &[String], out_dir: &Path) -> Result<(), TlsError> {
         let key = KeyPair::generate()?;
-        let root = if role == Role::NbdClient { &self.nbd_clients } else { &self.cluster };
+        let root = if role == CertRole::NbdClient { &self.nbd_clients } else { &self.cluster };
         let cert_pem = member_params(role, name, addresses)?.signed_by(&key, &root.issuer)?.pem();
-        if role == Role::NbdClient {
+        if role == CertRole::NbdClient {
             // QEMU checks its own certificate against this file too.
             let both_roots = format!("{}{}", self.cluster.cert_pem, self.nbd_clients.cert_pem);
             write_file(out_dir, "ca-cert.pem", &both_roots, PUBLIC)?;
             write_file(out_dir, "client-cert.pem", &cert_pem, PUBLIC)?;
             return write_file(out_dir, "client-key.pem", &key.serialize_pem(), SECRET);
         }
-        if role == Role::Host {
+        if role == CertRole::Host {
             write_file(out_dir, NBD_CA_FILE, &self.nbd_clients.cert_pem, PUBLIC)?;
         }
         write_file(out_dir, CA_FILE, &self.cluster.cert_pem, PUBLIC)?;
@@ -104,7 +104,7 @@ fn root_params(name: &str) -> CertificateParams {
     params
 }
 
-fn member_params(role: Role, name: &str, addresses: &[String]) -> Result<CertificateParams, TlsError> {
+fn member_params(role: CertRole, name: &str, addresses: &[String]) -> Result<CertificateParams, TlsError> {
     // An address under .invalid could claim another role.
     let is_address = |address: &str| {
         ServerName::try_from(address).is_ok() && !address.to_lowercase().trim_end_matches('.').ends_with(".invalid")
@@ -117,7 +117,7 @@ fn member_params(role: Role, name: &str, addresses: &[String]) -> Result<Certifi
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    if matches!(role, Role::Host | Role::Etcd) {
+    if matches!(role, CertRole::Host | CertRole::Etcd) {
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     }
     Ok(params)

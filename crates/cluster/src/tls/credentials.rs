@@ -35,7 +35,7 @@ impl Credentials {
         })
     }
 
-    /// For dialling a host, under the name of [`Role::Host`](super::Role::server_name).
+    /// For dialling a host, under the name of [`CertRole::Host`](super::CertRole::server_name).
     pub fn client(&self) -> Result<Arc<ClientConfig>, TlsError> {
         self.try_client().map(Arc::new).map_err(|reason| self.unusable(reason))
     }

@@ -21,7 +21,7 @@ pub const CERT_FILE: &str = "cert.pem";
 pub const KEY_FILE: &str = "key.pem";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum CertRole {
     /// Opens links, reaches etcd, serves NBD, and may do what an operator may.
     Host,
     /// Reaches etcd, and asks hosts for their status, a drain or an evacuation.
@@ -32,13 +32,13 @@ pub enum Role {
     NbdClient,
 }
 
-impl Role {
+impl CertRole {
     fn dns_name(self) -> &'static str {
         match self {
-            Role::Host => "host.blockpool.invalid",
-            Role::Operator => "operator.blockpool.invalid",
-            Role::Etcd => "etcd.blockpool.invalid",
-            Role::NbdClient => "nbd-client.blockpool.invalid",
+            CertRole::Host => "host.blockpool.invalid",
+            CertRole::Operator => "operator.blockpool.invalid",
+            CertRole::Etcd => "etcd.blockpool.invalid",
+            CertRole::NbdClient => "nbd-client.blockpool.invalid",
         }
     }
 

@@ -3,7 +3,7 @@
 
 use super::Array;
 use super::budget::Work;
-use super::control::{self, Order};
+use super::control::{self, Instruction};
 use super::layer::Base;
 use super::volume::Volume;
 use super::volumes::Shared;
@@ -65,9 +65,9 @@ impl Exports for Visitor {
                 Ok(command) => postcard::to_stdvec(&self.answer(command).await),
                 Err(error) => Err(error),
             },
-            control::OPTION => postcard::from_bytes(data).and_then(|order| {
-                self.metered &= !matches!(order, Order::Unmetered);
-                self.array.obey(order)
+            control::OPTION => postcard::from_bytes(data).and_then(|instruction| {
+                self.metered &= !matches!(instruction, Instruction::Unmetered);
+                self.array.obey(instruction)
             }),
             _ => return None,
         };

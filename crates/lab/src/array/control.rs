@@ -18,7 +18,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
-/// Its data is an [`Order`], and its answer a `Result<_, Error>`, both in postcard's encoding.
+/// Its data is an [`Instruction`], and its answer a `Result<_, Error>`, both in postcard's encoding.
 pub(super) const OPTION: u32 = u32::from_be_bytes(*b"bpl1");
 
 /// As many as surely fit the 8 KiB of an answer to an NBD option, at up to 21 bytes each.
@@ -29,7 +29,7 @@ type Page = Vec<(u64, Option<u64>)>;
 
 /// New orders go at the end: the first five are also sent to other builds' arrays.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Order {
+pub(super) enum Instruction {
     CreateImage {
         volume: String,
         seed: u64,
@@ -73,29 +73,29 @@ impl Control {
 
     /// A volume whose content is generated when it is read. It is also a file of the mounts, if there are any.
     pub async fn create_image(&self, volume: &str, Image { seed, index }: Image) -> anyhow::Result<()> {
-        self.order(Order::CreateImage { volume: volume.into(), seed, index }).await
+        self.instruct(Instruction::CreateImage { volume: volume.into(), seed, index }).await
     }
 
     /// On the mounts, a file that already has this name gets the clone's content.
     pub async fn clone_volume(&self, volume: &str, from: &str) -> anyhow::Result<()> {
-        self.order(Order::Clone { volume: volume.into(), from: from.into() }).await
+        self.instruct(Instruction::Clone { volume: volume.into(), from: from.into() }).await
     }
 
     /// Moves the content of a file on the mounts into a volume, where generated blocks take next to no space.
     pub async fn make_thin(&self, file: &str) -> anyhow::Result<()> {
-        self.order(Order::MakeThin(file.into())).await
+        self.instruct(Instruction::MakeThin(file.into())).await
     }
 
     pub async fn break_mount(&self, fault: MountFault, scope: Scope) -> anyhow::Result<()> {
-        self.order(Order::BreakMount(fault, scope)).await
+        self.instruct(Instruction::BreakMount(fault, scope)).await
     }
 
     pub async fn heal_mounts(&self, mount: Option<&str>) -> anyhow::Result<()> {
-        self.order(Order::HealMounts(mount.map(str::to_owned))).await
+        self.instruct(Instruction::HealMounts(mount.map(str::to_owned))).await
     }
 
     pub async fn counters(&self) -> anyhow::Result<Counters> {
-        self.order(Order::Counters).await
+        self.instruct(Instruction::Counters).await
     }
 
     /// Every block written or discarded since the volume was made, in order. All others are as they were then.
@@ -103,7 +103,7 @@ impl Control {
         let mut blocks = Page::new();
         loop {
             let from_block = blocks.last().map_or(0, |(block, _)| block + 1);
-            let page: Page = self.order(Order::Written { volume: volume.into(), from_block }).await?;
+            let page: Page = self.instruct(Instruction::Written { volume: volume.into(), from_block }).await?;
             blocks.extend(&page);
             if page.len() < PAGE_BLOCKS {
                 break;
@@ -129,13 +129,13 @@ impl Control {
     /// A client whose requests take no time.
     pub async fn open(&self, volume: &str) -> anyhow::Result<Client> {
         let mut negotiation = negotiate(&self.address).await?;
-        ask::<()>(&mut negotiation, Order::Unmetered).await?;
+        ask::<()>(&mut negotiation, Instruction::Unmetered).await?;
         let (stream, info) = negotiation.go(volume).await?;
         Ok(Client::new(stream, info))
     }
 
-    async fn order<T: DeserializeOwned>(&self, order: Order) -> anyhow::Result<T> {
-        ask(&mut *self.negotiation.lock().await, order).await
+    async fn instruct<T: DeserializeOwned>(&self, instruction: Instruction) -> anyhow::Result<T> {
+        ask(&mut *self.negotiation.lock().await, instruction).await
     }
 }
 
@@ -144,28 +144,31 @@ async fn negotiate(address: &Address) -> anyhow::Result<Negotiation<Box<dyn Stre
     Ok(Negotiation::start(stream).await?)
 }
 
-async fn ask<T: DeserializeOwned>(negotiation: &mut Negotiation<Box<dyn Stream>>, order: Order) -> anyhow::Result<T> {
-    let answer = negotiation.extension(OPTION, &postcard::to_stdvec(&order)?).await?;
+async fn ask<T: DeserializeOwned>(
+    negotiation: &mut Negotiation<Box<dyn Stream>>,
+    instruction: Instruction,
+) -> anyhow::Result<T> {
+    let answer = negotiation.extension(OPTION, &postcard::to_stdvec(&instruction)?).await?;
     Ok(postcard::from_bytes::<Result<T, Error>>(&answer)??)
 }
 
 impl Array {
-    pub(super) fn obey(&self, order: Order) -> postcard::Result<Vec<u8>> {
+    pub(super) fn obey(&self, instruction: Instruction) -> postcard::Result<Vec<u8>> {
         use postcard::to_stdvec as encode;
-        match order {
-            Order::CreateImage { volume, seed, index } => {
+        match instruction {
+            Instruction::CreateImage { volume, seed, index } => {
                 let created = self.volumes.create(&volume, None, IMAGE_BYTES, Base::Generated { seed, index });
                 encode(&created.and_then(|()| self.export(&volume)))
             }
-            Order::Clone { volume, from } => {
+            Instruction::Clone { volume, from } => {
                 encode(&self.volumes.clone_volume(&volume, None, &from).and_then(|()| self.export(&volume)))
             }
-            Order::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
-            Order::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
-            Order::MakeThin(file) => encode(&self.make_thin(&file)),
-            Order::Counters => encode(&Ok::<_, Error>(self.counters())),
-            Order::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
-            Order::Unmetered => encode(&Ok::<_, Error>(())),
+            Instruction::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
+            Instruction::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
+            Instruction::MakeThin(file) => encode(&self.make_thin(&file)),
+            Instruction::Counters => encode(&Ok::<_, Error>(self.counters())),
+            Instruction::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
+            Instruction::Unmetered => encode(&Ok::<_, Error>(())),
         }
     }
 
@@ -183,9 +186,9 @@ impl Array {
         self.export(name)
     }
 
-    fn with_mounts(&self, order: impl FnOnce(&Mounts) -> std::io::Result<()>) -> Result<(), Error> {
+    fn with_mounts(&self, action: impl FnOnce(&Mounts) -> std::io::Result<()>) -> Result<(), Error> {
         let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
-        order(mounts).map_err(|error| Error::Failed(error.to_string()))
+        action(mounts).map_err(|error| Error::Failed(error.to_string()))
     }
 
     fn written(&self, volume: &str, from_block: u64) -> Result<Page, Error> {

@@ -3,7 +3,7 @@
 use super::layout::Layout;
 use super::{Backend, Node};
 use anyhow::{Context, Result};
-use blockpool_cluster::tls::{Authority, CA_FILE, CERT_FILE, KEY_FILE, Role};
+use blockpool_cluster::tls::{Authority, CA_FILE, CERT_FILE, CertRole, KEY_FILE};
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -18,9 +18,9 @@ impl Layout {
             Some(placement) => Authority::open(&placement.authority)?,
             None => Authority::create(&self.credentials("authority"))?,
         };
-        authority.enrol(Role::Operator, OPERATOR, &[], &self.credentials(OPERATOR))?;
-        let members = self.etcd_members().map(|member| (Role::Etcd, member));
-        for (role, node) in members.chain(self.hosts().map(|host| (Role::Host, host))) {
+        authority.enrol(CertRole::Operator, OPERATOR, &[], &self.credentials(OPERATOR))?;
+        let members = self.etcd_members().map(|member| (CertRole::Etcd, member));
+        for (role, node) in members.chain(self.hosts().map(|host| (CertRole::Host, host))) {
             // etcd checks a peer's certificate against where it calls from, which on loopback is always the same.
             let ip = self.address(node).ip();
             let mut addresses = vec![ip.to_string()];

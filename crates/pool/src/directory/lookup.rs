@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 const LOOKUP_TICKS: u32 = 5;
 
 /// Who is waiting for a lookup.
-pub enum Purpose {
+pub enum LookupFor {
     /// The log, for a disk's own blocks.
     Fetch { tag: u64 },
     /// This host, for those blocks of a page whose fingerprints it knows.
@@ -22,13 +22,13 @@ pub enum Purpose {
 }
 
 pub struct Finished {
-    pub purpose: Purpose,
+    pub purpose: LookupFor,
     /// Each has the fingerprint that was wanted in its place, or is missing.
     pub blocks: Vec<Option<Block>>,
 }
 
 struct Lookup {
-    purpose: Purpose,
+    purpose: LookupFor,
     fingerprints: Vec<Fingerprint>,
     blocks: Vec<Option<Block>>,
     open_requests: usize,
@@ -67,7 +67,7 @@ impl Lookups {
         &mut self,
         io: &mut Io,
         members: &Members,
-        purpose: Purpose,
+        purpose: LookupFor,
         fingerprints: Vec<Fingerprint>,
         blocks: Vec<Option<Block>>,
     ) -> Option<Finished> {
@@ -138,7 +138,7 @@ impl Lookups {
                 continue;
             };
             self.store.insert(&block, Role::Cached);
-            if let Purpose::Fetch { .. } = lookup.purpose {
+            if let LookupFor::Fetch { .. } = lookup.purpose {
                 self.store.get_for_search(&block.fingerprint(), request.lookup);
                 io.stats.blocks_from_remote += 1;
             }

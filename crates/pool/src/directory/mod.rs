@@ -10,7 +10,7 @@ mod publish;
 mod shard;
 mod spill;
 
-pub use lookup::{Finished, Lookups, Purpose};
+pub use lookup::{Finished, LookupFor, Lookups};
 
 use crate::io::Io;
 use crate::members::{Members, Placement};
@@ -65,7 +65,7 @@ impl Directory {
         let user = io.next_id();
         let blocks: Vec<_> = wanted.iter().map(|fingerprint| self.store.get_for_search(fingerprint, user)).collect();
         blocks.iter().flatten().for_each(|block| io.stats.count_local(block));
-        self.lookups.start(io, members, Purpose::Fetch { tag }, wanted, blocks)
+        self.lookups.start(io, members, LookupFor::Fetch { tag }, wanted, blocks)
     }
 
     /// Stores blocks as primaries. If the directory knows of others already, these become cached copies.

@@ -6,7 +6,7 @@
 use super::array_reads::{ArrayRead, ArrayReads};
 use super::map::Origin;
 use super::pages::Pages;
-use crate::directory::Purpose;
+use crate::directory::LookupFor;
 use crate::io::Io;
 use crate::page::{Mask, PageId, bit, indices, runs, span, windows};
 use crate::services::Services;
@@ -37,7 +37,7 @@ impl Home {
         }
         let blocks = fingerprints.iter().map(|fingerprint| pages.store().peek(fingerprint)).collect();
         let Services { io, members, directory, .. } = services;
-        let purpose = Purpose::Page { page, mask: known };
+        let purpose = LookupFor::Page { page, mask: known };
         if let Some(finished) = directory.lookups().start(io, members, purpose, fingerprints, blocks) {
             self.handle_lookup(io, pages, page, known, finished.blocks);
         }
