@@ -15,7 +15,7 @@ pub struct Cell {
 
 /// The members of one cell, in order of id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Members {
+pub struct CellMembers {
     pub cell: Cell,
     pub list: Vec<Member>,
 }

@@ -15,7 +15,7 @@ mod time;
 mod volume;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
-pub use cell::{CELL_HOSTS, Cell, Members};
+pub use cell::{CELL_HOSTS, Cell, CellMembers};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, stock_spares};
 pub use failure_detector::{FailureDetector, IDLE_TICKS, Patience, TICK};
 pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member, VisitId};

@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, Image, Incarnation, Members};
+use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
 use blockpool_log::{
     AgentAction, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
@@ -39,7 +39,7 @@ pub enum Input {
         peer: Incarnation,
     },
     /// The members of this host's cell, whenever they change. While etcd is unreachable, the last list stands.
-    Members(Members),
+    Members(CellMembers),
     Array {
         tag: u64,
         result: ArrayResult,

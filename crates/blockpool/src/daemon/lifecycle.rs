@@ -10,7 +10,7 @@ use super::mailbox::{Event, Mailbox};
 use super::{metrics, name, process};
 use crate::config::{Config, HostConfig};
 use blockpool_array::{Agent, Array, Error as ArrayFailure};
-use blockpool_block::{Incarnation, Member, Members, VisitId};
+use blockpool_block::{CellMembers, Incarnation, Member, VisitId};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster};
 use blockpool_log::FenceAgent;
 use sd_notify::NotifyState;
@@ -155,7 +155,7 @@ async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Ad
         let roster = members.borrow_and_update().clone();
         roster.hosts.iter().for_each(|live| addresses.learn(live.member.id, live.address));
         let list = roster.hosts.iter().map(|live| live.member.clone()).collect();
-        mailbox.post(Event::Members(Members { cell: roster.cell, list }));
+        mailbox.post(Event::Members(CellMembers { cell: roster.cell, list }));
         if members.changed().await.is_err() {
             return;
         }

@@ -6,7 +6,7 @@ use super::catalog::Opened;
 use super::clients::Parcel;
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
-use blockpool_block::{DiskId, Members};
+use blockpool_block::{CellMembers, DiskId};
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
 use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
@@ -22,7 +22,7 @@ pub enum Event {
     Client(Established, Negotiated<Opened>),
     Dialled(Dial, io::Result<Box<Greeted>>),
     Answered(Box<Greeted>),
-    Members(Members),
+    Members(CellMembers),
     Array {
         tag: u64,
         outcome: Outcome,

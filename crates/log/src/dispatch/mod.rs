@@ -20,7 +20,7 @@ use crate::safety::owner::stream::AppendReply;
 use crate::safety::replica::{AppendRequest, Replicas};
 use crate::safety::takeover::seal::SealAnswer;
 use crate::shared::Shared;
-use blockpool_block::{ArrayResult, Block, DiskId, Incarnation, Member, Members, Store, Time};
+use blockpool_block::{ArrayResult, Block, CellMembers, DiskId, Incarnation, Member, Store, Time};
 use disks::Disks;
 use heartbeats::HeartbeatReply;
 use scheduler::Scheduler;
@@ -189,7 +189,7 @@ impl Log {
 
     // Other hosts
 
-    pub fn handle_members(&mut self, members: Members) {
+    pub fn handle_members(&mut self, members: CellMembers) {
         self.shared.hosts.handle_members(&mut self.shared.io, members);
         self.follow_liveness();
     }

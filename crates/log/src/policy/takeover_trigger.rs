@@ -105,7 +105,7 @@ impl TakeoverTrigger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use blockpool_block::{Cell, HostId, Member, Members};
+    use blockpool_block::{Cell, CellMembers, HostId, Member};
 
     const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
     const OWNER: Incarnation = Incarnation { host: HostId(1), run: 1 };
@@ -114,7 +114,7 @@ mod tests {
     fn wait_for_takeover(is_recovering: bool, abandoned_takeovers: u32, has_writes: bool) -> Duration {
         let (io, hosts) = (&mut Io::new(ME, Time::default(), 0), &mut Hosts::new(ME, 1));
         let list = vec![Member { id: OWNER, domain: String::new(), memory_bytes: 0, leaving: false }];
-        hosts.handle_members(io, Members { cell: Cell::default(), list });
+        hosts.handle_members(io, CellMembers { cell: Cell::default(), list });
         let incumbent = Incumbent { epoch: Epoch(1), host: Some(OWNER), is_recovering, abandoned_takeovers };
         let mut trigger = TakeoverTrigger::default();
         let takes_over = |wait: &Duration| {

@@ -150,7 +150,7 @@ fn an_owner_that_is_lossy_itself_seldom_changes_peers() {
 fn a_slow_peer_in_another_rack_is_not_left_for_one_in_the_owners() {
     let mut rig = Rig::new(3, MEMORY);
     rig.members[2].domain = "far".into();
-    let members = blockpool_block::Members { cell: Default::default(), list: rig.members.clone() };
+    let members = blockpool_block::CellMembers { cell: Default::default(), list: rig.members.clone() };
     rig.logs.iter_mut().for_each(|log| log.handle_members(members.clone()));
     let mut guest = Guest::start(&mut rig, "desktop");
     rig.network = stuttering(2);

@@ -1,8 +1,8 @@
 //! A few logs with a network, an etcd and an array that do as a test says.
 
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, Cell, DiskId, HostId, ImageId, Incarnation, Map,
-    Member, Members, SessionId, Store, Time, Volume, VolumeId,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, Cell, CellMembers, DiskId, HostId, ImageId,
+    Incarnation, Map, Member, SessionId, Store, Time, Volume, VolumeId,
 };
 use blockpool_log::{
     Config, ConnectionId, EtcdOp, EtcdReply, ImageCache, Log, Message, Output, Record, Reply, Request, RequestId,
@@ -87,7 +87,7 @@ impl Rig {
         for (host, log) in self.logs.iter_mut().enumerate() {
             let cell = Cell::of(incarnation(host).host, splits);
             let list = self.members.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
-            log.handle_members(Members { cell, list });
+            log.handle_members(CellMembers { cell, list });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Cluster, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
-use blockpool_block::{Cell, HostId, Incarnation, Member, Members, Set};
+use blockpool_block::{Cell, CellMembers, HostId, Incarnation, Member, Set};
 use blockpool_host::Input;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -53,7 +53,7 @@ pub(super) enum Event {
     Expire(Incarnation),
     Merge,
     Publish,
-    Arrive { to: Incarnation, version: u64, members: Rc<Members> },
+    Arrive { to: Incarnation, version: u64, members: Rc<CellMembers> },
 }
 
 impl Cluster {
@@ -167,7 +167,7 @@ impl Cluster {
     fn publish(&mut self) {
         self.members.version += 1;
         for cell in std::mem::take(&mut self.members.unpublished) {
-            let members = Rc::new(Members { cell, list: self.members.of(cell).cloned().collect() });
+            let members = Rc::new(CellMembers { cell, list: self.members.of(cell).cloned().collect() });
             for machine in 0..self.machines.len() {
                 let Some(to) = self.machines[machine].incarnation().filter(|id| cell.contains(id.host)) else {
                     continue;

@@ -4,7 +4,7 @@ use super::membership::{Liveness, Membership};
 use super::peers::PeerSet;
 use crate::interface::etcd::EtcdReply;
 use crate::interface::io::Io;
-use blockpool_block::{Incarnation, Member, Members, Time};
+use blockpool_block::{CellMembers, Incarnation, Member, Time};
 
 pub(crate) struct Hosts {
     membership: Membership,
@@ -19,7 +19,7 @@ impl Hosts {
         Hosts { membership: Membership::default(), peers, this_host_is_leaving: false }
     }
 
-    pub fn handle_members(&mut self, io: &mut Io, members: Members) {
+    pub fn handle_members(&mut self, io: &mut Io, members: CellMembers) {
         self.membership.handle_members(io, self.peers.detector_mut(), members);
     }
 

@@ -7,7 +7,7 @@
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
 use crate::interface::message::Message;
-use blockpool_block::{Cell, FailureDetector, IDLE_TICKS, Incarnation, Member, Members, Patience, Time};
+use blockpool_block::{Cell, CellMembers, FailureDetector, IDLE_TICKS, Incarnation, Member, Patience, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -101,7 +101,12 @@ impl Membership {
         self.listed.len() * self.cell.count()
     }
 
-    pub fn handle_members(&mut self, io: &mut Io, detector: &mut FailureDetector, Members { cell, list }: Members) {
+    pub fn handle_members(
+        &mut self,
+        io: &mut Io,
+        detector: &mut FailureDetector,
+        CellMembers { cell, list }: CellMembers,
+    ) {
         let before = std::mem::replace(&mut self.listed, list.into_iter().map(|member| (member.id, member)).collect());
         if std::mem::replace(&mut self.cell, cell) != cell {
             self.outsiders.clear();
