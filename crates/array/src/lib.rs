@@ -13,16 +13,17 @@ mod stand_in;
 pub use agent::{Agent, AgentConfigError};
 pub use config::{ArrayConfig, FenceConfig};
 pub use error::{Error, check_name};
-pub use files::{MOST_FILE_THREADS, serve_writes};
+pub use files::{MOST_FILE_THREADS, next_data, serve_writes};
 pub use operation::{Operation, Outcome};
 pub use redo_log_name::RedoLogName;
 pub use stand_in::command;
 
-use blockpool_block::{BLOCK_BYTES, ClusterId, METADATA_VOLUME, SessionId, VisitId, Volume, VolumeId, VolumeName};
+use blockpool_block::{BLOCK_BYTES, ClusterId, OWN_VOLUME_PREFIX, SessionId, VisitId, Volume, VolumeId, VolumeName};
 use bytes::Bytes;
 use files::{Files, Threads};
 use stand_in::StandIn;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -191,6 +192,11 @@ impl Array {
         result
     }
 
+    /// The first stretch from `offset` on that is not a hole. All before it reads as zeros.
+    pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<Range<u64>>, Error> {
+        until_reachable(|| async { backend!(self, next_data(volume; offset)) }).await
+    }
+
     /// `offset` is a multiple of the block size. After an error the write may still land, until the session is fenced.
     pub async fn write(&self, session: SessionId, volume: &Volume, offset: u64, bytes: Bytes) -> Result<(), Error> {
         self.change(Some(session), volume, Change::Write { offset, bytes }).await
@@ -293,10 +299,10 @@ impl Array {
         backend!(self, has(name))
     }
 
-    /// In order, and without the metadata volume and the redo logs.
+    /// In order, and without blockpool's own.
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         let mut names = backend!(self, list())?;
-        names.retain(|name| name != METADATA_VOLUME && RedoLogName::parse(name).is_none());
+        names.retain(|name| !name.starts_with(OWN_VOLUME_PREFIX) && RedoLogName::parse(name).is_none());
         names.sort();
         Ok(names)
     }

@@ -1,6 +1,6 @@
 //! The names of hosts, images and disks.
 
-use crate::Volume;
+use crate::{Fingerprint, Volume};
 use serde::{Deserialize, Serialize};
 
 /// A host's number, given once to its name and kept across restarts.
@@ -54,9 +54,16 @@ impl std::fmt::Display for ClusterId {
 pub struct Image {
     pub id: ImageId,
     pub volume: Volume,
+    /// The digest of its index (R13). It is set at most once.
+    pub index: Option<Fingerprint>,
 }
 
 impl Image {
+    /// One that has no index.
+    pub fn new(id: ImageId, volume: Volume) -> Image {
+        Image { id, volume, index: None }
+    }
+
     /// A second name for its export, which a later image of the same name doesn't have. It is for backing files.
     pub fn pinned_name(&self) -> String {
         format!("{}@{:016x}", self.volume.name, self.id.0)

@@ -7,6 +7,8 @@ use std::sync::Arc;
 /// An image's or a disk's volume has the image's or the disk's name.
 pub type VolumeName = Arc<str>;
 
+/// The names of the volumes that blockpool makes for itself begin with this.
+pub const OWN_VOLUME_PREFIX: &str = "_blockpool-";
 /// The name of the volume that holds every clone's diverged bitmap.
 pub const METADATA_VOLUME: &str = "_blockpool-metadata";
 /// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.

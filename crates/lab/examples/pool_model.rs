@@ -211,7 +211,7 @@ impl Storm {
         self.reads.insert(self.last_id, (number, step));
         let size_bytes = if self.as_recorded { u64::MAX } else { IMAGE_BYTES };
         let volume = Volume::new(image.index.to_string(), VolumeId(image.index.into()), size_bytes);
-        let image = Image { id: ImageId(image.index.into()), volume };
+        let image = Image::new(ImageId(image.index.into()), volume);
         self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, number as u64, &image, range));
     }
 

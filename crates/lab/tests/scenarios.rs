@@ -12,6 +12,7 @@ use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Assignment, Group, Kind, Ledger, Load, Outcome, Plan, disk_name};
 use blockpool_lab::scenario::volumes::Volumes;
 use blockpool_lab::scenario::{Report, Start, name};
+use blockpool_lab::scenario::{Rival, Scale, Scenario, Setup};
 use clap::Parser;
 use tokio::runtime::Runtime;
 
@@ -130,7 +131,8 @@ impl Disk {
             Assignment { desktop: 0, image: 0, host: 0, power_on: Duration::ZERO, load, group: Group::Ordinary };
         let plan = Plan { seed: 1, desktops: vec![desktop], outages: Vec::new() };
         let volumes = Volumes::of_array(array).unwrap();
-        volumes.create_images(plan.seed).unwrap();
+        let setup = Setup::new(Scenario::Alone, Rival::Array, Scale::of(Scenario::Alone));
+        volumes.create_images(&Setup { seed: plan.seed, ..setup }).unwrap();
         volumes.create_disks(&plan.desktops).unwrap();
         Disk { dir, plan, array, volumes, runtime }
     }

@@ -15,6 +15,7 @@ extern crate blockpool_block;
 
 mod directory;
 mod image;
+pub mod index;
 mod io;
 mod members;
 mod message;

@@ -144,8 +144,7 @@ impl Fleet {
         for number in 0..count {
             let (id, volume) = (DiskId(number), format!("desktop-{number}"));
             let image = ImageId(number % IMAGES);
-            let image =
-                Image { id: image, volume: Volume::new(format!("image-{}", image.0), VolumeId(image.0), IMAGE_BYTES) };
+            let image = Image::new(image, Volume::new(format!("image-{}", image.0), VolumeId(image.0), IMAGE_BYTES));
             let base = &self.images[image.id.0 as usize];
             self.cluster.array.create(&image.volume.name, IMAGE_BYTES, base.clone());
             let volume = self.cluster.array.create(&volume, IMAGE_BYTES, base.clone());

@@ -128,22 +128,29 @@ impl DirectFile {
             return target.set_len(size_bytes);
         }
         target.set_len(size_bytes)?;
-        let mut offset = 0;
-        while offset < size_bytes {
-            offset = match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset)) {
-                Ok(next_data) => next_data,
-                Err(Errno::NXIO) => break,
-                Err(_) => offset,
-            };
-            let length = CHUNK_BYTES.min(size_bytes.saturating_sub(offset) as usize);
-            let bytes = self.read(offset, length, length)?;
-            if bytes.iter().any(|byte| *byte != 0) {
-                target.write_all_at(&bytes, offset)?;
+        let mut copied = 0;
+        while let Some(data) = next_data(&self.file, copied..size_bytes) {
+            for offset in data.step_by(CHUNK_BYTES) {
+                let length = CHUNK_BYTES.min((size_bytes - offset) as usize);
+                let bytes = self.read(offset, length, length)?;
+                if bytes.iter().any(|byte| *byte != 0) {
+                    target.write_all_at(&bytes, offset)?;
+                }
+                copied = offset + length as u64;
             }
-            offset += length as u64;
         }
         Ok(())
     }
+}
+
+/// The first stretch of these bytes that is not a hole. Where the file system can't tell, that is all of them.
+pub fn next_data(file: &File, bytes: Range<u64>) -> Option<Range<u64>> {
+    let start = match rustix::fs::seek(file, rustix::fs::SeekFrom::Data(bytes.start)) {
+        Err(Errno::NXIO) => return None,
+        found => found.unwrap_or(bytes.start).max(bytes.start),
+    };
+    let hole = rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(start)).ok().filter(|hole| *hole > start);
+    Some(start..hole.unwrap_or(bytes.end).min(bytes.end)).filter(|data| !data.is_empty())
 }
 
 /// A buffer, and the part of it that begins on a block's boundary.

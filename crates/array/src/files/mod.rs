@@ -10,6 +10,7 @@ mod sessions;
 mod threads;
 mod writer;
 
+pub use direct::next_data;
 pub use threads::{MOST_FILE_THREADS, Threads, Turn};
 pub use writer::serve_writes;
 
@@ -23,6 +24,7 @@ use pins::Pin;
 use sessions::Sessions;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -63,6 +65,16 @@ impl Files {
         let handle = self.volume(volume)?;
         let read = handle.file().read(offset, present as usize, length);
         handle.check_cheaply().and(read).map_err(|error| self.io_failure(volume, handle.generation(), &error))
+    }
+
+    pub fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<Range<u64>>, Error> {
+        let handle = self.volume(volume)?;
+        let data = next_data(handle.file().file(), offset..volume.size_bytes);
+        // What a file has lost by shrinking looks like a hole at its end.
+        if data.is_none() {
+            self.verify(volume, None, &handle)?;
+        }
+        Ok(data)
     }
 
     pub fn change(&self, volume: &Volume, session: Option<SessionId>, change: Change) -> Result<(), Error> {

@@ -4,6 +4,7 @@ use crate::Error;
 use blockpool_block::{SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Its data is a [`Command`], and its answer an [`Answer`], both in postcard's encoding.
 pub const OPTION: u32 = u32::from_be_bytes(*b"bpa2");
@@ -36,6 +37,11 @@ pub enum Command {
     },
     Delete(VolumeId),
     Release(VolumeId),
+    /// Gives `Data`.
+    NextData {
+        volume: VolumeId,
+        offset: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +50,7 @@ pub enum Reply {
     Session(SessionId),
     Marker(Option<Vec<u8>>),
     Adopted { size_bytes: u64, others: Vec<VolumeId> },
+    Data(Option<Range<u64>>),
 }
 
 pub type Answer = Result<Reply, Error>;

@@ -9,6 +9,7 @@ use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pe
 use bytes::Bytes;
 use command::{Command, Reply};
 use connections::{Connections, Fresh, ask, unreachable};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) struct StandIn {
@@ -50,6 +51,13 @@ impl StandIn {
         }
         all.resize(length, 0);
         Ok(all.into())
+    }
+
+    pub async fn next_data(&self, volume: &Volume, offset: u64) -> Result<Option<Range<u64>>, Error> {
+        match self.command(Command::NextData { volume: volume.id, offset }).await? {
+            Reply::Data(data) => Ok(data),
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub async fn change(&self, volume: &Volume, session: Option<SessionId>, change: Change) -> Result<(), Error> {

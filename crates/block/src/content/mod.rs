@@ -23,6 +23,15 @@ impl Fingerprint {
     /// Stands for the block of zeros, which is never hashed, stored or sent.
     pub const ZERO: Fingerprint = Fingerprint([0; 32]);
 
+    /// Of the block that begins with these bytes, and has zeros after them.
+    pub fn of(bytes: &[u8]) -> Fingerprint {
+        match bytes.len() {
+            length if *bytes == ZEROS[..length] => Fingerprint::ZERO,
+            BLOCK_BYTES => Fingerprint(blake3::hash(bytes).into()),
+            length => Fingerprint(blake3::Hasher::new().update(bytes).update(&ZEROS[length..]).finalize().into()),
+        }
+    }
+
     /// Short enough for tables and hints. Two blocks may share a key, so it never decides what a read returns.
     pub fn key(&self) -> u64 {
         u64::from_le_bytes(self.0.as_chunks().0[0])
@@ -151,6 +160,13 @@ mod tests {
             for (block, bytes) in Block::split(&bytes).iter().zip(bytes.chunks(BLOCK_BYTES)) {
                 assert_eq!(block.fingerprint().0, *blake3::hash(bytes).as_bytes(), "one of {count}");
             }
+        }
+    }
+
+    #[test]
+    fn bytes_have_the_fingerprint_of_their_block() {
+        for bytes in [&[0; 9][..], &[1; 9], &[0; BLOCK_BYTES], &[1; BLOCK_BYTES]] {
+            assert_eq!(Fingerprint::of(bytes), Block::split(bytes)[0].fingerprint());
         }
     }
 }

@@ -133,13 +133,24 @@ pub enum ImageCommand {
     },
     /// Take a volume on the array as an image, without copying it
     ///
-    /// Nothing may write to the volume afterwards.
+    /// It is read once, but for its holes, to make its index. Nothing may write to the volume afterwards.
     Adopt {
         /// The volume's name
         name: String,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
+        /// Don't read the volume now. The image has no index until `blockpool image index` is run
+        #[arg(long)]
+        no_index: bool,
+    },
+    /// Give an image an index, or repair the one that it has
+    ///
+    /// An index lists the fingerprints of the image's blocks. With it, hosts don't read from the array what they hold
+    /// under another name, and notice if the image's volume changes. The image may be in use.
+    Index {
+        /// The image's name
+        name: String,
     },
     /// List the images
     List {

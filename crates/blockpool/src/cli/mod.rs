@@ -5,7 +5,7 @@ mod manual;
 mod print;
 mod status;
 
-use crate::commands::{Content, Operator, Overlays, Removal};
+use crate::commands::{Content, Indexing, Operator, Overlays, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
 use arguments::{ArrayCommand, CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
@@ -78,7 +78,11 @@ async fn on_cluster(config: &Config, command: ClusterCommand) -> Result<()> {
 async fn image(operator: &Operator, command: ImageCommand) -> Result<()> {
     match command {
         ImageCommand::Import { name, file, as_is } => operator.import_image(&name, &file, content(as_is)).await,
-        ImageCommand::Adopt { name, as_is } => operator.adopt_image(&name, content(as_is)).await,
+        ImageCommand::Adopt { name, as_is, no_index } => {
+            let indexing = if no_index { Indexing::Skip } else { Indexing::FromContent };
+            operator.adopt_image(&name, content(as_is), indexing).await
+        }
+        ImageCommand::Index { name } => operator.index_image(&name).await,
         ImageCommand::List { json } => operator.list_images().await.map(|rows| print::images(&rows, json)),
         ImageCommand::Delete { name, ignore_overlays } => {
             operator.remove_image(&name, Removal::Delete, overlays(ignore_overlays)).await

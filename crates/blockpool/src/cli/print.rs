@@ -55,6 +55,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
         [
             row.name.clone(),
             bytes(row.size_bytes),
+            if row.indexed { "yes" } else { "no" }.to_owned(),
             row.clones.to_string(),
             row.clients.to_string(),
             row.pinned_name.clone(),
@@ -63,7 +64,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
     if as_json {
         json(&rows)
     } else {
-        text(&table(["IMAGE", "SIZE", "CLONES", "CLIENTS", "PINNED NAME"], rows.iter().map(cells)))
+        text(&table(["IMAGE", "SIZE", "INDEXED", "CLONES", "CLIENTS", "PINNED NAME"], rows.iter().map(cells)))
     };
 }
 

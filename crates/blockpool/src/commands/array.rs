@@ -3,7 +3,7 @@
 use super::Operator;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{Access, Array, ArrayConfig, Error};
-use blockpool_block::{ClusterId, METADATA_VOLUME, Volume, VolumeId};
+use blockpool_block::{ClusterId, Volume, VolumeId};
 
 impl Operator {
     /// Writes the marker. Where it is already, this only restores a metadata volume that is missing.
@@ -36,17 +36,22 @@ impl Operator {
 
 async fn ensure_metadata(array: &Array) -> Result<(), Error> {
     let metadata = Volume::metadata();
-    let has_name = array.has(METADATA_VOLUME).await?;
+    let has_name = array.has(&metadata.name).await?;
     match array.sync(&metadata).await {
-        Err(error) if matches!(error, Error::Gone(_)) || !has_name => {}
-        result => return result,
+        // A clone without a bitmap only loses the sharing with its image (R11).
+        Err(error) if matches!(error, Error::Gone(_)) || !has_name => make_anew(array, &metadata).await,
+        result => result,
     }
-    array.delete(METADATA_VOLUME, metadata.id).await?;
-    // Nothing says that its bitmaps are current. A clone without one only loses the sharing with its image (R11).
-    if has_name {
+}
+
+/// Makes one of blockpool's own volumes, in the place of whatever has its identity or its name.
+pub(super) async fn make_anew(array: &Array, volume: &Volume) -> Result<(), Error> {
+    array.delete(&volume.name, volume.id).await?;
+    // Nothing says that its content is current.
+    if array.has(&volume.name).await? {
         let stranger = VolumeId(rand::random());
-        array.adopt(METADATA_VOLUME, stranger, Access::ReadOnly).await?;
-        array.delete(METADATA_VOLUME, stranger).await?;
+        array.adopt(&volume.name, stranger, Access::ReadOnly).await?;
+        array.delete(&volume.name, stranger).await?;
     }
-    array.create(&metadata).await
+    array.create(volume).await
 }

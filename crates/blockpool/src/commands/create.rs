@@ -1,21 +1,19 @@
 //! Making images and disks: claim the name, prepare the volume, and only then publish.
 
 use super::redo_logs::redo_log_of;
-use super::{Content, Operator, first_failure};
+use super::{Content, Indexing, Operator, first_failure};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_array::{Access, Adoption};
-use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Image, METADATA_VOLUME, Volume};
+use blockpool_block::{BLOCK_BYTES, BlockRange, DiskId, Fingerprint, Image, METADATA_VOLUME, Volume};
 use blockpool_cluster::etcd::{Claimed, Named};
 use blockpool_log::{CloneOrigin, Record, bitmap};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-pub(super) const CHUNK_BYTES: usize = 1 << 20;
-pub(super) const CHUNKS_IN_FLIGHT: usize = 16;
 const CLONES_IN_FLIGHT: usize = 128;
 /// Addresses of blocks then fit 32 bits.
 const MAX_DISK_BYTES: u64 = 16 << 40;
@@ -34,18 +32,19 @@ impl Operator {
         let volume = claimed.volume(size_bytes);
         let fill = async {
             self.array.create(&volume).await?;
-            self.copy_in(&file, &volume).await
+            self.copy_in_and_index(&file, &volume).await
         };
-        self.or_undo(&claimed, fill).await?;
-        self.publish_image(&claimed, volume).await
+        let digest = self.or_undo(&claimed, fill).await?;
+        self.publish_image(&claimed, volume, Some(digest)).await
     }
 
     /// Nothing may write to the volume ever again.
-    pub async fn adopt_image(&self, name: &str, content: Content) -> Result<()> {
+    pub async fn adopt_image(&self, name: &str, content: Content, indexing: Indexing) -> Result<()> {
         check_name(name)?;
         let claimed = self.claim(name, false).await?;
         let volume = self.or_undo(&claimed, self.adopt_volume(&claimed, Access::ReadOnly, content)).await?;
-        self.publish_image(&claimed, volume).await
+        let index = self.or_undo(&claimed, self.index_volume(&volume, indexing)).await?;
+        self.publish_image(&claimed, volume, index).await
     }
 
     pub async fn create_disk(&self, name: &str, size_bytes: u64) -> Result<()> {
@@ -139,25 +138,6 @@ impl Operator {
         Ok(volume)
     }
 
-    async fn copy_in(&self, file: &File, volume: &Volume) -> Result<()> {
-        let size_bytes = volume.size_bytes;
-        let bar = &self.byte_bar("importing", size_bytes);
-        let copy = |offset: u64| async move {
-            let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
-            file.read_exact_at(&mut chunk, offset).context("can't read the file")?;
-            let length = chunk.len() as u64;
-            // A new volume reads as zeros already, and stays thin.
-            if chunk.iter().any(|byte| *byte != 0) {
-                self.array.store(volume, offset, chunk.into()).await?;
-            }
-            bar.inc(length);
-            anyhow::Ok(())
-        };
-        let offsets = stream::iter((0..size_bytes).step_by(CHUNK_BYTES));
-        offsets.map(Ok).try_for_each_concurrent(CHUNKS_IN_FLIGHT, copy).await?;
-        Ok(self.array.sync(volume).await?)
-    }
-
     async fn write_bitmap(&self, disk: DiskId, slot: u32, diverged: &[BlockRange]) -> Result<()> {
         let (metadata, bytes) = (Volume::metadata(), bitmap::encode(disk, diverged.iter().cloned().flatten()));
         let write = async {
@@ -232,7 +212,11 @@ impl Operator {
                 return Ok((claimed, CloneOrigin { image: image.clone(), bitmap_slot: slot }));
             }
             self.ensure_name_is_free(name).await?;
-            ensure!(self.image(&image.volume.name).await? == *image, "image {} has just been replaced", image.volume);
+            ensure!(
+                self.image(&image.volume.name).await? == *image,
+                "image {} has just been replaced or indexed",
+                image.volume
+            );
             slot = self.reserve_slots(1).await?[0];
         }
     }
@@ -246,8 +230,9 @@ impl Operator {
         result
     }
 
-    async fn publish_image(&self, claimed: &Claimed, volume: Volume) -> Result<()> {
-        let is_published = self.etcd.publish_image(claimed, Image { id: claimed.new_image_id(), volume }).await?;
+    async fn publish_image(&self, claimed: &Claimed, volume: Volume, index: Option<Fingerprint>) -> Result<()> {
+        let is_published =
+            self.etcd.publish_image(claimed, Image { id: claimed.new_image_id(), volume, index }).await?;
         if is_published { Ok(()) } else { Err(self.give_up(claimed).await) }
     }
 

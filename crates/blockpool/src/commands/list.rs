@@ -63,6 +63,7 @@ pub struct ImageRow {
     /// The export for overlays to use, which no later image will have.
     pub pinned_name: String,
     pub size_bytes: u64,
+    pub indexed: bool,
     pub clones: usize,
     /// Those connected to the image itself.
     pub clients: usize,
@@ -161,6 +162,7 @@ impl Operator {
             Some(ImageRow {
                 pinned_name: image.pinned_name(),
                 size_bytes: image.volume.size_bytes,
+                indexed: image.index.is_some(),
                 clones: slots.used.values().filter(|origin| **origin == image.id).count(),
                 clients: clients.get(name.name.as_str()).copied().unwrap_or(0),
                 name: name.name,

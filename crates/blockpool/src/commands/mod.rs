@@ -9,6 +9,7 @@ mod delete;
 mod drain;
 mod formats;
 mod hosts;
+mod index;
 mod list;
 mod overlays;
 mod power_off;
@@ -19,6 +20,7 @@ mod scan;
 mod status;
 
 pub use formats::Content;
+pub use index::Indexing;
 pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
 pub use overlays::Overlays;
 pub use remove::Removal;

@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn each_notation_of_a_backing_file_is_understood() {
-        let image = Image { id: ImageId(0xab), volume: Volume::new("base", VolumeId(1), 4096) };
+        let image = Image::new(ImageId(0xab), Volume::new("base", VolumeId(1), 4096));
         for file in [
             "nbd+unix:///base?socket=/run/nbd.sock",
             "nbd+unix:///base@00000000000000ab?socket=/run/nbd.sock",

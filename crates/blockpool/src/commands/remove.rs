@@ -151,11 +151,15 @@ impl Operator {
         Ok(())
     }
 
-    /// Touches only the claim's own volume, redo log and slot, so it does no harm however late it comes (R19).
+    /// Touches only the claim's own volumes and slot, so it does no harm however late it comes (R19).
     /// Gives the name of a released volume that could not keep its own.
     pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<Option<String>> {
         if let Some(id) = claim.redo_log {
             self.remove_redo_log(&RedoLogName { disk: name.clone(), volume: claim.volume, id }).await?;
+        }
+        // A claim doesn't say whether it is an image's, but one with a slot is a clone's.
+        if claim.slot.is_none() {
+            self.delete_index(claim.volume).await?;
         }
         let kept_as = match claim.delete_volume {
             true => self.array.delete(name, claim.volume).await.map(|()| None)?,

@@ -1,11 +1,13 @@
 //! Finds where a volume differs from an image, so that the rest can be read through the image's map.
 
 use super::Operator;
-use super::create::{CHUNK_BYTES, CHUNKS_IN_FLIGHT};
 use anyhow::Result;
 use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+
+const CHUNK_BYTES: usize = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 16;
 
 impl Operator {
     /// The diverged blocks, in rising order. Those past the image's end are among them.

@@ -97,6 +97,10 @@ impl Name {
     }
 }
 
+fn is_published(image: &Image) -> Compare {
+    Compare::value(keys::name(&image.volume.name), CompareOp::Equal, encode(&Named::Image(image.clone())))
+}
+
 impl Etcd {
     /// What a client gets under this name, in one linearizable round trip.
     pub async fn lookup(&self, name: &str) -> Result<Option<Export>, EtcdError> {
@@ -157,9 +161,7 @@ impl Etcd {
         slot: u32,
         image: &Image,
     ) -> Result<Option<Claimed>, EtcdError> {
-        let image_exists =
-            Compare::value(keys::name(&image.volume.name), CompareOp::Equal, encode(&Named::Image(image.clone())));
-        let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), image_exists];
+        let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), is_published(image)];
         let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
         self.claim_when(name, Claim::for_new_volume(delete_volume, Some(slot)), when, vec![take_slot]).await
     }
@@ -198,6 +200,11 @@ impl Etcd {
     /// Whether the claim still stood.
     pub async fn publish_image(&self, claimed: &Claimed, image: Image) -> Result<bool, EtcdError> {
         self.set_name(&claimed.name, Named::Image(image), vec![claimed.is_held()], vec![]).await
+    }
+
+    /// Whether the name still stood for `old`, or stands for `new` already.
+    pub async fn replace_image(&self, old: &Image, new: Image) -> Result<bool, EtcdError> {
+        self.set_name(&old.volume.name, Named::Image(new), vec![is_published(old)], vec![]).await
     }
 
     /// Whether the claim still stood.

@@ -79,7 +79,7 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            Adopt, Clone, Create, Delete, Fence, Join, OpenSession, ReadMarker, Release, WriteMarker,
+            Adopt, Clone, Create, Delete, Fence, Join, NextData, OpenSession, ReadMarker, Release, WriteMarker,
         };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -103,6 +103,10 @@ impl Visitor {
             }
             Delete(id) => volumes.delete(id)?,
             Release(id) => volumes.release(id)?,
+            NextData { volume, offset } => {
+                let data = volumes.get(&command::export_name(volume))?.view(|volume| Ok(volume.next_data(offset)));
+                return data.map(Reply::Data).map_err(super::volumes::failed);
+            }
         }
         Ok(Reply::Done)
     }

@@ -97,6 +97,17 @@ impl Layer {
         Ok(None)
     }
 
+    /// The first block from this one on that this layer or its base has.
+    pub fn next_data(&self, from: u64) -> Option<u64> {
+        let in_base = match &self.parent {
+            Some(parent) => parent.next_data(from),
+            None => matches!(self.header.base, Base::Generated { .. }).then_some(from),
+        };
+        let stored_before = from.checked_sub(1).map_or(0, |last| self.stored.rank(last));
+        let pattern = self.patterns.range(from..).next().map(|(block, _)| *block);
+        [in_base, self.stored.select(stored_before), pattern].into_iter().flatten().min()
+    }
+
     /// Writes whole blocks.
     pub fn write(&mut self, start: u64, bytes: &[u8], as_patterns: bool) -> io::Result<()> {
         if !as_patterns {

@@ -7,6 +7,7 @@ use blockpool_block::mix;
 use roaring::RoaringTreemap;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -42,6 +43,17 @@ impl Volume {
             image.into_iter().for_each(|image| from_image(image, block));
         }
         Ok(())
+    }
+
+    /// The first stretch from `offset` on that has ever been written, or is generated.
+    pub fn next_data(&self, offset: u64) -> Option<Range<u64>> {
+        const LONGEST_BLOCKS: u64 = 1 << 14;
+        let next = |from: u64| {
+            self.cache.range(from..).next().map(|(block, _)| *block).into_iter().chain(self.top.next_data(from)).min()
+        };
+        let start = next(offset / BLOCK)?;
+        let end = (start..start + LONGEST_BLOCKS).take_while(|block| next(*block) == Some(*block)).last()? + 1;
+        Some(offset.max(start * BLOCK)..self.top.header.size_bytes.min(end * BLOCK)).filter(|data| !data.is_empty())
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -146,13 +146,13 @@ pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
     let (volumes, setup) = (machine.volumes(true)?, &machine.description.setup);
     if earlier {
         let desktops = machine.description.earlier_desktops()?;
-        volumes.create_images(setup.seed)?;
+        volumes.create_images(setup)?;
         return volumes.create_disks(&desktops);
     }
     machine.ensure_earlier_storm_is_over()?;
     match setup.conditions.start {
-        Start::Cold => volumes.create_images(setup.seed)?,
-        Start::Rollout => volumes.create_new_versions(setup.seed, &start::boot_regions(setup))?,
+        Start::Cold => volumes.create_images(setup)?,
+        Start::Rollout => volumes.create_new_versions(setup)?,
         Start::Warm | Start::Restart => {}
     }
     volumes.create_disks(&machine.description.desktops()?)

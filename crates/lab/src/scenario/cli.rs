@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use super::isolation::{self, Trouble};
-use super::{Conditions, Overrides, Rival, Scenario, Setup};
+use super::{Conditions, Coverage, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 use crate::torture;
 
@@ -17,6 +17,9 @@ pub struct Run {
     /// What holds the volumes: the stand-in array, or a mount that is as slow
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
+    /// How much of each image its index describes
+    #[arg(long, value_enum, default_value_t)]
+    index: Coverage,
     /// Decides the content, the images' layouts and the order of power-on [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -57,6 +60,7 @@ impl Run {
             seed: self.seed.unwrap_or(usual.seed),
             backend: self.backend,
             conditions: self.conditions,
+            index: self.index,
             dir: self.dir,
             programs: self.programs,
             settings: self.settings,

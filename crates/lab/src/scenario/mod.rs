@@ -6,6 +6,7 @@ pub mod demo;
 mod faults;
 pub mod figures;
 pub mod generators;
+mod indexes;
 pub mod isolation;
 pub mod progress;
 mod qemu;
@@ -19,6 +20,7 @@ pub mod storm;
 pub mod volumes;
 pub mod watch;
 
+pub use indexes::Coverage;
 pub use report::{Findings, Report};
 pub use rig::{LEAD, Observation, Setup};
 pub use scale::{Overrides, Scale};

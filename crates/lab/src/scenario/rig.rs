@@ -11,7 +11,7 @@ use super::progress::{progress_bar, spinner};
 use super::report::Findings;
 use super::volumes::Volumes;
 use super::watch::{Measure, Readings, Watch};
-use super::{Conditions, Report, Rival, Scale, Scenario, Start, name};
+use super::{Conditions, Coverage, Report, Rival, Scale, Scenario, Start, name};
 use crate::cluster::{Backend, Lab, LabSpec};
 use crate::desktops::{Assignment, Outcome, Plan};
 
@@ -26,6 +26,8 @@ pub struct Setup {
     pub backend: Backend,
     pub scale: Scale,
     pub conditions: Conditions,
+    #[serde(default)]
+    pub index: Coverage,
     pub seed: u64,
     pub dir: Option<PathBuf>,
     pub programs: Option<PathBuf>,
@@ -43,6 +45,7 @@ impl Setup {
             backend: Backend::StandIn,
             scale,
             conditions: Conditions::default(),
+            index: Coverage::default(),
             seed,
             dir: None,
             programs: None,
@@ -125,7 +128,7 @@ impl Rig<'_> {
         let lab = Lab::up(setup.dir.as_deref().unwrap_or(scratch.path()), &setup.lab_spec())?;
         let findings = lab.within_network(|| {
             let volumes = Volumes::of_lab(&lab, setup.against != Rival::Array)?;
-            volumes.create_images(setup.seed)?;
+            volumes.create_images(setup)?;
             bar.finish_and_clear();
             play(&Rig { setup, lab: &lab, volumes, work: tempfile::tempdir_in(scratch.path())? })
         });

@@ -103,7 +103,7 @@ pub(super) fn play_storm<T: Send>(
     }
     if start == Start::Rollout {
         let _bar = spinner("making new versions of the images");
-        rig.volumes.create_new_versions(setup.seed, &boot_regions(setup))?;
+        rig.volumes.create_new_versions(setup)?;
     }
     let plan = Plan { seed: setup.seed, desktops: measured_storm(setup), outages };
     rig.create_disks(&plan.desktops)?;

@@ -12,6 +12,8 @@ use blockpool_array::{ArrayConfig, RedoLogName};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
+use super::indexes::indexing;
+use super::{Setup, start};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
@@ -60,15 +62,16 @@ impl Volumes {
         Ok(Volumes { array_address, array, admin: Admin::Nobody, exported_folder: None, runtime })
     }
 
-    pub fn create_images(&self, seed: u64) -> Result<()> {
+    pub fn create_images(&self, setup: &Setup) -> Result<()> {
+        let seed = setup.seed;
         (0..IMAGES).try_for_each(|index| {
             self.runtime.block_on(self.array.create_image(&image_name(index), Image::new(seed, index)))?;
-            self.adopt_image(Image::new(seed, index))
+            self.adopt_image(setup, Image::new(seed, index))
         })
     }
 
-    /// `regions` are the logical ones that desktops will use.
-    pub fn create_new_versions(&self, seed: u64, regions: &BTreeSet<u64>) -> Result<()> {
+    pub fn create_new_versions(&self, setup: &Setup) -> Result<()> {
+        let (seed, regions) = (setup.seed, &start::boot_regions(setup));
         let versions = (IMAGES..2 * IMAGES).map(|index| Image::new(seed, index));
         let must_write = matches!(&self.admin, Admin::Commands(lab) if lab.has_early_programs());
         let create = |image: Image| {
@@ -81,7 +84,7 @@ impl Volumes {
             let threads: Vec<_> = versions.clone().map(|image| scope.spawn(move || create(image))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("creating an image doesn't panic"))
         })?;
-        versions.into_iter().try_for_each(|image| self.adopt_image(image))
+        versions.into_iter().try_for_each(|image| self.adopt_image(setup, image))
     }
 
     /// For an array that would generate other content. What it generates outside these regions is never asked for.
@@ -95,12 +98,19 @@ impl Volumes {
         Ok(())
     }
 
-    fn adopt_image(&self, image: Image) -> Result<()> {
+    fn adopt_image(&self, setup: &Setup, image: Image) -> Result<()> {
         let name = image_name(image.index);
         match &self.admin {
             Admin::Nobody => Ok(()),
-            Admin::Library(operator) => self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs)),
-            Admin::Commands(lab) => lab.run(&["image", "adopt", &name]).map(drop),
+            Admin::Library(operator) => {
+                self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs, indexing(setup, image)))
+            }
+            // Another build would have to read all of the image for an index, if it knows of them at all.
+            Admin::Commands(lab) => {
+                let knows_indexes = lab.run(&["image", "adopt", "--help"])?.contains("--no-index");
+                let flags: &[&str] = if knows_indexes { &["--no-index"] } else { &[] };
+                lab.run(&[&["image", "adopt", &name], flags].concat()).map(drop)
+            }
         }
     }
 

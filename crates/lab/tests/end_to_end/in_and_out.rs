@@ -6,7 +6,7 @@ use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::Node;
 use serde_json::{Value, json};
 
-fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T, blockpool_array::Error>) -> T {
+pub fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T, blockpool_array::Error>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let cluster_id = runtime.block_on(async { cluster.connect_etcd().await.cluster().await.unwrap() });
     runtime.block_on(work(Array::new(&cluster.config().array, cluster_id))).unwrap()
@@ -30,7 +30,7 @@ fn is_exported(cluster: &Cluster, host: usize, name: &str) -> bool {
     nbd::Client::negotiating(&cluster.socket(host)).go(name.as_bytes()).unwrap() == nbd::REPLY_ACK
 }
 
-fn array_bytes(cluster: &Cluster, op: &str) -> usize {
+pub fn array_bytes(cluster: &Cluster, op: &str) -> usize {
     cluster.array_metrics().get("array_bytes_total", &format!("op=\"{op}\"")) as usize
 }
 
@@ -44,7 +44,7 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     assert!(cluster.fails("disk adopt absent").contains("absent"));
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
-    cluster.ok("image adopt golden");
+    cluster.ok("image adopt golden --no-index");
     // Each volume's first block is read, to see that it is raw. The disk's redo log gets its first note.
     assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (2 * 4096, written + 4096));
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
@@ -100,7 +100,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     let pinned = cluster.pinned_name("golden");
     assert_eq!(
         images,
-        json!([{"name": "golden", "pinned_name": pinned, "size_bytes": MIB, "clones": 1, "clients": 1}])
+        json!([{"name": "golden", "pinned_name": pinned, "size_bytes": MIB, "indexed": true, "clones": 1, "clients": 1}])
     );
     assert!(cluster.fails("image delete golden").contains("clone"));
     assert!(cluster.fails("image delete vm").contains("disk"));

@@ -16,6 +16,7 @@ mod formats;
 mod health;
 mod identity;
 mod in_and_out;
+mod indexes;
 mod interface;
 mod long_reads;
 mod membership_costs;

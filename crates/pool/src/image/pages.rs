@@ -98,7 +98,7 @@ impl Pages {
 
     /// Whether another host's request makes sense, and there is room for it to wait.
     pub fn can_serve(&self, image: &Image, page: PageId, mask: Mask) -> bool {
-        let is_same_image = self.get(page).is_none_or(|open| open.image() == image);
+        let is_same_image = self.get(page).is_none_or(|open| open.image().volume == image.volume);
         let is_within_image = mask != 0 && mask & !page.extent(image) == 0;
         is_same_image && is_within_image && self.remote_waiters < MAX_REMOTE_WAITERS
     }

@@ -46,7 +46,7 @@ fn image(id: u64) -> Image {
 }
 
 fn image_of_size(id: u64, size_bytes: u64) -> Image {
-    Image { id: ImageId(id), volume: Volume::new(id.to_string(), VolumeId(id), size_bytes) }
+    Image::new(ImageId(id), Volume::new(id.to_string(), VolumeId(id), size_bytes))
 }
 
 /// For counting array reads: a stream is read on past its end, but not past the image's.

@@ -97,7 +97,7 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
 
 fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
     let volume = cluster.array.create(&format!("image-{number}"), layout.size_bytes, layout.blocks.clone());
-    Image { id: ImageId(number), volume }
+    Image::new(ImageId(number), volume)
 }
 
 impl Disk {

@@ -1,0 +1,176 @@
+//! Writing and removing images' indexes (R13).
+
+use super::Operator;
+use super::array::make_anew;
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Image, Volume, VolumeId};
+use blockpool_log::{CloneOrigin, Record};
+use blockpool_pool::index::{self, Builder, ENTRIES, Layout, PAGE_BYTES};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::pin::pin;
+
+const PAGES_IN_FLIGHT: usize = 32;
+const WRITES_IN_FLIGHT: usize = 32;
+/// The index is written each time that this many pieces are ready.
+const BATCH_PIECES: usize = 8 * ENTRIES as usize;
+
+/// Where a new image's index comes from.
+pub enum Indexing {
+    FromContent,
+    /// The image gets none.
+    Skip,
+    /// These pieces, by page, for a caller that knows the content. The index says nothing of the other pages.
+    Given(BTreeMap<u64, Block>),
+}
+
+/// A page's number, and its piece if that is known.
+type Piece = (u64, Option<Block>);
+
+/// Where an image's content is read from.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Volume,
+    /// Each page is also copied to the volume.
+    Import(&'a File),
+}
+
+impl Operator {
+    /// Gives an image an index, or writes the one that it has again.
+    pub async fn index_image(&self, name: &str) -> Result<()> {
+        let image = self.image(name).await?;
+        self.array.probe().await?;
+        if let Some(digest) = image.index {
+            // Otherwise a changed image would overwrite the index that shows the change.
+            let pieces = self.hash_pages("checking", &image.volume, Source::Volume);
+            let is_unchanged = digest_of(&image.volume, pieces).await? == digest;
+            ensure!(is_unchanged, "image {name} has changed since it was indexed; restore its volume from a backup");
+        }
+        let index = self.index_volume(&image.volume, Indexing::FromContent).await?;
+        let indexed = Image { index, ..image.clone() };
+        if !self.etcd.replace_image(&image, indexed.clone()).await? {
+            if !self.image(name).await.is_ok_and(|now| now.id == image.id) {
+                self.delete_index(image.volume.id).await?;
+            }
+            bail!("another command has changed or removed image {name} meanwhile; see `blockpool image list`");
+        }
+        self.tell_clones(&indexed).await
+    }
+
+    /// Gives the digest, once the image and its index are flushed.
+    pub(super) async fn index_volume(&self, volume: &Volume, indexing: Indexing) -> Result<Option<Fingerprint>> {
+        match indexing {
+            Indexing::Skip => Ok(None),
+            Indexing::FromContent => {
+                self.write_index(volume, self.hash_pages("indexing", volume, Source::Volume)).await.map(Some)
+            }
+            Indexing::Given(mut pieces) => {
+                let pieces = (0..Layout::of(volume).pages()).map(|page| Ok((page, pieces.remove(&page))));
+                self.write_index(volume, stream::iter(pieces)).await.map(Some)
+            }
+        }
+    }
+
+    /// Copies a file to a new volume, and indexes it in the same pass. Gives the digest, once both are flushed.
+    pub(super) async fn copy_in_and_index(&self, file: &File, volume: &Volume) -> Result<Fingerprint> {
+        self.write_index(volume, self.hash_pages("importing", volume, Source::Import(file))).await
+    }
+
+    /// Does nothing if there is none.
+    pub(super) async fn delete_index(&self, image: VolumeId) -> Result<()> {
+        let (name, id) = index::volume_of(image);
+        Ok(self.array.delete(&name, id).await?)
+    }
+
+    /// A clone's record has a copy of its image's, which is the one that hosts read.
+    async fn tell_clones(&self, image: &Image) -> Result<()> {
+        for stored in self.etcd.records().await? {
+            let mut stored = Some(stored);
+            while let Some(disk) = stored.and_then(|stored| stored.trusted().ok()) {
+                let is_behind = |origin: &CloneOrigin| origin.image.id == image.id && origin.image != *image;
+                let Some(origin) = disk.record.origin.clone().filter(is_behind) else { break };
+                let (id, origin) = (disk.record.id, Some(CloneOrigin { image: image.clone(), ..origin }));
+                self.etcd.swap(disk.revision, &Record { origin, ..disk.record }).await?;
+                stored = self.etcd.record(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_index(&self, image: &Volume, pieces: impl Stream<Item = Result<Piece>>) -> Result<Fingerprint> {
+        let (volume, mut builder) = (Layout::of(image).volume(), Builder::new(Layout::of(image)));
+        // Where there is one already, hosts go on using what is sound in it.
+        if self.array.sync(&volume).await.is_err() {
+            make_anew(&self.array, &volume).await.context("can't make the index's volume")?;
+        }
+        let mut batches = pin!(pieces.chunks(BATCH_PIECES));
+        while let Some(batch) = batches.next().await {
+            batch.into_iter().try_for_each(|piece| piece.map(|(page, piece)| builder.add(page, piece)))?;
+            self.write_blocks(&volume, &builder.take_blocks()).await?;
+        }
+        let digest = builder.finish();
+        self.write_blocks(&volume, &builder.take_blocks()).await?;
+        self.array.sync(image).await?;
+        self.array.sync(&volume).await?;
+        Ok(digest)
+    }
+
+    async fn write_blocks(&self, volume: &Volume, blocks: &[(BlockAddr, Block)]) -> Result<()> {
+        let write = |run: &[(BlockAddr, Block)]| {
+            let bytes = run.iter().map(|(_, block)| &block[..]).collect::<Vec<_>>().concat();
+            self.array.store(volume, run[0].0 * BLOCK_BYTES as u64, bytes.into())
+        };
+        let writes: Vec<_> = blocks.chunk_by(|a, b| a.0 + 1 == b.0).map(write).collect();
+        Ok(stream::iter(writes).buffer_unordered(WRITES_IN_FLIGHT).try_collect().await?)
+    }
+
+    /// The pieces of the pages that aren't holes, in order.
+    fn hash_pages(&self, verb: &'static str, volume: &Volume, source: Source) -> impl Stream<Item = Result<Piece>> {
+        let bar = self.byte_bar(verb, volume.size_bytes);
+        let next_stretch = move |from: u64| async move {
+            let pages = self.next_data(volume, source, from * PAGE_BYTES).await?;
+            let pages = pages.map(|bytes| bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES));
+            anyhow::Ok(pages.map(|pages| (stream::iter(pages.clone()).map(Ok), pages.end)))
+        };
+        let hash = move |page: u64| async move {
+            let bytes = self.read_page(volume, source, page).await?;
+            Ok((page, Some(tokio::task::spawn_blocking(move || index::piece_of(&bytes)).await?)))
+        };
+        let pieces = stream::try_unfold(0, next_stretch).try_flatten().map_ok(hash).try_buffered(PAGES_IN_FLIGHT);
+        pieces.inspect_ok(move |(page, _)| bar.set_position(volume.size_bytes.min((page + 1) * PAGE_BYTES)))
+    }
+
+    async fn next_data(&self, volume: &Volume, source: Source<'_>, offset: u64) -> Result<Option<Range<u64>>> {
+        Ok(match source {
+            Source::Volume => self.array.next_data(volume, offset).await?,
+            Source::Import(file) => blockpool_array::next_data(file, offset..volume.size_bytes),
+        })
+    }
+
+    async fn read_page(&self, volume: &Volume, source: Source<'_>, page: u64) -> Result<Bytes> {
+        let offset = page * PAGE_BYTES;
+        let length = PAGE_BYTES.min(volume.size_bytes - offset) as usize;
+        let Source::Import(file) = source else { return Ok(self.array.read(volume, offset, length).await?) };
+        let mut bytes = vec![0; length];
+        file.read_exact_at(&mut bytes, offset).context("can't read the file")?;
+        let bytes = Bytes::from(bytes);
+        // A new volume reads as zeros already, and stays thin.
+        if bytes.iter().any(|byte| *byte != 0) {
+            self.array.store(volume, offset, bytes.clone()).await?;
+        }
+        Ok(bytes)
+    }
+}
+
+async fn digest_of(image: &Volume, pieces: impl Stream<Item = Result<Piece>>) -> Result<Fingerprint> {
+    let (mut builder, mut pieces) = (Builder::new(Layout::of(image)), pin!(pieces));
+    while let Some((page, piece)) = pieces.try_next().await? {
+        builder.add(page, piece);
+        drop(builder.take_blocks());
+    }
+    Ok(builder.finish())
+}
