@@ -12,19 +12,30 @@ const BORROW_PIECES: usize = 4;
 /// A disk leaves a full peer after this many ticks on average. If all disks left at once, they would fill the next.
 const LEAVE_FULL_TICKS: u64 = 20;
 
+/// Why peers that work should be replaced.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Drawback {
+    /// One is borrowed, or no longer in this host's cell.
+    Outside,
+    /// One shares this host's failure domain, and need not.
+    TooNear,
+    TooSlow,
+    TooFull,
+}
+
 pub(crate) struct PeerChoice {
     /// The hosts that held this log when it was taken over.
     earlier_replicas: Vec<Incarnation>,
     /// The segment whose peers are borrowed.
     borrowed: Option<SegmentId>,
     /// What the last review of the present peers found, and when the next is due.
-    wants_better: bool,
+    drawback: Option<Drawback>,
     review_at: Time,
 }
 
 impl PeerChoice {
     pub fn new(earlier_replicas: Vec<Incarnation>) -> PeerChoice {
-        PeerChoice { earlier_replicas, borrowed: None, wants_better: false, review_at: Time::default() }
+        PeerChoice { earlier_replicas, borrowed: None, drawback: None, review_at: Time::default() }
     }
 
     /// Whether the host held this log when it was taken over, and so can be sent fingerprints instead of blocks.
@@ -69,15 +80,27 @@ impl PeerChoice {
     ) -> bool {
         let now = io.now();
         if now < self.review_at {
-            return self.wants_better;
+            return self.drawback.is_some();
         }
         let is_borrowed = |peer| self.borrowed == Some(segment) && !peers.watched().any(|usual| usual == peer);
         let has_stranger = present.iter().any(|peer| !peers.is_member(*peer) || is_borrowed(*peer));
-        let is_badly_placed = has_stranger || peers.are_too_near(now, present) || peers.are_too_slow(now, present);
-        let mut leaves_full_peer =
-            || peers.are_too_full(now, present, log_bytes as u64) && io.random().below(LEAVE_FULL_TICKS) == 0;
-        self.wants_better = is_badly_placed || leaves_full_peer();
+        self.drawback = if has_stranger {
+            Some(Drawback::Outside)
+        } else if peers.are_too_near(now, present) {
+            Some(Drawback::TooNear)
+        } else if peers.are_too_slow(now, present) {
+            Some(Drawback::TooSlow)
+        } else if peers.are_too_full(now, present, log_bytes as u64) && io.random().below(LEAVE_FULL_TICKS) == 0 {
+            Some(Drawback::TooFull)
+        } else {
+            None
+        };
         self.review_at = now + TICK;
-        self.wants_better
+        self.drawback.is_some()
+    }
+
+    /// What the last review found.
+    pub fn drawback(&self) -> Option<Drawback> {
+        self.drawback
     }
 }

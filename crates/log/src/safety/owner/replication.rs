@@ -264,8 +264,9 @@ impl Replication {
         log: &LogState,
     ) {
         if self.stream.is_some() {
-            let (from, slow) = (self.peers(), peers.slow(io.now()));
-            tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?slow, "replacing peers");
+            let (from, drawback) = (self.peers(), self.choice.drawback());
+            let failing = Vec::from_iter(from.iter().filter(|peer| peers.is_failing(**peer)));
+            tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?failing, ?drawback, "replacing peers");
             io.stats_mut().peers_replaced += 1;
         }
         if planted!(AppendAssumedDone) {
