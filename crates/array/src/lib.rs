@@ -211,7 +211,8 @@ impl Array {
         self.change(Some(session), volume, Change::Flush).await
     }
 
-    /// A write outside any session, which nothing can fence: only for a volume that no host uses yet.
+    /// A write outside any session, which nothing can fence: only for a volume that no host uses yet, or that
+    /// holds only hints.
     pub async fn store(&self, volume: &Volume, offset: u64, bytes: Bytes) -> Result<(), Error> {
         self.change(None, volume, Change::Write { offset, bytes }).await
     }

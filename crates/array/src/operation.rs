@@ -1,7 +1,7 @@
 //! [`ArrayOp`] and its result as plain bytes, so that the array's threads never make or drop a block.
 
 use crate::{Array, Error};
-use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Volume};
+use blockpool_block::{ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, BlockRange, SessionId, Volume, VolumeId};
 use bytes::Bytes;
 use std::ops::Range;
 
@@ -11,6 +11,7 @@ pub enum Operation {
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
     Discard { session: SessionId, volume: Volume, bytes: Range<u64> },
     Flush { session: SessionId, volume: Volume },
+    SaveTrace { image: VolumeId, offset: u64, bytes: Bytes },
     Close { volume: Volume },
     OpenSession,
     Fence { session: SessionId },
@@ -29,14 +30,21 @@ fn in_bytes(blocks: BlockRange) -> Range<u64> {
     blocks.start.saturating_mul(BLOCK_BYTES as u64)..blocks.end.saturating_mul(BLOCK_BYTES as u64)
 }
 
+fn join(blocks: &[Block]) -> Bytes {
+    let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_BYTES);
+    blocks.iter().for_each(|block| bytes.extend_from_slice(&block[..]));
+    bytes.into()
+}
+
 impl From<ArrayOp> for Operation {
     fn from(op: ArrayOp) -> Operation {
         match op {
             ArrayOp::Read { volume, range } => Operation::Read { volume, bytes: in_bytes(range) },
             ArrayOp::Write { session, volume, start, blocks } => {
-                let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_BYTES);
-                blocks.iter().for_each(|block| bytes.extend_from_slice(&block[..]));
-                Operation::Write { session, volume, offset: in_bytes(start..start).start, bytes: bytes.into() }
+                Operation::Write { session, volume, offset: in_bytes(start..start).start, bytes: join(&blocks) }
+            }
+            ArrayOp::SaveTrace { image, start, blocks } => {
+                Operation::SaveTrace { image, offset: in_bytes(start..start).start, bytes: join(&blocks) }
             }
             ArrayOp::Discard { session, volume, range } => {
                 Operation::Discard { session, volume, bytes: in_bytes(range) }
@@ -76,6 +84,15 @@ impl Array {
                 self.discard(session, &volume, bytes.start, length(&bytes)).await.map(done)
             }
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
+            Operation::SaveTrace { image, offset, bytes } => {
+                let volume = Volume::boot_trace(image);
+                async {
+                    self.store(&volume, offset, bytes).await?;
+                    self.sync(&volume).await
+                }
+                .await
+                .map(done)
+            }
             Operation::Close { volume } => self.close(&[volume.to_string()]).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),

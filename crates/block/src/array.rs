@@ -20,6 +20,9 @@ pub enum ArrayOp {
     Discard { session: SessionId, volume: Volume, range: BlockRange },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
+    /// Writes to the [`Volume::boot_trace`] of this image, and flushes it. That needs no session, since a late or torn
+    /// write there costs only speed, and the op can reach no other volume.
+    SaveTrace { image: VolumeId, start: BlockAddr, blocks: Vec<Block> },
     /// The host has no more use for the volume, and lets go of its handle (R19).
     Close { volume: Volume },
     /// Gives `Session`.

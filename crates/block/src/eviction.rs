@@ -3,6 +3,7 @@
 //! A new block is on probation. Only one that is used again joins the main queue, so a scan evicts nothing but itself.
 //! One queue is added to S3-FIFO's two: blocks that end their probation unproven while there is room stay on as guests.
 //! A guest makes way for a proven block at once, but for another unproven one only when it has had its time.
+//! A prefetched block that ends its probation without any use stays only as a spare, which makes way for everything.
 
 pub(crate) type Slot = u32;
 
@@ -32,6 +33,7 @@ impl Policy {
 enum Rank {
     #[default]
     Probation,
+    Spare,
     Guest,
     Main,
 }
@@ -42,6 +44,8 @@ pub(crate) struct Standing {
     older: Slot,
     newer: Slot,
     uses: u8,
+    /// It came before any read had asked for it, and has had no use since.
+    is_prefetched: bool,
     rank: Rank,
     /// The minute at which it got its rank.
     since: u16,
@@ -54,6 +58,7 @@ impl Standing {
 
     pub fn count_use(&mut self) {
         self.uses = (self.uses + 1).min(MAX_USES);
+        self.is_prefetched = false;
     }
 }
 
@@ -92,7 +97,7 @@ impl Queue {
 
 pub(crate) struct Eviction {
     /// By rank.
-    queues: [Queue; 3],
+    queues: [Queue; 4],
     policy: Policy,
     welcomed: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
@@ -101,7 +106,7 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(capacity_blocks: usize, policy: Policy) -> Eviction {
-        Eviction { queues: [Queue::EMPTY; 3], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
+        Eviction { queues: [Queue::EMPTY; 4], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
     }
 
     pub fn len(&self) -> usize {
@@ -109,12 +114,13 @@ impl Eviction {
     }
 
     /// The standing of a block that has just come into the store.
-    pub fn welcome(&mut self, key: u64) -> Standing {
+    pub fn welcome(&mut self, key: u64, is_prefetched: bool) -> Standing {
         // In runs, so that blocks which come together stay together.
         self.welcomed += 1;
         let has_turn = (self.welcomed / TURN_BLOCKS).is_multiple_of(self.policy.readmit_share);
         let (ghost, tag) = self.ghost(key);
-        Standing { rank: if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation }, ..Standing::default() }
+        let rank = if *ghost == tag && has_turn { Rank::Main } else { Rank::Probation };
+        Standing { rank, is_prefetched, ..Standing::default() }
     }
 
     pub fn push(&mut self, slots: &mut [Standing], slot: Slot) {
@@ -129,8 +135,10 @@ impl Eviction {
     pub fn use_room(&mut self, slots: &mut [Standing], minute: u16, limit: usize) {
         for _ in 0..2 {
             let Queue { oldest, len, .. } = self.queues[Rank::Probation as usize];
-            if len * self.policy.probation_share > limit && self.len() < limit {
-                self.move_to(slots, oldest, Rank::Guest, minute);
+            let has_room = self.len() - self.queues[Rank::Spare as usize].len < limit;
+            if len * self.policy.probation_share > limit && has_room {
+                let rank = if slots[oldest as usize].is_prefetched { Rank::Spare } else { Rank::Guest };
+                self.move_to(slots, oldest, rank, minute);
             }
         }
     }
@@ -138,7 +146,15 @@ impl Eviction {
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
-            let [probation, guests, main] = &self.queues;
+            let [probation, spares, guests, main] = &self.queues;
+            match slots.get(spares.oldest as usize) {
+                Some(spare) if spare.is_prefetched => return spares.oldest,
+                Some(_) => {
+                    self.move_to(slots, spares.oldest, Rank::Guest, minute);
+                    continue;
+                }
+                None => {}
+            }
             let is_due = probation.len * self.policy.probation_share >= self.len();
             let slot = if is_due {
                 probation.oldest
@@ -152,7 +168,10 @@ impl Eviction {
             if slots[slot as usize].is_popular() {
                 slots[slot as usize].uses -= 1;
                 self.move_to(slots, slot, Rank::Main, minute);
-            } else if is_due && slots.get(guests.oldest as usize).is_some_and(has_had_its_time) {
+            } else if is_due
+                && !slots[slot as usize].is_prefetched
+                && slots.get(guests.oldest as usize).is_some_and(has_had_its_time)
+            {
                 self.move_to(slots, slot, Rank::Guest, minute);
             } else {
                 if uses > 0 {

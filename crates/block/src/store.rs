@@ -40,11 +40,12 @@ impl Store {
         table.find(fingerprint).map(|slot| table.block(slot).clone())
     }
 
-    /// Counts a use that is about to come. Whether the block is here goes by the key alone, and so is only a hint.
-    pub fn touch(&self, fingerprint: &Fingerprint, user: u64) -> bool {
+    /// Whether the block is here goes by the key alone, and so is only a hint. A `user` is about to use it.
+    pub fn touch(&self, fingerprint: &Fingerprint, user: Option<u64>) -> bool {
         let mut table = self.0.borrow_mut();
         let slot = table.find_key(fingerprint.key());
-        slot.inspect(|slot| table.count_use(*slot, user)).is_some() || *fingerprint == Fingerprint::ZERO
+        slot.zip(user).into_iter().for_each(|(slot, user)| table.count_use(slot, user));
+        slot.is_some() || *fingerprint == Fingerprint::ZERO
     }
 
     /// Like `peek`, and counts as a use. Uses in a row by one `user` count once: a guest that reads a block in two
@@ -73,7 +74,13 @@ impl Store {
 
     /// Adds a clean block. Returns whether it has just become a primary. A primary stays one.
     pub fn insert(&self, block: &Block, role: Role) -> bool {
-        !block.is_zero() && self.0.borrow_mut().insert(block, role)
+        !block.is_zero() && self.0.borrow_mut().insert(block, role, false)
+    }
+
+    /// Like `insert`, for a block that no read may want. Until its first use it is the first to be evicted, once it
+    /// has had some time to be used.
+    pub fn insert_prefetched(&self, block: &Block, role: Role) -> bool {
+        !block.is_zero() && self.0.borrow_mut().insert(block, role, true)
     }
 
     /// Makes a primary a cached copy.

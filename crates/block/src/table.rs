@@ -103,11 +103,11 @@ impl Table {
         }
     }
 
-    pub fn insert(&mut self, block: &Block, role: Role) -> bool {
+    pub fn insert(&mut self, block: &Block, role: Role, is_prefetched: bool) -> bool {
         let slot = self.find_or_add(block);
         let Entry { role: before, key, .. } = self.entries[slot as usize];
         match before {
-            None => self.standings[slot as usize] = self.queues[role as usize].welcome(key),
+            None => self.standings[slot as usize] = self.queues[role as usize].welcome(key, is_prefetched),
             Some(Role::Cached) if role == Role::Primary => {}
             Some(_) => return false,
         }

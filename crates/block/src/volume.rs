@@ -1,5 +1,6 @@
 //! How a volume on the array is addressed (R19).
 
+use crate::mix;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
@@ -14,6 +15,10 @@ pub const METADATA_VOLUME: &str = "_blockpool-metadata";
 /// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.
 pub const METADATA_SLOTS: u64 = 1 << 18;
 const METADATA_SLOT_BYTES: u64 = 64 << 10;
+
+/// The size of an image's [`Volume::boot_trace`]. It is sparse, and a heavy boot fills a fifth of it.
+pub const BOOT_TRACE_BYTES: u64 = 20 << 20;
+const BOOT_TRACE_PREFIX: &str = "_blockpool-trace-";
 
 /// Drawn at random when a volume is created or adopted, and never used again. A volume that is released and adopted
 /// again gets a new one.
@@ -31,6 +36,17 @@ pub struct Volume {
 impl Volume {
     pub fn new(name: impl Into<VolumeName>, id: VolumeId, size_bytes: u64) -> Volume {
         Volume { name: name.into(), id, size_bytes }
+    }
+
+    /// Where the boot trace of the image with this volume is saved. Its name and identity follow from the image's, so
+    /// they are never reused.
+    pub fn boot_trace(image: VolumeId) -> Volume {
+        let id = VolumeId(mix(image.0 ^ u64::from_le_bytes(*b"bp-trace")));
+        Volume::new(format!("{BOOT_TRACE_PREFIX}{image}"), id, BOOT_TRACE_BYTES)
+    }
+
+    pub fn is_boot_trace(&self) -> bool {
+        self.name.starts_with(BOOT_TRACE_PREFIX)
     }
 
     /// An array has one, for as long as it has its marker, so its identity is fixed.

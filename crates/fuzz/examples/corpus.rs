@@ -3,8 +3,12 @@
 use blockpool_fuzz::samples;
 
 fn main() -> std::io::Result<()> {
-    let targets =
-        [("nbd_server", samples::nbd_server()), ("nbd_client", samples::nbd_client()), ("bitmap", samples::bitmap())];
+    let targets = [
+        ("nbd_server", samples::nbd_server()),
+        ("nbd_client", samples::nbd_client()),
+        ("bitmap", samples::bitmap()),
+        ("boot_trace", samples::boot_trace()),
+    ];
     for (target, samples) in targets {
         let folder = format!("{}/../../fuzz/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
         std::fs::create_dir_all(&folder)?;

@@ -9,6 +9,7 @@ pub use nbd::{nbd_client, nbd_server};
 
 use blockpool_block::DiskId;
 use blockpool_log::bitmap;
+use blockpool_pool::boot_trace;
 
 /// The input is tried as a bitmap's slot, as a body under a true checksum, and as the gaps between diverged blocks.
 pub fn bitmap(input: &[u8]) {
@@ -21,6 +22,25 @@ pub fn bitmap(input: &[u8]) {
     let blocks = gaps.scan(0, |block, gap| Some(std::mem::replace(block, *block + gap)));
     let decoded = bitmap::decode(disk, &bitmap::encode(disk, blocks.clone()), 1 << 40).expect("it was just encoded");
     assert!(blocks.into_iter().all(|block| decoded.contains(block)), "the bitmap says too little");
+}
+
+/// The input is tried as a slot of a trace volume, and as a body under true checksums. What decodes is merged.
+pub fn boot_trace(input: &[u8]) {
+    let image = blockpool_block::VolumeId(1);
+    let body_hash = blake3::hash(input);
+    let fields: [&[u8]; 5] = [
+        b"bp-trace\x01\0\0\0",
+        &image.0.to_le_bytes(),
+        &[0; 8],
+        &(input.len() as u32).to_le_bytes(),
+        body_hash.as_bytes(),
+    ];
+    let checksummed = [blake3::hash(&fields.concat()).as_bytes(), &fields.concat()[..], input].concat();
+    assert!(boot_trace::Header::parse(image, &checksummed).is_ok(), "the format has changed, and this target has not");
+    for boots in [input, &checksummed].into_iter().filter_map(|slot| boot_trace::decode(image, slot).ok()) {
+        assert!(boot_trace::merge(&boots).iter().all(|step| !step.range().is_empty()));
+        assert_eq!(boot_trace::decode(image, &boot_trace::encode(image, 1, &boots)), Ok(boots));
+    }
 }
 
 /// The input is one message from another host. What decodes must encode again, to the same message.

@@ -39,3 +39,9 @@ pub fn nbd_client() -> Vec<Vec<u8>> {
 pub fn bitmap() -> Vec<Vec<u8>> {
     [4, 16, 31].map(|shift| vec![1, shift, 3, 0, 2, 0xff, 0xff, 0x7f, 9, 5, 0xff, 0xff, 0xff, 0xff, 0x0f]).into()
 }
+
+/// Bodies: one boot and four, each with a reader, three steps, and whether it is complete.
+pub fn boot_trace() -> Vec<Vec<u8>> {
+    let boot = [7, 3, 0x83, 0x01, 0xff, 0xff, 0x7f, 5, 1];
+    [1, 4].map(|count| [vec![count], boot.repeat(count.into())].concat()).into()
+}

@@ -78,6 +78,11 @@ fn bitmap() {
     fuzz(blockpool_fuzz::bitmap, &samples::bitmap(), 3000, 16 << 20);
 }
 
+#[test]
+fn boot_trace() {
+    fuzz(blockpool_fuzz::boot_trace, &samples::boot_trace(), 50_000, 4 << 20);
+}
+
 /// Small numbers choose real kinds of message, and short lists.
 #[test]
 fn host_decoder() {

@@ -52,6 +52,7 @@ pub struct Host {
     images: Map<ConnectionId, Image>,
     image_reads: Map<u64, RequestId>,
     last_image_read: u64,
+    reader_salt: u64,
 }
 
 /// Set in the tags of the pool's array operations, and of reads of images, to tell them from the log's.
@@ -79,6 +80,7 @@ impl Host {
             images: Map::default(),
             image_reads: Map::default(),
             last_image_read: 0,
+            reader_salt: mix(u64::from(me.host.0) << 32 | u64::from(me.run)) << 32,
         }
     }
 
@@ -125,7 +127,9 @@ impl Host {
                 self.last_image_read += 1;
                 let tag = self.last_image_read | NOT_THE_LOGS;
                 self.image_reads.insert(tag, id);
-                self.pool.read_image(self.now, tag, id.connection.0, image, blocks_of(offset, length.into()));
+                // Connections on different hosts have the same numbers, and boot traces count readers across hosts.
+                let reader = id.connection.0 ^ self.reader_salt;
+                self.pool.read_image(self.now, tag, reader, image, blocks_of(offset, length.into()));
             }
             (_, request) => self.log.handle_request(id, request),
         }

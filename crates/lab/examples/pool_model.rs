@@ -3,8 +3,8 @@
 //! `cargo run --release -p blockpool-lab --example pool_model -- --help`
 
 use blockpool_block::{BLOCK_BYTES, Block, Image, ImageId, Map, Random, Time, Volume, VolumeId};
-use blockpool_lab::content::{self, IMAGE_BYTES, Pattern};
-use blockpool_lab::desktops::trace::Trace;
+use blockpool_lab::content::{self, IMAGE_BYTES, IMAGES, Pattern};
+use blockpool_lab::desktops::trace::{Trace, vary};
 use blockpool_lab::desktops::{Kind, Playhead, Script, Step};
 use blockpool_lab::scenario::storm::popular_image;
 use blockpool_pool::Stats;
@@ -53,6 +53,15 @@ struct Options {
     /// The mean of a random extra delay at the array.
     #[arg(long, default_value_t = 0)]
     jitter_us: u64,
+    /// An earlier storm has run, and then every host has lost its memory.
+    #[arg(long)]
+    restart: bool,
+    /// An earlier storm has run, of other desktops.
+    #[arg(long)]
+    warm: bool,
+    /// Each desktop leaves out a tenth of the regions, and shuffles each run of 64 reads.
+    #[arg(long)]
+    vary: bool,
     #[arg(long)]
     per_host: bool,
     #[arg(long, default_value_t = 1)]
@@ -82,6 +91,7 @@ struct Storm {
     last_id: u64,
     waits: Vec<Duration>,
     as_recorded: bool,
+    first: u64,
 }
 
 /// Only the pattern, so that making a block costs no more than hashing it.
@@ -92,8 +102,8 @@ fn block(pattern: Pattern) -> Block {
 }
 
 impl Storm {
-    fn new(options: &Options) -> Storm {
-        let Options { seed, as_recorded, .. } = *options;
+    fn testbed(options: &Options) -> Testbed {
+        let Options { seed, .. } = *options;
         let content =
             move |volume: &str, addr| Some(block(content::Image::new(seed, volume.parse().ok()?).pattern(addr)));
         let mut bed = Testbed::new(options.hosts, options.memory_mib << 20, !options.per_host, Box::new(content));
@@ -101,26 +111,42 @@ impl Storm {
         bed.round_trip = Duration::from_micros(options.round_trip_us);
         bed.array.latency += ARRAY_PATH_TIME;
         bed.array.jitter = Duration::from_micros(options.jitter_us);
+        bed
+    }
+
+    /// Desktops are numbered from `first`.
+    fn new(options: &Options, bed: Testbed, first: u64) -> Storm {
+        let Options { seed, as_recorded, .. } = *options;
+        let began = bed.now.since(Time::default());
         let (events, reads) = Default::default();
-        let mut storm = Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new(), as_recorded };
+        let mut storm =
+            Storm { bed, desktops: Vec::new(), events, reads, last_id: 0, waits: Vec::new(), as_recorded, first };
+        let requests = if as_recorded { options.trace.recorded() } else { options.trace.sample(options.sample) };
         let script = Rc::new(if let Some(blocks) = options.hot_blocks {
             let read = |n| Step::new(Kind::Read, n * BLOCK_BYTES as u64, blocks * BLOCK_BYTES as u32);
             Script::default().then(4, (0..3000).step_by(blocks as usize).map(read))
-        } else if options.as_recorded {
-            Script::replay(&options.trace.recorded())
         } else {
-            Script::replay(&options.trace.sample(options.sample))
+            Script::replay(&requests)
         });
         let mut random = Random::new(seed);
         for number in 0..options.desktops {
-            let power_on = Duration::from_secs_f64(options.spread_seconds * number as f64 / options.desktops as f64);
+            let varied = || Rc::new(Script::replay(&vary(&requests, &mut Random::new(first + number as u64))));
+            let script = if options.vary { varied() } else { script.clone() };
+            let power_on =
+                began + Duration::from_secs_f64(options.spread_seconds * number as f64 / options.desktops as f64);
             storm.desktops.push(Desktop {
-                host: random.below(options.hosts as u64) as usize,
+                host: (random.below(options.hosts as u64) + first.min(1)) as usize % options.hosts,
                 image: content::Image::new(
                     seed,
-                    if options.hot_blocks.is_some() { 0 } else { popular_image(&mut random) },
+                    if options.hot_blocks.is_some() {
+                        0
+                    } else if number < IMAGES as usize {
+                        number as u32
+                    } else {
+                        popular_image(&mut random)
+                    },
                 ),
-                playhead: Playhead::start(script.clone(), power_on),
+                playhead: Playhead::start(script, power_on),
                 in_flight: 0,
                 waiting_since: power_on,
                 wait: Duration::ZERO,
@@ -203,7 +229,7 @@ impl Storm {
         let range = offset / BLOCK_BYTES as u64..(offset + u64::from(step.length)).div_ceil(BLOCK_BYTES as u64);
         if step.kind != Kind::Read {
             let written = range.filter(|_| step.kind == Kind::Write);
-            let blocks = written.map(|addr| block(Pattern::of(&[number as u64, addr]))).collect();
+            let blocks = written.map(|addr| block(Pattern::of(&[self.first + number as u64, addr]))).collect();
             self.bed.call(host, |pool, now| pool.keep(now, blocks));
             return self.schedule(self.now() + WRITE_TIME, Event::Finish(number, step));
         }
@@ -212,7 +238,7 @@ impl Storm {
         let size_bytes = if self.as_recorded { u64::MAX } else { IMAGE_BYTES };
         let volume = Volume::new(image.index.to_string(), VolumeId(image.index.into()), size_bytes);
         let image = Image::new(ImageId(image.index.into()), volume);
-        self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, number as u64, &image, range));
+        self.bed.call(host, |pool, now| pool.read_image(now, self.last_id, self.first + number as u64, &image, range));
     }
 
     fn report(&mut self) {
@@ -224,7 +250,7 @@ impl Storm {
         let busiest = stats.iter().map(|s| s.requests_served).max().unwrap_or(0) as f64;
         println!(
             "wait p99 {:.2} s, worst {:.2}, median {:.3}; array ops {}; local {:.1}%; requests {}, busiest {:.2}x; \
-             messages {}; MiB sent {}",
+             messages {}; MiB sent {}; prefetch used {:.0}% from the array, {:.0}% from hosts",
             slowest(self.desktops.len() / 100),
             slowest(0),
             slowest(self.waits.len() / 2),
@@ -234,13 +260,28 @@ impl Storm {
             busiest * stats.len() as f64 / sum(|s| s.requests_served),
             self.bed.hosts.iter().map(|host| host.messages_sent).sum::<u64>(),
             self.bed.blocks_sent / 256,
+            100.0 * sum(|s| s.windows_prefetched_from_array_used) / sum(|s| s.windows_prefetched_from_array),
+            100.0 * sum(|s| s.blocks_prefetched_from_hosts_used) / sum(|s| s.blocks_prefetched_from_hosts),
         );
     }
 }
 
 fn main() {
     let options = Options::parse();
-    let mut storm = Storm::new(&options);
+    let mut storm = Storm::new(&options, Storm::testbed(&options), 0);
     storm.run(Duration::from_secs(options.until));
     storm.report();
+    if options.restart || options.warm {
+        let mut bed = storm.bed;
+        // Desktops that were not ready at `until` still have reads open.
+        bed.run_for(Duration::from_secs(2));
+        bed.found.clear();
+        if options.restart {
+            bed.restart();
+            (bed.array.ops, bed.blocks_sent) = (0, 0);
+        }
+        let mut storm = Storm::new(&options, bed, 1 << 20);
+        storm.run(storm.now() + Duration::from_secs(options.until));
+        storm.report();
+    }
 }

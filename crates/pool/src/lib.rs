@@ -13,6 +13,7 @@
 #[macro_use(planted)]
 extern crate blockpool_block;
 
+pub mod boot_trace;
 mod directory;
 mod image;
 pub mod index;
@@ -27,7 +28,7 @@ mod stats;
 pub mod testbed;
 
 pub use io::Output;
-pub use message::{Answer, Ask, AskExtras, AskOrder, Change, Extras, Hearsay, Hot, Message, Route};
+pub use message::{Answer, Ask, AskTrace, Change, Hot, Message, Need, Report, Route, Stretch};
 pub use page::PageId;
 pub use pool::{Config, Pool};
 pub use stats::Stats;

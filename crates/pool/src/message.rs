@@ -1,12 +1,18 @@
 //! What pools say to each other. Any of it may be lost, repeated or reordered.
 
+use crate::boot_trace::Step;
 use crate::page::{Mask, PageId};
-use blockpool_block::{Block, BlockAddr, Fingerprint, Image, ImageId, Incarnation, Time};
+use blockpool_block::{Block, Fingerprint, Image, ImageId, Incarnation, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// No message carries more blocks, or asks for more.
 pub const MAX_BLOCKS: usize = 128;
+pub const MAX_STRETCH_STEPS: usize = 4096;
+/// How many reads say where a reader is in a trace.
+pub const LANDMARKS: usize = 4;
+/// A reader is on the trace while its reads are no further than this from where it is expected.
+pub const NEAR_STEPS: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -17,17 +23,32 @@ pub enum Message {
         page: PageId,
         mask: Mask,
     },
+    /// To a home: guests have read these blocks, which came as guesses.
+    Used {
+        pages: Vec<(PageId, Mask)>,
+    },
     /// From a busy home: ask for these pages through relays.
     Hot(Hot),
-    /// To a page's home: a page beside it has just been used for the first time.
-    Neighbour {
-        image: Image,
-        page: u64,
+
+    /// To an image's keeper.
+    Report(Report),
+    /// From the keeper: it doesn't need this reader's boot.
+    StopReporting {
+        image: ImageId,
+        reader: u64,
     },
-    AskExtras(AskExtras),
-    Extras(Extras),
-    AskOrder(AskOrder),
-    Hearsay(Hearsay),
+    /// To an image's keeper.
+    AskTrace(AskTrace),
+    Stretch(Stretch),
+    /// To an image's keeper: have the homes load the whole trace.
+    Warm {
+        image: Image,
+    },
+    /// To a home: load these blocks of these pages, in order, when the array has time.
+    Preload {
+        image: Image,
+        pages: Vec<(u64, Mask)>,
+    },
 
     /// To the directory: who holds the primaries of these?
     Locate {
@@ -84,15 +105,14 @@ impl Message {
     /// Whether it asks its receiver for work and an answer.
     pub fn is_request(&self) -> bool {
         use Message::*;
-        matches!(self, Ask(_) | AskExtras(_) | AskOrder(_) | Locate { .. } | Fetch { .. })
+        matches!(self, Ask(_) | AskTrace(_) | Locate { .. } | Fetch { .. })
     }
 
     /// No read is waiting for it yet, so it may travel by a slower way.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Message::Ask(Ask { is_ahead, .. }) | Message::Answer(Answer { is_ahead, .. }) => *is_ahead,
-            Message::AskExtras(_) | Message::Extras(_) | Message::AskOrder(_) | Message::Hearsay(_) => true,
-            Message::Neighbour { .. } => true,
+            Message::Ask(Ask { need, .. }) | Message::Answer(Answer { need, .. }) => *need != Need::Now,
+            Message::Used { .. } | Message::Report(_) | Message::StopReporting { .. } | Message::Preload { .. } => true,
             Message::Update { .. } | Message::Updated { .. } | Message::Overwritten { .. } | Message::Spill { .. } => {
                 true
             }
@@ -101,21 +121,17 @@ impl Message {
     }
 }
 
-/// To a page's home, which finds these blocks wherever they are, or to a relay. Repeated until it is answered.
+/// To a page's home, which finds these blocks wherever they are, or to a relay. Unless it is a prefetch, it is
+/// repeated until it is answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ask {
     pub image: Image,
     pub page: u64,
     pub mask: Mask,
-    /// What the sender's own readers have read of the page.
-    pub used: Mask,
     pub route: Route,
     /// How busy the sender has lately been as a home.
     pub load: u32,
-    /// A prefetch.
-    pub is_ahead: bool,
-    /// The sender's reads often go on to a neighbouring page.
-    pub is_clustered: bool,
+    pub need: Need,
 }
 
 impl Ask {
@@ -142,7 +158,9 @@ pub struct Answer {
     /// Those for which the asker had to wait for the array.
     pub from_array: Mask,
     /// As in the ask.
-    pub is_ahead: bool,
+    pub need: Need,
+    /// For statistics: the windows that were prefetched from the array, and that no host has been sent before.
+    pub unread: Mask,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,43 +183,45 @@ pub enum Hot {
     Image(ImageId),
 }
 
-/// Tells a home how far a host has come in a page, and asks for whatever it is likely to need next.
+/// Why blocks are asked for, the most urgent reason first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// A guest is waiting for them.
+    Now,
+    /// They lie near a miss, and are wanted either at once or never. That doesn't count as a use of them.
+    Guess,
+    /// They are next in a boot trace. The home reads them when the array has room.
+    Soon,
+}
+
+/// A desktop's next reads, for the boot trace.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskExtras {
+pub struct Report {
     pub image: Image,
-    pub page: u64,
-    /// The read that has just been made, and those before it.
-    pub read: Mask,
-    pub used: Mask,
-    /// The blocks that the host has never had.
-    pub unseen: Mask,
-    /// As in an ask.
-    pub is_clustered: bool,
+    pub reader: u64,
+    /// How many steps it has reported before.
+    pub earlier: u32,
+    pub steps: Vec<Step>,
 }
 
+/// Asks what comes after a reader's latest reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Extras {
-    pub page: PageId,
-    pub mask: Mask,
-    pub blocks: Vec<Block>,
-    /// Those that no host has read yet. The home wants to hear when one does.
-    pub guessed: Mask,
+pub struct AskTrace {
+    pub image: Image,
+    pub reader: u64,
+    pub landmarks: [Step; LANDMARKS],
+    /// How many of its reads have been on the trace.
+    pub followed: u32,
 }
 
-/// How many reads say where a reader is.
-pub const LANDMARKS: usize = 4;
-
+/// The part of the trace around a reader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskOrder {
+pub struct Stretch {
     pub image: ImageId,
     pub reader: u64,
-    pub landmarks: [BlockAddr; LANDMARKS],
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hearsay {
-    pub image: ImageId,
-    pub reader: u64,
-    /// Each read's first block and length.
-    pub steps: Vec<(BlockAddr, u32)>,
+    pub steps: Vec<Step>,
+    /// The reader's place among them.
+    pub cursor: u32,
+    /// The trace ends with them, for now.
+    pub is_last: bool,
 }

@@ -44,7 +44,7 @@ impl Pool {
                 directory: Directory::new(store.clone(), sharing),
             },
             images: Images::new(store.clone()),
-            prefetcher: Prefetcher::new(store.clone()),
+            prefetcher: Prefetcher::new(store.clone(), sharing),
             next_tick: None,
             overhead_bytes: 0,
             store,
@@ -56,8 +56,14 @@ impl Pool {
         self.set_time(now);
         let mistaken = planted!(PoolSharesMapsOfImages).then(|| Image { id: ImageId(0), ..image.clone() });
         let image = mistaken.as_ref().unwrap_or(image);
-        self.images.read(&mut self.services, tag, reader, image, range.clone());
-        self.prefetcher.after_read(&mut self.services, &mut self.images, reader, image, range);
+        let is_miss = self.images.read(&mut self.services, tag, reader, image, range.clone());
+        self.prefetcher.after_read(&mut self.services, &mut self.images, reader, image, range, is_miss);
+    }
+
+    /// Loads the image's boot trace into this cell's pool, as fast as the array has time for it.
+    pub fn warm(&mut self, now: Time, image: &Image) {
+        self.set_time(now);
+        self.prefetcher.warm(&mut self.services, image);
     }
 
     /// An image's block, if both its fingerprint and its content are on this host.
@@ -93,20 +99,18 @@ impl Pool {
         let Services { io, members, relays, directory } = services;
         io.stats.requests_served += u64::from(message.is_request() && from != io.me());
         match message {
-            Message::Ask(ask) => {
-                if images.handle_ask(services, from, &ask) {
-                    prefetcher.after_ask(services, images, &ask);
-                }
-            }
-            Message::Answer(answer) => images.handle_answer(services, from, answer),
+            Message::Ask(ask) => images.handle_ask(services, from, &ask),
+            Message::Answer(answer) => images.handle_answer(services, from, &answer),
             Message::Refuse { page, mask } => images.handle_refuse(services, from, page, mask),
+            Message::Used { pages } => images.handle_used(now, from, &pages),
             Message::Hot(hot) => relays.note_hot(now, hot),
 
-            Message::Neighbour { .. }
-            | Message::AskExtras(_)
-            | Message::Extras(_)
-            | Message::AskOrder(_)
-            | Message::Hearsay(_) => prefetcher.handle_message(services, images, from, message),
+            Message::Report(_)
+            | Message::StopReporting { .. }
+            | Message::AskTrace(_)
+            | Message::Stretch(_)
+            | Message::Warm { .. }
+            | Message::Preload { .. } => prefetcher.handle_message(services, images, from, message),
 
             Message::Locate { request, keys } => directory.handle_locate(io, from, request, &keys),
             Message::Located { request, holders } => {
@@ -139,8 +143,10 @@ impl Pool {
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.set_time(now);
-        if let Some(read) = self.images.handle_array(&mut self.services, tag, result) {
-            self.prefetcher.after_array_read(now, &read);
+        if self.images.array_reads().has(tag) {
+            self.images.handle_array(&mut self.services, tag, result);
+        } else {
+            self.prefetcher.handle_array(&mut self.services, tag, result);
         }
     }
 
@@ -179,6 +185,7 @@ impl Pool {
         directory.lookups().tick(io, members);
         self.abandon_lookups();
         self.images.tick(&mut self.services);
+        self.prefetcher.tick(&mut self.services);
         let Services { io, members, directory, .. } = &mut self.services;
         directory.tick(io, members);
     }
@@ -191,6 +198,7 @@ impl Pool {
     /// Call it also after the log has used the store, whose pins may have evicted primary blocks.
     pub fn poll_output(&mut self) -> Option<Output> {
         while !self.services.io.has_output() {
+            self.prefetcher.advance(&mut self.services, &mut self.images);
             self.charge_overhead();
             let Services { io, members, directory, .. } = &mut self.services;
             directory.collect_evicted(io, members);
@@ -239,7 +247,10 @@ impl Pool {
     }
 
     fn is_idle(&self) -> bool {
-        self.images.is_idle() && self.services.directory.is_idle() && self.services.members.is_idle()
+        self.images.is_idle()
+            && self.prefetcher.is_idle()
+            && self.services.directory.is_idle()
+            && self.services.members.is_idle()
     }
 
     fn set_time(&mut self, now: Time) {

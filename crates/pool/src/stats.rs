@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Counts since the start, and sizes now.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stats {
     pub blocks_from_local: u64,
     pub blocks_from_remote: u64,
@@ -13,6 +14,14 @@ pub struct Stats {
     pub blocks_zero: u64,
     /// Images' blocks that this host read from the array, for whatever host and reason.
     pub blocks_loaded: u64,
+    /// Windows of 64 KiB that this host read from the array before any guest asked for them. Each is one op.
+    pub windows_prefetched_from_array: u64,
+    /// Those of which a guest then read any block. One host may count what another has read ahead.
+    pub windows_prefetched_from_array_used: u64,
+    /// Blocks that this host got from others before any of its guests asked for them.
+    pub blocks_prefetched_from_hosts: u64,
+    pub blocks_prefetched_from_hosts_used: u64,
+    pub boot_traces_saved: u64,
     /// Primaries spilled to hosts with more room.
     pub blocks_passed: u64,
     /// Directory entries sent again after a change of membership.

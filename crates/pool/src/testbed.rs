@@ -2,8 +2,8 @@
 
 use crate::{Config, Message, Output, Pool};
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, CELL_HOSTS, Cell, HostId, Incarnation, Member,
-    Random, Store, Time,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, Block, BlockAddr, BlockRange, CELL_HOSTS, Cell, HostId, Incarnation,
+    Member, Random, Store, Time, Volume, VolumeId,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -42,6 +42,8 @@ pub struct Array {
     pub op_time: Duration,
     pub ops: u64,
     pub blocks_read: u64,
+    /// The content of the trace volumes, whose ops are not counted. Absent blocks are zeros.
+    pub traces: BTreeMap<(VolumeId, BlockAddr), Block>,
     free_at: Time,
 }
 
@@ -86,6 +88,7 @@ impl Testbed {
                 op_time,
                 ops: 0,
                 blocks_read: 0,
+                traces: BTreeMap::new(),
                 free_at: Time::default(),
             },
             round_trip: Duration::from_micros(120),
@@ -99,6 +102,18 @@ impl Testbed {
         };
         testbed.set_members(0..hosts);
         testbed
+    }
+
+    /// Every host loses its memory. The array keeps what it has.
+    pub fn restart(&mut self) {
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            host.id.run += 1;
+            host.store = Store::new(host.store.capacity_bytes());
+            host.pool = Pool::new(Config { me: host.id, sharing: true, seed: index as u64 }, host.store.clone());
+            host.timer = None;
+        }
+        self.events.clear();
+        self.set_members(0..self.hosts.len());
     }
 
     pub fn set_members(&mut self, hosts: impl IntoIterator<Item = usize>) {
@@ -123,7 +138,7 @@ impl Testbed {
         while let Some(output) = self.hosts[host].pool.poll_output() {
             match output {
                 Output::Send { to, message } => self.transmit(host, to.host.0 as usize, message),
-                Output::Array { tag, op } => self.read_array(host, tag, op),
+                Output::Array { tag, op } => self.call_array(host, tag, op),
                 Output::Found { tag, blocks } => self.found.push_back((tag, blocks)),
             }
         }
@@ -143,6 +158,10 @@ impl Testbed {
         self.now = next.key().0;
         match next.remove() {
             Event::Message { from, to, message } => self.call(to, |pool, now| pool.handle_message(now, from, message)),
+            // Every op of the array gets its result, however long its host is paused.
+            event @ Event::Array { host, .. } if self.hosts[host].silent => {
+                self.schedule(self.now + self.array.latency, event)
+            }
             Event::Array { host, tag, result } => self.call(host, |pool, now| pool.handle_array(now, tag, result)),
             Event::Timer { host } => {
                 self.hosts[host].timer.take_if(|timer| *timer <= self.now);
@@ -168,7 +187,6 @@ impl Testbed {
             return;
         }
         let blocks = match &message {
-            Message::Extras(extras) => extras.blocks.len(),
             Message::Answer(answer) => answer.blocks.len(),
             Message::Fetched { blocks, .. } | Message::Spill { blocks, .. } => blocks.len(),
             _ => 0,
@@ -186,8 +204,25 @@ impl Testbed {
         }
     }
 
-    fn read_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
-        let ArrayOp::Read { volume, range } = op else { panic!("the pool only reads") };
+    fn call_array(&mut self, host: usize, tag: u64, op: ArrayOp) {
+        let traces = &mut self.array.traces;
+        let reply = match op {
+            ArrayOp::Read { volume, range } if volume.is_boot_trace() => ArrayReply::Blocks(
+                range.map(|addr| traces.get(&(volume.id, addr)).cloned().unwrap_or(Block::ZERO)).collect(),
+            ),
+            ArrayOp::Read { volume, range } => return self.read_image(host, tag, &volume, range),
+            ArrayOp::SaveTrace { image, start, blocks } => {
+                let volume = Volume::boot_trace(image).id;
+                traces.extend((start..).map(|addr| (volume, addr)).zip(blocks));
+                ArrayReply::Done
+            }
+            _ => panic!("the pool writes nothing but traces"),
+        };
+        let done = (self.now + self.array.latency).max(self.hosts[host].without_array_until);
+        self.schedule(done, Event::Array { host, tag, result: Ok(reply) });
+    }
+
+    fn read_image(&mut self, host: usize, tag: u64, volume: &Volume, range: BlockRange) {
         let (array, count) = (&mut self.array, range.end - range.start);
         array.ops += count.div_ceil(OP_BLOCKS);
         array.blocks_read += count;

@@ -1,6 +1,7 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
 mod array;
+mod boot_traces;
 mod clients;
 mod contacts;
 mod copies;

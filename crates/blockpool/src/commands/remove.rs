@@ -160,6 +160,7 @@ impl Operator {
         // A claim doesn't say whether it is an image's, but one with a slot is a clone's.
         if claim.slot.is_none() {
             self.delete_index(claim.volume).await?;
+            self.delete_trace_volume(claim.volume).await?;
         }
         let kept_as = match claim.delete_volume {
             true => self.array.delete(name, claim.volume).await.map(|()| None)?,

@@ -5,6 +5,7 @@
 mod harness;
 
 mod bad_input;
+mod boot_traces;
 mod cells;
 mod clients;
 mod copies;

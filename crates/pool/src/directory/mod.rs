@@ -70,8 +70,19 @@ impl Directory {
 
     /// Stores blocks as primaries. If the directory knows of others already, these become cached copies.
     pub fn keep(&mut self, io: &mut Io, members: &Members, blocks: &[Block]) {
+        self.claim(io, members, blocks, Store::insert);
+    }
+
+    /// Like `keep`, for an image's blocks from the array. Those that no reader then takes count as prefetched.
+    pub fn keep_loaded(&mut self, io: &mut Io, members: &Members, blocks: &[Block]) {
+        self.claim(io, members, blocks, Store::insert_prefetched);
+    }
+
+    fn claim(&mut self, io: &mut Io, members: &Members, blocks: &[Block], insert: fn(&Store, &Block, Role) -> bool) {
         for block in blocks {
-            if self.insert_primary(io, members, block) {
+            // An earlier eviction of this very block must be withdrawn before it is claimed again.
+            self.collect_evicted(io, members);
+            if insert(&self.store, block, Role::Primary) {
                 self.publisher.publish(io, members, block.fingerprint().key(), Change::Claim);
             }
         }
@@ -165,7 +176,8 @@ impl Directory {
             return;
         }
         for block in blocks.iter().take(MAX_BLOCKS) {
-            self.insert_primary(io, members, block);
+            self.collect_evicted(io, members);
+            self.store.insert(block, Role::Primary);
             self.publisher.publish(io, members, block.fingerprint().key(), Change::Inherit { giver });
         }
         io.send(giver, Message::Updated { duplicates: Vec::new(), room: self.room() });
@@ -187,12 +199,5 @@ impl Directory {
         self.publisher.continue_rescan(io, members);
         self.spill.flush(io, members);
         self.publisher.send_some_updates(io);
-    }
-
-    /// Returns whether the block has just become a primary.
-    fn insert_primary(&mut self, io: &mut Io, members: &Members, block: &Block) -> bool {
-        // An earlier eviction of this very block must be withdrawn before it is claimed again.
-        self.collect_evicted(io, members);
-        self.store.insert(block, Role::Primary)
     }
 }

@@ -1,7 +1,8 @@
 //! This host's reads of images from the array, and how long they take.
 
+use super::headroom::Headroom;
 use crate::io::Io;
-use crate::page::{Mask, PageId, span};
+use crate::page::{Mask, PageId, WINDOW_BLOCKS, span};
 use blockpool_block::{ArrayOp, Time, Volume};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,21 +21,44 @@ pub struct ArrayRead {
 pub struct ArrayReads {
     /// By tag, and so the oldest first.
     open: BTreeMap<u64, ArrayRead>,
+    open_ops: u32,
+    headroom: Headroom,
     last_latency: Duration,
     last_answered: Time,
+}
+
+fn ops(run: Mask) -> u32 {
+    run.count_ones().div_ceil(WINDOW_BLOCKS)
 }
 
 impl ArrayReads {
     pub fn start(&mut self, io: &mut Io, volume: &Volume, page: PageId, run: Range<u32>) {
         let range = page.addr(run.start)..page.addr(run.end);
         let tag = io.start_array_op(ArrayOp::Read { volume: volume.clone(), range });
+        self.open_ops += ops(span(run.clone()));
         self.open.insert(tag, ArrayRead { page, mask: span(run), began: io.now() });
     }
 
     pub fn finish(&mut self, now: Time, tag: u64) -> Option<ArrayRead> {
         let read = self.open.remove(&tag)?;
         (self.last_latency, self.last_answered) = (now.since(read.began), now);
+        self.headroom.note_latency(now, self.last_latency, read.mask.count_ones(), self.open_ops);
+        self.open_ops -= ops(read.mask);
         Some(read)
+    }
+
+    pub fn has(&self, tag: u64) -> bool {
+        self.open.contains_key(&tag)
+    }
+
+    /// See [`Headroom::boldness`].
+    pub fn boldness(&self) -> f64 {
+        self.headroom.boldness()
+    }
+
+    /// Whether a prefetch may be sent to the array now.
+    pub fn has_room(&self) -> bool {
+        self.headroom.has_room(self.open_ops)
     }
 
     /// How long the oldest unanswered read has waited.

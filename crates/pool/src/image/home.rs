@@ -8,14 +8,18 @@ use super::map::Origin;
 use super::pages::Pages;
 use crate::directory::LookupFor;
 use crate::io::Io;
+use crate::message::Need;
 use crate::page::{Mask, PageId, bit, indices, runs, span, windows};
 use crate::services::Services;
 use blockpool_block::{ArrayReply, ArrayResult, Block};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 #[derive(Default)]
 pub struct Home {
     array_reads: ArrayReads,
+    /// Pages with prefetches that wait for the array to have room, the oldest first.
+    backlog: VecDeque<PageId>,
 }
 
 impl Home {
@@ -24,8 +28,11 @@ impl Home {
     }
 
     /// Gets those of these blocks of an open page that aren't being loaded already.
-    pub fn load(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, mask: Mask) {
-        let Some(open) = pages.get(page) else { return };
+    pub fn load(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, mask: Mask, need: Need) {
+        let Some(open) = pages.get_mut(page) else { return };
+        if need != Need::Soon {
+            open.hurry(mask);
+        }
         let mask = mask & !open.loading();
         let map = pages.maps().peek(page);
         let known = map.map_or(0, |map| map.known() & mask);
@@ -58,37 +65,43 @@ impl Home {
         pages.deliver(io, page, found, &blocks.into_iter().flatten().collect::<Vec<_>>(), 0);
     }
 
-    /// Reads these blocks, and those around them that cost nothing more.
-    pub fn read_array(&mut self, io: &mut Io, pages: &mut Pages, page: PageId, mask: Mask) {
-        let Some(open) = pages.get(page).filter(|_| mask != 0) else { return };
+    /// Reads these blocks, and those around them that cost nothing more. Prefetches may have to wait their turn.
+    fn read_array(&mut self, io: &mut Io, pages: &mut Pages, page: PageId, mask: Mask) {
+        let Some(open) = pages.get_mut(page) else { return };
+        let was_in_backlog = open.queued() != 0;
         let rounded = windows(mask) & page.extent(open.image()) & !open.loading();
-        for run in runs(rounded).filter(|run| span(run.clone()) & mask != 0) {
-            self.start_array_read(io, pages, page, run);
+        runs(rounded).map(span).filter(|run| run & mask != 0).for_each(|run| open.enqueue(run));
+        let hurried = open.queued_and_hurried();
+        if open.queued() != hurried && !was_in_backlog {
+            self.backlog.push_back(page);
+        }
+        runs(hurried).for_each(|run| self.start_array_read(io, pages, page, run));
+        self.work_off_backlog(io, pages);
+    }
+
+    fn work_off_backlog(&mut self, io: &mut Io, pages: &mut Pages) {
+        while let Some(&page) = self.backlog.front().filter(|_| self.array_reads.has_room()) {
+            match pages.get(page).and_then(|open| runs(open.queued()).next()) {
+                Some(run) => self.start_array_read(io, pages, page, run),
+                None => drop(self.backlog.pop_front()),
+            }
         }
     }
 
-    /// Returns the read that has ended, if the tag was one of this part's.
-    pub fn handle_array(
-        &mut self,
-        services: &mut Services,
-        pages: &mut Pages,
-        tag: u64,
-        result: ArrayResult,
-    ) -> Option<ArrayRead> {
+    pub fn handle_array(&mut self, services: &mut Services, pages: &mut Pages, tag: u64, result: ArrayResult) {
         let Services { io, members, directory, .. } = services;
-        let read = self.array_reads.finish(io.now(), tag)?;
-        let ArrayRead { page, mask, .. } = read;
+        let Some(ArrayRead { page, mask, .. }) = self.array_reads.finish(io.now(), tag) else { return };
         pages.get_mut(page).expect("a page is open while it loads").end_loading(mask);
         match result {
             Ok(ArrayReply::Blocks(blocks)) if blocks.len() == mask.count_ones() as usize => {
                 io.stats.blocks_loaded += blocks.len() as u64;
                 pages.maps_mut().learn(page, Origin::Own, mask, &blocks);
-                directory.keep(io, members, &blocks);
+                directory.keep_loaded(io, members, &blocks);
                 pages.deliver(io, page, mask, &blocks, mask);
             }
             _ => self.handle_array_error(io, pages, page, mask),
         }
-        Some(read)
+        self.work_off_backlog(io, pages);
     }
 
     /// The bad block may be one that nobody wants, or that only some do. So each wanted block is tried alone.
@@ -101,13 +114,19 @@ impl Home {
         }
         let waiters = pages.get(page).expect("a page is open while it loads").waiters();
         let wanted = waiters.iter().fold(0, |all, waiter| all | waiter.missing());
+        pages.get_mut(page).expect("it was just there").enqueue(mask & wanted);
         indices(mask & wanted).for_each(|index| self.start_array_read(io, pages, page, index..index + 1));
         pages.settle(io, page);
     }
 
     fn start_array_read(&mut self, io: &mut Io, pages: &mut Pages, page: PageId, run: Range<u32>) {
         let open = pages.get_mut(page).expect("only an open page is loaded");
-        open.begin_loading(span(run.clone()));
+        let mask = span(run.clone());
+        open.dequeue(mask);
         self.array_reads.start(io, &open.image().volume, page, run);
+        let prefetched = mask & !windows(open.urgent());
+        if prefetched != 0 {
+            pages.maps_mut().open(page, Origin::Own).unread().add_from_array(&mut io.stats, prefetched);
+        }
     }
 }

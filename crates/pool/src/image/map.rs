@@ -3,6 +3,7 @@
 //! A wrong entry here is the one way for the pool to give wrong data. Entries come from two places only: this host's
 //! own array reads, and the answer of a home that this host asked.
 
+use super::unread::Unread;
 use crate::page::{Mask, PageId, bit, indices, rank};
 use blockpool_block::{Block, Fingerprint, Map};
 use std::collections::VecDeque;
@@ -12,19 +13,10 @@ const PAGE_OVERHEAD_BYTES: usize = 384;
 const MAX_USES: u8 = 4;
 const PROBATION_SHARE: usize = 10;
 
-/// Notes for prefetching, which are forgotten with the page's map. No read depends on them.
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    /// The blocks that have been read on this host, and if it is the home, on any.
-    pub used: Mask,
-    /// The blocks that came here by read-ahead.
-    pub guessed: Mask,
-}
-
 #[derive(Default)]
 pub struct MapPage {
     known: Mask,
-    usage: Usage,
+    unread: Unread,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
     uses: u8,
@@ -35,6 +27,10 @@ impl MapPage {
     /// The blocks whose fingerprints are here.
     pub fn known(&self) -> Mask {
         self.known
+    }
+
+    pub fn unread(&mut self) -> &mut Unread {
+        &mut self.unread
     }
 
     pub fn fingerprint(&self, index: u32) -> Option<&Fingerprint> {
@@ -89,7 +85,7 @@ impl Maps {
     }
 
     /// Like `peek`, and counts as a use.
-    pub fn get(&mut self, id: PageId, user: u64) -> Option<&MapPage> {
+    pub fn get(&mut self, id: PageId, user: u64) -> Option<&mut MapPage> {
         let page = self.pages.get_mut(&id)?;
         if std::mem::replace(&mut page.last_user, user) != user {
             page.uses = (page.uses + 1).min(MAX_USES);
@@ -109,19 +105,11 @@ impl Maps {
         self.peek(id).map_or(0, MapPage::known)
     }
 
-    pub fn usage(&self, id: PageId) -> Usage {
-        self.peek(id).map(|page| page.usage).unwrap_or_default()
+    pub fn unread(&mut self, id: PageId) -> Option<&mut Unread> {
+        self.pages.get_mut(&id).map(MapPage::unread)
     }
 
-    pub fn usage_mut(&mut self, id: PageId, origin: Origin) -> &mut Usage {
-        &mut self.open(id, origin).usage
-    }
-
-    pub fn set_usage(&mut self, id: PageId, usage: Usage) {
-        self.pages.entry(id).and_modify(|page| page.usage = usage);
-    }
-
-    fn open(&mut self, id: PageId, origin: Origin) -> &mut MapPage {
+    pub fn open(&mut self, id: PageId, origin: Origin) -> &mut MapPage {
         self.make_way();
         self.pages.entry(id).or_insert_with(|| {
             self.queues[origin as usize].probation.push_back(id);

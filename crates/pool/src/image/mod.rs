@@ -7,20 +7,17 @@
 //! membership read a block twice, but never wait for each other.
 
 mod array_reads;
+mod headroom;
 mod home;
 mod map;
 mod open_page;
 mod pages;
 mod reads;
+mod unread;
 mod waiter;
 
-pub use array_reads::ArrayRead;
-pub use map::{Origin, Usage};
-pub use open_page::AwaitedExtras;
-pub use waiter::Client;
-
 use crate::members::{PROBE_AFTER_TICKS, relay_for};
-use crate::message::{Answer, Ask, Message, Route};
+use crate::message::{Answer, Ask, Message, Need, Route};
 use crate::page::{self, Mask, PageId};
 use crate::services::Services;
 use array_reads::ArrayReads;
@@ -29,38 +26,31 @@ use home::Home;
 use map::Maps;
 use open_page::OpenAsk;
 use pages::Pages;
+use waiter::Client;
 
 const REPEAT_TICKS: u32 = 3;
 /// If a home answers probes but not asks, and nothing shows why, this host tries for itself after this long.
 const PATIENCE_TICKS: u32 = 20;
-/// After this long extras are no longer expected.
-const EXTRAS_TICKS: u32 = 3;
 /// A host that comes back for a block within this time has not made it any more popular.
 const SAME_USE_SECONDS: u64 = 8;
 
 pub struct Images {
     pages: Pages,
     home: Home,
-    /// Sent with each ask, for the home's read-ahead.
-    is_clustered: bool,
 }
 
 /// The user, for eviction, as which a host's asks count.
-pub fn user_of(host: Incarnation, now: Time) -> u64 {
+fn user_of(host: Incarnation, now: Time) -> u64 {
     mix(host.host.0.into()) ^ (now.since(Time::default()).as_secs() / SAME_USE_SECONDS)
 }
 
 impl Images {
     pub fn new(store: Store) -> Images {
-        Images { pages: Pages::new(store), home: Home::default(), is_clustered: false }
+        Images { pages: Pages::new(store), home: Home::default() }
     }
 
     pub fn maps(&self) -> &Maps {
         self.pages.maps()
-    }
-
-    pub fn pages(&mut self) -> &mut Pages {
-        &mut self.pages
     }
 
     pub fn array_reads(&self) -> &ArrayReads {
@@ -71,89 +61,102 @@ impl Images {
         self.pages.is_idle()
     }
 
-    pub fn set_clustered(&mut self, is_clustered: bool) {
-        self.is_clustered = is_clustered;
+    pub fn is_loading(&self, page: PageId) -> bool {
+        self.pages.get(page).is_some_and(|open| open.loading() != 0)
     }
 
-    /// A guest's read. It is answered by exactly one `Output::Found`.
-    pub fn read(&mut self, services: &mut Services, tag: u64, reader: u64, image: &Image, range: BlockRange) {
-        for (page, mask) in self.pages.read(&mut services.io, tag, reader, image, range) {
-            self.obtain(services, page, mask);
-        }
+    /// A guest's read. It is answered by exactly one `Output::Found`. Returns whether it has to wait.
+    pub fn read(&mut self, services: &mut Services, tag: u64, reader: u64, image: &Image, range: BlockRange) -> bool {
+        let lacking = self.pages.read(&mut services.io, tag, reader, image, range);
+        lacking.iter().for_each(|(page, mask)| self.obtain(services, *page, *mask, Need::Now));
+        !lacking.is_empty()
     }
 
-    /// Brings those of the blocks that this host lacks here, although no read is waiting for them.
-    pub fn prefetch(&mut self, services: &mut Services, reader: u64, image: &Image, page: PageId, mask: Mask) {
-        let mask = self.pages.lacking(page, mask, reader);
-        if mask != 0 {
+    /// Sends for those of the blocks that are neither here nor on their way, although no read is waiting for them.
+    pub fn prefetch(
+        &mut self,
+        services: &mut Services,
+        reader: u64,
+        image: &Image,
+        page: PageId,
+        mask: Mask,
+        need: Need,
+    ) {
+        debug_assert_ne!(need, Need::Now);
+        let on_their_way = self.pages.get(page).map_or(0, |open| open.asked() | open.loading());
+        let user = (need == Need::Soon).then_some(reader);
+        let mask = self.pages.lacking(page, mask & page.extent(image) & !on_their_way, user);
+        if mask != 0 && self.pages.can_serve(image, page, mask) {
             self.pages.open(image, page);
-            self.obtain(services, page, mask);
+            self.obtain(services, page, mask, need);
         }
     }
 
-    /// Reads blocks of a page whose home this host is from the array, although no read is waiting for them.
-    pub fn read_ahead(&mut self, services: &mut Services, image: &Image, page: PageId, mask: Mask) {
-        if mask != 0 {
+    /// Brings blocks of a page whose home this host is into the pool.
+    pub fn preload(&mut self, services: &mut Services, image: &Image, page: PageId, mask: Mask) {
+        let mask = self.pages.lacking(page, mask & page.extent(image), None);
+        if self.pages.can_serve(image, page, mask) {
             self.pages.open(image, page);
-            self.home.read_array(&mut services.io, &mut self.pages, page, mask);
+            self.home.load(services, &mut self.pages, page, mask, Need::Soon);
         }
     }
 
-    /// Returns whether this host has taken the ask on as the page's home.
-    pub fn handle_ask(&mut self, services: &mut Services, from: Incarnation, ask: &Ask) -> bool {
+    pub fn handle_ask(&mut self, services: &mut Services, from: Incarnation, ask: &Ask) {
         let Services { io, members, relays, .. } = services;
-        let (page, mask) = (ask.page_id(), ask.mask);
+        let (page, mask, client) = (ask.page_id(), ask.mask, Client::Host { host: from, need: ask.need });
         let mut waiters = self.pages.get(page).into_iter().flat_map(|open| open.waiters());
-        let is_senders = |client| matches!(client, Client::Host { host, .. } if host == from);
-        let is_repeat = waiters.any(|waiter| is_senders(waiter.client()) && mask & !waiter.wanted() == 0);
+        let is_repeat = waiters.any(|waiter| waiter.client() == client && mask & !waiter.wanted() == 0);
         if is_repeat {
-            return false;
+            return;
         }
         if !self.pages.can_serve(&ask.image, page, mask) {
-            io.send(from, Message::Refuse { page, mask });
-            return false;
+            return io.send(from, Message::Refuse { page, mask });
         }
         relays.count_ask(io, members.homes(), from, ask);
-        let client = Client::Host { host: from, is_ahead: ask.is_ahead };
-        let waiter = self.pages.gather(page, mask, client, user_of(from, io.now()));
+        let waiter = self.pages.gather(io, page, mask, client, user_of(from, io.now()));
         let missing = waiter.missing();
         self.pages.serve(io, &ask.image, page, waiter);
         if ask.route == Route::ToRelay {
-            self.obtain_as_relay(services, page, missing);
-            return false;
+            self.obtain_as_relay(services, page, missing, ask.need);
+        } else {
+            self.home.load(services, &mut self.pages, page, missing, ask.need);
         }
-        self.home.load(services, &mut self.pages, page, missing);
-        true
     }
 
-    pub fn handle_answer(&mut self, services: &mut Services, from: Incarnation, answer: Answer) {
-        let Answer { page, mask, blocks, from_array, .. } = answer;
+    pub fn handle_answer(&mut self, services: &mut Services, from: Incarnation, answer: &Answer) {
+        let (page, mask) = (answer.page, answer.mask);
+        if answer.need != Need::Now {
+            services.io.stats.blocks_prefetched_from_hosts += answer.blocks.len() as u64;
+        }
         // A map takes entries only from a host that was asked for them (R11).
         let asks = self.pages.get(page).map_or(&[][..], |open| open.asks());
-        let Some(ask) = asks.iter().find(|ask| ask.to == from && ask.mask & mask != 0) else { return };
-        // A prefetch travels by a slower way, and a relay waits for the home, so neither shows how quick a host is.
-        if !ask.is_ahead && ask.route != Route::ToRelay {
-            let now = services.io.now();
-            services.members.note_answer(from, now.since(ask.sent_at), self.array_reads().expected_wait(now));
+        let answered = || asks.iter().filter(|ask| ask.to == from && ask.mask & mask != 0);
+        if answered().next().is_none() {
+            return;
         }
-        if !self.pages.accept(&mut services.io, page, mask, &blocks, from_array) {
+        if let Some(sent_at) = answered().find_map(|ask| ask.timed_from).filter(|_| answer.need == Need::Now) {
+            let now = services.io.now();
+            services.members.note_answer(from, now.since(sent_at), self.array_reads().expected_wait(now));
+        }
+        if !self.pages.accept(&mut services.io, answer) {
             self.handle_refuse(services, from, page, mask);
         }
     }
 
     pub fn handle_refuse(&mut self, services: &mut Services, from: Incarnation, page: PageId, mask: Mask) {
-        let Some(open) = self.pages.get_mut(page) else { return };
-        let refused = open.take_asks(|ask| ask.to == from && ask.mask & mask != 0).fold(0, |all, ask| all | ask.mask);
-        self.home.load(services, &mut self.pages, page, refused);
+        self.give_up_asks(services, page, |ask| ask.to == from && ask.mask & mask != 0);
+    }
+
+    pub fn handle_used(&self, now: Time, from: Incarnation, pages: &[(PageId, Mask)]) {
+        pages.iter().for_each(|(page, mask)| _ = self.pages.lacking(*page, *mask, Some(user_of(from, now))));
     }
 
     pub fn handle_lookup(&mut self, services: &mut Services, page: PageId, mask: Mask, blocks: Vec<Option<Block>>) {
         self.home.handle_lookup(&mut services.io, &mut self.pages, page, mask, blocks);
     }
 
-    /// Returns the read that has ended, if the tag was one of this part's.
-    pub fn handle_array(&mut self, services: &mut Services, tag: u64, result: ArrayResult) -> Option<ArrayRead> {
-        self.home.handle_array(services, &mut self.pages, tag, result)
+    pub fn handle_array(&mut self, services: &mut Services, tag: u64, result: ArrayResult) {
+        self.home.handle_array(services, &mut self.pages, tag, result);
     }
 
     /// Takes back the asks to hosts that are now avoided. An absent host's go to the next home. A laggard's are loaded
@@ -164,10 +167,12 @@ impl Images {
             orphans.extend(open.take_asks(|ask| services.members.is_avoided(ask.to)).map(|ask| (page, ask)));
         }
         for (page, ask) in orphans {
-            if services.members.is_absent(ask.to) {
-                self.ask(services, page, ask.mask, services.members.home_of(page), Route::FromRelay);
+            if ask.need != Need::Now {
+                self.pages.abandon(&mut services.io, page);
+            } else if services.members.is_absent(ask.to) {
+                self.ask(services, page, ask.mask, services.members.home_of(page), Route::FromRelay, Need::Now);
             } else {
-                self.home.load(services, &mut self.pages, page, ask.mask);
+                self.home.load(services, &mut self.pages, page, ask.mask, Need::Now);
             }
         }
     }
@@ -176,77 +181,76 @@ impl Images {
         let mut late = Vec::new();
         for (page, open) in self.pages.iter_mut() {
             open.tick_asks();
-            let asks = open.asks().iter().filter(|ask| ask.ticks >= PROBE_AFTER_TICKS);
-            late.extend(asks.map(|ask| (page, open.image().clone(), *ask)));
+            // A prefetch may be waiting its turn at the array, so it says nothing against the host.
+            let is_late =
+                |ask: &&OpenAsk| ask.ticks >= if ask.need == Need::Now { PROBE_AFTER_TICKS } else { PATIENCE_TICKS };
+            late.extend(open.asks().iter().filter(is_late).map(|ask| (page, open.image().clone(), *ask)));
         }
         for (page, image, ask) in late {
             services.members.probe(&mut services.io, ask.to);
             if ask.ticks >= PATIENCE_TICKS {
-                self.handle_refuse(services, ask.to, page, ask.mask);
+                self.give_up_asks(services, page, |ask| ask.ticks >= PATIENCE_TICKS);
             } else if ask.ticks.is_multiple_of(REPEAT_TICKS) {
-                // It may be the bulk lane that is blocked.
-                self.send_ask(services, image, page, OpenAsk { is_ahead: false, ..ask });
+                send_ask(services, image, page, ask);
             }
         }
+    }
 
-        let mut expired = Vec::new();
-        for (page, open) in self.pages.iter_mut() {
-            open.extras.iter_mut().for_each(|awaited| awaited.ticks += 1);
-            expired.extend(open.extras.take_if(|awaited| awaited.ticks >= EXTRAS_TICKS).map(|_| page));
-        }
-        expired.into_iter().for_each(|page| self.pages.settle(&mut services.io, page));
+    /// What a guest is waiting for, this host then loads itself.
+    fn give_up_asks(&mut self, services: &mut Services, page: PageId, which: impl Fn(&OpenAsk) -> bool) {
+        let Some(open) = self.pages.get_mut(page) else { return };
+        let urgent = open.take_asks(which).filter(|ask| ask.need == Need::Now).fold(0, |all, ask| all | ask.mask);
+        self.home.load(services, &mut self.pages, page, urgent, Need::Now);
+        self.pages.abandon(&mut services.io, page);
     }
 
     /// Sends for those blocks of an open page that aren't on their way already.
-    fn obtain(&mut self, services: &mut Services, page: PageId, mask: Mask) {
+    fn obtain(&mut self, services: &mut Services, page: PageId, mask: Mask, need: Need) {
         let (me, home) = (services.io.me(), services.members.home_of(page));
         if home == me || !services.relays.is_hot(services.io.now(), page.image, home) {
-            return self.ask(services, page, self.widen(page, mask, 0), home, Route::ToHome);
+            return self.ask(services, page, mask, home, Route::ToHome, need);
         }
         for (window, mask) in page::by_window(mask) {
             let is_usable = |relay: &Incarnation| *relay != me && *relay != home && services.members.answers(*relay);
             match relay_for(page, window, me, services.members.homes()).filter(is_usable) {
-                Some(relay) => self.ask(services, page, self.widen(page, mask, Mask::MAX), relay, Route::ToRelay),
-                None => self.obtain_as_relay(services, page, mask),
+                Some(relay) => self.ask(services, page, mask, relay, Route::ToRelay, need),
+                None => self.obtain_as_relay(services, page, mask, need),
             }
         }
     }
 
-    /// A few blocks beside others that are on their way, or are known and `recent`, bring the rest of their window.
-    fn widen(&self, page: PageId, mask: Mask, recent: Mask) -> Mask {
-        let Some(open) = self.pages.get(page).filter(|_| mask.count_ones() < 8) else { return mask };
-        let (known, window) = (self.maps().known(page), page::windows(mask));
-        let is_second = (open.asked() | known & recent) & window & !mask != 0;
-        if is_second { mask | window & page.extent(open.image()) & !known } else { mask }
-    }
-
     /// A relay asks the home for whole windows, or the relays alone would keep that busy.
-    fn obtain_as_relay(&mut self, services: &mut Services, page: PageId, mask: Mask) {
+    fn obtain_as_relay(&mut self, services: &mut Services, page: PageId, mask: Mask, need: Need) {
         let Some(open) = self.pages.get(page) else { return };
         let user = user_of(services.io.me(), services.io.now());
-        let lacking = self.pages.lacking(page, page::windows(mask) & page.extent(open.image()), user);
-        self.ask(services, page, lacking | mask, services.members.home_of(page), Route::FromRelay);
+        let lacking = self.pages.lacking(page, page::windows(mask) & page.extent(open.image()), Some(user));
+        self.ask(services, page, lacking | mask, services.members.home_of(page), Route::FromRelay, need);
     }
 
-    fn ask(&mut self, services: &mut Services, page: PageId, mask: Mask, to: Incarnation, route: Route) {
+    fn ask(&mut self, services: &mut Services, page: PageId, mask: Mask, to: Incarnation, route: Route, need: Need) {
         let Some(open) = self.pages.get_mut(page) else { return };
         // A relay never waits for another relay, which might be waiting for it.
-        let will_do = open.asks().iter().filter(|ask| route != Route::FromRelay || ask.route != Route::ToRelay);
-        let mask = will_do.fold(mask & !open.loading(), |mask, ask| mask & !ask.mask);
-        if to == services.io.me() || mask == 0 {
-            return self.home.load(services, &mut self.pages, page, mask);
+        let is_direct_enough = |ask: &OpenAsk| route != Route::FromRelay || ask.route != Route::ToRelay;
+        if need == Need::Now {
+            open.rely_on_guesses(mask, is_direct_enough);
         }
-        let ask = OpenAsk { mask, to, route, is_ahead: !open.is_urgent(mask), sent_at: services.io.now(), ticks: 0 };
-        open.add_ask(ask);
-        let image = open.image().clone();
-        self.send_ask(services, image, page, ask);
+        let will_do = open.asks().iter().filter(|ask| ask.need <= need && is_direct_enough(ask));
+        let mask = will_do.fold(mask, |mask, ask| mask & !ask.mask);
+        let to_load = if to == services.io.me() { mask } else { mask & open.loading() };
+        if mask != to_load {
+            // A prefetch travels by a slower way, and a relay waits for the home.
+            let timed_from = (need == Need::Now && route != Route::ToRelay).then(|| services.io.now());
+            let ask = OpenAsk { mask: mask & !to_load, to, route, need, timed_from, ticks: 0 };
+            open.add_ask(ask);
+            send_ask(services, open.image().clone(), page, ask);
+        }
+        if to_load != 0 {
+            self.home.load(services, &mut self.pages, page, to_load, need);
+        }
     }
+}
 
-    fn send_ask(&self, services: &mut Services, image: Image, page: PageId, ask: OpenAsk) {
-        let OpenAsk { mask, to, route, is_ahead, .. } = ask;
-        let (used, is_clustered) = (self.maps().usage(page).used, self.is_clustered);
-        let load = services.relays.load(services.io.now());
-        let ask = Ask { image, page: page.number, mask, used, route, load, is_ahead, is_clustered };
-        services.io.send(to, Message::Ask(ask));
-    }
+fn send_ask(services: &mut Services, image: Image, page: PageId, OpenAsk { mask, to, route, need, .. }: OpenAsk) {
+    let load = services.relays.load(services.io.now());
+    services.io.send(to, Message::Ask(Ask { image, page: page.number, mask, route, load, need }));
 }

@@ -1,8 +1,8 @@
 //! A page with anything in flight: who waits for which of its blocks, and from where those are coming.
 
-use super::waiter::{Client, Waiter};
-use crate::message::Route;
-use crate::page::Mask;
+use super::waiter::Waiter;
+use crate::message::{Need, Route};
+use crate::page::{Mask, windows};
 use blockpool_block::{Image, Incarnation, Time};
 
 /// An ask that has not been answered in full.
@@ -11,16 +11,9 @@ pub struct OpenAsk {
     pub mask: Mask,
     pub to: Incarnation,
     pub route: Route,
-    pub is_ahead: bool,
-    pub sent_at: Time,
-    pub ticks: u32,
-}
-
-/// Extras that have been asked for.
-pub struct AwaitedExtras {
-    pub home: Incarnation,
-    /// Who pays for them.
-    pub reader: u64,
+    pub need: Need,
+    /// None if its answer says nothing about how quick the host is.
+    pub timed_from: Option<Time>,
     pub ticks: u32,
 }
 
@@ -29,14 +22,17 @@ pub struct OpenPage {
     waiters: Vec<Waiter>,
     /// Sent to the page's home, or to a relay.
     asks: Vec<OpenAsk>,
-    pub extras: Option<AwaitedExtras>,
     /// Being looked up, or read from the array, by this host.
     loading: Mask,
+    /// The part of that which has yet to be sent to the array.
+    queued: Mask,
+    /// The windows that don't wait for the array to have room.
+    hurried: Mask,
 }
 
 impl OpenPage {
     pub fn new(image: Image) -> OpenPage {
-        OpenPage { image, waiters: Vec::new(), asks: Vec::new(), extras: None, loading: 0 }
+        OpenPage { image, waiters: Vec::new(), asks: Vec::new(), loading: 0, queued: 0, hurried: 0 }
     }
 
     pub fn image(&self) -> &Image {
@@ -44,7 +40,7 @@ impl OpenPage {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.waiters.is_empty() && self.asks.is_empty() && self.extras.is_none() && self.loading == 0
+        self.waiters.is_empty() && self.asks.is_empty() && self.loading == 0
     }
 
     pub fn loading(&self) -> Mask {
@@ -59,6 +55,29 @@ impl OpenPage {
     pub fn end_loading(&mut self, mask: Mask) {
         debug_assert_eq!(self.loading & mask, mask);
         self.loading &= !mask;
+    }
+
+    /// These blocks are to be read from the array.
+    pub fn enqueue(&mut self, mask: Mask) {
+        self.begin_loading(mask);
+        self.queued |= mask;
+    }
+
+    pub fn hurry(&mut self, mask: Mask) {
+        self.hurried |= windows(mask);
+    }
+
+    pub fn queued(&self) -> Mask {
+        self.queued
+    }
+
+    pub fn queued_and_hurried(&self) -> Mask {
+        self.queued & self.hurried
+    }
+
+    pub fn dequeue(&mut self, mask: Mask) {
+        debug_assert_eq!(self.queued & mask, mask);
+        self.queued &= !mask;
     }
 
     pub fn waiters(&self) -> &[Waiter] {
@@ -78,10 +97,9 @@ impl OpenPage {
         self.waiters.extract_if(.., |waiter| waiter.missing() == 0).collect()
     }
 
-    /// Whether a guest, on this host or another, is waiting for any of these blocks.
-    pub fn is_urgent(&self, mask: Mask) -> bool {
-        let is_ahead = |waiter: &Waiter| matches!(waiter.client(), Client::Host { is_ahead: true, .. });
-        self.waiters.iter().any(|waiter| !is_ahead(waiter) && waiter.missing() & mask != 0)
+    /// The blocks that a guest, on this host or another, is waiting for.
+    pub fn urgent(&self) -> Mask {
+        self.waiters.iter().filter(|waiter| waiter.client().is_urgent()).fold(0, |all, waiter| all | waiter.missing())
     }
 
     pub fn asks(&self) -> &[OpenAsk] {
@@ -95,6 +113,13 @@ impl OpenPage {
     pub fn add_ask(&mut self, ask: OpenAsk) {
         debug_assert_ne!(ask.mask, 0);
         self.asks.push(ask);
+    }
+
+    /// A guest now waits for these blocks. The guesses that are fetching any of them become asks that are repeated,
+    /// unless they are so old that they may have been lost.
+    pub fn rely_on_guesses(&mut self, mask: Mask, will_do: impl Fn(&OpenAsk) -> bool) {
+        let fresh_guesses = self.asks.iter_mut().filter(|ask| ask.need == Need::Guess && ask.ticks == 0);
+        fresh_guesses.filter(|ask| ask.mask & mask != 0 && will_do(ask)).for_each(|ask| ask.need = Need::Now);
     }
 
     pub fn take_asks(&mut self, which: impl Fn(&OpenAsk) -> bool) -> impl Iterator<Item = OpenAsk> {

@@ -5,8 +5,8 @@ use super::open_page::OpenPage;
 use super::reads::Reads;
 use super::waiter::{Client, Waiter};
 use crate::io::Io;
-use crate::message::{Answer, Extras, Message};
-use crate::page::{self, Mask, PageId, bit, indices, windows};
+use crate::message::{Answer, Message, Need};
+use crate::page::{self, Mask, PageId, bit, indices};
 use blockpool_block::{Block, BlockRange, Image, Map, Role, Store};
 
 /// Maps take at most one part in this many of the host's memory.
@@ -74,7 +74,7 @@ impl Pages {
         let (id, start) = (io.next_id(), range.start);
         let (mut blocks, mut lacking) = (Vec::new(), Vec::new());
         for (page, mask) in page::split(image.id, range) {
-            let mut waiter = self.gather(page, mask, Client::Read(id), reader);
+            let mut waiter = self.gather(io, page, mask, Client::Read(id), reader);
             waiter.blocks().iter().flatten().for_each(|block| io.stats.count_local(block));
             // What lies past the image's end is an error, and nothing to wait for.
             waiter.give_up(!page.extent(image));
@@ -103,8 +103,13 @@ impl Pages {
         is_same_image && is_within_image && self.remote_waiters < MAX_REMOTE_WAITERS
     }
 
-    pub fn gather(&mut self, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
-        Waiter::gather(&self.store, self.maps.get(page, user), mask, client, user)
+    pub fn gather(&mut self, io: &mut Io, page: PageId, mask: Mask, client: Client, user: u64) -> Waiter {
+        let map = self.maps.get(page, user);
+        let waiter = Waiter::gather(&self.store, map.as_deref(), mask, client, user);
+        if let Some(map) = map.filter(|_| client.is_urgent()) {
+            map.unread().note_read(&mut io.stats, mask, waiter.missing());
+        }
+        waiter
     }
 
     /// Answers another host now, or once the missing blocks have come.
@@ -117,25 +122,32 @@ impl Pages {
         self.open(image, page).add_waiter(waiter);
     }
 
-    /// Those of the blocks that this host doesn't have. The others count as used now, or they might be evicted
-    /// to make way for the very blocks that are fetched to join them.
-    pub fn lacking(&self, page: PageId, mask: Mask, user: u64) -> Mask {
+    /// Those of the blocks that this host doesn't have. Given a `user`, the others count as used now, or they might be
+    /// evicted to make way for the very blocks that are fetched to join them.
+    pub fn lacking(&self, page: PageId, mask: Mask, user: Option<u64>) -> Mask {
         let Some(map) = self.maps.peek(page) else { return mask };
         let is_here = |index: &u32| map.fingerprint(*index).is_some_and(|it| self.store.touch(it, user));
         indices(mask).filter(is_here).fold(mask, |rest, index| rest & !bit(index))
     }
 
     /// Takes in blocks of an open page from a host that was asked for them, unless they can't be right.
-    pub fn accept(&mut self, io: &mut Io, page: PageId, mask: Mask, blocks: &[Block], from_array: Mask) -> bool {
-        let is_within_image = mask & !page.extent(self.open[&page].image()) == 0;
+    pub fn accept(&mut self, io: &mut Io, answer: &Answer) -> bool {
+        let &Answer { page, mask, ref blocks, from_array, need, unread } = answer;
+        let open = &self.open[&page];
+        let is_within_image = mask & !page.extent(open.image()) == 0;
         let is_well_formed = is_within_image && blocks.len() == mask.count_ones() as usize;
         if !is_well_formed || !self.maps.agrees(page, mask, blocks) {
             io.stats.answers_rejected += 1;
             return false;
         }
         self.maps.learn(page, Origin::Borrowed, mask, blocks);
+        if let Some(counts) = self.maps.unread(page) {
+            counts.add_from_host(if need == Need::Now { 0 } else { mask & open.asked() }, unread);
+            let awaited = open.waiters().iter().fold(0, |all, waiter| all | waiter.missing());
+            counts.note_read(&mut io.stats, awaited & mask, 0);
+        }
         for block in blocks {
-            self.store.insert(block, Role::Cached);
+            self.store.insert_prefetched(block, Role::Cached);
         }
         self.deliver(io, page, mask, blocks, from_array);
         true
@@ -155,10 +167,19 @@ impl Pages {
     pub fn fail(&mut self, io: &mut Io, page: PageId, mask: Mask) {
         let Some(open) = self.open.get_mut(&page) else { return };
         // A guest goes on waiting for what a home may still give. If that refuses, the array is tried again.
-        let asked = open.asked();
+        let asked = open.asks().iter().filter(|ask| ask.need == Need::Now).fold(0, |all, ask| all | ask.mask);
         for waiter in open.waiters_mut() {
             waiter.give_up(if waiter.client().is_remote() { mask } else { mask & !asked });
         }
+        self.settle(io, page);
+    }
+
+    /// Prefetches have been given up. Hosts that were prefetching through this one are refused what will not come now.
+    pub fn abandon(&mut self, io: &mut Io, page: PageId) {
+        let Some(open) = self.open.get_mut(&page) else { return };
+        let on_their_way = open.asked() | open.loading();
+        let prefetching = open.waiters_mut().iter_mut().filter(|waiter| !waiter.client().is_urgent());
+        prefetching.for_each(|waiter| waiter.give_up(!on_their_way));
         self.settle(io, page);
     }
 
@@ -184,16 +205,12 @@ impl Pages {
                     io.reply(tag, blocks);
                 }
             }
-            Client::Host { host, is_ahead } => match blocks.into_iter().collect() {
-                Some(blocks) => io.send(host, Message::Answer(Answer { page, mask, blocks, from_array, is_ahead })),
-                None => io.send(host, Message::Refuse { page, mask }),
-            },
-            Client::Extras(host) => {
-                let present = indices(mask).zip(&blocks).filter(|(_, block)| block.is_some());
-                let mask = present.fold(0, |all, (index, _)| all | bit(index));
-                let guessed = mask & !windows(self.maps.usage(page).used);
-                let blocks = blocks.into_iter().flatten().collect();
-                io.send(host, Message::Extras(Extras { page, mask, blocks, guessed }));
+            Client::Host { host, need } => {
+                let Some(blocks) = blocks.into_iter().collect() else {
+                    return io.send(host, Message::Refuse { page, mask });
+                };
+                let unread = self.maps.unread(page).map_or(0, |unread| unread.hand_over(mask));
+                io.send(host, Message::Answer(Answer { page, mask, blocks, from_array, need, unread }));
             }
         }
     }

@@ -1,6 +1,7 @@
 //! One client's wait for some blocks of one page.
 
 use super::map::MapPage;
+use crate::message::Need;
 use crate::page::{Mask, bit, indices, rank};
 use crate::stats::Stats;
 use blockpool_block::{Block, Fingerprint, Incarnation, Store};
@@ -9,10 +10,8 @@ use blockpool_block::{Block, Fingerprint, Incarnation, Store};
 pub enum Client {
     /// A guest on this host, by the number of its read.
     Read(u64),
-    /// A host that has asked for exactly these blocks. `is_ahead` is as in its ask.
-    Host { host: Incarnation, is_ahead: bool },
-    /// A host that takes whichever of the blocks can be had.
-    Extras(Incarnation),
+    /// A host that has asked for these blocks.
+    Host { host: Incarnation, need: Need },
 }
 
 impl Client {
@@ -20,9 +19,18 @@ impl Client {
         !matches!(self, Client::Read(_))
     }
 
-    /// Gets a block from the store, which counts as a use of it.
+    /// Whether a guest is waiting, on this host or another.
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Client::Read(_) | Client::Host { need: Need::Now, .. })
+    }
+
+    /// Gets a block from the store. Unless that is for a guess, it counts as a use of the block.
     fn take(self, store: &Store, fingerprint: &Fingerprint, user: u64) -> Option<Block> {
-        if self.is_remote() { store.get_for_search(fingerprint, user) } else { store.get(fingerprint, user) }
+        match self {
+            Client::Read(_) => store.get(fingerprint, user),
+            Client::Host { need: Need::Guess, .. } => store.peek(fingerprint),
+            Client::Host { .. } => store.get_for_search(fingerprint, user),
+        }
     }
 }
 

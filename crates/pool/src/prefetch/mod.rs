@@ -1,98 +1,129 @@
 //! Decides which blocks to fetch before a guest asks for them. Nothing here can change what a read returns.
 //!
-//! [`Prefetcher`] is told of reads after they have been started, so that they never queue behind its guesses.
+//! There are two kinds of prefetch, and each reader has one `budget` for both:
+//!
+//! - along the image's boot trace. The reader's host `record`s boots for the image's `keeper`, and `follow`s the
+//!   stretch of the trace that it gets from there. Further ahead, the homes `preload` the trace from the array;
+//! - around a miss, for which `guess` needs no trace.
+//!
+//! [`Prefetcher`] is told of a read after that has been started, so that the read never queues behind a prefetch.
 
-mod ahead;
-mod credit;
-mod extras;
-mod hearsay;
-mod neighbours;
-mod order;
-mod stream;
+mod budget;
+mod follow;
+mod guess;
+mod keeper;
+mod preload;
+mod record;
+mod right_guesses;
 
-use crate::image::{ArrayRead, Images, Origin};
-use crate::message::{Ask, AskOrder, Hearsay, Message};
-use crate::page::{self, Mask, PageId};
+use crate::boot_trace::{Step, by_page};
+use crate::image::Images;
+use crate::message::{AskTrace, MAX_STRETCH_STEPS, Message, Need, Report, Stretch};
+use crate::page::PageId;
 use crate::services::Services;
-use blockpool_block::{BlockRange, Image, ImageId, Incarnation, Map, Store, Time};
+use blockpool_block::{ArrayResult, BlockRange, Image, ImageId, Incarnation, Map, Store, Time};
+use budget::Budget;
+use follow::Follower;
+use guess::{Guess, Guesser};
+use keeper::Keeper;
+use preload::Preloader;
+use record::Recorder;
+use right_guesses::RightGuesses;
+use std::time::Duration;
 
-/// Boot orders take at most one part in this many of the host's memory.
-const ORDER_SHARE: usize = 128;
 /// The most that is fetched ahead of one reader, in blocks and as a part of the room for new cached copies.
-const MAX_LEAD_BLOCKS: usize = 2048;
+const MAX_LEAD_BLOCKS: usize = 8192;
 const LEAD_SHARE: usize = 4;
+/// A reader that has been idle for this long is forgotten, and its next read may be the first of a boot.
+const FORGET_AFTER: Duration = Duration::from_secs(120);
 const MAX_READERS: usize = 1024;
 
-/// One reader of one image.
-#[derive(Default)]
+/// One guest's reading of one image.
 struct Reader {
-    cursor: order::Cursor,
-    novelties: hearsay::Novelties,
-    /// Its own, or a stream would earn extras for its neighbours' random reads.
-    extras_credit: credit::Credit,
-    stream: stream::Stream,
+    image: Image,
+    last_read: Time,
+    budget: Budget,
+    follower: Follower,
+    guesser: Guesser,
+    recorder: Recorder,
 }
 
 pub struct Prefetcher {
     store: Store,
-    orders: order::Orders,
     readers: Map<(ImageId, u64), Reader>,
-    ahead: ahead::Ahead,
-    clustering: neighbours::Clustering,
+    /// The readers that have a report to send.
+    reporting: Vec<(ImageId, u64)>,
+    stretch_bytes: usize,
+    right_guesses: RightGuesses,
+    keeper: Keeper,
+    preloader: Preloader,
+}
+
+fn keeper_of(services: &Services, image: ImageId) -> Incarnation {
+    services.members.home_of(PageId { image, number: u64::MAX })
 }
 
 impl Prefetcher {
-    pub fn new(store: Store) -> Prefetcher {
-        let (readers, ahead, clustering) = Default::default();
+    /// Traces are saved only if the pool is `shared`, since otherwise every host would overwrite them.
+    pub fn new(store: Store, shared: bool) -> Prefetcher {
+        let (keeper, preloader) = (Keeper::new(store.capacity_bytes(), shared), Preloader::new(store.capacity_bytes()));
         Prefetcher {
-            orders: order::Orders::new(store.capacity_bytes() / ORDER_SHARE),
             store,
-            readers,
-            ahead,
-            clustering,
+            readers: Map::default(),
+            reporting: Vec::new(),
+            stretch_bytes: 0,
+            right_guesses: RightGuesses::default(),
+            keeper,
+            preloader,
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.orders.bytes()
+        self.stretch_bytes + self.keeper.bytes() + self.preloader.bytes()
     }
 
-    /// A guest on this host has read.
+    pub fn is_idle(&self) -> bool {
+        self.reporting.is_empty() && self.right_guesses.is_empty() && self.keeper.is_idle()
+    }
+
+    /// A guest on this host has begun a read. It `is_miss` if this host lacked any of its blocks.
     pub fn after_read(
         &mut self,
         services: &mut Services,
         images: &mut Images,
-        reader: u64,
+        id: u64,
         image: &Image,
         range: BlockRange,
+        is_miss: bool,
     ) {
-        for (page, mask) in page::split(image.id, range.clone()) {
-            let mask = mask & page.extent(image);
-            if mask & !images.maps().usage(page).used == 0 {
-                continue;
-            }
-            self.clustering.note(images, page);
-            let (is_clustered, home) = (self.clustering.is_worth_guessing(), services.members.home_of(page));
-            images.set_clustered(is_clustered);
-            if home == services.io.me() {
-                self.read_ahead(services, images, image, page, (mask, 0), is_clustered);
-            } else if !services.relays.is_hot(services.io.now(), image.id, home) {
-                let credit = &mut self.readers.entry((image.id, reader)).or_default().extras_credit;
-                if let Some(ask) = extras::note_read(images, credit, image, page, mask, is_clustered) {
-                    extras::ask(&mut services.io, images, home, reader, ask);
-                }
+        let (now, lead_blocks) = (services.io.now(), self.lead_blocks());
+        if self.readers.get(&(image.id, id)).is_none_or(|reader| now.since(reader.last_read) >= FORGET_AFTER) {
+            self.add_reader(now, id, image);
+        }
+        let reader = self.readers.get_mut(&(image.id, id)).expect("it was just added");
+        let had_report = reader.recorder.has_report();
+        reader.last_read = now;
+        for step in Step::of(range) {
+            reader.recorder.note(step);
+            let (page, mask) = step.place(image.id);
+            self.right_guesses.add(page, reader.guesser.first_use(page, mask));
+            if !reader.follower.note(&mut reader.budget, step) {
+                reader.guess(services, images, id, step, is_miss, lead_blocks);
             }
         }
-        self.follow(services, images, reader, image, &range);
+        reader.follow(services, images, id, lead_blocks);
+        if let Some(landmarks) = reader.follower.poll_ask() {
+            let ask = AskTrace { image: image.clone(), reader: id, landmarks, followed: reader.follower.followed() };
+            services.io.send(keeper_of(services, image.id), Message::AskTrace(ask));
+        }
+        if reader.recorder.has_report() && !had_report {
+            self.reporting.push((image.id, id));
+        }
     }
 
-    /// This host is serving another's ask, as the page's home.
-    pub fn after_ask(&mut self, services: &mut Services, images: &mut Images, ask: &Ask) {
-        self.read_ahead(services, images, &ask.image, ask.page_id(), (ask.mask, ask.used), ask.is_clustered);
-    }
-
-    pub fn after_array_read(&mut self, now: Time, read: &ArrayRead) {
-        self.ahead.note_latency(now, now.since(read.began), read.mask.count_ones());
+    /// Has the homes of this cell load the image's whole trace.
+    pub fn warm(&mut self, services: &mut Services, image: &Image) {
+        services.io.send(keeper_of(services, image.id), Message::Warm { image: image.clone() });
     }
 
     pub fn handle_message(
@@ -102,99 +133,106 @@ impl Prefetcher {
         from: Incarnation,
         message: Message,
     ) {
+        let Services { io, members, .. } = services;
         match message {
-            Message::Neighbour { image, page: number } => {
-                let (page, pages) = (PageId { image: image.id, number }, images.pages());
-                let is_new = pages.maps().peek(page).is_none() && pages.get(page).is_none();
-                if is_new && self.ahead.is_at_ease() && page.extent(&image) != 0 {
-                    pages.maps_mut().usage_mut(page, Origin::Own).guessed = page.extent(&image);
-                    images.read_ahead(services, &image, page, page.extent(&image));
-                }
+            Message::Report(report) => self.keeper.handle_report(io, from, &report),
+            Message::StopReporting { image, reader } => {
+                self.readers.entry((image, reader)).and_modify(|reader| reader.recorder.stop());
             }
-            Message::AskExtras(ask) => {
-                let page = PageId { image: ask.image.id, number: ask.page };
-                if images.pages().can_serve(&ask.image, page, ask.read) {
-                    self.read_ahead(services, images, &ask.image, page, (ask.read, ask.used), ask.is_clustered);
-                    extras::serve(&mut services.io, images, from, page, &ask);
-                }
-            }
-            Message::Extras(sent) => {
-                let payer = extras::accept(&mut services.io, images, from, &sent);
-                if let Some(reader) = payer.and_then(|payer| self.readers.get_mut(&(sent.page.image, payer))) {
-                    reader.extras_credit.spend(sent.mask);
-                }
-            }
-            Message::AskOrder(AskOrder { image, reader, landmarks }) => {
-                let next = self.orders.after(image, &landmarks).into_iter().flatten();
-                let steps: Vec<_> = next.take(hearsay::MAX_STEPS).collect();
-                if !steps.is_empty() {
-                    services.io.send(from, Message::Hearsay(Hearsay { image, reader, steps }));
-                }
-            }
-            Message::Hearsay(Hearsay { image, reader, steps }) => {
-                let Some(reader) = self.readers.get_mut(&(image, reader)) else { return };
-                if self.orders.adopt(image, steps.into_iter().take(hearsay::MAX_STEPS)) >= hearsay::WORTHWHILE_STEPS {
-                    reader.novelties = Default::default();
-                }
-            }
-            _ => {}
+            Message::AskTrace(ask) => self.keeper.handle_ask(io, members, from, &ask),
+            Message::Stretch(stretch) => self.handle_stretch(services, images, stretch),
+            Message::Warm { image } => self.keeper.handle_warm(io, members, &image),
+            Message::Preload { image, pages } => self.preloader.add(image, pages),
+            _ => debug_assert!(false, "the pool passes on only messages about traces"),
         }
     }
 
-    /// At a page's home: notes what a host reads now and has read before, and reads what will be wanted next.
-    fn read_ahead(
+    pub fn handle_array(&mut self, services: &mut Services, tag: u64, result: ArrayResult) {
+        self.keeper.handle_array(&mut services.io, &services.members, tag, result);
+    }
+
+    /// Call after each input, which may have made room at the array.
+    pub fn advance(&mut self, services: &mut Services, images: &mut Images) {
+        self.preloader.advance(services, images);
+    }
+
+    pub fn tick(&mut self, services: &mut Services) {
+        for (image, id) in std::mem::take(&mut self.reporting) {
+            let Some(reader) = self.readers.get_mut(&(image, id)).filter(|it| it.recorder.has_report()) else {
+                continue;
+            };
+            let (earlier, steps) = reader.recorder.take_report();
+            let report = Report { image: reader.image.clone(), reader: id, earlier, steps };
+            services.io.send(keeper_of(services, image), Message::Report(report));
+        }
+        self.right_guesses.send(&mut services.io, &services.members);
+        self.keeper.tick(&mut services.io);
+    }
+
+    fn handle_stretch(&mut self, services: &mut Services, images: &mut Images, mut stretch: Stretch) {
+        let lead_blocks = self.lead_blocks();
+        let Some(reader) = self.readers.get_mut(&(stretch.image, stretch.reader)) else { return };
+        stretch.steps.truncate(MAX_STRETCH_STEPS);
+        stretch.steps.shrink_to_fit();
+        self.stretch_bytes -= reader.follower.bytes();
+        reader.follower.replace_stretch(stretch.steps, stretch.cursor as usize, stretch.is_last);
+        self.stretch_bytes += reader.follower.bytes();
+        reader.follow(services, images, stretch.reader, lead_blocks);
+    }
+
+    fn add_reader(&mut self, now: Time, id: u64, image: &Image) {
+        self.readers.retain(|_, reader| now.since(reader.last_read) < FORGET_AFTER);
+        if self.readers.len() >= MAX_READERS {
+            let idlest = self.readers.iter().min_by_key(|(_, reader)| reader.last_read).map(|(key, _)| *key);
+            self.readers.retain(|key, _| Some(*key) != idlest);
+        }
+        self.stretch_bytes = self.readers.values().map(|reader| reader.follower.bytes()).sum();
+        let (budget, follower, guesser, recorder) = Default::default();
+        let reader = Reader { image: image.clone(), last_read: now, budget, follower, guesser, recorder };
+        self.readers.insert((image.id, id), reader);
+    }
+
+    fn lead_blocks(&self) -> u32 {
+        (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS) as u32
+    }
+}
+
+impl Reader {
+    fn follow(&mut self, services: &mut Services, images: &mut Images, id: u64, lead_blocks: u32) {
+        for (page, mask) in by_page(self.image.id, self.follower.poll_steps(&mut self.budget, lead_blocks)) {
+            images.prefetch(services, id, &self.image, page, mask, Need::Soon);
+        }
+    }
+
+    fn guess(
         &mut self,
         services: &mut Services,
         images: &mut Images,
-        image: &Image,
-        page: PageId,
-        (asked, used): (Mask, Mask),
-        is_clustered: bool,
+        id: u64,
+        read: Step,
+        is_miss: bool,
+        lead_blocks: u32,
     ) {
-        let pages = images.pages();
-        let loading = pages.get(page).map_or(0, |open| open.loading());
-        let mut usage = *pages.maps_mut().usage_mut(page, Origin::Own);
-        let is_first_use = usage.used == 0;
-        let guess =
-            self.ahead.guess(&mut usage, asked, used, page.extent(image) & !loading & !pages.maps().known(page));
-        pages.maps_mut().set_usage(page, usage);
-        images.read_ahead(services, image, page, guess);
-        if is_first_use && is_clustered && self.ahead.is_at_ease() {
-            neighbours::tell(services, image, page);
+        let (boldness, (read_page, _)) = (images.array_reads().boldness(), read.place(self.image.id));
+        if is_miss && self.guesser.is_jump(read_page) {
+            self.follower.note_surprise();
         }
-    }
-
-    /// Fetches what the reader will want next, by the boot order or as a stream.
-    fn follow(&mut self, services: &mut Services, images: &mut Images, user: u64, image: &Image, range: &BlockRange) {
-        if self.readers.len() > MAX_READERS {
-            self.readers.clear();
-        }
-        let lead_blocks = (self.store.copy_probation_blocks() / LEAD_SHARE).min(MAX_LEAD_BLOCKS);
-        let reader = self.readers.entry((image.id, user)).or_default();
-        reader.stream.extend_run(range);
-        let next = self.orders.follow(image.id, &mut reader.cursor, range, lead_blocks);
-        let is_novel = next.is_none();
-        let mut ranges = next.unwrap_or_default();
-        if reader.stream.is_streaming(range) {
-            // A stream's blocks are mostly cold, and others' misses would queue behind them.
-            ranges.push(reader.stream.stream((lead_blocks as f64 * self.ahead.slack()) as u64));
-        }
-
-        let mut wanted: Vec<(PageId, Mask)> = Vec::new();
-        for (page, mask) in ranges.into_iter().flat_map(|range| page::split(image.id, range)) {
-            let mask = mask & page.extent(image);
-            match wanted.iter_mut().find(|(other, _)| *other == page) {
-                Some((_, all)) => *all |= mask,
-                None => wanted.extend((mask != 0).then_some((page, mask))),
-            }
-        }
-        wanted.into_iter().for_each(|(page, mask)| images.prefetch(services, user, image, page, mask));
-
-        if let Some(landmarks) = is_novel.then(|| reader.novelties.note(range.start)).flatten() {
-            let homes = services.members.homes();
-            let host = homes[services.io.random_below(homes.len())];
-            if host != services.io.me() {
-                services.io.send(host, Message::AskOrder(AskOrder { image: image.id, reader: user, landmarks }));
+        let guesses = self.guesser.note(
+            &mut self.budget,
+            |page| images.maps().known(page),
+            read.place(self.image.id),
+            is_miss,
+            boldness,
+            lead_blocks,
+        );
+        for Guess { page, fetch, preload } in guesses {
+            images.prefetch(services, id, &self.image, page, fetch, Need::Guess);
+            let home = services.members.home_of(page);
+            // A hot page has many readers, and its home has enough to do.
+            if preload != 0 && !services.relays.is_hot(services.io.now(), page.image, home) {
+                services
+                    .io
+                    .send(home, Message::Preload { image: self.image.clone(), pages: vec![(page.number, preload)] });
             }
         }
     }

@@ -101,8 +101,14 @@ fn an_answer_from_a_host_that_was_not_asked_is_ignored() {
     let stranger = blockpool_block::Incarnation { run: 0, ..cluster.bed.hosts[1].id };
     for number in 0..8 {
         let page = blockpool_pool::PageId { image: ImageId(0), number };
-        let answer =
-            blockpool_pool::Answer { page, mask: 1, blocks: vec![Block::ZERO], from_array: 0, is_ahead: false };
+        let answer = blockpool_pool::Answer {
+            page,
+            mask: 1,
+            blocks: vec![Block::ZERO],
+            from_array: 0,
+            need: blockpool_pool::Need::Now,
+            unread: 0,
+        };
         cluster.bed.call(0, |pool, now| pool.handle_message(now, stranger, Message::Answer(answer)));
     }
     assert_eq!(cluster.next_found().1, (0..1024).map(|addr| content(0, addr)).collect::<Vec<_>>());

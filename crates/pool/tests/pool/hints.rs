@@ -1,8 +1,8 @@
 //! Hints may be wrong or absurd, and hosts may disagree about who is whose relay. Neither may spoil or hang a read.
 
 use super::*;
-use blockpool_block::Random;
-use blockpool_pool::{AskOrder, Hearsay, Hot, Message};
+use blockpool_pool::boot_trace::Step;
+use blockpool_pool::{AskTrace, Hot, Message, Report, Stretch};
 
 const HOSTS: usize = 20;
 const BLOCKS: u64 = 1200;
@@ -13,13 +13,31 @@ fn number(random: &mut Random) -> u64 {
 
 fn hint(random: &mut Random, host: usize) -> Message {
     let (id, reader) = (random.below(2), host as u64 + (1 << 32));
-    match random.below(4) {
-        0 => Message::Neighbour { image: image(id), page: number(random) },
-        1 => Message::AskOrder(AskOrder { image: ImageId(id), reader, landmarks: [(); 4].map(|()| number(random)) }),
-        2 => {
-            let steps = (0..100).map(|_| (number(random), number(random) as u32)).collect();
-            Message::Hearsay(Hearsay { image: ImageId(id), reader, steps })
+    let step = |random: &mut Random| {
+        postcard::from_bytes::<Step>(&postcard::to_stdvec(&number(random).rotate_left(7)).unwrap()).unwrap()
+    };
+    let steps: Vec<Step> = (0..100).map(|_| step(random)).collect();
+    match random.below(7) {
+        0 => Message::Preload {
+            image: image(id),
+            pages: (0..20).map(|_| (number(random), number(random).into())).collect(),
+        },
+        1 => {
+            let (landmarks, followed) = ([(); 4].map(|()| step(random)), number(random) as u32);
+            Message::AskTrace(AskTrace { image: image(id), reader, landmarks, followed })
         }
+        2 => Message::Stretch(Stretch {
+            image: ImageId(id),
+            reader,
+            steps,
+            cursor: number(random) as u32,
+            is_last: id == 0,
+        }),
+        3 => {
+            Message::Report(Report { image: image(id), reader: random.below(9), earlier: number(random) as u32, steps })
+        }
+        4 => Message::Warm { image: image(id) },
+        5 => Message::StopReporting { image: ImageId(id), reader },
         _ => Message::Overwritten { keys: (0..100).map(|_| block(random.below(BLOCKS)).fingerprint().key()).collect() },
     }
 }

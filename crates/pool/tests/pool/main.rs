@@ -1,5 +1,6 @@
 //! Whole pools on the testbed. Every block that comes back is checked.
 
+mod boot_traces;
 mod faults;
 mod hints;
 mod laggards;
@@ -8,7 +9,7 @@ mod sharing;
 mod speed;
 
 use blockpool_block::{
-    BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, STORED_BLOCK_BYTES, Volume, VolumeId,
+    BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, Random, STORED_BLOCK_BYTES, Volume, VolumeId,
 };
 use blockpool_pool::Stats;
 use blockpool_pool::testbed::Testbed;
@@ -122,10 +123,46 @@ impl Cluster {
         self.bed.hosts.iter().map(|host| figure(host.pool.stats())).sum()
     }
 
+    /// Like `array_blocks`, without those at or beyond `end`, which a stream's guesses reach.
+    fn array_blocks_below<T>(
+        &mut self,
+        end: impl Fn(u64) -> BlockAddr + 'static,
+        during: impl FnOnce(&mut Cluster) -> T,
+    ) -> u64 {
+        let count = std::rc::Rc::new(std::cell::Cell::new(0));
+        let counted = count.clone();
+        self.bed.array.content = Box::new(move |volume, addr| {
+            let image = volume.parse().unwrap();
+            counted.set(counted.get() + u64::from(addr < end(image)));
+            content(image, addr)
+        });
+        during(self);
+        count.get()
+    }
+
     /// The blocks that the array gives while this goes on.
     fn array_blocks<T>(&mut self, during: impl FnOnce(&mut Cluster) -> T) -> u64 {
         let before = self.bed.array.blocks_read;
         during(self);
         self.bed.array.blocks_read - before
     }
+}
+
+impl Cluster {
+    /// One desktop reads 16 KiB at each address, and thinks in between. Returns how many reads had to wait.
+    fn boot(&mut self, host: usize, reader: u64, addresses: &[BlockAddr]) -> usize {
+        let mut waits = 0;
+        for &addr in addresses {
+            self.bed.call(host, |pool, now| pool.read_image(now, 0, reader, &image(0), addr..addr + 4));
+            waits += usize::from(self.bed.found.is_empty());
+            assert_eq!(self.next_found().1, (addr..addr + 4).map(|addr| content(0, addr)).collect::<Vec<_>>());
+            self.bed.run_for(Duration::from_micros(500));
+        }
+        waits
+    }
+}
+
+fn scattered(blocks: u64, count: usize) -> Vec<BlockAddr> {
+    let mut random = Random::new(1);
+    (0..count).map(|_| random.below(blocks / 4) * 4).collect()
 }

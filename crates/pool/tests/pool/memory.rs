@@ -31,7 +31,7 @@ fn neither_a_scan_nor_a_flood_of_writes_nor_pins_push_out_the_boot_set() {
         .map(|(host, block)| cluster.bed.hosts[host].store.pin(block))
         .collect();
     (0..4).for_each(|host| cluster.keep(host, host as u64 * 8192..(host as u64 + 1) * 8192));
-    assert_eq!(cluster.array_blocks(|cluster| cluster.read(3, 0, 0..3072)), 0);
+    assert_eq!(cluster.array_blocks_below(|_| 3072, |cluster| cluster.read(3, 0, 0..3072)), 0);
     assert!(cluster.bed.hosts.iter().all(|host| host.store.used_bytes() <= host.store.capacity_bytes()));
     drop(pins);
 }
@@ -68,4 +68,20 @@ fn a_block_that_its_disk_overwrote_elsewhere_is_dropped_unless_others_read_it() 
     cluster.bed.run_for(SECOND);
     assert_eq!(cluster.sum(|stats| stats.kept_bytes), 500 * BLOCK_BYTES as u64);
     assert_eq!((cluster.fetch(3, 0..100), cluster.fetch(3, 100..600), cluster.fetch(3, 600..1000)), (100, 0, 400));
+}
+
+#[test]
+fn unused_guesses_push_out_no_blocks_that_were_read() {
+    let mut cluster = Cluster::new(4, 8192);
+    cluster.read(0, 0, 0..16_384);
+    cluster.bed.run_for(SECOND);
+    // Each new reader may guess a few pages, and uses none of them. Hosts guess the same, as their desktops would.
+    for reader in 0..1200 {
+        let start = reader / 4 * 4096;
+        cluster.bed.call(reader as usize % 4, |pool, now| pool.read_image(now, 0, reader, &image(2), start..start + 8));
+        cluster.next_found();
+        cluster.bed.run_for(SECOND / 50);
+    }
+    assert!(cluster.sum(|stats| stats.windows_prefetched_from_array) * 16 > 4 * 8192);
+    assert_eq!(cluster.array_blocks(|cluster| cluster.read(1, 0, 0..16_384)), 0);
 }

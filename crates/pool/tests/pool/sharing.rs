@@ -43,7 +43,13 @@ fn blocks_in_two_images_are_kept_once_and_found_for_both() {
     let (distinct, kept) = (given.borrow().len(), cluster.sum(|stats| stats.kept_bytes) as usize / BLOCK_BYTES);
     assert!((distinct - 32..=distinct).contains(&kept), "{kept} of {distinct}");
     assert!(distinct <= 4096 + 3 * 128, "{distinct}");
-    assert_eq!(cluster.array_blocks(|cluster| (cluster.read(1, 0, 0..4096), cluster.read(2, 1, 0..3072))), 0);
+    assert_eq!(
+        cluster.array_blocks_below(
+            |image| [4096, 3072][image as usize],
+            |cluster| (cluster.read(1, 0, 0..4096), cluster.read(2, 1, 0..3072))
+        ),
+        0
+    );
 }
 
 #[test]

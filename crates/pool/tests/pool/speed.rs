@@ -1,27 +1,7 @@
 //! Read-ahead, prefetch and relays, judged by counts and virtual time.
 
 use super::*;
-use blockpool_block::Random;
 use std::collections::{BTreeSet, HashMap};
-
-impl Cluster {
-    /// One desktop reads 16 KiB at each address, and thinks in between. Returns how many reads had to wait.
-    fn boot(&mut self, host: usize, reader: u64, addresses: &[BlockAddr]) -> usize {
-        let mut waits = 0;
-        for &addr in addresses {
-            self.bed.call(host, |pool, now| pool.read_image(now, 0, reader, &image(0), addr..addr + 4));
-            waits += usize::from(self.bed.found.is_empty());
-            assert_eq!(self.next_found().1, (addr..addr + 4).map(|addr| content(0, addr)).collect::<Vec<_>>());
-            self.bed.run_for(Duration::from_micros(500));
-        }
-        waits
-    }
-}
-
-fn scattered(blocks: u64, count: usize) -> Vec<BlockAddr> {
-    let mut random = Random::new(1);
-    (0..count).map(|_| random.below(blocks / 4) * 4).collect()
-}
 
 #[test]
 fn a_desktop_that_follows_the_boot_order_hardly_waits_although_its_host_holds_little_of_it() {
@@ -90,7 +70,11 @@ fn no_host_serves_twice_the_mean_when_all_read_the_same_blocks() {
         (0..120).for_each(|_| assert_eq!(cluster.next_found().1, expected));
     }
     let busiest = cluster.bed.hosts.iter().map(|host| host.pool.stats().requests_served).max().unwrap();
-    assert!(busiest * 120 < 2 * cluster.sum(|stats| stats.requests_served));
+    assert!(
+        busiest * 120 < 2 * cluster.sum(|stats| stats.requests_served),
+        "{busiest} of {}",
+        cluster.sum(|stats| stats.requests_served)
+    );
 }
 
 #[test]
@@ -168,7 +152,7 @@ fn random_reads_are_told_no_order() {
     let (mut cluster, mut order) = (Cluster::new(2, 1 << 15), scattered(1 << 16, 2000));
     cluster.boot(0, 1, &order);
     cluster.bed.tamper = Box::new(|_, _, message| {
-        assert!(!matches!(message, blockpool_pool::Message::Hearsay(_)));
+        assert!(!matches!(message, blockpool_pool::Message::Stretch(_)));
         true
     });
     order.sort();
@@ -176,16 +160,34 @@ fn random_reads_are_told_no_order() {
 }
 
 #[test]
-fn on_an_idle_array_the_pages_beside_a_used_one_are_read_while_that_pays() {
+fn on_an_idle_array_the_page_after_two_used_ones_is_read_while_that_pays() {
     let boot = |pages_apart: u64| {
         let mut cluster = Cluster::new(4, 1 << 17);
-        // Files of four pages, of each of which one piece is read.
-        let order: Vec<_> = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128 + n % 3 * 32).collect();
+        // Files of four pages, of each of which three pieces are read.
+        let pages = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128);
+        let order: Vec<_> = pages.flat_map(|page| [page, page + 48, page + 96]).collect();
         let began = cluster.bed.now;
         cluster.boot(0, 1, &order);
         (cluster.bed.now.since(began), cluster.bed.array.ops)
     };
     let (together, apart) = (boot(1), boot(8));
-    assert!(together.0 < apart.0 * 2 / 3, "{together:?} against {apart:?}");
-    assert!(apart.1 < 2000 * 3, "{apart:?}");
+    assert!(together.0 < apart.0 * 4 / 5, "{together:?} against {apart:?}");
+    assert!(apart.1 <= 2000 * 8, "{apart:?}");
+}
+
+#[test]
+fn skewed_random_reads_cost_little_more_than_their_own_windows() {
+    const WINDOWS: u64 = 1 << 16;
+    // The popular windows are scattered, or lie together.
+    for stride in [40_503, 1] {
+        let (mut cluster, mut random) = (Cluster::new(4, 1 << 17), Random::new(stride));
+        let mut draw =
+            || ((WINDOWS as f64).powf(random.fraction()) as u64 * stride % WINDOWS) * 16 + random.below(4) * 4;
+        let reads: Vec<_> = (0..20_000).map(|_| draw()).collect();
+        for (turn, reads) in reads.chunks(50).enumerate() {
+            cluster.boot(turn % 4, turn as u64 % 8, reads);
+        }
+        let windows = BTreeSet::from_iter(reads.iter().map(|addr| addr / 16)).len() as u64;
+        assert!(cluster.bed.array.ops * 10 <= windows * 12, "{} ops for {windows} windows", cluster.bed.array.ops);
+    }
 }

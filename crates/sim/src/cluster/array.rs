@@ -98,6 +98,7 @@ fn extent(op: &ArrayOp) -> Option<(&VolumeName, std::ops::Range<BlockAddr>)> {
         ArrayOp::Read { volume, range } | ArrayOp::Discard { volume, range, .. } => Some((&volume.name, range.clone())),
         ArrayOp::Write { volume, start, blocks, .. } => Some((&volume.name, *start..start + blocks.len() as u64)),
         ArrayOp::Flush { .. }
+        | ArrayOp::SaveTrace { .. }
         | ArrayOp::Close { .. }
         | ArrayOp::OpenSession
         | ArrayOp::Fence { .. }
@@ -152,6 +153,9 @@ impl Cluster {
         if write_target(&op).is_some_and(|(session, _)| self.mount.is_closed(session)) {
             let refusal = Input::Array { tag, result: Err(ArrayError::Fenced) };
             return self.events.push(self.now + MILLISECOND, Event::Input(from, refusal));
+        }
+        if super::traces::is_for_a_trace(&op) {
+            return self.call_trace_volume(from, tag, op);
         }
         // It never leaves the host.
         if matches!(op, ArrayOp::Close { .. }) {
@@ -301,7 +305,7 @@ impl Cluster {
                 array.end_session(*session);
                 self.mount.mark(*session);
             }
-            ArrayOp::Close { .. } => {}
+            ArrayOp::Close { .. } | ArrayOp::SaveTrace { .. } => {}
             ArrayOp::MarkFenced { session } => self.mount.mark(*session),
         }
         Ok(ArrayReply::Done)

@@ -11,6 +11,7 @@ mod network;
 mod power;
 mod process;
 mod tamper;
+mod traces;
 mod trap;
 
 pub use array::{Array, Blocks};
@@ -146,6 +147,7 @@ pub struct Cluster {
     members: members::Membership,
     mount: mount::Mount,
     identities: identity::Identities,
+    traces: traces::Traces,
     links: Map<(usize, usize), network::Link>,
     connections_made: u64,
     events: Queue<Event>,
@@ -165,6 +167,7 @@ impl Cluster {
             power: power::Power::default(),
             mount: mount::Mount::default(),
             identities: identity::Identities::default(),
+            traces: Default::default(),
             traps: Vec::new(),
             tamperer: None,
             is_tapped: false,

@@ -97,6 +97,10 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
 
 fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
     let volume = cluster.array.create(&format!("image-{number}"), layout.size_bytes, layout.blocks.clone());
+    if cluster.dice.percent(50) {
+        let starts: Vec<_> = layout.extents.iter().map(|extent| content::blocks_of(extent).start).collect();
+        cluster.make_up_trace(volume.id, &starts);
+    }
     Image::new(ImageId(number), volume)
 }
 

@@ -9,6 +9,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use std::fmt::Result;
 
+const WINDOW: u64 = 64 << 10;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
 impl Collector for Snapshot {
@@ -52,6 +53,20 @@ impl Snapshot {
         ];
         let help = "Where reads were served from, in whole blocks";
         page.counters("read_bytes", help, "source", sources.map(|(source, blocks)| (source, blocks * BLOCK)))?;
+        let prefetched = |windows: u64, blocks: u64| [("array", windows * WINDOW), ("hosts", blocks * BLOCK)];
+        page.counters(
+            "prefetched_bytes",
+            "Fetched before a guest asked; from the array in whole ops of 64 KiB",
+            "source",
+            prefetched(pool.windows_prefetched_from_array, pool.blocks_prefetched_from_hosts),
+        )?;
+        page.counters(
+            "prefetched_used_bytes",
+            "The part of that which a guest then read; an op counts if any of it was",
+            "source",
+            prefetched(pool.windows_prefetched_from_array_used, pool.blocks_prefetched_from_hosts_used),
+        )?;
+        page.counter("boot_traces_saved", "Times that this host saved an image's boot trace", pool.boot_traces_saved)?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
         page.counter(
             "homes_passed_by",
@@ -65,7 +80,7 @@ impl Snapshot {
         )?;
         page.gauge("kept_bytes", "Blocks whose one kept copy is here", pool.kept_bytes as f64)?;
         page.gauge("local_copy_bytes", "Disposable copies of blocks kept elsewhere", pool.local_copy_bytes as f64)?;
-        page.gauge("map_bytes", "Images' maps", pool.map_bytes as f64)?;
+        page.gauge("map_bytes", "Images' maps and boot traces", pool.map_bytes as f64)?;
         page.gauge("directory_bytes", "This host's part of the directory", pool.directory_bytes as f64)?;
         page.gauge(
             "dedup_ratio",

@@ -1,0 +1,84 @@
+//! How much prefetching the array has time for, judged by whether reads queue there.
+
+use crate::page::{PAGE_BLOCKS, WINDOW_BLOCKS};
+use blockpool_block::Time;
+use std::time::Duration;
+
+/// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
+const LEAST_BOLDNESS: f64 = 1.5;
+const FIRST_BOLDNESS: f64 = 32.0;
+const MOST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
+const FIRST_WINDOW_OPS: f64 = 4.0;
+/// Prefetches fill the array's queue until reads take this many times the least latency.
+const TARGET_SLOWDOWN: f64 = 2.0;
+/// The most that one round changes the window by.
+const WINDOW_STEP: f64 = 1.2;
+/// The array has a queue if every read of a round takes this many times the least latency. Jitter slows only some.
+const ROUND_READS: usize = 6;
+const QUEUED: f64 = 1.4;
+/// A long read takes longer with no queue at all: by about half for a whole page, on the networks that were measured.
+const SLOWER_BY_BLOCK: f64 = 0.5 / PAGE_BLOCKS as f64;
+const SHRINK: f64 = 0.2;
+const GROW: f64 = 1.05;
+/// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.
+const PERIOD: Duration = Duration::from_secs(300);
+
+pub struct Headroom {
+    boldness: f64,
+    window_ops: f64,
+    /// The array's latency with no queue.
+    least_latency: [Duration; 2],
+    period_start: Time,
+    round_reads: usize,
+    round_least_latency: Duration,
+}
+
+impl Default for Headroom {
+    fn default() -> Headroom {
+        Headroom {
+            boldness: FIRST_BOLDNESS,
+            window_ops: FIRST_WINDOW_OPS,
+            least_latency: [Duration::MAX; 2],
+            period_start: Time::default(),
+            round_reads: 0,
+            round_least_latency: Duration::MAX,
+        }
+    }
+}
+
+impl Headroom {
+    /// How many blocks a guess may fetch for each that was read. A wrong guess costs nothing on an idle array, so this
+    /// shrinks fast at the first sign of a queue, and grows back slowly.
+    pub fn boldness(&self) -> f64 {
+        self.boldness
+    }
+
+    /// Whether this host may add a prefetch to the ops that it has at the array.
+    pub fn has_room(&self, open_ops: u32) -> bool {
+        f64::from(open_ops) < self.window_ops
+    }
+
+    pub fn note_latency(&mut self, now: Time, latency: Duration, blocks: u32, open_ops: u32) {
+        if now.since(self.period_start) > PERIOD {
+            (self.period_start, self.least_latency) = (now, [Duration::MAX, self.least_latency[0]]);
+        }
+        self.least_latency[0] = self.least_latency[0].min(latency);
+        let latency = latency.div_f64(1.0 + SLOWER_BY_BLOCK * f64::from(blocks.saturating_sub(WINDOW_BLOCKS)));
+        let least = self.least_latency[0].min(self.least_latency[1]).max(Duration::from_micros(1));
+        // A window that isn't being filled has not been tested, and must not grow.
+        let most_ops = self.window_ops.max(2.0 * f64::from(open_ops));
+        if latency.div_duration_f64(least) <= QUEUED {
+            self.window_ops = most_ops.min(self.window_ops + f64::from(blocks.div_ceil(WINDOW_BLOCKS)));
+        }
+
+        self.round_least_latency = self.round_least_latency.min(latency);
+        self.round_reads = (self.round_reads + 1) % ROUND_READS;
+        if self.round_reads == 0 {
+            let slowdown = std::mem::replace(&mut self.round_least_latency, Duration::MAX).div_duration_f64(least);
+            let factor = if slowdown > QUEUED { SHRINK } else { GROW };
+            self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, MOST_BOLDNESS);
+            let factor = (TARGET_SLOWDOWN / slowdown).clamp(1.0 / WINDOW_STEP, WINDOW_STEP);
+            self.window_ops = (self.window_ops * factor).clamp(1.0, most_ops);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The latest boots of one image, and the trace that they merge into.
+//!
+//! Each desktop has one vote, and each new boot replaces the oldest. So the trace follows the image's habits, and a
+//! desktop that boots again and again gains nothing by it.
+
+use crate::boot_trace::{BOOTS, Boot, Step, merge};
+use crate::message::{LANDMARKS, NEAR_STEPS};
+use blockpool_block::Time;
+use std::time::Duration;
+
+/// A boot counts as complete after this long without a read. It may still go on, as when a user logs in.
+const QUIET: Duration = Duration::from_secs(10);
+const LONGEST_BOOT: Duration = Duration::from_secs(300);
+/// The trace is merged again when the boots have grown by one part in this many, which bounds the total work.
+const GROWTH_TO_MERGE: usize = 16;
+/// A desktop that wakes up or migrates looks like one that boots, but reads less than one part in this many.
+const LEAST_SHARE_OF_A_BOOT: usize = 4;
+/// A backup looks like one too, but all except one in this many of its reads are in the order of their addresses.
+const LEAST_SHARE_OUT_OF_ORDER: usize = 50;
+/// Fewer steps than this may be in order by chance.
+const LEAST_SCAN_STEPS: usize = 4096;
+
+/// The progress of a boot whose desktop may report more.
+struct Recording {
+    began: Time,
+    last_report: Time,
+    /// How many steps the desktop has sent, of which some may have been lost.
+    reported: u32,
+}
+
+pub struct Boots {
+    /// The oldest first.
+    boots: Vec<Boot>,
+    /// One for each of `boots`.
+    recordings: Vec<Option<Recording>>,
+    max_steps: usize,
+    unmerged_steps: usize,
+    trace: Vec<Step>,
+    /// Places in the trace, sorted by their steps' addresses.
+    by_address: Vec<u32>,
+}
+
+impl Boots {
+    pub fn new(max_steps: usize) -> Boots {
+        let (boots, recordings, unmerged_steps, trace, by_address) = Default::default();
+        Boots { boots, recordings, max_steps, unmerged_steps, trace, by_address }
+    }
+
+    pub fn boots(&self) -> &[Boot] {
+        &self.boots
+    }
+
+    pub fn trace(&self) -> &[Step] {
+        &self.trace
+    }
+
+    pub fn bytes(&self) -> usize {
+        let steps = self.boots.iter().map(|boot| boot.steps.capacity()).sum::<usize>() + self.trace.capacity();
+        steps * size_of::<Step>() + self.by_address.capacity() * size_of::<u32>()
+    }
+
+    /// Takes in the boots from the array, as older than any that has been reported meanwhile.
+    pub fn restore(&mut self, now: Time, mut saved: Vec<Boot>) {
+        saved.truncate(BOOTS);
+        saved.iter_mut().for_each(|boot| boot.steps.truncate(self.max_steps));
+        // Of the new boots, only as many stay as would have been admitted.
+        let room = BOOTS.saturating_sub(saved.len()).max(1);
+        self.boots.truncate(room);
+        self.recordings.truncate(room);
+        self.recordings.splice(..0, saved.iter().map(|_| None));
+        self.boots.splice(..0, saved);
+        self.merge(now);
+    }
+
+    /// Takes in a desktop's next steps, after `earlier` others. Returns whether more are wanted.
+    pub fn report(&mut self, now: Time, reader: u64, earlier: u32, steps: &[Step]) -> bool {
+        let is_going_on =
+            |place: &usize| self.recordings[*place].is_some() && (earlier > 0 || !self.is_quiet(now, *place));
+        let known = self.boots.iter().rposition(|boot| boot.reader == reader).filter(is_going_on);
+        let Some(place) = known.or_else(|| (earlier == 0).then(|| self.admit(now, reader))?) else { return false };
+        let (boot, slot) = (&mut self.boots[place], &mut self.recordings[place]);
+        let recording = slot.as_mut().expect("the boot is being recorded");
+        let is_repeat = earlier < recording.reported;
+        if !is_repeat {
+            let steps = &steps[..steps.len().min(self.max_steps - boot.steps.len())];
+            boot.steps.extend(steps);
+            self.unmerged_steps += steps.len();
+            (recording.reported, recording.last_report) = (earlier.saturating_add(steps.len() as u32), now);
+        }
+        if boot.steps.len() == self.max_steps || now.since(recording.began) > LONGEST_BOOT {
+            *slot = None;
+        }
+        slot.is_some()
+    }
+
+    pub fn merge_if_grown(&mut self, now: Time) {
+        if self.unmerged_steps * GROWTH_TO_MERGE > self.boots.iter().map(|boot| boot.steps.len()).sum() {
+            self.merge(now);
+        }
+    }
+
+    pub fn merge(&mut self, now: Time) {
+        self.retire(now);
+        // A desktop's new boot has no vote until it has replaced its last.
+        let is_second_vote = |last: &Boot| self.boots.iter().filter(|boot| boot.reader == last.reader).count() > 1;
+        let voting = self.boots.len() - usize::from(self.boots.last().is_some_and(is_second_vote));
+        self.trace = merge(&self.boots[..voting]);
+        self.trace.truncate(self.max_steps);
+        self.trace.shrink_to_fit();
+        self.by_address = (0..self.trace.len() as u32).collect();
+        self.by_address.sort_unstable_by_key(|place| self.trace[*place as usize]);
+        self.unmerged_steps = 0;
+    }
+
+    /// The place in the trace after these reads, if all but one of them lie close together there.
+    pub fn locate(&self, reads: &[Step; LANDMARKS]) -> Option<usize> {
+        let place_of = |read: &Step| {
+            let before_end = self.by_address.partition_point(|it| self.trace[*it as usize].start() < read.range().end);
+            let place = self.by_address[before_end.checked_sub(1)?] as usize;
+            self.trace[place].overlaps(*read).then_some(place)
+        };
+        let mut places: Vec<usize> = reads.iter().filter_map(place_of).collect();
+        places.sort_unstable();
+        let close = places.windows(LANDMARKS - 1).find(|most| most[most.len() - 1] - most[0] <= NEAR_STEPS)?;
+        Some(close[0] + 1)
+    }
+
+    /// Until there are enough boots, several are recorded at once. After that, one at a time.
+    fn admit(&mut self, now: Time, reader: u64) -> Option<usize> {
+        self.retire(now);
+        let is_known = self.boots.iter().any(|boot| boot.reader == reader);
+        let has_second_vote = |boot: &Boot| self.boots.iter().filter(|other| other.reader == boot.reader).count() > 1;
+        let is_short = self.boots.len() < BOOTS && !is_known && !self.boots.iter().any(has_second_vote);
+        if !is_short && self.boots.iter().any(|boot| !boot.is_complete) {
+            return None;
+        }
+        self.boots.push(Boot { reader, steps: Vec::new(), is_complete: false });
+        self.recordings.push(Some(Recording { began: now, last_report: now, reported: 0 }));
+        Some(self.boots.len() - 1)
+    }
+
+    fn is_quiet(&self, now: Time, place: usize) -> bool {
+        self.recordings[place].as_ref().is_none_or(|recording| now.since(recording.last_report) >= QUIET)
+    }
+
+    /// Drops the complete boots that were no boots, that their desktop has replaced, or that are too old.
+    fn retire(&mut self, now: Time) {
+        for place in 0..self.boots.len() {
+            self.boots[place].is_complete = self.is_quiet(now, place);
+        }
+        let mut lengths: Vec<usize> = self.boots.iter().map(|boot| boot.steps.len()).collect();
+        lengths.sort_unstable();
+        // The second longest, so that one desktop can't make all others look short.
+        let usual_steps = lengths.iter().rev().nth(1).copied().unwrap_or(0);
+        let is_no_boot = |boot: &Boot| boot.steps.len() * LEAST_SHARE_OF_A_BOOT < usual_steps || is_scan(&boot.steps);
+        self.remove_where(|boots, place| boots[place].is_complete && is_no_boot(&boots[place]));
+        self.remove_where(|boots, place| {
+            let mut later = boots[place + 1..].iter();
+            later.any(|boot| boot.is_complete && boot.reader == boots[place].reader)
+        });
+        let complete = |boots: &[Boot]| boots.iter().filter(|boot| boot.is_complete).count();
+        self.remove_where(|boots, _| complete(boots) > BOOTS || boots.len() > BOOTS + 1);
+        debug_assert_eq!(self.boots.len(), self.recordings.len());
+    }
+
+    /// Removes the oldest that matches, for as long as any does.
+    fn remove_where(&mut self, matches: impl Fn(&[Boot], usize) -> bool) {
+        while let Some(place) = (0..self.boots.len()).find(|place| matches(&self.boots, *place)) {
+            self.boots.remove(place);
+            self.recordings.remove(place);
+        }
+    }
+}
+
+fn is_scan(steps: &[Step]) -> bool {
+    let goes_back =
+        |pair: &&[Step]| pair[1].start() + NEAR_STEPS as u64 * u64::from(pair[0].blocks()) < pair[0].start();
+    let enough = steps.len() / LEAST_SHARE_OUT_OF_ORDER;
+    steps.len() >= LEAST_SCAN_STEPS && steps.windows(2).filter(goes_back).nth(enough).is_none()
+}

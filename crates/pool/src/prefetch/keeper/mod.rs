@@ -1,0 +1,200 @@
+//! The traces of the images whose *keeper* this host is. Each image has one in each cell, placed like a page's home.
+//!
+//! The keeper collects a few desktops' `boots`, and holds them in `storage` on the array. It tells each reader's host
+//! the next stretch of the trace, and has the homes load what lies further ahead.
+
+mod boots;
+mod storage;
+
+use crate::boot_trace::{MAX_STEPS, Step, by_page};
+use crate::io::Io;
+use crate::members::Members;
+use crate::message::{AskTrace, MAX_STRETCH_STEPS, Message, NEAR_STEPS, Report, Stretch};
+use crate::page::Mask;
+use blockpool_block::{ArrayResult, BLOCK_BYTES, Image, ImageId, Incarnation, Set, Time};
+use boots::Boots;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use storage::Storage;
+
+/// Traces take about one part in this many of the host's memory, at most. Those that were idle longest are dropped.
+const MEMORY_SHARE: usize = 32;
+/// What one step of a trace takes, with the boots that it was merged from.
+const STEP_BYTES: usize = 64;
+/// What an image without any steps is charged.
+const IMAGE_BYTES: usize = 1024;
+/// A stretch is this long, and twice as long again as what its reader has followed so far.
+const FIRST_STRETCH_STEPS: usize = 4 * NEAR_STEPS;
+/// The homes load this many times as far ahead of a reader as it has followed the trace,
+const PRELOAD_LEAD: usize = 32;
+/// but no more than one part in this many of the pool. On a full pool, more would be evicted before it was read.
+const PRELOAD_SHARE: usize = 64;
+/// When no reader has been on the trace for this long, what was loaded may have been evicted.
+const PRELOAD_LASTS: Duration = Duration::from_secs(60);
+/// The trace is loaded in batches of this many steps, in each of which a page is loaded in one go.
+const PRELOAD_BATCH_STEPS: usize = 256;
+const PRELOAD_MESSAGE_PAGES: usize = 4096;
+
+struct Kept {
+    image: Image,
+    boots: Boots,
+    storage: Storage,
+    /// The batches that the homes have been told to load.
+    preloaded: Set<usize>,
+    last_followed: Time,
+    last_used: Time,
+    /// The whole trace is to be loaded, once it has been read from the array.
+    wants_warming: bool,
+}
+
+pub struct Keeper {
+    images: BTreeMap<ImageId, Kept>,
+    memory_bytes: usize,
+    saves: bool,
+    bytes: usize,
+}
+
+impl Keeper {
+    /// `memory_bytes` is the host's. Unless it `saves`, it leaves the trace volumes alone.
+    pub fn new(memory_bytes: usize, saves: bool) -> Keeper {
+        Keeper { images: BTreeMap::new(), memory_bytes, saves, bytes: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.images.values().any(|kept| kept.storage.needs_tick())
+    }
+
+    pub fn handle_report(&mut self, io: &mut Io, from: Incarnation, report: &Report) {
+        let Report { image, reader, earlier, steps } = report;
+        let kept = self.open(io, image);
+        let before = kept.boots.bytes();
+        let wants_more = kept.boots.report(io.now(), *reader, *earlier, steps);
+        if wants_more || kept.boots.bytes() != before {
+            kept.storage.note_change(io.now());
+        }
+        if !wants_more {
+            io.send(from, Message::StopReporting { image: image.id, reader: *reader });
+        }
+        self.make_way();
+    }
+
+    /// A reader that isn't on the trace gets no answer.
+    pub fn handle_ask(&mut self, io: &mut Io, members: &Members, from: Incarnation, ask: &AskTrace) {
+        let preload_blocks = self.memory_bytes / BLOCK_BYTES * members.homes().len() / PRELOAD_SHARE;
+        let (now, kept) = (io.now(), self.open(io, &ask.image));
+        kept.boots.merge_if_grown(now);
+        if let Some(place) = kept.boots.locate(&ask.landmarks) {
+            let length = (FIRST_STRETCH_STEPS + 2 * ask.followed as usize).min(MAX_STRETCH_STEPS);
+            let (trace, start) = (kept.boots.trace(), place.saturating_sub(NEAR_STEPS));
+            let steps = trace[start..trace.len().min(start + length)].to_vec();
+            let (cursor, is_last) = ((place - start) as u32, start + length >= trace.len());
+            io.send(
+                from,
+                Message::Stretch(Stretch { image: ask.image.id, reader: ask.reader, steps, cursor, is_last }),
+            );
+
+            if now.since(std::mem::replace(&mut kept.last_followed, now)) > PRELOAD_LASTS {
+                kept.preloaded.clear();
+            }
+            kept.preload_ahead(io, members, place, ask.followed as usize * PRELOAD_LEAD, preload_blocks);
+        }
+        self.make_way();
+    }
+
+    /// Has the homes load the image's whole trace.
+    pub fn handle_warm(&mut self, io: &mut Io, members: &Members, image: &Image) {
+        // A command may have written a trace since this host last looked.
+        if self.images.get(&image.id).is_some_and(|kept| kept.boots.boots().is_empty()) {
+            self.images.remove(&image.id);
+        }
+        let kept = self.open(io, image);
+        kept.wants_warming = true;
+        kept.warm_if_wanted(io, members);
+        self.make_way();
+    }
+
+    pub fn handle_array(&mut self, io: &mut Io, members: &Members, tag: u64, result: ArrayResult) {
+        let Some(kept) = self.images.values_mut().find(|kept| kept.storage.awaits(tag)) else { return };
+        if let Some(saved) = kept.storage.handle_array(io, result) {
+            kept.boots.restore(io.now(), saved);
+        }
+        kept.warm_if_wanted(io, members);
+        self.make_way();
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        let now = io.now();
+        for kept in self.images.values_mut().filter(|kept| kept.storage.is_save_due(now)) {
+            kept.boots.merge(now);
+            kept.storage.save(io, kept.boots.boots());
+        }
+        self.make_way();
+    }
+
+    fn open(&mut self, io: &mut Io, image: &Image) -> &mut Kept {
+        let kept = self.images.entry(image.id).or_insert_with(|| Kept {
+            image: image.clone(),
+            boots: Boots::new((self.memory_bytes / MEMORY_SHARE / STEP_BYTES).min(MAX_STEPS)),
+            storage: Storage::open(io, image.volume.id, self.saves),
+            preloaded: Set::default(),
+            last_followed: io.now(),
+            last_used: io.now(),
+            wants_warming: false,
+        });
+        kept.last_used = io.now();
+        kept
+    }
+
+    fn make_way(&mut self) {
+        self.bytes = self.images.values().map(Kept::bytes).sum();
+        while self.bytes > self.memory_bytes / MEMORY_SHARE && self.images.len() > 1 {
+            let idlest = self.images.values().min_by_key(|kept| kept.last_used).expect("there are several").image.id;
+            self.bytes -= self.images.remove(&idlest).expect("it was just there").bytes();
+        }
+    }
+}
+
+impl Kept {
+    fn bytes(&self) -> usize {
+        IMAGE_BYTES + self.boots.bytes()
+    }
+
+    fn preload_ahead(&mut self, io: &mut Io, members: &Members, place: usize, most_steps: usize, most_blocks: usize) {
+        let batches = self.boots.trace().chunks(PRELOAD_BATCH_STEPS).enumerate().skip(place / PRELOAD_BATCH_STEPS);
+        let (mut steps, mut blocks) = (Vec::new(), 0);
+        for (number, batch) in batches.take(most_steps / PRELOAD_BATCH_STEPS) {
+            blocks += batch.iter().map(|step| step.blocks() as usize).sum::<usize>();
+            if blocks > most_blocks {
+                break;
+            }
+            if self.preloaded.insert(number) {
+                steps.extend(batch);
+            }
+        }
+        preload(io, members, &self.image, &steps);
+    }
+
+    fn warm_if_wanted(&mut self, io: &mut Io, members: &Members) {
+        if self.wants_warming && !self.storage.is_loading() {
+            self.wants_warming = false;
+            preload(io, members, &self.image, self.boots.trace());
+        }
+    }
+}
+
+/// Tells each home its pages of these steps, in order.
+fn preload(io: &mut Io, members: &Members, image: &Image, steps: &[Step]) {
+    let mut by_home: BTreeMap<Incarnation, Vec<(u64, Mask)>> = BTreeMap::new();
+    for (page, mask) in steps.chunks(PRELOAD_BATCH_STEPS).flat_map(|batch| by_page(image.id, batch)) {
+        by_home.entry(members.home_of(page)).or_default().push((page.number, mask));
+    }
+    for (home, pages) in by_home {
+        for pages in pages.chunks(PRELOAD_MESSAGE_PAGES) {
+            io.send(home, Message::Preload { image: image.clone(), pages: pages.to_vec() });
+        }
+    }
+}

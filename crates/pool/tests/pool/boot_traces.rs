@@ -1,0 +1,167 @@
+//! Boot traces: learned, saved, followed, and of no harm when they are wrong.
+
+use super::*;
+
+const STEPS: usize = 3000;
+
+/// One read in each page, so that no guess around a miss is any help.
+fn order(seed: u64) -> Vec<BlockAddr> {
+    let mut random = Random::new(seed);
+    (0..STEPS).map(|_| random.below(1 << 17) * 128).collect()
+}
+
+/// Leaves out a tenth, and shuffles each run of 64 reads.
+fn varied(order: &[BlockAddr], seed: u64) -> Vec<BlockAddr> {
+    let mut random = Random::new(seed);
+    let mut order: Vec<_> = order.iter().copied().filter(|_| random.below(10) > 0).collect();
+    order.chunks_mut(64).for_each(|run| run.sort_by_cached_key(|_| random.next_u64()));
+    order
+}
+
+impl Cluster {
+    /// After which the boot counts as complete.
+    fn boot_and_rest(&mut self, reader: u64, addresses: &[BlockAddr]) -> usize {
+        let waits = self.boot(reader as usize % self.bed.hosts.len(), reader, addresses);
+        self.bed.run_for(11 * SECOND);
+        waits
+    }
+
+    fn restart(&mut self) {
+        self.bed.restart();
+        self.bed.run_for(SECOND);
+        (self.bed.array.ops, self.bed.blocks_sent) = (0, 0);
+    }
+
+    /// The parts of what was prefetched, from the array and from hosts, that were used.
+    fn shares_used(&self) -> [f64; 2] {
+        [
+            self.sum(|it| it.windows_prefetched_from_array_used) as f64
+                / self.sum(|it| it.windows_prefetched_from_array) as f64,
+            self.sum(|it| it.blocks_prefetched_from_hosts_used) as f64
+                / self.sum(|it| it.blocks_prefetched_from_hosts) as f64,
+        ]
+    }
+
+    fn damage_traces(&mut self, is_chosen: impl Fn(BlockAddr) -> bool) {
+        let chosen = self.bed.array.traces.iter_mut().filter(|((_, addr), _)| is_chosen(*addr));
+        chosen.for_each(|(_, content)| *content = block(1));
+    }
+}
+
+fn cluster() -> Cluster {
+    Cluster::new(4, 1 << 19)
+}
+
+#[test]
+fn after_every_host_has_restarted_a_desktop_that_differs_hardly_waits_and_little_is_wasted() {
+    let mut cluster = cluster();
+    assert!(cluster.boot_and_rest(0, &varied(&order(0), 0)) > STEPS * 8 / 10);
+    (1..7).for_each(|reader| _ = cluster.boot_and_rest(reader, &varied(&order(0), reader)));
+    cluster.restart();
+    let waits = cluster.boot_and_rest(9, &varied(&order(0), 9));
+    assert!(waits < STEPS / 30, "{waits}");
+    assert!(cluster.shares_used().iter().all(|share| *share > 0.8), "{:?}", cluster.shares_used());
+}
+
+#[test]
+fn a_boot_that_never_pauses_is_saved_within_a_minute() {
+    let mut cluster = cluster();
+    for addr in &order(0)[..600] {
+        cluster.boot(0, 0, &[*addr]);
+        cluster.bed.run_for(SECOND / 10);
+    }
+    cluster.restart();
+    assert!(cluster.boot(1, 1, &order(0)[..500]) < 50);
+}
+
+#[test]
+fn a_trace_helps_other_hosts_while_it_is_being_learned() {
+    let (mut cluster, order) = (cluster(), order(0));
+    cluster.boot(0, 0, &order[..1000]);
+    let waits = cluster.boot(1, 1, &order[..900]);
+    assert!(waits < 50, "{waits}");
+}
+
+#[test]
+fn the_trace_follows_a_change_of_habit() {
+    let (mut cluster, old) = (cluster(), order(0));
+    let new = [&old[..1000], &order(1)[..2000]].concat();
+    (0..5).for_each(|reader| _ = cluster.boot_and_rest(reader, &old));
+    (5..10).for_each(|reader| _ = cluster.boot_and_rest(reader, &new));
+    cluster.restart();
+    assert!(cluster.boot_and_rest(10, &new) < STEPS / 30);
+    assert!(cluster.bed.array.ops < STEPS as u64 * 11 / 10, "{}", cluster.bed.array.ops);
+}
+
+#[test]
+fn neither_a_hostile_desktop_nor_backups_nor_desktops_that_wake_up_spoil_the_trace() {
+    let (mut cluster, honest) = (cluster(), order(0));
+    (0..4).for_each(|reader| _ = cluster.boot_and_rest(reader, &honest));
+    let padded: Vec<_> = honest.iter().zip(order(1)).flat_map(|(addr, junk)| [*addr, junk]).collect();
+    for round in 0..6 {
+        cluster.boot_and_rest(66, &padded);
+        cluster.boot_and_rest(100 + round, &order(2)[..100]);
+        cluster.boot_and_rest(200 + round, &Vec::from_iter((0..5000).map(|n| n * 4)));
+        cluster.bed.run_for(120 * SECOND);
+    }
+    cluster.restart();
+    assert!(cluster.boot_and_rest(9, &honest) < STEPS / 30);
+    assert!(cluster.bed.array.ops < STEPS as u64 * 11 / 10, "{}", cluster.bed.array.ops);
+}
+
+#[test]
+fn a_guest_that_only_begins_to_boot_has_little_read_for_it() {
+    let (mut cluster, order) = (cluster(), [0, 1, 2, 3].map(order).concat());
+    cluster.boot_and_rest(0, &order);
+    cluster.restart();
+    for (reader, start) in (1..).zip((0..order.len()).step_by(2000)) {
+        cluster.boot_and_rest(reader, &order[start..start + 12]);
+    }
+    assert!(cluster.bed.array.ops < order.len() as u64 / 4, "{}", cluster.bed.array.ops);
+}
+
+#[test]
+fn a_torn_save_leaves_the_one_before_and_a_lost_trace_is_learned_again() {
+    let (mut cluster, order) = (cluster(), order(0));
+    (0..3).for_each(|reader| _ = cluster.boot_and_rest(reader, &order));
+    let whole = cluster.bed.array.traces.clone();
+    for slot in 0..2 {
+        cluster.bed.array.traces = whole.clone();
+        cluster.damage_traces(|addr| addr == blockpool_pool::boot_trace::slot_start(slot) + 1);
+        cluster.restart();
+        assert!(cluster.boot(0, 5, &order) < STEPS / 30);
+    }
+    cluster.damage_traces(|_| true);
+    cluster.restart();
+    assert!(cluster.boot_and_rest(6, &order) > STEPS * 9 / 10);
+    cluster.restart();
+    assert!(cluster.boot_and_rest(7, &order) < STEPS / 30);
+}
+
+#[test]
+fn warming_loads_the_whole_boot_while_a_real_miss_waits_little() {
+    let (mut cluster, order) = (cluster(), order(0));
+    cluster.boot_and_rest(0, &order);
+    cluster.restart();
+    cluster.bed.array.op_time = Duration::from_millis(1);
+    cluster.bed.call(2, |pool, now| pool.warm(now, &image(0)));
+    cluster.bed.run_for(SECOND);
+    assert!(cluster.bed.array.ops > 900, "the array is kept busy");
+    assert!(cluster.read(0, 2, 0..1) < Duration::from_millis(50));
+    cluster.bed.run_for(3 * SECOND);
+    cluster.boot(1, 1, &order);
+    assert!(cluster.sum(|stats| stats.blocks_from_array) <= 1);
+}
+
+#[test]
+fn a_desktop_goes_on_along_the_trace_when_any_one_host_dies() {
+    for dead in 1..4 {
+        let (mut cluster, order) = (cluster(), order(0));
+        cluster.boot_and_rest(dead as u64, &order);
+        cluster.boot(0, 8, &order[..500]);
+        cluster.bed.hosts[dead].silent = true;
+        cluster.bed.set_members((0..4).filter(|host| *host != dead));
+        let waits = cluster.boot(0, 8, &order[500..]);
+        assert!(waits < STEPS / 10, "{waits}");
+    }
+}
