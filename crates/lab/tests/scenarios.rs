@@ -11,7 +11,7 @@ use blockpool_lab::content::{BLOCK_BYTES, Image};
 use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Assignment, Group, Kind, Ledger, Load, Outcome, Plan, disk_name};
 use blockpool_lab::scenario::volumes::Volumes;
-use blockpool_lab::scenario::{Report, Start, name};
+use blockpool_lab::scenario::{Coverage, Report, Start, name};
 use blockpool_lab::scenario::{Rival, Scale, Scenario, Setup};
 use clap::Parser;
 use tokio::runtime::Runtime;
@@ -68,6 +68,7 @@ fn another_builds_programs_are_driven_through_their_own_commands() {
     let programs = Path::new(LAB).parent().unwrap().display();
     let report = run(&format!("login --desktops 6 --start rollout --programs {programs}"));
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert_eq!(report.index, Some(Coverage::None));
     assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
 }
 

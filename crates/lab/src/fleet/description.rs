@@ -33,7 +33,7 @@ pub fn write(init: Init) -> Result<()> {
         init;
     let usual = Setup::new(scenario, against, init.overrides.scale(scenario)?);
     let (seed, conditions, programs) = (init.seed.unwrap_or(usual.seed), init.conditions, init.programs);
-    let setup = Setup { seed, conditions, programs, settings: init.settings, ..usual };
+    let setup = Setup { seed, conditions, programs, index: init.index, settings: init.settings, ..usual };
     setup.check()?;
     let failure_domains = init.failure_domains.unwrap_or(hosts_on.len());
     let description = Description { setup, array_on, etcd_on, hosts_on, first_port, ledger_port, failure_domains };

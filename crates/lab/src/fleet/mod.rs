@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::desktops::Outage;
-use crate::scenario::{Conditions, Overrides, Rival, Scenario};
+use crate::scenario::{Conditions, Coverage, Overrides, Rival, Scenario};
 
 #[derive(clap::Subcommand)]
 pub enum Fleet {
@@ -83,6 +83,9 @@ pub struct Init {
     /// Deal the hosts to this many racks, in turn [default: one for each machine]
     #[arg(long)]
     failure_domains: Option<usize>,
+    /// How much of each image its index describes
+    #[arg(long, value_enum, default_value_t)]
+    index: Coverage,
     /// Decides the content, the images' layouts and the order of power-on [default: a new one]
     #[arg(long)]
     seed: Option<u64>,

@@ -6,14 +6,16 @@ use blockpool::commands::Indexing;
 use blockpool_pool::index::{self, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::{Setup, start};
+use super::{Rival, Scenario, Setup, start};
+use crate::cluster::Backend;
 use crate::content::{IMAGE_BYTES, Image, REGION_BYTES};
+use crate::desktops::{FREE_START, WORKDAY_BYTES};
 
 /// How much of each image its index describes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Coverage {
-    /// The pages that a boot may touch. For any other, a host reads its piece and finds it missing
+    /// The pages that a boot or a workday may touch. For any other, a host reads its piece and finds it missing
     #[default]
     Boot,
     /// All, which means hashing 40 GiB for each image
@@ -22,12 +24,18 @@ pub enum Coverage {
     None,
 }
 
+/// What the images really get: another build that is run by its own commands makes no index.
+pub fn coverage(setup: &Setup) -> Coverage {
+    let has_own_commands = setup.programs.is_some() && setup.backend == Backend::StandIn;
+    if has_own_commands || setup.against == Rival::Array { Coverage::None } else { setup.index }
+}
+
 pub fn indexing(setup: &Setup, image: Image) -> Indexing {
     let pages: Vec<u64> = match setup.index {
         Coverage::None => return Indexing::Skip,
         Coverage::Whole => (0..IMAGE_BYTES / PAGE_BYTES).collect(),
         Coverage::Boot => {
-            let starts = start::boot_regions(setup).into_iter().map(|region| image.place(region * REGION_BYTES));
+            let starts = regions_in_use(setup).into_iter().map(|region| image.place(region * REGION_BYTES));
             let pages = starts.flat_map(|start| start / PAGE_BYTES..(start + REGION_BYTES).div_ceil(PAGE_BYTES));
             pages.collect::<BTreeSet<_>>().into_iter().collect()
         }
@@ -45,4 +53,11 @@ pub fn indexing(setup: &Setup, image: Image) -> Indexing {
         let threads: Vec<_> = pages.chunks(share).map(|pages| scope.spawn(|| hash(pages))).collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("hashing doesn't panic")).collect()
     }))
+}
+
+fn regions_in_use(setup: &Setup) -> BTreeSet<u64> {
+    match setup.scenario {
+        Scenario::Workday => (FREE_START / REGION_BYTES..(FREE_START + WORKDAY_BYTES) / REGION_BYTES).collect(),
+        _ => start::boot_regions(setup),
+    }
 }

@@ -6,7 +6,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use super::{Rival, Scale, Scenario, Setup, Start};
+use super::indexes::coverage;
+use super::{Coverage, Rival, Scale, Scenario, Setup, Start};
 use crate::cluster::Backend;
 use crate::json_file;
 
@@ -38,6 +39,8 @@ pub struct Report {
     pub start: Option<Start>,
     #[serde(default)]
     pub vary: bool,
+    /// Absent in reports from before images had an index.
+    pub index: Option<Coverage>,
     pub seed: u64,
     /// Whether the scenario was run at other sizes than its own.
     pub scaled: bool,
@@ -52,7 +55,8 @@ impl Report {
         let scaled = setup.scale != Scale::of(scenario) || !setup.settings.is_empty();
         let has_start = scenario.is_storm() || matches!(scenario, Scenario::Workday | Scenario::Stream);
         let (start, vary) = (has_start.then_some(conditions.start), conditions.vary);
-        Report { scenario, against, backend, start, vary, seed, scaled, scale: setup.scale.clone(), findings }
+        let index = Some(coverage(setup));
+        Report { scenario, against, backend, start, vary, index, seed, scaled, scale: setup.scale.clone(), findings }
     }
 
     /// The figure at a path such as `wait_s/p99`.
