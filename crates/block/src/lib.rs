@@ -9,22 +9,20 @@ mod ids;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod random;
-mod spares;
 mod store;
 mod table;
 mod time;
 mod volume;
 
 pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
-pub use cell::{CELL_HOSTS, Cell, Members};
-pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint};
+pub use cell::{CELL_HOSTS, Cell, CellMembers};
+pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, stock_spares};
 pub use failure_detector::{FailureDetector, IDLE_TICKS, Patience, TICK};
 pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member, VisitId};
 pub use random::{Random, mix};
-pub use spares::stock_spares;
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};
 pub use time::Time;
-pub use volume::{METADATA_SLOTS, METADATA_VOLUME, Volume, VolumeId, VolumeName};
+pub use volume::{BOOT_TRACE_BYTES, METADATA_SLOTS, METADATA_VOLUME, OWN_VOLUME_PREFIX, Volume, VolumeId, VolumeName};
 
 /// A hash map whose order is the same in every run, so that a simulation replays exactly.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

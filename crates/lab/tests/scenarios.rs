@@ -11,7 +11,8 @@ use blockpool_lab::content::{BLOCK_BYTES, Image};
 use blockpool_lab::desktops::trace::Trace;
 use blockpool_lab::desktops::{Assignment, Group, Kind, Ledger, Load, Outcome, Plan, disk_name};
 use blockpool_lab::scenario::volumes::Volumes;
-use blockpool_lab::scenario::{Report, Start, name};
+use blockpool_lab::scenario::{Coverage, Report, Start, name};
+use blockpool_lab::scenario::{Rival, Scale, Scenario, Setup};
 use clap::Parser;
 use tokio::runtime::Runtime;
 
@@ -67,6 +68,7 @@ fn another_builds_programs_are_driven_through_their_own_commands() {
     let programs = Path::new(LAB).parent().unwrap().display();
     let report = run(&format!("login --desktops 6 --start rollout --programs {programs}"));
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert_eq!(report.index, Some(Coverage::None));
     assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
 }
 
@@ -130,7 +132,8 @@ impl Disk {
             Assignment { desktop: 0, image: 0, host: 0, power_on: Duration::ZERO, load, group: Group::Ordinary };
         let plan = Plan { seed: 1, desktops: vec![desktop], outages: Vec::new() };
         let volumes = Volumes::of_array(array).unwrap();
-        volumes.create_images(plan.seed).unwrap();
+        let setup = Setup::new(Scenario::Alone, Rival::Array, Scale::of(Scenario::Alone));
+        volumes.create_images(&Setup { seed: plan.seed, ..setup }).unwrap();
         volumes.create_disks(&plan.desktops).unwrap();
         Disk { dir, plan, array, volumes, runtime }
     }

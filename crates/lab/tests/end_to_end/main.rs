@@ -5,6 +5,7 @@
 mod harness;
 
 mod bad_input;
+mod boot_traces;
 mod cells;
 mod clients;
 mod copies;
@@ -16,6 +17,7 @@ mod formats;
 mod health;
 mod identity;
 mod in_and_out;
+mod indexes;
 mod interface;
 mod long_reads;
 mod membership_costs;

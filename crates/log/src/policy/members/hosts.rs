@@ -4,7 +4,7 @@ use super::membership::{Liveness, Membership};
 use super::peers::PeerSet;
 use crate::interface::etcd::EtcdReply;
 use crate::interface::io::Io;
-use blockpool_block::{Incarnation, Member, Members, Time};
+use blockpool_block::{CellMembers, Incarnation, Member, Time};
 
 pub(crate) struct Hosts {
     membership: Membership,
@@ -19,7 +19,7 @@ impl Hosts {
         Hosts { membership: Membership::default(), peers, this_host_is_leaving: false }
     }
 
-    pub fn handle_members(&mut self, io: &mut Io, members: Members) {
+    pub fn handle_members(&mut self, io: &mut Io, members: CellMembers) {
         self.membership.handle_members(io, self.peers.detector_mut(), members);
     }
 
@@ -80,9 +80,6 @@ impl Hosts {
 
     /// Whether all of these peers have granted room for another write.
     pub fn all_give_credit(&mut self, peers: &[Incarnation]) -> bool {
-        peers.iter().all(|peer| {
-            let link = self.peers.link(*peer);
-            link.spent < link.credit
-        })
+        peers.iter().all(|peer| self.peers.link(*peer).has_credit())
     }
 }

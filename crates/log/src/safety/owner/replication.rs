@@ -105,7 +105,7 @@ impl Replication {
         is_known: &[bool],
     ) {
         let stream = self.stream.as_ref().expect("a write is admitted only while there is a stream");
-        self.peers().iter().for_each(|peer| peers.link(*peer).spent += append.size().bytes() as u64);
+        self.peers().iter().for_each(|peer| peers.link(*peer).spend(append.size().bytes()));
         stream.send(io, peers, contents, append, |_, index| is_known[index]);
     }
 
@@ -267,8 +267,9 @@ impl Replication {
         log: &LogState,
     ) {
         if self.stream.is_some() {
-            let (from, slow) = (self.peers(), peers.slow(io.now()));
-            tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?slow, "replacing peers");
+            let (from, drawback) = (self.peers(), self.choice.drawback());
+            let failing = Vec::from_iter(from.iter().filter(|peer| peers.is_failing(**peer)));
+            tracing::info!(disk = %view.record().volume, ?from, to = ?segment.peers, ?failing, ?drawback, "replacing peers");
             io.stats_mut().peers_replaced += 1;
         }
         if planted!(AppendAssumedDone) {

@@ -1,6 +1,9 @@
 //! Blocks and their fingerprints.
 
-use crate::spares;
+mod spares;
+
+pub use spares::stock_spares;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fmt;
 use std::ops::{Deref, Range};
@@ -20,6 +23,15 @@ impl Fingerprint {
     /// Stands for the block of zeros, which is never hashed, stored or sent.
     pub const ZERO: Fingerprint = Fingerprint([0; 32]);
 
+    /// Of the block that begins with these bytes, and has zeros after them.
+    pub fn of(bytes: &[u8]) -> Fingerprint {
+        match bytes.len() {
+            length if *bytes == ZEROS[..length] => Fingerprint::ZERO,
+            BLOCK_BYTES => Fingerprint(blake3::hash(bytes).into()),
+            length => Fingerprint(blake3::Hasher::new().update(bytes).update(&ZEROS[length..]).finalize().into()),
+        }
+    }
+
     /// Short enough for tables and hints. Two blocks may share a key, so it never decides what a read returns.
     pub fn key(&self) -> u64 {
         u64::from_le_bytes(self.0.as_chunks().0[0])
@@ -35,26 +47,26 @@ impl fmt::Debug for Fingerprint {
 /// 4 KiB of content, cheap to clone. Its fingerprint only ever comes from hashing its bytes, also if they came from
 /// the wire, so it is always true.
 #[derive(Clone)]
-pub struct Block(Option<Arc<Content>>);
+pub struct Block(Option<Arc<Hashed>>);
 
 /// In this order, the fingerprint usually shares a cache line with the reference count.
 #[repr(C)]
-pub(crate) struct Content {
+struct Hashed {
     fingerprint: Fingerprint,
     bytes: [u8; BLOCK_BYTES],
 }
 
-impl Content {
-    fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Content> {
-        let mut spare = spares::take().unwrap_or_else(Content::blank);
+impl Hashed {
+    fn new(bytes: &[u8; BLOCK_BYTES]) -> Arc<Hashed> {
+        let mut spare = spares::take().unwrap_or_else(Hashed::blank);
         let content = Arc::get_mut(&mut spare).expect("nothing else holds a spare");
         content.bytes.copy_from_slice(bytes);
         content.fingerprint = Fingerprint(blake3::hash(&content.bytes).into());
         spare
     }
 
-    pub(crate) fn blank() -> Arc<Content> {
-        Arc::new(Content { fingerprint: Fingerprint::ZERO, bytes: ZEROS })
+    fn blank() -> Arc<Hashed> {
+        Arc::new(Hashed { fingerprint: Fingerprint::ZERO, bytes: ZEROS })
     }
 }
 
@@ -64,7 +76,7 @@ impl Block {
     pub const ZERO: Block = Block(None);
 
     pub fn new(bytes: &[u8; BLOCK_BYTES]) -> Block {
-        if *bytes == ZEROS { Block::ZERO } else { Block(Some(Content::new(bytes))) }
+        if *bytes == ZEROS { Block::ZERO } else { Block(Some(Hashed::new(bytes))) }
     }
 
     /// Cuts bytes into blocks, filling the last with zeros.
@@ -148,6 +160,13 @@ mod tests {
             for (block, bytes) in Block::split(&bytes).iter().zip(bytes.chunks(BLOCK_BYTES)) {
                 assert_eq!(block.fingerprint().0, *blake3::hash(bytes).as_bytes(), "one of {count}");
             }
+        }
+    }
+
+    #[test]
+    fn bytes_have_the_fingerprint_of_their_block() {
+        for bytes in [&[0; 9][..], &[1; 9], &[0; BLOCK_BYTES], &[1; BLOCK_BYTES]] {
+            assert_eq!(Fingerprint::of(bytes), Block::split(bytes)[0].fingerprint());
         }
     }
 }
