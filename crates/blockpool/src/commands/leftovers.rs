@@ -1,7 +1,7 @@
 //! The redo log that a volume still has from a cluster whose etcd is lost, and what adoption does with it (R18).
 
 use super::Operator;
-use super::create::CHUNK_BYTES;
+use super::scan::CHUNK_BYTES;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{Access, Adoption, RedoLogName};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, Volume, VolumeId};

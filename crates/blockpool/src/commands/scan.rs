@@ -6,7 +6,7 @@ use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-const CHUNK_BYTES: usize = 1 << 20;
+pub(super) const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 16;
 
 impl Operator {

@@ -17,8 +17,10 @@ pub(crate) fn tick(shared: &mut Shared, disks: &Disks, scheduler: &Scheduler) {
     let oldest = |age: fn(&Ages, Time) -> Duration| {
         disks.owners().map(|owner| age(owner.contents().ages(), now)).max().unwrap_or_default()
     };
+    let slowed_for = |work| disks.owners().filter(|owner| owner.admission().is_slowed_for(now, work)).count();
     shared.array.pacer.need = DestageNeed {
-        heavy_writers: disks.owners().filter(|owner| owner.admission().is_heavy_writer(now)).count(),
+        slowed_for_logging: slowed_for(Work::Logging),
+        slowed_for_applying: slowed_for(Work::Applying),
         is_awaited: disks.iter().any(|disk| disk.owner().is_some_and(|owner| owner.is_awaited(shared, disk.demand()))),
         unlogged_intervals: oldest(Ages::oldest_unlogged).div_duration_f64(shared.array.timing.interval()),
         oldest_unapplied: oldest(Ages::oldest_unapplied),
@@ -34,8 +36,7 @@ pub(crate) fn tick(shared: &mut Shared, disks: &Disks, scheduler: &Scheduler) {
     ] {
         // Destage slows down for a latency probe, but so briefly that the writers need not.
         let is_at_full_pace = scheduler.is_busy_with(work) && !array.pacer.idle.is_probing(now);
-        let heavy_writers = disks.owners().filter(|owner| owner.admission().is_slowed_for(now, work)).count();
-        backpressure.drained_by(work).tick(is_at_full_pace, host_bytes, writers, heavy_writers);
+        backpressure.drained_by(work).tick(is_at_full_pace, host_bytes, writers, slowed_for(work));
     }
     array.timing.tick();
     memory.tick(io.random(), writers > 0, backpressure.buffers.bytes_per_second() * TICK.as_secs_f64());

@@ -99,7 +99,7 @@ impl Scheduler {
             let turns = owner.turns(shared, disk.record(), disk.demand());
             due.extend(turns.map(|(work, turn)| (turn, work, disk.record().id)));
         }
-        due.sort_by_key(|(turn, ..)| (turn.rank, Reverse(turn.age)));
+        due.sort_by_key(|(turn, ..)| (turn.rank, Reverse((turn.is_overdue, turn.age))));
         for (turn, work, id) in due {
             if turn.rank != Rank::Prompt && self.ops_ahead_of(turn.rank, another_hangs) as f64 > enough_ops {
                 break;

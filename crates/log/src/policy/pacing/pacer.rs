@@ -29,12 +29,17 @@ const CLUSTER_WINDOW: f64 = 8.0;
 const FLOOR_HOSTS: usize = 128;
 /// Somebody who waits for a drain counts for this many writers.
 const DRAIN_WRITERS: f64 = 16.0;
-/// Where no writer is slowed, a backlog counts for one writer up to this age, for four at twice that, and so on. So a
-/// host catches up even if its path to the array is long or noisy, which it mistakes for a queue.
+/// Where no writer is slowed, a backlog counts for one writer up to this age, and for four at twice that. So a host
+/// catches up even if its path to the array is long or noisy, which it mistakes for a queue. But nobody waits for such
+/// a backlog, so it never counts for as much as anything that somebody does wait for.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// Logging that is late counts for more and more writers: 16 when it is half an interval late.
+const MOST_BACKLOG_WRITERS: f64 = 9.0;
+/// An op of logging takes up to this many blocks, so a writer that waits for one counts for as many writers.
+const LOGGING_WRITERS: f64 = 16.0;
+/// So does logging that is half an interval late, and more if it is later.
 const LATENESS_POWER: i32 = 7;
-const MOST_BACKLOG_WRITERS: f64 = 100.0;
+/// Beyond this, logging would make read misses wait too long.
+const MOST_LOGGING_WRITERS: f64 = 48.0;
 
 /// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
 const PASS_EXTENTS: (usize, usize) = (48, 512);
@@ -51,7 +56,9 @@ const HUNG_SECONDS: (f64, f64) = (0.8, 3.0);
 /// Who is waiting for this host's destage just now.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DestageNeed {
-    pub heavy_writers: usize,
+    /// The writers that are being slowed until more is logged, and until more is applied.
+    pub slowed_for_logging: usize,
+    pub slowed_for_applying: usize,
     /// A drain, a write-through disk, or data that can't be mirrored.
     pub is_awaited: bool,
     /// The age of the oldest write that is not logged, in units of the time after which it should be cut.
@@ -63,8 +70,10 @@ pub(crate) struct DestageNeed {
 impl DestageNeed {
     fn writers(&self) -> f64 {
         let by_age = self.oldest_unapplied.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
-        let writers = if self.heavy_writers > 0 { self.heavy_writers as f64 } else { by_age };
-        let writers = writers.max(self.unlogged_intervals.powi(LATENESS_POWER).min(MOST_BACKLOG_WRITERS));
+        let for_applying = if self.slowed_for_applying > 0 { self.slowed_for_applying as f64 } else { by_age };
+        let by_lateness = self.unlogged_intervals.powi(LATENESS_POWER);
+        let for_logging = by_lateness.max(LOGGING_WRITERS * self.slowed_for_logging as f64).min(MOST_LOGGING_WRITERS);
+        let writers = for_applying.max(for_logging);
         if self.is_awaited { writers.max(DRAIN_WRITERS) } else { writers }
     }
 }
@@ -110,7 +119,7 @@ impl Pacer {
         let floor = CLUSTER_WINDOW / self.need.hosts.clamp(2, FLOOR_HOSTS) as f64;
         match self.idle.seconds() {
             None => floor,
-            Some(_) if self.need.heavy_writers > 0 || self.need.writers() > 1.0 => self.window.max(floor),
+            Some(_) if self.need.slowed_for_applying > 0 || self.need.writers() > 1.0 => self.window.max(floor),
             Some(_) => self.window,
         }
     }

@@ -59,7 +59,8 @@ pub(crate) enum Rank {
 #[derive(Clone, Copy)]
 pub(crate) struct Turn {
     pub rank: Rank,
-    /// Within a rank, the oldest data goes first.
+    /// Within a rank, a batch that is due by its age goes first, and otherwise the oldest data.
+    pub is_overdue: bool,
     pub age: Duration,
     /// How many extents it may apply.
     pub extents: usize,
@@ -132,7 +133,8 @@ impl DestageTiming {
             Waiter::Newcomer => NEWCOMER_OPS,
             _ => 0,
         };
-        Some(Turn { rank, age, extents: pacer.pass_extents(), unpaced_ops })
+        let is_overdue = work == Work::Logging && age + TICK >= self.interval;
+        Some(Turn { rank, is_overdue, age, extents: pacer.pass_extents(), unpaced_ops })
     }
 
     fn rank_of_batch(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
