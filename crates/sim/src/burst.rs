@@ -22,9 +22,6 @@ pub struct Burst {
     pub hosts: usize,
     #[arg(long, default_value_t = 128)]
     pub memory_mib: usize,
-    /// Of each disk's redo log. The usual ring takes an hour of such writes to fill.
-    #[arg(long)]
-    pub ring_mib: Option<u64>,
     /// Spread unevenly: some hosts have three times as many as others.
     #[arg(long, default_value_t = 266)]
     pub writers: usize,
@@ -156,8 +153,7 @@ impl Run<'_> {
     fn add_disk(&mut self, machine: usize) {
         let (id, volume) = (DiskId(self.disks.len() as u64), format!("desktop-{}", self.disks.len()));
         let volume = self.cluster.array.create(&volume, DISK_BYTES, Default::default());
-        let ring = self.burst.ring_mib.and_then(|mib| redo::Layout::with_ring((mib << 20) / BLOCK_BYTES as u64));
-        self.cluster.publish_disk(id, volume, None, ring.unwrap_or(redo::Layout::for_disk(DISK_BYTES)));
+        self.cluster.publish_disk(id, volume, None, redo::Layout::for_disk(DISK_BYTES));
         self.disks.push(Disk { machine, socket: None, requests: 0, writes_measured: 0 });
     }
 

@@ -1,4 +1,6 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
+//!
+//! The tests of equal shares give hosts little memory, so that every backlog is full before the half that is measured.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
@@ -9,7 +11,7 @@ fn burst(options: &str) -> Figures {
 
 #[test]
 fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_reads() {
-    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+    for options in ["--memory-mib 16 --seconds 60", "--memory-mib 16 --seconds 60 --jitter"] {
         let figures = burst(options);
         assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
     }
@@ -37,7 +39,7 @@ fn hosts_on_long_and_noisy_paths_keep_up() {
 
 #[test]
 fn hosts_that_each_get_few_ops_still_share_equally() {
-    let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
+    let figures = burst("--hosts 120 --memory-mib 2 --writers 240 --seconds 80");
     assert!(figures.array_busy > 0.9 && figures.fairness > 0.95, "{figures:?}");
 }
 
@@ -48,4 +50,10 @@ fn a_killed_host_does_not_stop_the_other_hosts_writers() {
         let figures = burst(&format!("--hosts 24 --writers 53 --array-iops 1600 --seconds 70 --kill --seed {seed}"));
         assert!(figures.longest_write_seconds < 1.2 && figures.fairness > 0.9, "{figures:?}");
     }
+}
+
+#[test]
+fn a_tenfold_burst_is_taken_in_full_while_the_backlog_has_room() {
+    let figures = burst("--seconds 20");
+    assert!(figures.longest_write_seconds < 0.05 && figures.read_p99_ms < 15.0, "{figures:?}");
 }

@@ -19,9 +19,10 @@ impl Operator {
     /// Makes it empty and flushed, with a new key.
     pub(super) async fn make_redo_log(&self, redo_log: &Volume) -> Result<()> {
         let layout = Layout::of_volume(redo_log.size_bytes).context("that size has no room for a ring")?;
-        let (address, note) = redo::first_note(layout, Key(rand::random()));
         self.array.create(redo_log).await?;
-        self.array.store(redo_log, address * BLOCK_BYTES as u64, note.to_vec().into()).await?;
+        for (address, block) in redo::first_blocks(layout, Key(rand::random())) {
+            self.array.store(redo_log, address * BLOCK_BYTES as u64, block.to_vec().into()).await?;
+        }
         self.array.sync(redo_log).await?;
         Ok(self.array.close(&[redo_log.to_string()]).await?)
     }

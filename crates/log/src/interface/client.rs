@@ -94,7 +94,7 @@ pub struct DiskStatus {
     /// The part of that which is not logged either, and would be lost if every host were lost now.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
-    /// Why a takeover can't use the redo log.
+    /// Why a takeover can't use the redo log, or an owner can't apply all of it.
     pub redo_damage: Option<Damage>,
     /// It has dirty data, and fewer than N peers that answer.
     pub short_of_copies: bool,

@@ -84,7 +84,7 @@ fn the_array_gets_back_the_space_of_what_is_applied() {
         rig.run(60);
     }
     let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap();
-    assert!(rig.stored[&redo_log.id].len() < 11_000, "{} blocks", rig.stored[&redo_log.id].len());
+    assert!(rig.stored[&redo_log.id].len() < 6_200, "{} blocks", rig.stored[&redo_log.id].len());
 }
 
 #[test]
@@ -187,11 +187,13 @@ fn a_block_that_is_damaged_in_the_ring_is_neither_served_nor_applied() {
     ask(&mut rig, 1, client, write(1));
     assert!(matches!(ask(&mut rig, 1, client, crate::READ), Reply::Failed));
     rig.run(60);
-    assert!(rig.stored.get(&record.volume.id).is_none_or(|volume| !volume.contains_key(&0)));
+    let applied = Vec::from_iter(rig.stored[&record.volume.id].keys().copied());
+    assert_eq!(applied, [1, 100, 200, 300, 400, 500, 600, 700, 800, 900]);
+    assert_eq!(rig.logs[1].disks()[0].redo_damage, Some(Damage::BadBlock));
 
     ask(&mut rig, 1, client, write(0));
     rig.run(60);
-    assert_eq!(rig.logs[1].stats().dirty_bytes, 0);
+    assert_eq!((rig.logs[1].stats().dirty_bytes, rig.logs[1].disks()[0].redo_damage), (0, None));
 }
 
 #[test]
@@ -209,4 +211,17 @@ fn a_record_from_a_backup_is_served_at_an_epoch_above_the_chains() {
     restored.store(backup);
     read_back(&mut restored, 0, disk, 10);
     assert_eq!(restored.records[&disk].record.epoch.0, 5);
+}
+
+#[test]
+fn disks_that_only_overwrite_get_by_on_a_nearly_full_array() {
+    let mut rig = Rig { ring_space_blocks: Some(1500), ..Rig::new(2, MEMORY) };
+    let clients = ["one", "other"].map(|name| rig.create(name)).map(|disk| rig.connect(0, disk));
+    for round in 0..20 {
+        for (client, addr) in clients.iter().flat_map(|client| (0..1000).map(move |addr| (client, addr))) {
+            rig.request(0, *client, write(round * 1000 + addr));
+        }
+        rig.run(60);
+        assert_eq!(rig.logs[0].stats().dirty_bytes, 0, "in round {round}");
+    }
 }

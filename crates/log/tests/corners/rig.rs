@@ -38,6 +38,8 @@ pub struct Rig {
     pub hung_volume: Option<&'static str>,
     /// Writes to disks' volumes wait, and those to redo logs don't.
     pub volumes_hang: bool,
+    /// The array refuses to let the rings take more than this together.
+    pub ring_space_blocks: Option<usize>,
     /// Reads and writes wait for it. Sessions, flushes and reads of redo logs don't, so that disks can be taken over.
     pub array_is_stopped: bool,
     /// Every op takes a step, or this if it is longer.
@@ -116,8 +118,7 @@ impl Rig {
         let disk = DiskId(self.number());
         let layout = redo::Layout::for_disk(DISK_BYTES);
         let redo_log = Volume::new(format!("{volume}.redo"), VolumeId(self.number()), layout.volume_bytes());
-        let (addr, note) = redo::first_note(layout, redo::Key([1; 32]));
-        self.stored.entry(redo_log.id).or_default().insert(addr, note);
+        self.stored.insert(redo_log.id, redo::first_blocks(layout, redo::Key([1; 32])).into());
         let record = Record::new(disk, Volume::new(volume, VolumeId(disk.0), DISK_BYTES), None);
         self.store(Record { redo_log: Some(redo_log), ..record });
         disk
@@ -232,6 +233,9 @@ impl Rig {
                 let stored = self.stored.entry(volume.id).or_default();
                 Ok(ArrayReply::Blocks(range.map(|addr| stored.get(&addr).cloned().unwrap_or(Block::ZERO)).collect()))
             }
+            ArrayOp::Write { volume, start, blocks, .. } if self.lacks_space_for(&volume, start, blocks.len()) => {
+                Err(ArrayError::Refused("no space left".into()))
+            }
             ArrayOp::Write { volume, start, blocks, .. } => {
                 self.stored.entry(volume.id).or_default().extend((start..).zip(blocks));
                 Ok(ArrayReply::Done)
@@ -245,6 +249,14 @@ impl Rig {
             _ => Ok(ArrayReply::Done),
         };
         self.logs[host].handle_array(tag, result);
+    }
+
+    fn lacks_space_for(&self, volume: &Volume, start: BlockAddr, blocks: usize) -> bool {
+        let Some(space) = self.ring_space_blocks.filter(|_| volume.name.ends_with(".redo")) else { return false };
+        let redo_logs = self.records.values().filter_map(|known| known.record.redo_log.as_ref());
+        let taken: usize = redo_logs.map(|redo_log| self.stored[&redo_log.id].len()).sum();
+        let new = blocks - self.stored[&volume.id].range(start..start + blocks as u64).count();
+        taken + new > space
     }
 
     /// A host that is fenced has another session at once, as a busy one would.

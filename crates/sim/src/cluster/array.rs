@@ -124,7 +124,7 @@ impl Cluster {
     pub fn publish_disk(&mut self, id: DiskId, volume: Volume, origin: Option<CloneOrigin>, ring: redo::Layout) {
         let mut key = [0; 32];
         key[..8].copy_from_slice(&id.0.to_le_bytes());
-        let first_note = Blocks::from_iter([redo::first_note(ring, redo::Key(key))]);
+        let first_note = Blocks::from_iter(redo::first_blocks(ring, redo::Key(key)));
         let redo_log = self.array.create(&format!("{volume}.redo"), ring.volume_bytes(), Rc::new(first_note));
         self.etcd.put(Record { redo_log: Some(redo_log), ..Record::new(id, volume, origin) });
     }

@@ -16,7 +16,7 @@ const LEAST_WINDOW: f64 = 0.02;
 const GREATEST_WINDOW: f64 = 128.0;
 
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
-const QUEUE_SECONDS: f64 = 0.009;
+const QUEUE_SECONDS: f64 = 0.008;
 /// The error is the logarithm of wanted over measured latency. It is capped, so that one stray answer moves little.
 const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;

@@ -71,6 +71,10 @@ pub(crate) struct Turn {
 pub(crate) struct Backlog {
     /// The disk isn't served until a pass has erased it.
     pub has_torn_tail: bool,
+    /// Enough of the ring is unused to give it back to the array.
+    pub has_discards: bool,
+    /// The array has refused its last batch.
+    pub array_lacks_space: bool,
     pub has_batch: bool,
     pub has_room_for_batch: bool,
     pub unlogged: LogSize,
@@ -83,6 +87,13 @@ pub(crate) struct Backlog {
     pub batch_share: f64,
     pub chain_share: f64,
     pub note_share: f64,
+}
+
+impl Backlog {
+    /// Whether a batch waits for the room that applying and a note would make.
+    fn holds_up_batch(&self) -> bool {
+        self.has_batch && (!self.has_room_for_batch || self.array_lacks_space)
+    }
 }
 
 /// A disk's backlog, and who waits for it.
@@ -123,7 +134,7 @@ impl DestageTiming {
         let (rank, age) = match work {
             Work::Logging if disk.backlog.has_torn_tail => (Rank::Prompt, Duration::ZERO),
             Work::Logging => {
-                let rank = self.rank_of_batch(memory, pacer, disk).or_else(|| rank_of_note(disk))?;
+                let rank = self.rank_of_batch(memory, pacer, disk).or_else(|| rank_of_chores(disk))?;
                 (rank, disk.backlog.unlogged_age)
             }
             Work::Applying => (self.rank_of_applying(memory, pacer, disk)?, disk.backlog.unapplied_age),
@@ -155,7 +166,7 @@ impl DestageTiming {
 
     fn rank_of_applying(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
         let backlog = &disk.backlog;
-        let holds_up_batch = backlog.has_batch && !backlog.has_room_for_batch;
+        let holds_up_batch = backlog.holds_up_batch();
         let needs_room = memory.entry_pressure() >= PRESSURE || backlog.chain_share >= PRESSURE;
         let is_old = backlog.unapplied_age >= GREATEST_AGE;
         match disk.for_applying {
@@ -180,13 +191,14 @@ impl DestageTiming {
     }
 }
 
-/// A note usually shares the flush of the next batch. This is for when it can't wait for one.
-fn rank_of_note(disk: &Situation) -> Option<Rank> {
+/// Notes and discards usually share the flush of the next batch. This is for when they can't wait for one.
+fn rank_of_chores(disk: &Situation) -> Option<Rank> {
     let backlog = &disk.backlog;
-    let holds_up_batch = backlog.has_batch && !backlog.has_room_for_batch;
+    let holds_up_batch = backlog.holds_up_batch();
     let is_worth_it = backlog.note_share >= USEFUL_NOTE_SHARE || disk.for_applying > Waiter::Nobody;
     let frees_ring = backlog.chain_share + backlog.batch_share >= PRESSURE && is_worth_it;
     let is_at_rest = backlog.quiet >= QUIET || disk.clients == 0 || disk.for_applying == Waiter::Blocked;
     let empties_chain = !backlog.has_batch && backlog.unapplied_entries == 0 && is_at_rest;
-    (backlog.note_share > 0.0 && (holds_up_batch || frees_ring || empties_chain)).then_some(Rank::SmallBatch)
+    let needs_note = backlog.note_share > 0.0 && (holds_up_batch || frees_ring || empties_chain);
+    (needs_note || backlog.has_discards && !backlog.has_batch).then_some(Rank::SmallBatch)
 }

@@ -18,6 +18,7 @@ pub(super) struct Applier {
     /// What this owner has itself flushed to the bitmap's slot, and through which session. The next session may lead
     /// to another mount, whose metadata volume lacks it (R19).
     durable_bitmap: Option<(SessionId, Diverged)>,
+    has_found_damage: bool,
     retries: Retries,
 }
 
@@ -62,6 +63,10 @@ impl Applier {
         &self.retries
     }
 
+    pub fn has_found_damage(&self) -> bool {
+        self.has_found_damage
+    }
+
     pub fn pass(&self) -> Option<&Pass> {
         self.round.as_ref().map(|round| &round.pass)
     }
@@ -103,7 +108,7 @@ impl Applier {
     }
 
     /// Begins with the bitmap, unless the durable one marks all of the round's blocks.
-    fn begin_writing(&self, record: &Record, diverged: &Diverged, mut round: Round) -> Round {
+    fn begin_writing(&mut self, record: &Record, diverged: &Diverged, mut round: Round) -> Round {
         let errand = round.pass.errand();
         let durable = self.durable_bitmap.as_ref().filter(|(flushed_in, _)| *flushed_in == errand.session);
         let mut is_marked = durable
@@ -119,7 +124,9 @@ impl Applier {
             round.stage = Stage::Bitmap(bitmap::decode(record.id, &slot, record.blocks()).expect("just encoded"));
             round.pass = Pass::new(errand, Volume::metadata(), vec![write]);
         } else {
-            let writes = round.extents.drain(..).map(write_of).collect();
+            let mut sources = round.extents.iter().flat_map(|extent| &extent.sources);
+            self.has_found_damage = sources.any(|source| matches!(source, Source::InRing(_)));
+            let writes = round.extents.drain(..).flat_map(writes_of).collect();
             round.stage = Stage::Write;
             round.pass = Pass::new(errand, record.volume.clone(), writes);
         }
@@ -154,6 +161,11 @@ impl Applier {
                 }
             }
             round = self.begin_writing(record, diverged, round);
+            if round.pass.unsent_ops() == 0 {
+                let error = ArrayError::Failed("a block in the redo log is damaged".into());
+                self.retries.failed(io.now(), &record.volume, &error);
+                return None;
+            }
         }
         self.round = Some(round);
         None
@@ -175,8 +187,9 @@ impl Round {
         };
         for (addr, wanted) in missing.range(range.clone()) {
             let found = blocks.get((addr - range.start) as usize).filter(|it| it.fingerprint() == wanted.fingerprint);
-            let block = found.ok_or_else(|| ArrayError::Failed(format!("block {addr} of the redo log is damaged")))?;
-            self.extents[wanted.extent].sources[wanted.index] = Source::AtHand(block.clone());
+            if let Some(block) = found {
+                self.extents[wanted.extent].sources[wanted.index] = Source::AtHand(block.clone());
+            }
         }
         Ok(())
     }
@@ -209,12 +222,22 @@ fn reads_of(missing: &BTreeMap<BlockAddr, Missing>) -> Vec<Op> {
     reads.into_iter().map(Op::read).collect()
 }
 
-fn write_of(Extent { range, sources, entries }: Extent) -> Op {
-    let block_of = |source| match source {
-        Source::AtHand(block) => block,
-        Source::InRing(_) => unreachable!("a round reads back before it writes"),
+/// One request, unless the ring has lost some of the extent's blocks. Those stay unapplied, and the rest are written.
+fn writes_of(Extent { range, sources, entries }: Extent) -> Vec<Op> {
+    if sources.iter().all(|source| matches!(source, Source::AtHand(block) if block.is_zero())) {
+        return vec![Op::discard(range).for_entries(entries)];
+    }
+    let block_of = |source: &Source| match source {
+        Source::AtHand(block) => Some(block.clone()),
+        Source::InRing(_) => None,
     };
-    let blocks: Vec<Block> = sources.into_iter().map(block_of).collect();
-    let op = if blocks.iter().all(Block::is_zero) { Op::discard(range) } else { Op::write(range.start, blocks) };
-    op.for_entries(entries)
+    let (mut writes, mut start) = (Vec::new(), range.start);
+    for run in sources.split(|source| matches!(source, Source::InRing(_))) {
+        if !run.is_empty() {
+            let write = Op::write(start, run.iter().filter_map(block_of).collect());
+            writes.push(write.for_entries(entries.min(run.len())));
+        }
+        start += run.len() as u64 + 1;
+    }
+    writes
 }

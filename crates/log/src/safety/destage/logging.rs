@@ -6,7 +6,7 @@ use crate::interface::ids::Version;
 use crate::interface::io::Io;
 use crate::safety::contents::entries::Entries;
 use crate::safety::redo::{Encoded, Note, Place, Point, Position, Ring};
-use blockpool_block::{ArrayResult, Block, BlockRange, Pinned, Volume};
+use blockpool_block::{ArrayError, ArrayResult, Block, BlockRange, Pinned, Volume};
 
 /// The array is given back the part of the ring that notes have passed, whenever that has grown to this share of it.
 const DISCARD_SHARE: u64 = 64;
@@ -16,6 +16,8 @@ pub(super) struct Logger {
     ring: Ring,
     /// The ring takes no space on the array from a lap ago up to here.
     discarded: Position,
+    /// The array has refused a pass since the last batch was logged. Parts of it may have landed up to here.
+    refused_up_to: Option<Position>,
     under_way: Option<UnderWay>,
     retries: Retries,
 }
@@ -24,6 +26,8 @@ struct UnderWay {
     pass: Pass,
     batch: Option<Batch>,
     note: Option<Note>,
+    /// If it has discards, what `discarded` will be.
+    discards_up_to: Option<Position>,
     erases_tail: bool,
 }
 
@@ -43,11 +47,18 @@ pub(super) struct Cut<'a> {
     pub ends_batch: bool,
 }
 
+/// Whether a pass has cut the batch that it was offered.
+#[derive(PartialEq, Eq)]
+pub(super) enum Cutting {
+    Done,
+    PutOff,
+}
+
 impl Logger {
     pub fn new(volume: Volume, ring: Ring) -> Logger {
         // A former owner may have left up to a share undiscarded.
         let discarded = ring.start().position.saturating_sub(ring.layout().ring_blocks() / DISCARD_SHARE);
-        Logger { volume, ring, discarded, under_way: None, retries: Retries::default() }
+        Logger { volume, ring, discarded, refused_up_to: None, under_way: None, retries: Retries::default() }
     }
 
     pub fn volume(&self) -> &Volume {
@@ -84,8 +95,23 @@ impl Logger {
         Some(self.ring.next_note(applied)).filter(|note| self.ring.blocks_freed_by(note) > 0)
     }
 
-    /// There must be room for the batch, and a batch or a note.
-    pub fn begin_pass(&mut self, errand: Errand, cut: Option<Cut>, note: Option<Note>) {
+    /// Whether the array has refused a pass, and no batch has been logged since.
+    pub fn lacks_space(&self) -> bool {
+        self.refused_up_to.is_some()
+    }
+
+    /// Whether a pass would give the array space back.
+    pub fn has_discards(&self) -> bool {
+        self.discards(self.ring.tip().position).next().is_some()
+    }
+
+    /// Begins a pass with the batch, which must have room, the note, and any discards. While the array lacks space,
+    /// whatever frees some goes first and alone, so that it can't fail along with the batch.
+    pub fn begin_pass(&mut self, errand: Errand, mut cut: Option<Cut>, mut note: Option<Note>) -> Cutting {
+        if self.lacks_space() {
+            note = note.filter(|_| !self.has_discards());
+            cut = cut.filter(|_| !self.has_discards() && note.is_none());
+        }
         let mut ops = Vec::new();
         let batch = cut.map(|Cut { log, through, ends_batch }| {
             let changes = log.starting_at(0).map(|(range, _, block)| (range, &**block));
@@ -95,21 +121,26 @@ impl Logger {
             Batch { through, end: encoded.end, entries: encoded.entries, blocks: blocks.collect() }
         });
         ops.extend(note.map(|note| Op::write(self.ring.next_note_address(), vec![note.encode()])));
-        ops.extend(self.discard_passed(batch.as_ref().map(|batch| batch.end.position)));
+        let tip = batch.as_ref().map_or(self.ring.tip(), |batch| batch.end).position;
+        let discards = Vec::from_iter(self.discards(tip));
+        let discards_up_to = (!discards.is_empty()).then(|| self.ring.start().position);
+        ops.extend(discards.into_iter().map(Op::discard));
         if let Some(note) = note.filter(|_| planted!(DiscardBeforeNote) && batch.is_none()) {
             let start = self.ring.start().position;
             let freed = self.ring.layout().addresses(start..start + self.ring.blocks_freed_by(&note));
             ops.extend(freed.map(Op::discard));
         }
+        let cutting = if batch.is_some() { Cutting::Done } else { Cutting::PutOff };
         let pass = Pass::new(errand, self.volume.clone(), ops);
-        self.under_way = Some(UnderWay { pass, batch, note, erases_tail: false });
+        self.under_way = Some(UnderWay { pass, batch, note, discards_up_to, erases_tail: false });
+        cutting
     }
 
     /// Makes sure that what follows the chain can never count.
     pub fn begin_erasing_tail(&mut self, errand: Errand) {
         let erase = Op::write(self.ring.layout().address(self.ring.end().position), vec![Block::ZERO]);
         let pass = Pass::new(errand, self.volume.clone(), vec![erase]);
-        self.under_way = Some(UnderWay { pass, batch: None, note: None, erases_tail: true });
+        self.under_way = Some(UnderWay { pass, batch: None, note: None, discards_up_to: None, erases_tail: true });
     }
 
     fn writes_of(&self, encoded: &Encoded) -> Vec<Op> {
@@ -123,17 +154,15 @@ impl Logger {
         ranges.flat_map(|range| pieces(range, EXTENT_BLOCKS)).map(write).collect()
     }
 
-    /// Discards what lies before the durable note's start, unless the next lap has come to it. That lap ends at
-    /// `batch_end`, or else where the ring's last part does.
-    fn discard_passed(&mut self, batch_end: Option<Position>) -> Vec<Op> {
+    /// What the array can have back if the ring is written up to `tip`: what lies before the durable note's start,
+    /// unless the next lap has come to it, and what has landed of a batch that was refused.
+    fn discards(&self, tip: Position) -> impl Iterator<Item = BlockRange> + use<> {
         let (layout, start) = (self.ring.layout(), self.ring.start().position);
-        let reused = batch_end.unwrap_or(self.ring.tip().position).saturating_sub(layout.ring_blocks());
-        let from = self.discarded.max(reused);
-        if start.saturating_sub(from) < (layout.ring_blocks() / DISCARD_SHARE).max(EXTENT_BLOCKS) {
-            return Vec::new();
-        }
-        self.discarded = start;
-        layout.addresses(from..start).flat_map(|range| pieces(range, DISCARD_BLOCKS)).map(Op::discard).collect()
+        let refused = tip..self.refused_up_to.unwrap_or(tip).max(tip);
+        let from = self.discarded.max(refused.end.saturating_sub(layout.ring_blocks())).min(start);
+        let least = if self.lacks_space() { 1 } else { (layout.ring_blocks() / DISCARD_SHARE).max(EXTENT_BLOCKS) };
+        let passed = if start - from >= least { from..start } else { start..start };
+        layout.addresses(passed).chain(layout.addresses(refused)).flat_map(|range| pieces(range, DISCARD_BLOCKS))
     }
 
     /// Gives the batch once it is logged.
@@ -146,17 +175,32 @@ impl Logger {
         }
         if let Some(error) = error {
             self.retries.failed(io.now(), &self.volume, error);
-            self.abandon_pass();
+            let batch = self.under_way.take()?.batch;
+            if matches!(error, ArrayError::Refused(_)) {
+                let end = batch.map_or(self.ring.tip(), |batch| batch.end).position;
+                self.refused_up_to = self.refused_up_to.max(Some(end));
+            }
             return None;
         }
-        let UnderWay { batch, note, erases_tail, .. } =
+        let UnderWay { batch, note, discards_up_to, erases_tail, .. } =
             self.under_way.take_if(|under_way| under_way.pass.advance(io))?;
-        self.retries.succeeded();
         if erases_tail {
             self.ring.tail_erased();
         }
+        if let Some(position) = discards_up_to {
+            self.discarded = position;
+            self.refused_up_to = self.refused_up_to.map(|_| self.ring.tip().position);
+        }
         note.into_iter().for_each(|note| self.ring.note_flushed(note));
-        batch.inspect(|batch| self.ring.extend_to(batch.end))
+        if let Some(batch) = &batch {
+            self.ring.extend_to(batch.end);
+            self.refused_up_to = None;
+        }
+        // Making space is no success yet, or a batch that can't fit would be tried again and again without a pause.
+        if !self.lacks_space() {
+            self.retries.succeeded();
+        }
+        batch
     }
 }
 

@@ -20,7 +20,7 @@ use applying::{Applied, Applier, Plan};
 use array_access::ArrayAccess;
 use blockpool_block::{ArrayResult, BLOCK_BYTES, BlockAddr, DiskId, Fingerprint, Pinned, SessionId, Time, Volume};
 use extents::{Budget, ImageCache};
-use logging::{Cut, Logger};
+use logging::{Cut, Cutting, Logger};
 use pass::{Errand, Pass};
 use session::Session;
 
@@ -89,6 +89,11 @@ impl Destage {
         self.scope == Scope::Whole && self.ring().has_torn_tail()
     }
 
+    /// Whether the last round of applying found a block in the ring that was not what had been logged there.
+    pub fn has_found_damage(&self) -> bool {
+        self.applier.has_found_damage()
+    }
+
     pub fn redo_log(&self) -> &Volume {
         self.logger.volume()
     }
@@ -100,7 +105,8 @@ impl Destage {
     /// Whether all is applied, a durable note says so, and no write can still land.
     pub fn is_done(&self, contents: &DiskContents, session: &Session) -> bool {
         let has_work = contents.dirty_entries() > 0 || self.owes_slice || self.next_note(contents).is_some();
-        !has_work && !self.must_erase_tail() && self.logger.pass().is_none() && session.is_quiet(self.disk)
+        let has_chores = self.must_erase_tail() || self.logger.has_discards();
+        !has_work && !has_chores && self.logger.pass().is_none() && session.is_quiet(self.disk)
     }
 
     /// How the takeover goes on once `is_done`. None if it has ended.
@@ -130,6 +136,8 @@ impl Destage {
         let note_frees = self.next_note(contents).map_or(0, |note| self.ring().blocks_freed_by(&note));
         Backlog {
             has_torn_tail: self.must_erase_tail(),
+            has_discards: self.logger.has_discards(),
+            array_lacks_space: self.logger.lacks_space(),
             has_batch: self.has_batch(contents),
             has_room_for_batch: self.logger.has_room_for(contents.log()),
             unlogged: contents.log().size(),
@@ -227,12 +235,11 @@ impl Destage {
         }
         let note = self.next_note(contents);
         let cuts = self.has_batch(contents) && self.logger.has_room_for(contents.log());
-        if cuts {
-            contents.mark_cut();
-        }
         let ends_batch = !matches!(self.scope, Scope::Slice { is_last: false, .. });
         let cut = cuts.then(|| Cut { log: contents.log(), through: contents.committed(), ends_batch });
-        self.logger.begin_pass(errand, cut, note);
+        if self.logger.begin_pass(errand, cut, note) == Cutting::Done {
+            contents.mark_cut();
+        }
     }
 
     pub fn begin_applying(

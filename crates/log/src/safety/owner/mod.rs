@@ -29,6 +29,7 @@ use crate::safety::destage::{Destage, Resume, Scope};
 use crate::safety::metadata::ownership_check::OwnershipCheck;
 use crate::safety::metadata::record::Record;
 use crate::safety::metadata::view::RecordView;
+use crate::safety::redo::Damage;
 use crate::safety::replica::WriterLog;
 use crate::safety::requests::read::{Read, Reader};
 use crate::safety::requests::writes::{ClientWrites, NextWrite, Piece};
@@ -336,6 +337,7 @@ impl Owner {
         status.oldest_dirty = self.contents.ages().oldest_unapplied(now);
         status.unlogged_bytes = (self.contents.log().size().entries * BLOCK_BYTES) as u64;
         status.oldest_unlogged = self.contents.ages().oldest_unlogged(now);
+        status.redo_damage = self.destage.has_found_damage().then_some(Damage::BadBlock);
         let was_slowed = self.admission.is_heavy_writer(now);
         status.throttled = self.admission.throttled().or(was_slowed.then_some(Throttled::HeavyWriter));
         status.whole_segment = match record.segments.as_slice() {

@@ -17,4 +17,7 @@ pub enum Damage {
     EndsEarly,
     #[error("the redo log has writes beyond the end of the disk")]
     OutsideDisk,
+    /// Found when applying. The disk is served meanwhile, but for that block, and can't be drained.
+    #[error("a block in the redo log is not what was logged there")]
+    BadBlock,
 }

@@ -39,7 +39,7 @@ impl TestLog {
     fn new(ring_blocks: u64, key: Key) -> TestLog {
         let layout = Layout::with_ring(ring_blocks).unwrap();
         let ring = Ring::new(layout, Note::first(layout, key), 0);
-        TestLog { layout, volume: Map::from_iter([first_note(layout, key)]), ring, contents: Contents::new() }
+        TestLog { layout, volume: Map::from_iter(first_blocks(layout, key)), ring, contents: Contents::new() }
     }
 
     fn blocks(&self, range: BlockRange) -> Vec<Block> {
