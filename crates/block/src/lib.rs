@@ -5,6 +5,7 @@ mod cell;
 mod content;
 mod eviction;
 mod failure_detector;
+mod idle_latency;
 mod ids;
 #[cfg(debug_assertions)]
 pub mod planted;
@@ -18,6 +19,7 @@ pub use array::{ArrayError, ArrayOp, ArrayReply, ArrayResult, SessionId};
 pub use cell::{CELL_HOSTS, Cell, CellMembers};
 pub use content::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, stock_spares};
 pub use failure_detector::{FailureDetector, IDLE_TICKS, Patience, TICK};
+pub use idle_latency::{IdleLatency, MinLatency};
 pub use ids::{ClusterId, DiskId, HostId, Image, ImageId, Incarnation, Member, VisitId};
 pub use random::{Random, mix};
 pub use store::{Pinned, Role, STORED_BLOCK_BYTES, Store};

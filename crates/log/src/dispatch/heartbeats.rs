@@ -30,7 +30,7 @@ pub(crate) fn send(shared: &mut Shared, disks: &Disks) -> Vec<Incarnation> {
     }
     let sent_to = heads.keys().copied().collect();
     for (peer, segments) in heads {
-        let (spent, idle) = (peers.link(peer).spent(), shared.array.pacer.idle.rounds);
+        let (spent, idle) = (peers.link(peer).spent(), shared.array.pacer.idle.to_tell());
         io.send(peer, Message::Heartbeat { asked_at: io.now(), spent, segments, idle });
     }
     sent_to

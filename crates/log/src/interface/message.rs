@@ -1,9 +1,8 @@
 //! What hosts say to each other about disks. Any message may be lost, repeated or overtaken.
 
 use super::ids::{Epoch, Revision, SegmentId, Version};
-use crate::policy::pacing::idle_latency::MinLatency;
 use crate::safety::metadata::record::Revised;
-use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, Time};
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Fingerprint, MinLatency, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use std::time::Duration;

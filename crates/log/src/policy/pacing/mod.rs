@@ -1,6 +1,5 @@
 //! When dirty data goes to the array, and how fast.
 
-pub mod idle_latency;
 pub mod pacer;
 pub mod renewal;
 pub mod urgency;

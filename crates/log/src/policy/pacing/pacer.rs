@@ -7,8 +7,7 @@
 //! and grows its window while the delay is below the target. The fewer ops a host gets for each of its writers, the
 //! higher its target. So all hosts end up with the same rate per writer, and the queue is short unless many are waiting.
 
-use super::idle_latency::IdleLatency;
-use blockpool_block::Time;
+use blockpool_block::{IdleLatency, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 

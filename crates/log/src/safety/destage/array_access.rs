@@ -2,10 +2,9 @@
 
 use super::session::Session;
 use crate::interface::io::DestageOp;
-use crate::policy::pacing::idle_latency::IdleLatency;
 use crate::policy::pacing::pacer::Pacer;
 use crate::policy::pacing::urgency::DestageTiming;
-use blockpool_block::{ArrayError, ArrayResult, DiskId, Incarnation, SessionId, Time};
+use blockpool_block::{ArrayError, ArrayResult, DiskId, IdleLatency, Incarnation, SessionId, Time};
 use std::time::Duration;
 
 pub(crate) struct ArrayAccess {

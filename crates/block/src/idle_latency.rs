@@ -7,7 +7,7 @@
 //! A host whose estimate is higher than the others' takes more than its share. So hosts pass the lowest estimate on
 //! with their heartbeats.
 
-use blockpool_block::Time;
+use crate::Time;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -61,14 +61,14 @@ impl MinLatency {
 }
 
 #[derive(Default)]
-pub(crate) struct IdleLatency {
+pub struct IdleLatency {
     /// Added to a reading of this host's clock, it gives the time of day.
     clock_offset_nanos: u64,
     answers: f64,
     sum: f64,
     sum_of_squares: f64,
     /// The means of rounds, measured by any host.
-    pub rounds: MinLatency,
+    rounds: MinLatency,
     /// Measured by this host, which may be farther from the array than the others.
     single_answers: MinLatency,
 }
@@ -98,6 +98,11 @@ impl IdleLatency {
         (self.answers, self.sum, self.sum_of_squares) = (0.0, 0.0, 0.0);
         // The luckiest of many rounds lies about three standard errors below the true mean.
         self.rounds.add(period, mean + 3.0 * standard_error);
+    }
+
+    /// What other hosts should [`hear`](Self::hear).
+    pub fn to_tell(&self) -> MinLatency {
+        self.rounds
     }
 
     pub fn hear(&mut self, now: Time, rounds: MinLatency) {
