@@ -1,11 +1,13 @@
-//! What a write to the array takes when nothing is queued, which the pacer measures the queue against.
+//! What a request to the array takes when nothing is queued. Whatever a request takes beyond that is the array's queue.
 //!
-//! It is the lowest mean of a *round* of answers, and not the lowest single answer. An array's latency varies by
-//! itself, and a pacer that mistook that for a queue would starve. Under a steady overload there is always a queue, so
-//! all hosts slow down briefly at the same time of day: a *latency probe*. Clocks that disagree cost only fairness.
+//! The log's pacer keeps one estimate for writes, and the pool's prefetch one for reads: an array with a write cache
+//! answers the two quite differently. An array's latency also varies by itself, which must not pass for a queue. So
+//! compare like with like: a mean of recent answers with [`IdleLatency::seconds`], or the quickest of them with
+//! [`IdleLatency::least_seconds`].
 //!
-//! A host whose estimate is higher than the others' takes more than its share. So hosts pass the lowest estimate on
-//! with their heartbeats.
+//! Under a steady overload of writes there is always a queue, so all hosts slow their destage briefly at the same time
+//! of day: a *latency probe*. Clocks that disagree cost only fairness. A host whose mean is higher than the others'
+//! would take more than its share, so hosts pass the lowest on with their heartbeats.
 
 use crate::Time;
 use serde::{Deserialize, Serialize};
@@ -79,9 +81,14 @@ impl IdleLatency {
         IdleLatency { clock_offset_nanos, ..IdleLatency::default() }
     }
 
-    /// None until this host has had an answer, and some host a whole round of them.
+    /// The lowest mean of a *round* of answers. None until this host has had an answer, and some host a whole round.
     pub fn seconds(&self) -> Option<f64> {
-        Some(self.rounds.seconds()?.max(self.single_answers.seconds()?))
+        Some(self.rounds.seconds()?.max(self.least_seconds()?))
+    }
+
+    /// This host's quickest answer.
+    pub fn least_seconds(&self) -> Option<f64> {
+        self.single_answers.seconds()
     }
 
     pub fn add(&mut self, now: Time, seconds: f64) {

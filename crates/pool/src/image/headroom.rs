@@ -1,7 +1,7 @@
 //! How much prefetching the array has time for, judged by whether reads queue there.
 
 use crate::page::{PAGE_BLOCKS, WINDOW_BLOCKS};
-use blockpool_block::Time;
+use blockpool_block::{IdleLatency, Time};
 use std::time::Duration;
 
 /// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
@@ -20,15 +20,11 @@ const QUEUED: f64 = 1.4;
 const SLOWER_BY_BLOCK: f64 = 0.5 / PAGE_BLOCKS as f64;
 const SHRINK: f64 = 0.2;
 const GROW: f64 = 1.05;
-/// The least latency is that of the last two such periods, so that one lucky read doesn't set it for ever.
-const PERIOD: Duration = Duration::from_secs(300);
 
 pub struct Headroom {
     boldness: f64,
     window_ops: f64,
-    /// The array's latency with no queue.
-    least_latency: [Duration; 2],
-    period_start: Time,
+    idle: IdleLatency,
     round_reads: usize,
     round_least_latency: Duration,
 }
@@ -38,8 +34,7 @@ impl Default for Headroom {
         Headroom {
             boldness: FIRST_BOLDNESS,
             window_ops: FIRST_WINDOW_OPS,
-            least_latency: [Duration::MAX; 2],
-            period_start: Time::default(),
+            idle: IdleLatency::default(),
             round_reads: 0,
             round_least_latency: Duration::MAX,
         }
@@ -59,12 +54,10 @@ impl Headroom {
     }
 
     pub fn note_latency(&mut self, now: Time, latency: Duration, blocks: u32, open_ops: u32) {
-        if now.since(self.period_start) > PERIOD {
-            (self.period_start, self.least_latency) = (now, [Duration::MAX, self.least_latency[0]]);
-        }
-        self.least_latency[0] = self.least_latency[0].min(latency);
+        self.idle.add(now, latency.as_secs_f64());
         let latency = latency.div_f64(1.0 + SLOWER_BY_BLOCK * f64::from(blocks.saturating_sub(WINDOW_BLOCKS)));
-        let least = self.least_latency[0].min(self.least_latency[1]).max(Duration::from_micros(1));
+        let idle = if std::env::var_os("MEAN").is_some() { self.idle.seconds().or(self.idle.least_seconds()) } else { self.idle.least_seconds() };
+        let least = Duration::from_secs_f64(idle.unwrap_or(0.0).max(1e-6));
         // A window that isn't being filled has not been tested, and must not grow.
         let most_ops = self.window_ops.max(2.0 * f64::from(open_ops));
         if latency.div_duration_f64(least) <= QUEUED {
