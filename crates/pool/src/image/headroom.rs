@@ -56,8 +56,7 @@ impl Headroom {
     pub fn note_latency(&mut self, now: Time, latency: Duration, blocks: u32, open_ops: u32) {
         self.idle.add(now, latency.as_secs_f64());
         let latency = latency.div_f64(1.0 + SLOWER_BY_BLOCK * f64::from(blocks.saturating_sub(WINDOW_BLOCKS)));
-        let idle = if std::env::var_os("MEAN").is_some() { self.idle.seconds().or(self.idle.least_seconds()) } else { self.idle.least_seconds() };
-        let least = Duration::from_secs_f64(idle.unwrap_or(0.0).max(1e-6));
+        let least = self.idle.least_seconds().map_or(latency, Duration::from_secs_f64).max(Duration::from_micros(1));
         // A window that isn't being filled has not been tested, and must not grow.
         let most_ops = self.window_ops.max(2.0 * f64::from(open_ops));
         if latency.div_duration_f64(least) <= QUEUED {
