@@ -132,3 +132,35 @@ impl IdleLatency {
         now.nanos.wrapping_add(self.clock_offset_nanos)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_period(period: u32) -> Time {
+        Time::default() + PROBE_EVERY * period
+    }
+
+    #[test]
+    fn jitter_lowers_the_least_but_not_the_mean() {
+        let mut idle = IdleLatency::default();
+        [0.004, 0.008].repeat(7).into_iter().for_each(|seconds| idle.add(at_period(0), seconds));
+        assert_eq!((idle.least_seconds(), idle.seconds()), (Some(0.004), None));
+        [0.004, 0.008].into_iter().for_each(|seconds| idle.add(at_period(0), seconds));
+        assert!(idle.seconds().is_some_and(|mean| (0.006..0.008).contains(&mean)));
+    }
+
+    #[test]
+    fn an_array_that_has_become_slower_is_accepted_as_such_although_hosts_pass_the_old_mean_around() {
+        let (mut one, mut other) = (IdleLatency::default(), IdleLatency::default());
+        (0..16).for_each(|_| other.add(at_period(0), 0.0625));
+        one.add(at_period(0), 0.0625);
+        for period in 1..=PERIODS as u32 {
+            let now = at_period(period);
+            (0..16).for_each(|_| one.add(now, 0.125));
+            one.hear(now, other.to_tell());
+            other.hear(now, one.to_tell());
+            assert_eq!(one.seconds(), Some(if period < PERIODS as u32 { 0.0625 } else { 0.125 }));
+        }
+    }
+}
