@@ -37,7 +37,7 @@ impl MinLatency {
 
     fn add(&mut self, period: u64, seconds: f64) {
         self.advance(period);
-        self.lower(0, (seconds * 1e6) as u32);
+        self.lower(0, (seconds * 1e6).round() as u32);
     }
 
     fn advance(&mut self, period: u64) {
