@@ -4,6 +4,7 @@ use super::ids::{Epoch, SegmentId};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// Chosen by the driver, and never used twice.
@@ -25,6 +26,11 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// A write of whole blocks, which may have been hashed on another thread.
+    WriteBlocks {
+        offset: u64,
+        blocks: Vec<Block>,
+    },
     Write {
         offset: u64,
         data: Bytes,
@@ -34,6 +40,17 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+}
+
+impl Request {
+    /// A write of these bytes, as blocks if they are whole ones.
+    pub fn write(offset: u64, data: Cow<[u8]>) -> Request {
+        if offset.is_multiple_of(BLOCK_BYTES as u64) && data.len().is_multiple_of(BLOCK_BYTES) {
+            Request::WriteBlocks { offset, blocks: Block::split(&data) }
+        } else {
+            Request::Write { offset, data: data.into_owned().into() }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -208,7 +208,9 @@ impl Cluster {
 
     pub(super) fn feed(&mut self, to: Incarnation, input: Input) {
         match &input {
-            Input::Request { id, request: Request::Write { .. } } => self.note(format_args!("{to:?} <- Write {id:?}")),
+            Input::Request { id, request: Request::Write { .. } | Request::WriteBlocks { .. } } => {
+                self.note(format_args!("{to:?} <- Write {id:?}"))
+            }
             _ => self.note(format_args!("{to:?} <- {input:?}")),
         }
         if let Input::Message { message, .. } = &input

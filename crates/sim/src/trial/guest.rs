@@ -174,7 +174,7 @@ impl Trial {
         let (offset, length) = byte_range(&cells);
         let request = match kind {
             0 if self.cluster.dice.percent(80) => Request::Zero { offset, length },
-            _ => Request::Write { offset, data: content::bytes(cells.start, &values).into() },
+            _ => Request::write(offset, content::bytes(cells.start, &values).into()),
         };
         let write = Some(OpenWrite { life, witnesses });
         let open = Open { disk, socket, cells, sent, sent_at: self.cluster.now, write, errand, may_fail: false };

@@ -236,6 +236,7 @@ impl Disk {
             Request::Read { offset, length } => {
                 self.reads.push(Read { reader: Reader::Client(id), range: blocks_of(offset, length.into()) });
             }
+            Request::WriteBlocks { offset, blocks } => self.writes.push_blocks(id, io.serial(), offset, blocks),
             Request::Write { offset, data } => self.writes.push(id, io.serial(), offset, data.len() as u64, Some(data)),
             Request::Zero { offset, length } => self.writes.push(id, io.serial(), offset, length.into(), None),
         }

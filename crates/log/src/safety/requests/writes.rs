@@ -133,6 +133,19 @@ impl ClientWrites {
         self.connections.values().any(|connection| !connection.unanswered.is_empty())
     }
 
+    /// Queues a write of whole blocks, which is one part.
+    pub fn push_blocks(&mut self, id: RequestId, serial: u64, offset: u64, blocks: Vec<Block>) {
+        let Some(connection) = self.connections.get_mut(&id.connection) else { return };
+        let write = WriteId { connection: id.connection, serial };
+        let part = WritePart { write, start: offset / BLOCK, data: PartData::Whole(blocks.into_iter()) };
+        if connection.counted {
+            self.queue.push_back(part)
+        } else {
+            connection.uncounted.push(part)
+        }
+        connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts: 1, failed: false });
+    }
+
     /// Cuts a write into parts, and queues them. `bytes` is None for zeros.
     pub fn push(&mut self, id: RequestId, serial: u64, offset: u64, length: u64, mut bytes: Option<Bytes>) {
         let Some(connection) = self.connections.get_mut(&id.connection) else { return };
