@@ -7,6 +7,8 @@ use super::bulk::{Bulk, Job};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::heap::Heap;
+use super::helpers::Helpers;
+use super::load::Load;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
@@ -43,6 +45,7 @@ pub struct Driver {
     clients: Clients,
     links: Links,
     bulk: Bulk,
+    helpers: Helpers,
     background: BackgroundIo,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
@@ -81,11 +84,13 @@ impl Driver {
         poller.add(&alarm, ALARM_TOKEN)?;
         let (id, memory_bytes) = (config.me, config.memory_bytes);
         let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
+        let helpers = Helpers::start(&mailbox)?;
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: memory_bytes - buffer_bytes, ..config }, now),
-            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
+            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, helpers.clone()),
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
+            helpers,
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
@@ -111,16 +116,20 @@ impl Driver {
 
     /// Until [`Event::Exit`].
     pub fn run(&mut self, mut polling: Polling, mut heap: Heap) -> io::Result<()> {
-        let mut found = Readiness::default();
+        let (mut found, mut load) = (Readiness::default(), Load::default());
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
             heap.keep_ahead(clock::now());
             if self.keep_time()? {
+                let start = clock::now();
                 polling.wait(&self.poller, &mut found)?;
+                load.note_wait(start, clock::now());
             } else {
                 self.poller.wait(&mut found, false)?;
             }
             self.clients.set_busy(found.has_several());
+            self.clients.set_overloaded(load.is_overloaded());
+            self.links.set_lending(load.is_overloaded());
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();
@@ -133,7 +142,10 @@ impl Driver {
         match token {
             MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
             ALARM_TOKEN => self.alarm.acknowledge(),
-            FIRST_LINK_TOKEN.. => self.links.handle_ready(token, ready, &mut self.buffers),
+            FIRST_LINK_TOKEN.. => {
+                self.links.handle_ready(token, ready, &mut self.buffers);
+                self.lend_links();
+            }
             _ => self.clients.handle_ready(token, ready, &mut self.buffers),
         }
     }
@@ -143,6 +155,7 @@ impl Driver {
         loop {
             self.exchange_with_host();
             self.links.flush();
+            self.lend_links();
             while let Some(dial) = self.links.poll_dial() {
                 self.background.dial(dial);
             }
@@ -150,6 +163,16 @@ impl Driver {
                 self.bulk.flush();
                 return;
             }
+        }
+    }
+
+    fn lend_links(&mut self) {
+        while let Some(mut loan) = self.links.poll_loan() {
+            let helper = if loan.is_for_sending() { &self.helpers.sender } else { &self.helpers.receiver };
+            helper.run(move |buffers| {
+                loan.run(buffers);
+                Event::LinkReturned(Box::new(loan))
+            });
         }
     }
 
@@ -279,6 +302,14 @@ impl Driver {
             Event::FirstBlock(disk, operator) => drop(operator.send(self.host.first_block(disk))),
             Event::Leave(waiter) => self.leave(waiter),
             Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
+            Event::Received { connection, received } => {
+                self.clients.handle_received(connection, received);
+                blockpool_block::stock_spares();
+            }
+            Event::LinkReturned(loan) => {
+                self.links.take_back(*loan);
+                blockpool_block::stock_spares();
+            }
             Event::Exit => self.phase = Phase::Exiting,
         }
     }

@@ -3,11 +3,11 @@
 use super::array_watch::Probe;
 use super::bulk::Delivery;
 use super::catalog::Opened;
-use super::clients::Parcel;
+use super::clients::{Parcel, Received};
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
 use blockpool_block::{CellMembers, DiskId};
-use blockpool_cluster::links::{Dial, Greeted};
+use blockpool_cluster::links::{Dial, Greeted, Loan};
 use blockpool_cluster::socket::Established;
 use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
 use blockpool_nbd::Negotiated;
@@ -42,12 +42,17 @@ pub enum Event {
     FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    /// From the reply sender.
+    /// From the helpers.
     Sent {
         connection: ConnectionId,
         parcel: Parcel,
         bytes: usize,
     },
+    Received {
+        connection: ConnectionId,
+        received: Received,
+    },
+    LinkReturned(Box<Loan>),
     /// From the bulk thread.
     Dial(Dial),
     Delivery(Delivery),

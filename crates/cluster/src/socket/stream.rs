@@ -70,10 +70,15 @@ impl TryFrom<TlsStream<TcpStream>> for Established {
     }
 }
 
-/// Writes to a socket without TLS from another thread.
-pub struct Writer(Arc<socket2::Socket>);
+/// A socket without TLS, for one read or write on another thread.
+pub struct PlainSocket(Arc<socket2::Socket>);
 
-impl Writer {
+impl PlainSocket {
+    pub fn receive(self, Buffers(wire): &mut Buffers, limit_bytes: usize) -> io::Result<&[u8]> {
+        let length = (&*self.0).read(&mut wire[..limit_bytes.min(RECEIVE_BYTES)])?;
+        Ok(&wire[..length])
+    }
+
     pub fn send(self, slices: &[IoSlice]) -> io::Result<usize> {
         self.0.send_vectored(slices)
     }
@@ -95,8 +100,8 @@ impl Socket {
     }
 
     /// TLS has none, because its state stays with the socket.
-    pub fn writer(&self) -> Option<Writer> {
-        self.tls.is_none().then(|| Writer(self.raw.clone()))
+    pub fn plain(&self) -> Option<PlainSocket> {
+        self.tls.is_none().then(|| PlainSocket(self.raw.clone()))
     }
 
     pub fn watch(&mut self, interest: Interest) -> io::Result<()> {

@@ -6,14 +6,16 @@ mod long_read;
 mod outbox;
 mod overhead;
 mod reply_sender;
+mod request_reader;
 #[cfg(test)]
 mod tests;
 mod transmission;
 
 pub use outbox::Parcel;
+pub use request_reader::Received;
 
 use super::clock;
-use super::mailbox::Mailbox;
+use super::helpers::Helpers;
 use super::metrics::ClientStats;
 use blockpool_block::{DiskId, Map, Time, Volume};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
@@ -23,6 +25,7 @@ use blockpool_nbd::Negotiated;
 use budget::Budget;
 use connection::Connection;
 use reply_sender::ReplySender;
+use request_reader::RequestReader;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{RangeFrom, RangeInclusive};
@@ -51,10 +54,9 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, mailbox: Mailbox) -> io::Result<Clients> {
-        let reply_sender = ReplySender::start(mailbox)?;
+    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, helpers: Helpers) -> Clients {
         let (reads, writes) = (Budget::new(buffer_bytes / 2), Budget::new(buffer_bytes / 2));
-        Ok(Clients {
+        Clients {
             poller,
             tokens,
             connections: Map::default(),
@@ -65,14 +67,14 @@ impl Clients {
                 writes,
                 stats: Default::default(),
                 inputs: VecDeque::new(),
-                reply_sender,
-                staging: Default::default(),
+                reply_sender: ReplySender::new(helpers.sender),
+                request_reader: RequestReader::new(helpers.receiver),
                 overhead: Default::default(),
             },
             max_connections: (buffer_bytes / BUFFER_BYTES_PER_CONNECTION)
                 .clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end()),
             next_sweep: Time::default(),
-        })
+        }
     }
 
     pub fn add(&mut self, stream: Established, client: Negotiated<Export>, buffers: &mut Buffers) -> io::Result<()> {
@@ -105,6 +107,16 @@ impl Clients {
     /// Whether the driver has other sockets to attend to in this turn.
     pub fn set_busy(&mut self, busy: bool) {
         self.shared.reply_sender.driver_is_busy = busy;
+    }
+
+    /// Whether the driver is the bottleneck.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.shared.request_reader.set_overloaded(is_overloaded);
+    }
+
+    pub fn handle_received(&mut self, id: ConnectionId, received: Received) {
+        self.shared.request_reader.note_return();
+        self.update(id, |connection, shared| connection.take_received(received, shared));
     }
 
     pub fn handle_sent(&mut self, id: ConnectionId, parcel: Parcel, sent: usize) {

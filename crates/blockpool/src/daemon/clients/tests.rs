@@ -2,8 +2,8 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use crate::daemon::mailbox::Event;
-use blockpool_block::{BLOCK_BYTES, Block, Volume, VolumeId};
+use crate::daemon::mailbox::{Event, Mailbox};
+use blockpool_block::{BLOCK_BYTES, Block, Random, Volume, VolumeId};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
 use std::io::{Read, Write};
@@ -23,19 +23,22 @@ impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let mailbox = Mailbox::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, mailbox.clone()).unwrap();
+        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, Helpers::start(&mailbox).unwrap());
         Bench { clients, poller, mailbox, buffers: Buffers::default() }
     }
 
-    /// Says how many parcels came back.
-    fn hear_from_reply_sender(&mut self) -> usize {
+    /// Says how many jobs came back.
+    fn hear_from_helpers(&mut self) -> usize {
         let events = self.mailbox.take_all();
-        let parcels = events.len();
+        let jobs = events.len();
         for event in events {
-            let Event::Sent { connection, parcel, bytes } = event else { panic!("not the reply sender's") };
-            self.clients.handle_sent(connection, parcel, bytes);
+            match event {
+                Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
+                Event::Received { connection, received } => self.clients.handle_received(connection, received),
+                _ => panic!("not a helper's"),
+            }
         }
-        parcels
+        jobs
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -205,8 +208,100 @@ fn replies_stay_whole_when_the_reply_sender_finds_the_socket_full() {
     let mut parcels = 0;
     while !reader.is_finished() {
         bench.serve_reads();
-        parcels += bench.hear_from_reply_sender();
+        parcels += bench.hear_from_helpers();
     }
     reader.join().unwrap();
     assert!(parcels > 0);
+}
+
+/// Made of write requests, so that a helper which looks for a header inside it finds one, at any multiple of 4 bytes.
+fn misleading_payload(random: &mut Random, length: usize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while bytes.len() < length {
+        Request { cookie: random.next_u64(), ..Request::new(Command::Write, 0, 4096) }.encode(&mut bytes);
+        bytes.extend([0; 4]);
+    }
+    bytes.truncate(length);
+    bytes
+}
+
+#[test]
+fn writes_that_a_helper_reads_reach_the_host_whole_and_in_order() {
+    let (mut bench, mut random) = (Bench::new(), Random::new(1));
+    let mut guest = bench.connect(1);
+    bench.clients.set_overloaded(true);
+    // Each write continues the one before, so together they must spell out `expected`.
+    let (mut wire, mut expected) = (Vec::new(), Vec::new());
+    while expected.len() < 32 << 20 {
+        let to_boundary = BLOCK_BYTES - expected.len() % BLOCK_BYTES;
+        let lengths = [4096, 4096, 4096, 8192, 512, to_boundary, to_boundary, 64 << 10, 600 << 10];
+        let length = lengths[random.next_u64() as usize % lengths.len()];
+        let payload = misleading_payload(&mut random, length);
+        Request::new(Command::Write, expected.len() as u64, length as u32).encode(&mut wire);
+        wire.extend(&payload);
+        expected.extend(payload);
+        if random.next_u64().is_multiple_of(8) {
+            Request::new(Command::Write, DISK_BYTES, 4096).encode(&mut wire);
+            wire.extend(misleading_payload(&mut random, 4096));
+        }
+    }
+    let mut replies = guest.try_clone().unwrap();
+    std::thread::spawn(move || io::copy(&mut replies, &mut io::sink()));
+    std::thread::spawn(move || guest.write_all(&wire));
+
+    let (mut written, mut unanswered, mut jobs) = (Vec::new(), Vec::new(), 0);
+    while written.len() < expected.len() {
+        jobs += bench.hear_from_helpers();
+        for (id, request) in bench.requests() {
+            let (offset, bytes) = match request {
+                log::Request::Write { offset, data } => (offset, data.to_vec()),
+                log::Request::WriteBlocks { offset, blocks } if offset.is_multiple_of(BLOCK_BYTES as u64) => {
+                    (offset, blocks.iter().flat_map(|block| **block).collect())
+                }
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(offset, written.len() as u64);
+            written.extend(bytes);
+            unanswered.push(id);
+        }
+        assert!(bench.clients.stats().write_buffer_bytes <= BUFFER_BYTES / 2);
+        // Answers are rare, so the budget often runs out in the middle of what the helper has read.
+        if random.next_u64().is_multiple_of(64) {
+            unanswered.drain(..).for_each(|id| bench.clients.handle_reply(id, Reply::Written));
+        }
+    }
+    assert!(jobs > 0 && written == expected);
+}
+
+/// A connection whose next read will be lent, and its id.
+fn deep_writer(bench: &mut Bench) -> (UnixStream, ConnectionId) {
+    let mut guest = bench.connect(1);
+    (0..8).for_each(|_| ask(&mut guest, Command::Write, 0, 4096));
+    let id = bench.requests()[0].0.connection;
+    bench.clients.set_overloaded(true);
+    (guest, id)
+}
+
+#[test]
+fn a_first_write_drops_what_a_helper_has_read_from_a_hung_up_connection() {
+    let mut bench = Bench::new();
+    let ((mut ghost, ghost_id), mut successor) = (deep_writer(&mut bench), bench.connect(1));
+    ask(&mut ghost, Command::Write, 0, 4096);
+    assert!(bench.inputs().is_empty(), "the helper has it");
+    ghost.shutdown(std::net::Shutdown::Write).unwrap();
+    ask(&mut successor, Command::Write, 0, 4096);
+    let inputs = bench.inputs();
+    assert!(matches!(inputs[..], [Input::Disconnect { connection }, Input::Request { .. }] if connection == ghost_id));
+    while bench.hear_from_helpers() == 0 {}
+    assert!(bench.inputs().is_empty());
+}
+
+#[test]
+fn a_hang_up_that_the_helper_finds_is_noticed() {
+    let mut bench = Bench::new();
+    let (guest, _) = deep_writer(&mut bench);
+    guest.shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(bench.inputs().is_empty());
+    while bench.hear_from_helpers() == 0 {}
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
 }

@@ -3,18 +3,19 @@
 //!
 //! A request that doesn't fit the budget goes to the host in pieces, so even one of 32 MiB takes little memory.
 
-use super::budget::{Budget, PIECE_BYTES, Share, cost};
+use super::budget::{Budget, Share, cost};
 use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
 use super::reply_sender::ReplySender;
+use super::request_reader::RequestReader;
 use crate::daemon::metrics::RequestStats;
-use blockpool_block::{BLOCK_BYTES, Time};
+use blockpool_block::{BLOCK_BYTES, Block, Time};
 use blockpool_host::Input;
 use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
-use bytes::{Bytes, BytesMut};
 use slab::Slab;
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 /// Bounds the replies that no budget counts, such as errors, for a client that doesn't read them.
@@ -29,20 +30,8 @@ pub struct Shared {
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
     pub reply_sender: ReplySender,
-    pub staging: BytesMut,
+    pub request_reader: RequestReader,
     pub overhead: Overhead,
-}
-
-impl Shared {
-    /// The host makes blocks of a payload at once, so this buffer is used again and again, and stays in the CPU's
-    /// cache. Only for whole blocks: the host holds on to a partial one, and with it the whole buffer.
-    fn stage(&mut self, payload: &[u8]) -> Bytes {
-        if !self.staging.try_reclaim(payload.len()) {
-            self.staging = BytesMut::with_capacity(PIECE_BYTES as usize);
-        }
-        self.staging.extend_from_slice(payload);
-        self.staging.split().freeze()
-    }
 }
 
 /// Why no more bytes were taken.
@@ -173,6 +162,7 @@ impl Transmission {
                 Step::Begin(request, arrived) => self.begin(request, arrived, shared),
                 Step::LongRead(open, read) => self.continue_read(now, open, read, shared)?,
                 Step::Write(rest) => self.continue_write(rest, shared),
+                step @ Step::Payload { .. } if bytes.is_empty() => Err((step, Pause::NeedsBytes)),
                 Step::Payload { piece, rest, data } => self.gather(piece, rest, data, bytes, shared),
                 Step::Skip(length) => match length - cut(bytes, length).len() {
                     0 => Ok(Step::Header),
@@ -188,6 +178,19 @@ impl Transmission {
                 }
             }
         }
+    }
+
+    /// Takes blocks in place of their bytes, if they are just the payload that is awaited. Otherwise gives them back.
+    pub fn take_blocks(&mut self, blocks: Vec<Block>, shared: &mut Shared) -> Result<(), Vec<Block>> {
+        let Step::Payload { piece, rest, ref data } = self.step else { return Err(blocks) };
+        let is_whole_write = data.is_empty() && rest.length == 0;
+        let is_aligned = piece.cost() == piece.length as usize;
+        if !is_whole_write || !is_aligned || piece.cost() != blocks.len() * BLOCK_BYTES {
+            return Err(blocks);
+        }
+        self.submit(piece, log::Request::WriteBlocks { offset: piece.offset, blocks }, shared);
+        self.step = Step::Header;
+        Ok(())
     }
 
     /// Fails if only hanging up can tell the client of an error.
@@ -321,17 +324,17 @@ impl Transmission {
     ) -> Progress {
         let missing = piece.length as usize - data.len();
         let arrived = cut(bytes, missing);
-        let data = if arrived.len() == piece.cost() {
-            shared.stage(arrived)
+        let data = if arrived.len() == piece.length as usize {
+            Cow::Borrowed(arrived)
         } else {
             data.reserve_exact(missing);
             data.extend_from_slice(arrived);
             if arrived.len() < missing {
                 return Err((Step::Payload { piece, rest, data }, Pause::NeedsBytes));
             }
-            Bytes::from(data)
+            Cow::Owned(data)
         };
-        self.submit(piece, log::Request::Write { offset: piece.offset, data }, shared);
+        self.submit(piece, log::Request::write(piece.offset, data), shared);
         Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
     }
 
