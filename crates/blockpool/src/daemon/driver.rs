@@ -7,7 +7,6 @@ use super::bulk::{Bulk, Job};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::heap::Heap;
-use super::helpers::Helpers;
 use super::load::Load;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
@@ -45,7 +44,6 @@ pub struct Driver {
     clients: Clients,
     links: Links,
     bulk: Bulk,
-    helpers: Helpers,
     background: BackgroundIo,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
@@ -84,13 +82,11 @@ impl Driver {
         poller.add(&alarm, ALARM_TOKEN)?;
         let (id, memory_bytes) = (config.me, config.memory_bytes);
         let buffer_bytes = (memory_bytes / 32).clamp(2 << 20, 128 << 20);
-        let helpers = Helpers::start(&mailbox)?;
         Ok(Driver {
             host: Host::new(blockpool_host::Config { memory_bytes: memory_bytes - buffer_bytes, ..config }, now),
-            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, helpers.clone()),
+            clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes, mailbox.clone())?,
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
-            helpers,
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
@@ -129,7 +125,6 @@ impl Driver {
             }
             self.clients.set_busy(found.has_several());
             self.clients.set_overloaded(load.is_overloaded());
-            self.links.set_lending(load.is_overloaded());
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();
@@ -142,10 +137,7 @@ impl Driver {
         match token {
             MAILBOX_TOKEN => self.mailbox.take_all().into_iter().for_each(|event| self.handle_event(event)),
             ALARM_TOKEN => self.alarm.acknowledge(),
-            FIRST_LINK_TOKEN.. => {
-                self.links.handle_ready(token, ready, &mut self.buffers);
-                self.lend_links();
-            }
+            FIRST_LINK_TOKEN.. => self.links.handle_ready(token, ready, &mut self.buffers),
             _ => self.clients.handle_ready(token, ready, &mut self.buffers),
         }
     }
@@ -155,7 +147,6 @@ impl Driver {
         loop {
             self.exchange_with_host();
             self.links.flush();
-            self.lend_links();
             while let Some(dial) = self.links.poll_dial() {
                 self.background.dial(dial);
             }
@@ -163,16 +154,6 @@ impl Driver {
                 self.bulk.flush();
                 return;
             }
-        }
-    }
-
-    fn lend_links(&mut self) {
-        while let Some(mut loan) = self.links.poll_loan() {
-            let helper = if loan.is_for_sending() { &self.helpers.sender } else { &self.helpers.receiver };
-            helper.run(move |buffers| {
-                loan.run(buffers);
-                Event::LinkReturned(Box::new(loan))
-            });
         }
     }
 
@@ -304,10 +285,6 @@ impl Driver {
             Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
             Event::Received { connection, received } => {
                 self.clients.handle_received(connection, received);
-                blockpool_block::stock_spares();
-            }
-            Event::LinkReturned(loan) => {
-                self.links.take_back(*loan);
                 blockpool_block::stock_spares();
             }
             Event::Exit => self.phase = Phase::Exiting,

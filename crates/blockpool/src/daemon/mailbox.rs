@@ -7,7 +7,7 @@ use super::clients::{Parcel, Received};
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
 use blockpool_block::{CellMembers, DiskId};
-use blockpool_cluster::links::{Dial, Greeted, Loan};
+use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
 use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
 use blockpool_nbd::Negotiated;
@@ -42,17 +42,17 @@ pub enum Event {
     FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    /// From the helpers.
+    /// From the reply sender.
     Sent {
         connection: ConnectionId,
         parcel: Parcel,
         bytes: usize,
     },
+    /// From the request reader.
     Received {
         connection: ConnectionId,
         received: Received,
     },
-    LinkReturned(Box<Loan>),
     /// From the bulk thread.
     Dial(Dial),
     Delivery(Delivery),

@@ -15,7 +15,6 @@ mod clock;
 mod driver;
 mod handshakes;
 mod heap;
-mod helpers;
 mod lifecycle;
 mod listeners;
 mod load;

@@ -6,14 +6,11 @@
 mod frame;
 mod health;
 mod hello;
-mod link;
-mod loan;
 mod operator;
 mod table;
 
 pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial};
-pub use loan::Loan;
 pub use operator::{Answer, HostClient, HostStatus, Question, serve_operator};
 pub use table::{Dial, LinkStats, Links};

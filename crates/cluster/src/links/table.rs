@@ -1,8 +1,7 @@
 //! One host's links, and the messages that wait for them.
 
+use super::frame::{self, Splitter};
 use super::hello::{Greeted, Lane};
-use super::link::{Link, Queue, RouteId};
-use super::loan::Loan;
 use crate::socket::{Buffers, Interest, Poller, Socket};
 use blockpool_block::{Incarnation, Map};
 use blockpool_host::{Input, MAX_MESSAGE_BYTES, Message};
@@ -10,6 +9,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeFrom;
 use std::time::Duration;
+
+/// How much is encrypted for one system call, and so about the most that a blocked link holds in its own memory.
+const BATCH_BYTES: usize = 96 << 10;
 
 /// Queued messages share their blocks with the store, and a link that stalls is soon dropped with its queue. The
 /// log's limit is generous because its blocks are pinned anyway, and losing its messages stalls a desktop.
@@ -20,10 +22,7 @@ const ALL_POOL_QUEUES_BYTES: usize = 32 << 20;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(250);
 
-/// Less than this is quicker to send or to read than to lend.
-const LEAST_LENT_BYTES: usize = 16 << 10;
-/// A lent link's answers wait for its return, so it takes no more than this along.
-const MOST_LENT_BYTES: usize = 512 << 10;
+type RouteId = (Incarnation, Lane);
 
 /// Asks the caller to wait, [`dial`](super::dial), and pass on the outcome.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +57,12 @@ impl std::ops::Add for LinkStats {
     }
 }
 
+struct Link {
+    route: RouteId,
+    socket: Socket,
+    splitter: Splitter,
+}
+
 /// The way to one incarnation on one lane. When both ends dial at once, both links stay, so that nothing is lost.
 #[derive(Default)]
 struct Route {
@@ -65,18 +70,16 @@ struct Route {
     answered: Option<u64>,
     dialling: bool,
     failures_in_a_row: u32,
-    queue: Queue,
+    /// Each with its encoded size.
+    queue: VecDeque<(Message, usize)>,
+    queued_bytes: usize,
 }
 
 pub struct Links {
     me: Incarnation,
     poller: Poller,
     tokens: RangeFrom<u64>,
-    /// Without those that are lent.
     links: Map<u64, Link>,
-    lends: bool,
-    loans: VecDeque<Loan>,
-    lent_links: usize,
     routes: Map<RouteId, Route>,
     unflushed: Vec<RouteId>,
     queued_pool_bytes: usize,
@@ -94,9 +97,6 @@ impl Links {
             poller,
             tokens,
             links: Map::default(),
-            lends: false,
-            loans: VecDeque::new(),
-            lent_links: 0,
             routes: Map::default(),
             unflushed: Vec::new(),
             queued_pool_bytes: 0,
@@ -117,9 +117,9 @@ impl Links {
         }
         let route = self.routes.entry((to, lane)).or_default();
         let full = match lane {
-            Lane::Log => route.queue.bytes() > LOG_QUEUE_BYTES,
+            Lane::Log => route.queued_bytes > LOG_QUEUE_BYTES,
             Lane::Pool | Lane::Bulk => {
-                route.queue.bytes() > POOL_QUEUE_BYTES || self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES
+                route.queued_bytes > POOL_QUEUE_BYTES || self.queued_pool_bytes > ALL_POOL_QUEUES_BYTES
             }
         };
         if (full && !route.queue.is_empty()) || bytes > MAX_MESSAGE_BYTES {
@@ -129,7 +129,8 @@ impl Links {
         if route.queue.is_empty() {
             self.unflushed.push((to, lane));
         }
-        route.queue.push(message, bytes);
+        route.queue.push_back((message, bytes));
+        route.queued_bytes += bytes;
         if lane != Lane::Log {
             self.queued_pool_bytes += bytes;
         }
@@ -155,35 +156,6 @@ impl Links {
         self.dials.pop_front()
     }
 
-    /// While this is on, long reads and writes on the log's lane come out of [`poll_loan`](Links::poll_loan).
-    pub fn set_lending(&mut self, lends: bool) {
-        self.lends = lends;
-    }
-
-    pub fn poll_loan(&mut self) -> Option<Loan> {
-        self.loans.pop_front()
-    }
-
-    pub fn take_back(&mut self, Loan { token, mut link, unsent, mut inputs, outcome }: Loan) {
-        self.lent_links -= 1;
-        let id = link.route();
-        let route = self.routes.entry(id).or_default();
-        self.stats.sent_messages -= unsent.len() as u64;
-        self.stats.sent_log_bytes -= unsent.bytes() as u64;
-        route.queue.put_back(unsent);
-        self.unflushed.push(id);
-        let was_replaced = ![route.dialled, route.answered].contains(&Some(token));
-        if was_replaced {
-            return;
-        }
-        self.inputs.append(&mut inputs);
-        let outcome = outcome.and_then(|()| link.watch());
-        self.links.insert(token, link);
-        if let Err(error) = outcome {
-            self.close(token, &error);
-        }
-    }
-
     pub fn handle_dialled(&mut self, dial: Dial, outcome: io::Result<Greeted>, buffers: &mut Buffers) {
         let id = (dial.peer, dial.lane);
         self.routes.entry(id).or_default().dialling = false;
@@ -201,16 +173,12 @@ impl Links {
 
     pub fn handle_ready(&mut self, token: u64, ready: Interest, buffers: &mut Buffers) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        let (route, mut outcome) = (link.route(), Ok(()));
-        let is_long_read = ready == Interest::READ && link.last_read_bytes() >= LEAST_LENT_BYTES;
-        if self.lends && route.1 == Lane::Log && is_long_read {
-            return self.lend(token, Queue::default());
-        }
+        let (route, mut outcome) = (link.route, Ok(()));
         if ready.read {
             outcome = link.receive(buffers, &mut self.inputs);
         }
         if ready.write {
-            outcome = outcome.and_then(|()| link.flush()).and_then(|()| link.watch());
+            outcome = outcome.and_then(|()| link.socket.flush()).and_then(|_| link.watch());
             self.unflushed.push(route);
         }
         if let Err(error) = outcome {
@@ -224,7 +192,7 @@ impl Links {
     }
 
     pub fn stats(&self) -> LinkStats {
-        LinkStats { open: self.links.len() + self.lent_links, ..self.stats }
+        LinkStats { open: self.links.len(), ..self.stats }
     }
 
     fn adopt(
@@ -235,7 +203,7 @@ impl Links {
     ) -> io::Result<()> {
         let token = self.tokens.next().expect("tokens never run out");
         let socket = Socket::new(stream.try_into()?, &self.poller, token)?;
-        self.links.insert(token, Link::new((peer, lane), socket));
+        self.links.insert(token, Link { route: (peer, lane), socket, splitter: Splitter::default() });
         let route = self.routes.entry((peer, lane)).or_default();
         route.failures_in_a_row = 0;
         if let Some(abandoned) = place(route).replace(token) {
@@ -256,15 +224,10 @@ impl Links {
             }
             return;
         };
-        // A lent link is flushed when it comes back.
-        let Some(link) = self.links.get_mut(&token) else { return };
-        let (messages_before, bytes_before) = (route.queue.len(), route.queue.bytes());
-        if self.lends && lane == Lane::Log && bytes_before >= LEAST_LENT_BYTES && !link.is_blocked() {
-            let messages = route.queue.take_front(MOST_LENT_BYTES);
-            return self.lend(token, messages);
-        }
-        let outcome = link.transmit(&mut route.queue, &mut self.batch).and_then(|()| link.watch());
-        let sent_bytes = bytes_before - route.queue.bytes();
+        let link = self.links.get_mut(&token).expect("a route names only open links");
+        let (messages_before, bytes_before) = (route.queue.len(), route.queued_bytes);
+        let outcome = link.transmit(route, &mut self.batch);
+        let sent_bytes = bytes_before - route.queued_bytes;
         self.stats.sent_messages += (messages_before - route.queue.len()) as u64;
         match lane {
             Lane::Log => self.stats.sent_log_bytes += sent_bytes as u64,
@@ -278,21 +241,13 @@ impl Links {
         }
     }
 
-    fn lend(&mut self, token: u64, messages: Queue) {
-        let link = self.links.remove(&token).expect("the caller has just looked at it");
-        self.lent_links += 1;
-        self.stats.sent_messages += messages.len() as u64;
-        self.stats.sent_log_bytes += messages.bytes() as u64;
-        self.loans.push_back(Loan::new(token, link, messages));
-    }
-
     fn close(&mut self, token: u64, error: &io::Error) {
         let Some(link) = self.links.remove(&token) else { return };
-        let route = self.routes.entry(link.route()).or_default();
+        let route = self.routes.entry(link.route).or_default();
         for place in [&mut route.dialled, &mut route.answered] {
             place.take_if(|open| *open == token);
         }
-        self.fail(link.route(), error);
+        self.fail(link.route, error);
     }
 
     fn fail(&mut self, id @ (peer, lane): RouteId, error: &io::Error) {
@@ -305,10 +260,10 @@ impl Links {
         }
         route.failures_in_a_row = route.failures_in_a_row.saturating_add(1);
         self.stats.failures += 1;
-        let dropped = std::mem::take(&mut route.queue);
-        self.stats.dropped_messages += dropped.len() as u64;
+        self.stats.dropped_messages += std::mem::take(&mut route.queue).len() as u64;
+        let dropped_bytes = std::mem::take(&mut route.queued_bytes);
         if lane != Lane::Log {
-            self.queued_pool_bytes -= dropped.bytes();
+            self.queued_pool_bytes -= dropped_bytes;
         }
         self.inputs.push_back(Input::LinkDown { peer });
     }
@@ -324,5 +279,39 @@ impl Route {
             0 | 1 => Duration::ZERO,
             failures => LAST_BACKOFF.min(FIRST_BACKOFF * (1 << (failures - 2).min(8))),
         }
+    }
+}
+
+impl Link {
+    fn receive(&mut self, buffers: &mut Buffers, inputs: &mut VecDeque<Input>) -> io::Result<()> {
+        let from = self.route.0;
+        let mut decode = |body: &[u8]| {
+            let message = Message::decode(body).map_err(io::Error::other)?;
+            inputs.push_back(Input::Message { from, message });
+            Ok(())
+        };
+        self.socket.receive(buffers, usize::MAX, |bytes| self.splitter.feed(bytes, MAX_MESSAGE_BYTES, &mut decode))
+    }
+
+    fn transmit(&mut self, route: &mut Route, batch: &mut Vec<u8>) -> io::Result<()> {
+        while !route.queue.is_empty() && !self.socket.is_holding_back() {
+            batch.clear();
+            while batch.len() < BATCH_BYTES
+                && let Some((message, bytes)) = route.queue.pop_front()
+            {
+                route.queued_bytes -= bytes;
+                frame::append(batch, |out| message.encode(out));
+            }
+            let taken = self.socket.send(&[io::IoSlice::new(batch)])?;
+            assert_eq!(taken, batch.len(), "TLS takes all while it holds nothing back");
+        }
+        if route.queue.is_empty() {
+            route.queue.shrink_to(16);
+        }
+        self.watch()
+    }
+
+    fn watch(&mut self) -> io::Result<()> {
+        self.socket.watch(Interest { read: true, write: self.socket.is_holding_back() })
     }
 }

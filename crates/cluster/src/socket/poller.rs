@@ -6,7 +6,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::rc::Rc;
 
 const EVENTS_PER_WAIT: usize = 256;
 
@@ -30,14 +30,14 @@ impl Interest {
 /// Level-triggered: a socket gets one read a turn and is reported again if more is there. That is fair, and spares
 /// the read that only learns that nothing is left.
 #[derive(Clone)]
-pub struct Poller(Arc<OwnedFd>);
+pub struct Poller(Rc<OwnedFd>);
 
 /// What one wait found.
 pub struct Readiness(Vec<epoll::Event>);
 
 impl Poller {
     pub fn new() -> io::Result<Poller> {
-        Ok(Poller(Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)))
+        Ok(Poller(Rc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?)))
     }
 
     /// Watches for reading, until the descriptor is closed.

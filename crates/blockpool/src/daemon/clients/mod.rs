@@ -2,6 +2,7 @@
 
 mod budget;
 mod connection;
+mod helper;
 mod long_read;
 mod outbox;
 mod overhead;
@@ -15,7 +16,7 @@ pub use outbox::Parcel;
 pub use request_reader::Received;
 
 use super::clock;
-use super::helpers::Helpers;
+use super::mailbox::Mailbox;
 use super::metrics::ClientStats;
 use blockpool_block::{DiskId, Map, Time, Volume};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
@@ -24,6 +25,7 @@ use blockpool_log::{ConnectionId, Reply, RequestId};
 use blockpool_nbd::Negotiated;
 use budget::Budget;
 use connection::Connection;
+use helper::Helper;
 use reply_sender::ReplySender;
 use request_reader::RequestReader;
 use std::collections::{BTreeMap, VecDeque};
@@ -54,9 +56,9 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, helpers: Helpers) -> Clients {
+    pub fn new(poller: Poller, tokens: RangeFrom<u64>, buffer_bytes: usize, mailbox: Mailbox) -> io::Result<Clients> {
         let (reads, writes) = (Budget::new(buffer_bytes / 2), Budget::new(buffer_bytes / 2));
-        Clients {
+        Ok(Clients {
             poller,
             tokens,
             connections: Map::default(),
@@ -67,14 +69,14 @@ impl Clients {
                 writes,
                 stats: Default::default(),
                 inputs: VecDeque::new(),
-                reply_sender: ReplySender::new(helpers.sender),
-                request_reader: RequestReader::new(helpers.receiver),
+                reply_sender: ReplySender::new(Helper::start("replies", mailbox.clone())?),
+                request_reader: RequestReader::new(Helper::start("requests", mailbox)?),
                 overhead: Default::default(),
             },
             max_connections: (buffer_bytes / BUFFER_BYTES_PER_CONNECTION)
                 .clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end()),
             next_sweep: Time::default(),
-        }
+        })
     }
 
     pub fn add(&mut self, stream: Established, client: Negotiated<Export>, buffers: &mut Buffers) -> io::Result<()> {

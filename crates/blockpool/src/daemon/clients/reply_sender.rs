@@ -3,8 +3,8 @@
 //! With deep queues the driver is the bottleneck, and the kernel's copy into the socket is two fifths of its time.
 //! With shallow ones the hand-off would only add a wake-up, so the driver writes those itself.
 
+use super::helper::Helper;
 use super::outbox::Parcel;
-use crate::daemon::helpers::Helper;
 use crate::daemon::mailbox::Event;
 use blockpool_cluster::socket::PlainSocket;
 use blockpool_log::ConnectionId;

@@ -3,7 +3,7 @@
 //! The helper only guesses where payloads lie. The transmission still parses every byte, and takes ready-made blocks
 //! only where it expects a payload of just their length. So a wrong guess costs time, and changes nothing else.
 
-use crate::daemon::helpers::Helper;
+use super::helper::Helper;
 use crate::daemon::mailbox::Event;
 use blockpool_block::{BLOCK_BYTES, Block};
 use blockpool_cluster::socket::PlainSocket;

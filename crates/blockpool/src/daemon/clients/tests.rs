@@ -2,7 +2,7 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use crate::daemon::mailbox::{Event, Mailbox};
+use crate::daemon::mailbox::Event;
 use blockpool_block::{BLOCK_BYTES, Block, Random, Volume, VolumeId};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
@@ -23,7 +23,7 @@ impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let mailbox = Mailbox::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, Helpers::start(&mailbox).unwrap());
+        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, mailbox.clone()).unwrap();
         Bench { clients, poller, mailbox, buffers: Buffers::default() }
     }
 
