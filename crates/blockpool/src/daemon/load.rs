@@ -4,7 +4,7 @@ use blockpool_block::Time;
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_millis(5);
-/// From this share on, the driver lends work to the helpers.
+/// From this share on, the driver lends the reading of busy connections to another thread.
 const OVERLOADED: f64 = 0.85;
 /// Lending lowers the share, so it goes on until the driver is clearly no bottleneck without it.
 const RELIEVED: f64 = 0.45;

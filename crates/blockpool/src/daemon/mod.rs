@@ -2,7 +2,8 @@
 //!
 //! Three threads do nearly all the work. The [`driver`] owns the host, and every socket that a request waits on. The
 //! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: [`handshakes`],
-//! the array, etcd and dialling ([`background_io`]), and the metrics page. Both report through the [`mailbox`].
+//! the array, etcd and dialling ([`background_io`]), and the metrics page. Both report through the [`mailbox`],
+//! as do two helpers of the [`clients`], which read and write for connections with deep queues.
 
 mod acceptor;
 mod addresses;

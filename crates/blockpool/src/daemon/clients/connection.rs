@@ -123,6 +123,7 @@ impl Connection {
             let refused = self.transmission.take_blocks(blocks, shared).err().unwrap_or_default();
             refused.iter().try_for_each(|block| self.take(&block[..], shared))
         });
+        self.unread.shrink_to_fit();
         self.count_overhead(shared);
         understood
     }
