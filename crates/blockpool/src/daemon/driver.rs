@@ -7,6 +7,7 @@ use super::bulk::{Bulk, Job};
 use super::clients::Clients;
 use super::clock::{self, Alarm};
 use super::heap::Heap;
+use super::load::Load;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
@@ -111,16 +112,19 @@ impl Driver {
 
     /// Until [`Event::Exit`].
     pub fn run(&mut self, mut polling: Polling, mut heap: Heap) -> io::Result<()> {
-        let mut found = Readiness::default();
+        let (mut found, mut load) = (Readiness::default(), Load::default());
         while !matches!(self.phase, Phase::Exiting) {
             self.settle();
             heap.keep_ahead(clock::now());
             if self.keep_time()? {
+                let start = clock::now();
                 polling.wait(&self.poller, &mut found)?;
+                load.note_wait(start, clock::now());
             } else {
                 self.poller.wait(&mut found, false)?;
             }
             self.clients.set_busy(found.has_several());
+            self.clients.set_overloaded(load.is_overloaded());
             for (token, ready) in found.iter() {
                 self.handle_ready(token, ready);
                 self.exchange_with_host();
@@ -279,6 +283,10 @@ impl Driver {
             Event::FirstBlock(disk, operator) => drop(operator.send(self.host.first_block(disk))),
             Event::Leave(waiter) => self.leave(waiter),
             Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
+            Event::Received { connection, received } => {
+                self.clients.handle_received(connection, received);
+                blockpool_block::stock_spares();
+            }
             Event::Exit => self.phase = Phase::Exiting,
         }
     }
