@@ -84,7 +84,7 @@ fn the_array_gets_back_the_space_of_what_is_applied() {
         rig.run(60);
     }
     let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap();
-    assert!(rig.stored[&redo_log.id].len() < 6_200, "{} blocks", rig.stored[&redo_log.id].len());
+    assert!(rig.stored[&redo_log.id].len() < 300, "{} blocks", rig.stored[&redo_log.id].len());
 }
 
 #[test]

@@ -10,6 +10,8 @@ use blockpool_block::{ArrayError, ArrayResult, Block, BlockRange, Pinned, Volume
 
 /// The array is given back the part of the ring that notes have passed, whenever that has grown to this share of it.
 const DISCARD_SHARE: u64 = 64;
+/// Or to this much, if the chain is empty and no batch is coming.
+const DISCARD_AT_REST_BLOCKS: u64 = 256;
 
 pub(super) struct Logger {
     volume: Volume,
@@ -56,8 +58,8 @@ pub(super) enum Cutting {
 
 impl Logger {
     pub fn new(volume: Volume, ring: Ring) -> Logger {
-        // A former owner may have left up to a share undiscarded.
-        let discarded = ring.start().position.saturating_sub(ring.layout().ring_blocks() / DISCARD_SHARE);
+        // What a former owner has left undiscarded stays until the next lap.
+        let discarded = ring.start().position;
         Logger { volume, ring, discarded, refused_up_to: None, under_way: None, retries: Retries::default() }
     }
 
@@ -160,7 +162,13 @@ impl Logger {
         let (layout, start) = (self.ring.layout(), self.ring.start().position);
         let refused = tip..self.refused_up_to.unwrap_or(tip).max(tip);
         let from = self.discarded.max(refused.end.saturating_sub(layout.ring_blocks())).min(start);
-        let least = if self.lacks_space() { 1 } else { (layout.ring_blocks() / DISCARD_SHARE).max(EXTENT_BLOCKS) };
+        let share = (layout.ring_blocks() / DISCARD_SHARE).max(EXTENT_BLOCKS);
+        let is_at_rest = start == tip;
+        let least = match (self.lacks_space(), is_at_rest) {
+            (true, _) => 1,
+            (false, true) => share.min(DISCARD_AT_REST_BLOCKS),
+            (false, false) => share,
+        };
         let passed = if start - from >= least { from..start } else { start..start };
         layout.addresses(passed).chain(layout.addresses(refused)).flat_map(|range| pieces(range, DISCARD_BLOCKS))
     }
