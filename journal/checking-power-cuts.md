@@ -48,3 +48,8 @@ The real code showed no fault under these checks.
 as found by a damaged redo log or an impossible state. `MarkBeforeDestage` used to lose a write silently; now the takeover sees that
 the chain ends too early, and the disk waits. `BareMountIsArray` had swallowed only the bitmap, which a new session now writes
 again, and fell to one seed in 5,000. It swallows every write now.
+
+`DropSomeSegments`, which removes the middle one of three segments first, went from one seed in 4,000 to none in 60,000, and was
+taken out. It did harm when a block was flushed ahead of the watermark, and so was in no later segment. Now a block is either in the
+chain, which overrides every older version, or unlogged, and then it has been copied to the last segment. The rarest that are left
+are `NoConfirm` and `DeleteWithoutSeal`, found after 7,633 and 20,296 seeds.

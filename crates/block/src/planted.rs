@@ -16,7 +16,7 @@ macro_rules! bugs {
 bugs! {
     1: CommitWithoutPeers, CommitOnOnePeer, CommitOutOfOrder, MergeOntoCommitted, UnreadableBaseFailsAll;
     2: PeerKeepsLastArrived, MarkBeforeDestage, MarkPastOverwritten;
-    3: DropWithoutCopy, DropSomeSegments, OldPeersCount;
+    3: DropWithoutCopy, OldPeersCount;
     4: PeerLetsGo, PeerTrustsAnyRecord, SealDiesWithLog, WriterLetsGo, LeaveWhileNeeded;
     5: SwapAssumedFailed, AppendAssumedDone;
     6: NoFlush, RewriteWithoutFence, FailedWriteCounts;

@@ -33,7 +33,7 @@ fn harm(bug: Bug) -> &'static [Symptom] {
 
         CommitOutOfOrder | MergeOntoCommitted => LOST_WRITE,
         PeerKeepsLastArrived | MarkPastOverwritten => LOST_WRITE,
-        DropWithoutCopy | DropSomeSegments | PeerLetsGo | PeerTrustsAnyRecord => LOST_WRITE,
+        DropWithoutCopy | PeerLetsGo | PeerTrustsAnyRecord => LOST_WRITE,
         AppendAssumedDone | SwapBeforeCopy | ServeBeforeSwap => LOST_WRITE,
         SealLastSegmentOnly | GiveUpSealing => LOST_WRITE,
         NoFlush | FailedWriteCounts | DrainWithoutRead => &[Symptom::NotDrained],

@@ -232,11 +232,7 @@ impl Replication {
             self.stream = None;
             view.propose(|record| record.segments.clear());
         } else if has_replaced_earlier {
-            let mut earlier = 0..segments - 1;
-            if planted!(DropSomeSegments) && segments > 2 {
-                earlier.start = 1;
-            }
-            view.propose(|record| drop(record.segments.drain(earlier)));
+            view.propose(|record| drop(record.segments.drain(..segments - 1)));
         } else if has_abandoned_candidate {
             // Its peers may drop it only on seeing a later revision (R4), so one is made.
             view.propose(|_| ());
