@@ -51,9 +51,9 @@ impl ArrayReads {
         self.open.contains_key(&tag)
     }
 
-    /// See [`Headroom::boldness`].
-    pub fn boldness(&self) -> f64 {
-        self.headroom.boldness()
+    /// See [`Headroom::read_ahead_factor`].
+    pub fn read_ahead_factor(&self) -> f64 {
+        self.headroom.read_ahead_factor()
     }
 
     /// Whether a prefetch may be sent to the array now.

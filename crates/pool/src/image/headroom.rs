@@ -5,9 +5,9 @@ use blockpool_block::{IdleLatency, Time};
 use std::time::Duration;
 
 /// Even on a full array this much pays: a desktop's misses come one after another, and each costs a whole latency.
-const LEAST_BOLDNESS: f64 = 1.5;
-const FIRST_BOLDNESS: f64 = 32.0;
-const MOST_BOLDNESS: f64 = PAGE_BLOCKS as f64;
+const LEAST_FACTOR: f64 = 1.5;
+const FIRST_FACTOR: f64 = 32.0;
+const MOST_FACTOR: f64 = PAGE_BLOCKS as f64;
 const FIRST_WINDOW_OPS: f64 = 4.0;
 /// Prefetches fill the array's queue until reads take this many times the least latency.
 const TARGET_SLOWDOWN: f64 = 2.0;
@@ -22,7 +22,7 @@ const SHRINK: f64 = 0.2;
 const GROW: f64 = 1.05;
 
 pub struct Headroom {
-    boldness: f64,
+    read_ahead_factor: f64,
     window_ops: f64,
     idle: IdleLatency,
     round_reads: usize,
@@ -32,7 +32,7 @@ pub struct Headroom {
 impl Default for Headroom {
     fn default() -> Headroom {
         Headroom {
-            boldness: FIRST_BOLDNESS,
+            read_ahead_factor: FIRST_FACTOR,
             window_ops: FIRST_WINDOW_OPS,
             idle: IdleLatency::default(),
             round_reads: 0,
@@ -44,8 +44,8 @@ impl Default for Headroom {
 impl Headroom {
     /// How many blocks a guess may fetch for each that was read. A wrong guess costs nothing on an idle array, so this
     /// shrinks fast at the first sign of a queue, and grows back slowly.
-    pub fn boldness(&self) -> f64 {
-        self.boldness
+    pub fn read_ahead_factor(&self) -> f64 {
+        self.read_ahead_factor
     }
 
     /// Whether this host may add a prefetch to the ops that it has at the array.
@@ -67,10 +67,10 @@ impl Headroom {
         self.round_reads = (self.round_reads + 1) % ROUND_READS;
         if self.round_reads == 0 {
             let slowdown = std::mem::replace(&mut self.round_least_latency, Duration::MAX).div_duration_f64(least);
-            let factor = if slowdown > QUEUED { SHRINK } else { GROW };
-            self.boldness = (self.boldness * factor).clamp(LEAST_BOLDNESS, MOST_BOLDNESS);
-            let factor = (TARGET_SLOWDOWN / slowdown).clamp(1.0 / WINDOW_STEP, WINDOW_STEP);
-            self.window_ops = (self.window_ops * factor).clamp(1.0, most_ops);
+            let step = if slowdown > QUEUED { SHRINK } else { GROW };
+            self.read_ahead_factor = (self.read_ahead_factor * step).clamp(LEAST_FACTOR, MOST_FACTOR);
+            let step = (TARGET_SLOWDOWN / slowdown).clamp(1.0 / WINDOW_STEP, WINDOW_STEP);
+            self.window_ops = (self.window_ops * step).clamp(1.0, most_ops);
         }
     }
 }

@@ -13,9 +13,9 @@ const RECENT_PAGES: usize = 64;
 
 /// For each block used, this many are brought to the reader's host. Further out, a guess is right too seldom for that,
 /// but still spares the reader a wait for the array.
-const NEAR_BOLDNESS: f64 = 2.0;
-/// With this much boldness, a guess reaches as far beyond its page as the reader has come.
-const ONWARD_BOLDNESS: f64 = 32.0;
+const NEAR_FACTOR: f64 = 2.0;
+/// At this read-ahead factor, a guess reaches as far beyond its page as the reader has come.
+const ONWARD_FACTOR: f64 = 32.0;
 /// Whole pages are brought to the reader's host up to one part in this many of that.
 const STREAM_SHARE: u32 = 4;
 
@@ -55,7 +55,7 @@ impl Guesser {
         !self.visits.iter().any(|visit| page.number.wrapping_sub(visit.page) <= 1)
     }
 
-    /// Notes a read. `boldness` is how many blocks may be guessed for each that was used, and `lead_blocks` the most.
+    /// Notes a read. `factor` says how many blocks may be guessed for each that was used, and `lead_blocks` the most.
     /// Blocks that this host has had before are `known`, and not guessed: they are here, or were not worth keeping.
     pub fn note(
         &mut self,
@@ -63,7 +63,7 @@ impl Guesser {
         known: impl Fn(PageId) -> Mask,
         (page, read): (PageId, Mask),
         is_miss: bool,
-        boldness: f64,
+        factor: f64,
         lead_blocks: u32,
     ) -> Vec<Guess> {
         let previous = self.find(page.number.wrapping_sub(1));
@@ -82,17 +82,17 @@ impl Guesser {
         }
 
         let (used_blocks, run_blocks) = (visit.used.count_ones(), visit.run_blocks);
-        let around = |boldness: f64| {
-            let reach = ((boldness * f64::from(used_blocks)) as u32).min(budget.blocks());
+        let around = |factor: f64| {
+            let reach = ((factor * f64::from(used_blocks)) as u32).min(budget.blocks());
             windows(span(read.trailing_zeros().saturating_sub(reach / 2)..PAGE_BLOCKS - read.leading_zeros() + reach))
         };
-        let (near, far) = (around(boldness.min(NEAR_BOLDNESS)), around(boldness));
+        let (near, far) = (around(factor.min(NEAR_FACTOR)), around(factor));
         // A single block says little about its neighbours.
         let near = if budget.is_healthy() && used_blocks > 1 { near } else { 0 };
         let mut guesses = Vec::from_iter(self.guess(budget, page, near & !known(page), far & !known(page)));
 
-        let far_blocks = ((f64::from(run_blocks) * boldness / ONWARD_BOLDNESS) as u32).min(lead_blocks);
-        let goes_on = run_blocks > 0 && boldness >= ONWARD_BOLDNESS;
+        let far_blocks = ((f64::from(run_blocks) * factor / ONWARD_FACTOR) as u32).min(lead_blocks);
+        let goes_on = run_blocks > 0 && factor >= ONWARD_FACTOR;
         for distance in 1..=(far_blocks / PAGE_BLOCKS).max(u32::from(goes_on)) {
             let is_near = distance * PAGE_BLOCKS <= run_blocks / STREAM_SHARE;
             let next = PageId { number: page.number + u64::from(distance), ..page };

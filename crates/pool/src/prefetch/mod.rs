@@ -213,7 +213,7 @@ impl Reader {
         is_miss: bool,
         lead_blocks: u32,
     ) {
-        let (boldness, (read_page, _)) = (images.array_reads().boldness(), read.place(self.image.id));
+        let (read_ahead_factor, (read_page, _)) = (images.array_reads().read_ahead_factor(), read.place(self.image.id));
         if is_miss && self.guesser.is_jump(read_page) {
             self.follower.note_surprise();
         }
@@ -222,7 +222,7 @@ impl Reader {
             |page| images.maps().known(page),
             read.place(self.image.id),
             is_miss,
-            boldness,
+            read_ahead_factor,
             lead_blocks,
         );
         for Guess { page, fetch, preload } in guesses {
