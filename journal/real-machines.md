@@ -73,7 +73,8 @@ hides, or a boot order that outlives the hosts, which a cold run forbids.
 
 - With the fleet powering on in 4 s, the array is 40% busy for 7 s while every buffer is full. Destage has backed off for the
   reads, I suppose, and comes back slowly. The p99 is 18 s, so perhaps a fifth of it is there.
-- In a full storm with no fault, disks changed their peers 161 and 205 times. I don't know why. Nothing stalled for over 1.05 s.
+- In a full storm with no fault, disks changed their peers 161 and 205 times. Nothing stalled for over 1.05 s. That is
+  [probably five or six hosts that stood still](one-of-each.md#why-disks-changed-peers-in-a-storm-without-faults).
 - RSS is level from 200 s on, but for a creep of 23 and 32 MiB in the next twelve minutes. No run was long enough to see it stop.
 
 ## Wrong guesses
