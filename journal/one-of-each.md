@@ -2,7 +2,7 @@
 
 A host counted silence in three places: for heartbeats, for probes of a lapsed lease, and for the pool's pings. Each had its own
 counter, its own meaning of a broken link and its own way to forget. Two of them also drove the comparison for slowness, each with a
-loop of its own. And the pacer and read-ahead each kept a lowest latency of the array. None of the counters had a test of its own.
+loop of its own. And the pacer and read-ahead each kept a lowest latency of the array.
 
 ## The failure detector
 
@@ -17,8 +17,8 @@ patiences stand in one enum, each beside what a false alarm costs. I weighed the
 | Roll calls in place of probes | R20's answers must be fresh and are a matter of safety. Nothing should tie them to a hint |
 | **One type, an instance for each lane** | |
 
-So there are as many messages as before. Eight constants have become six: the three patiences remain, and the tick and the idle
-interval are each defined once. The code is no shorter.
+So there are as many messages as before. Seven constants have become six: the three patiences remain, the tick and the idle
+interval are each defined once, and the time that a broken link counts has its own name. The code is no shorter.
 
 The merge changed three things.
 
@@ -58,6 +58,6 @@ peer, a full one, or one in the owner's rack.
 In the simulator, whose hosts never stand still, no disk changed peers: not in `scale 120 --trouble lapses`, and not in five runs of `burst`
 with 16 or 120 hosts, offered half to ten times what the array takes. One killed host among 120 with 4,000 writers made 34 changes, one for each
 disk that it mirrored. So 161 and 205 are what five and six hosts would cause by standing still for 0.7 s once each. The longest
-stall of those storms was 1.0 s, about what a writer waits for such a peer to be replaced, and their machines shared cores with others.
+stall of those storms was 1.0 s, about what a writer waits for such a peer to be replaced.
 
 That is an inference. The runs' reports don't say why peers were replaced; a host's log now does (cd48b9b).

@@ -83,3 +83,48 @@ impl Hosts {
         peers.iter().all(|peer| self.peers.link(*peer).has_credit())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::{Cell, HostId, Patience};
+
+    const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
+    const OTHER: Incarnation = Incarnation { host: HostId(1), run: 1 };
+
+    fn list(hosts: &mut Hosts, io: &mut Io, listed: &[Incarnation]) {
+        let member = |id: &Incarnation| Member { id: *id, domain: String::new(), memory_bytes: 0, leaving: false };
+        hosts.handle_members(io, CellMembers { cell: Cell::default(), list: listed.iter().map(member).collect() });
+        hosts.review();
+    }
+
+    fn two_hosts() -> (Hosts, Io) {
+        let (mut hosts, mut io) = (Hosts::new(ME, 1), Io::new(ME, Time::default(), 0));
+        list(&mut hosts, &mut io, &[ME, OTHER]);
+        (hosts, io)
+    }
+
+    #[test]
+    fn unanswered_heartbeats_and_probes_add_up_and_any_answer_ends_the_silence() {
+        let (mut hosts, mut io) = two_hosts();
+        hosts.heartbeats_sent(io.now(), &[OTHER]);
+        (1..Patience::Log as u32).for_each(|_| hosts.tick(&mut io));
+        list(&mut hosts, &mut io, &[ME]);
+        assert_eq!(hosts.liveness(OTHER), Liveness::Suspect);
+        hosts.tick(&mut io);
+        assert_eq!(hosts.review().map(|members| members.len()), Some(1));
+        assert!(hosts.liveness(OTHER) == Liveness::Dead && hosts.any_is_failing(&[OTHER]));
+        hosts.handle_probe_reply(io.now(), OTHER, false);
+        assert_eq!(hosts.review().map(|members| members.len()), Some(2));
+        assert!(hosts.liveness(OTHER) == Liveness::LeaseExpired && !hosts.any_is_failing(&[OTHER]));
+    }
+
+    #[test]
+    fn a_host_without_a_lease_is_given_up_once_it_says_that_it_is_leaving() {
+        let (mut hosts, mut io) = two_hosts();
+        list(&mut hosts, &mut io, &[ME]);
+        hosts.handle_probe_reply(io.now(), OTHER, true);
+        assert_eq!(hosts.review().map(|members| members.len()), Some(1));
+        assert_eq!(hosts.liveness(OTHER), Liveness::Dead);
+    }
+}
