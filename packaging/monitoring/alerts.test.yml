@@ -170,6 +170,24 @@ tests:
           - exp_labels: {severity: warning, job: blockpool, instance: a}
             exp_annotations: {summary: "Clients of a are getting I/O errors"}
 
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_image_blocks_mismatched_total{job="blockpool", instance="a"}', values: 0x5 1x60}
+      - {series: 'blockpool_index_blocks_unusable_total{job="blockpool", instance="a"}', values: 0x5 1x60}
+    alert_rule_test:
+      - {alertname: BlockpoolImageChanged, eval_time: 5m, exp_alerts: []}
+      - {alertname: BlockpoolIndexUnusable, eval_time: 50m, exp_alerts: []}
+      - alertname: BlockpoolImageChanged
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a}
+            exp_annotations: {summary: "a has read blocks of an image that don't match its index"}
+      - alertname: BlockpoolIndexUnusable
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: info, job: blockpool, instance: a}
+            exp_annotations: {summary: "a has had to do without part of an image's index"}
+
   # 40 minutes of mostly hits, then misses alone. The idle cluster only ever misses.
   - interval: 1m
     input_series:

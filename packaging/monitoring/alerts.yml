@@ -107,6 +107,18 @@ groups:
         annotations:
           summary: "Clients of {{ $labels.instance }} are getting I/O errors"
 
+      - alert: BlockpoolImageChanged
+        expr: increase(blockpool_image_blocks_mismatched_total[30m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has read blocks of an image that don't match its index"
+
+      - alert: BlockpoolIndexUnusable
+        expr: increase(blockpool_index_blocks_unusable_total[30m]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} has had to do without part of an image's index"
+
       # Only while the array is read at 10 MB/s or more: an idle cluster's hit rate means nothing.
       - alert: BlockpoolHitRateLow
         expr: |

@@ -28,6 +28,7 @@ bugs! {
     11: StaleReadEntersMap, NoBitmap, BitmapNotFlushed, DamagedBitmapIsEmpty, PoolTrustsFetchedBlocks,
         PoolMapsWrongAddress, PoolServesZerosOnError, PoolSharesMapsOfImages;
     12: NoConfirm, SessionNotRecorded, ForgetBeforeFence;
+    13: MissingPieceIsZeros, PieceNotVerified, HeaderNotVerified, MismatchIsServed, ServeBeforePiece;
     19: VolumeKnownByName, BareMountIsArray;
     20: SilentHostIsCopy, OrderedHostIsCopy, OrderedHostTakesLog, OrderAssumedPlaced,
         OrderForMember, OrderDespiteAnswer, StillWritingIsSilent, FencedBeforeOff, FailedAgentEndsOrder,

@@ -1,7 +1,8 @@
 //! Pages: the stretches of an image that have one home, and sets of blocks within one.
 
-use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange, Image, ImageId, mix};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image, ImageId, mix};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// 512 KiB: most reads fall within one page, so one host answers them.
@@ -70,6 +71,20 @@ pub fn by_window(mask: Mask) -> impl Iterator<Item = (usize, Mask)> {
 
 fn all_windows() -> impl Iterator<Item = Mask> {
     (0..PAGE_BLOCKS).step_by(WINDOW_BLOCKS as usize).map(|start| span(start..start + WINDOW_BLOCKS))
+}
+
+/// From the mask's first block to its last.
+pub fn hull(mask: Mask) -> Mask {
+    span(mask.trailing_zeros()..PAGE_BLOCKS - mask.leading_zeros())
+}
+
+pub fn mask_of(indices: impl Iterator<Item = u32>) -> Mask {
+    indices.fold(0, |mask, index| mask | bit(index))
+}
+
+/// Of these blocks, which are one for each of the mask, those that are in `part`.
+pub fn select(mask: Mask, blocks: &[Block], part: Mask) -> Cow<'_, [Block]> {
+    if part == mask { blocks.into() } else { indices(part).map(|index| blocks[rank(mask, index)].clone()).collect() }
 }
 
 pub fn bit(index: u32) -> Mask {

@@ -143,7 +143,7 @@ impl Pool {
 
     pub fn handle_array(&mut self, now: Time, tag: u64, result: ArrayResult) {
         self.set_time(now);
-        if self.images.array_reads().has(tag) {
+        if self.images.has_array_read(tag) {
             self.images.handle_array(&mut self.services, tag, result);
         } else {
             self.prefetcher.handle_array(&mut self.services, tag, result);
@@ -219,6 +219,7 @@ impl Pool {
             local_copy_bytes: self.store.clean_bytes(Role::Cached) as u64,
             map_bytes: (self.images.maps().bytes() + self.prefetcher.bytes()) as u64,
             directory_bytes: self.services.directory.bytes() as u64,
+            changed_images: self.images.changed_images(),
             dedup_ratio: self.store.dedup_ratio(),
             ..self.services.io.stats.clone()
         }
@@ -239,10 +240,10 @@ impl Pool {
     }
 
     fn report_lookup(&mut self, finished: Option<Finished>) {
-        let Some(Finished { purpose, blocks }) = finished else { return };
-        match purpose {
-            LookupFor::Fetch { tag } => self.services.io.reply(tag, blocks),
-            LookupFor::Page { page, mask } => self.images.handle_lookup(&mut self.services, page, mask, blocks),
+        match finished {
+            Some(Finished { purpose: LookupFor::Fetch { tag }, blocks }) => self.services.io.reply(tag, blocks),
+            Some(finished) => self.images.handle_lookup(&mut self.services, finished),
+            None => {}
         }
     }
 

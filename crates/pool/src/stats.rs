@@ -1,6 +1,6 @@
 //! What a pool tells of itself.
 
-use blockpool_block::Block;
+use blockpool_block::{Block, ImageId};
 use serde::{Deserialize, Serialize};
 
 /// Counts since the start, and sizes now.
@@ -22,6 +22,13 @@ pub struct Stats {
     pub blocks_prefetched_from_hosts: u64,
     pub blocks_prefetched_from_hosts_used: u64,
     pub boot_traces_saved: u64,
+    pub index_blocks_read: u64,
+    /// Blocks of indexes that were missing, damaged or too slow in coming, and so were done without.
+    pub index_blocks_unusable: u64,
+    /// Blocks from images' volumes that didn't match their index (R13).
+    pub image_blocks_mismatched: u64,
+    /// The images that gave those, unless the last such block has been read right since.
+    pub changed_images: Vec<ImageId>,
     /// Primaries spilled to hosts with more room.
     pub blocks_passed: u64,
     /// Directory entries sent again after a change of membership.

@@ -3,7 +3,7 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, Symptom, search_for};
+use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, INDEX_SEEDS, Symptom, search_for};
 use blockpool_block::planted::{BUGS, Bug, plant};
 use std::ops::Range;
 
@@ -13,6 +13,7 @@ const LOST_WRITE: &[Symptom] = &[Symptom::WrongRead, Symptom::NotDrained];
 /// Searches for seeds in which the bug does its harm. `seeds` counts from the first seed that tests its rule.
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
     let first = match BUGS.iter().find(|(_, planted)| *planted == bug) {
+        Some((13, _)) => INDEX_SEEDS.start,
         Some((19, _)) => IDENTITY_SEEDS.start,
         Some((20, _)) => FENCE_AGENT_SEEDS,
         Some((22, _)) => DELETING_SEEDS,
@@ -49,6 +50,9 @@ fn harm(bug: Bug) -> &'static [Symptom] {
 
         // A read gets another volume's blocks, and a clone whose bitmap is behind gets its image's.
         VolumeKnownByName | BareMountIsArray => &[Symptom::WrongRead],
+
+        MissingPieceIsZeros | PieceNotVerified | HeaderNotVerified => &[Symptom::WrongRead],
+        MismatchIsServed | ServeBeforePiece => &[Symptom::WrongRead],
 
         DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
         DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],

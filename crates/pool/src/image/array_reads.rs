@@ -22,6 +22,8 @@ pub struct ArrayReads {
     /// By tag, and so the oldest first.
     open: BTreeMap<u64, ArrayRead>,
     open_ops: u32,
+    /// Reads of indexes take up room at the array too. One that hangs says nothing against this host.
+    index_reads: u32,
     headroom: Headroom,
     last_latency: Duration,
     last_answered: Time,
@@ -42,9 +44,17 @@ impl ArrayReads {
     pub fn finish(&mut self, now: Time, tag: u64) -> Option<ArrayRead> {
         let read = self.open.remove(&tag)?;
         (self.last_latency, self.last_answered) = (now.since(read.began), now);
-        self.headroom.note_latency(now, self.last_latency, read.mask.count_ones(), self.open_ops);
+        self.headroom.note_latency(now, self.last_latency, read.mask.count_ones(), self.open_ops + self.index_reads);
         self.open_ops -= ops(read.mask);
         Some(read)
+    }
+
+    pub fn set_index_reads(&mut self, open: u32) {
+        self.index_reads = open;
+    }
+
+    pub fn note_index_read(&mut self, now: Time, latency: Duration) {
+        self.headroom.note_latency(now, latency, 1, self.open_ops + self.index_reads);
     }
 
     pub fn has(&self, tag: u64) -> bool {
@@ -58,7 +68,7 @@ impl ArrayReads {
 
     /// Whether a prefetch may be sent to the array now.
     pub fn has_room(&self) -> bool {
-        self.headroom.has_room(self.open_ops)
+        self.headroom.has_room(self.open_ops + self.index_reads)
     }
 
     /// How long the oldest unanswered read has waited.

@@ -1,10 +1,11 @@
 //! The parts of images' maps that this host knows.
 //!
-//! A wrong entry here is the one way for the pool to give wrong data. Entries come from two places only: this host's
-//! own array reads, and the answer of a home that this host asked.
+//! A wrong entry here is the one way for the pool to give wrong data. Entries come from three places only: a verified
+//! piece of the index, this host's own array reads, and the answer of a home that this host asked.
 
 use super::unread::Unread;
-use crate::page::{Mask, PageId, bit, indices, rank};
+use crate::index;
+use crate::page::{Mask, PageId, bit, indices, mask_of, rank};
 use blockpool_block::{Block, Fingerprint, Map};
 use std::collections::VecDeque;
 
@@ -19,6 +20,8 @@ pub struct MapPage {
     unread: Unread,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
+    /// If the fingerprints are those of the page's piece of the index: the blocks that aren't zeros.
+    content: Option<Mask>,
     uses: u8,
     last_user: u64,
 }
@@ -105,6 +108,21 @@ impl Maps {
         self.peek(id).map_or(0, MapPage::known)
     }
 
+    /// One for each of the mask, all of which must be known.
+    pub fn fingerprints(&self, id: PageId, mask: Mask) -> Vec<Fingerprint> {
+        let page = self.peek(id);
+        indices(mask).map(|index| *page.and_then(|page| page.fingerprint(index)).expect("it is known")).collect()
+    }
+
+    pub fn has_piece(&self, id: PageId) -> bool {
+        self.content(id).is_some()
+    }
+
+    /// The blocks that aren't zeros, if the page's piece of the index is here.
+    pub fn content(&self, id: PageId) -> Option<Mask> {
+        self.peek(id)?.content
+    }
+
     pub fn unread(&mut self, id: PageId) -> Option<&mut Unread> {
         self.pages.get_mut(&id).map(MapPage::unread)
     }
@@ -135,6 +153,18 @@ impl Maps {
         }
         debug_assert_eq!(page.fingerprints.len(), page.known.count_ones() as usize);
         self.fingerprint_bytes += page.bytes() - before;
+    }
+
+    /// Enters a verified piece of the index, in place of whatever was known of its page.
+    pub fn learn_piece(&mut self, id: PageId, piece: &Block) {
+        let page = self.open(id, Origin::Own);
+        let before = page.bytes();
+        page.known = Mask::MAX;
+        page.fingerprints = (0..index::ENTRIES).map(|number| index::entry(piece, number)).collect();
+        let has_content = |index: &u32| page.fingerprints[*index as usize] != Fingerprint::ZERO;
+        page.content = Some(mask_of(indices(Mask::MAX).filter(has_content)));
+        let after = page.bytes();
+        self.fingerprint_bytes = after + self.fingerprint_bytes - before;
     }
 
     /// As with blocks, a page that has had only one user goes first, so that a scan evicts only its own pages.

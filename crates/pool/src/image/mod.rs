@@ -6,22 +6,28 @@
 //! A host serves whoever takes it for the home, and never passes such an ask on. So hosts that disagree about the
 //! membership read a block twice, but never wait for each other.
 
+mod array_queue;
 mod array_reads;
+mod changed;
 mod headroom;
+mod hit_rates;
 mod home;
+mod index_reader;
 mod map;
 mod open_page;
 mod pages;
+mod piece_wait;
 mod reads;
 mod unread;
 mod waiter;
 
+use crate::directory::Finished;
 use crate::members::{PROBE_AFTER_TICKS, relay_for};
 use crate::message::{Answer, Ask, Message, Need, Route};
 use crate::page::{self, Mask, PageId};
 use crate::services::Services;
 use array_reads::ArrayReads;
-use blockpool_block::{ArrayResult, Block, BlockRange, Image, Incarnation, Store, Time, mix};
+use blockpool_block::{ArrayResult, BlockRange, Image, ImageId, Incarnation, Store, Time, mix};
 use home::Home;
 use map::Maps;
 use open_page::OpenAsk;
@@ -46,7 +52,7 @@ fn user_of(host: Incarnation, now: Time) -> u64 {
 
 impl Images {
     pub fn new(store: Store) -> Images {
-        Images { pages: Pages::new(store), home: Home::default() }
+        Images { pages: Pages::new(store.clone()), home: Home::new(store) }
     }
 
     pub fn maps(&self) -> &Maps {
@@ -55,6 +61,14 @@ impl Images {
 
     pub fn array_reads(&self) -> &ArrayReads {
         self.home.array_reads()
+    }
+
+    pub fn has_array_read(&self, tag: u64) -> bool {
+        self.home.has_array_read(tag)
+    }
+
+    pub fn changed_images(&self) -> Vec<ImageId> {
+        self.home.changed_images().ids()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -151,8 +165,8 @@ impl Images {
         pages.iter().for_each(|(page, mask)| _ = self.pages.lacking(*page, *mask, Some(user_of(from, now))));
     }
 
-    pub fn handle_lookup(&mut self, services: &mut Services, page: PageId, mask: Mask, blocks: Vec<Option<Block>>) {
-        self.home.handle_lookup(&mut services.io, &mut self.pages, page, mask, blocks);
+    pub fn handle_lookup(&mut self, services: &mut Services, finished: Finished) {
+        self.home.handle_lookup(services, &mut self.pages, finished);
     }
 
     pub fn handle_array(&mut self, services: &mut Services, tag: u64, result: ArrayResult) {
@@ -178,6 +192,7 @@ impl Images {
     }
 
     pub fn tick(&mut self, services: &mut Services) {
+        self.home.tick(services, &mut self.pages);
         let mut late = Vec::new();
         for (page, open) in self.pages.iter_mut() {
             open.tick_asks();

@@ -71,8 +71,8 @@ impl OpenPage {
         self.queued
     }
 
-    pub fn queued_and_hurried(&self) -> Mask {
-        self.queued & self.hurried
+    pub fn hurried(&self) -> Mask {
+        self.hurried
     }
 
     pub fn dequeue(&mut self, mask: Mask) {

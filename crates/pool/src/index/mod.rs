@@ -56,7 +56,7 @@ impl Node {
 }
 
 /// The shape of one image's index, which follows from the image's size.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     image: VolumeId,
     image_bytes: u64,
@@ -102,7 +102,7 @@ impl Layout {
     }
 
     /// How many blocks a level has.
-    fn width(&self, level: u32) -> u64 {
+    pub fn width(&self, level: u32) -> u64 {
         self.pages().div_ceil(ENTRIES.pow(level))
     }
 

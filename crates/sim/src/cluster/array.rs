@@ -78,6 +78,10 @@ impl Array {
         volume.flushed.extend(volume.unflushed.drain());
     }
 
+    pub(super) fn replace_base(&mut self, name: &VolumeName, base: Rc<Blocks>) {
+        self.volumes.get_mut(name).expect("the trial made it").base = base;
+    }
+
     pub(super) fn end_session(&mut self, session: SessionId) {
         self.open_sessions.remove(&session);
     }
@@ -156,6 +160,11 @@ impl Cluster {
         }
         if super::traces::is_for_a_trace(&op) {
             return self.call_trace_volume(from, tag, op);
+        }
+        if let ArrayOp::Read { volume, range } = &op
+            && self.indexes.has(volume)
+        {
+            return self.read_index(from, tag, volume, range.clone());
         }
         // It never leaves the host.
         if matches!(op, ArrayOp::Close { .. }) {

@@ -5,6 +5,7 @@ mod clients;
 mod digest;
 mod etcd;
 mod identity;
+mod indexes;
 mod members;
 mod mount;
 mod network;
@@ -147,6 +148,7 @@ pub struct Cluster {
     members: members::Membership,
     mount: mount::Mount,
     identities: identity::Identities,
+    indexes: indexes::Indexes,
     traces: traces::Traces,
     links: Map<(usize, usize), network::Link>,
     connections_made: u64,
@@ -167,6 +169,7 @@ impl Cluster {
             power: power::Power::default(),
             mount: mount::Mount::default(),
             identities: identity::Identities::default(),
+            indexes: indexes::Indexes::default(),
             traces: Default::default(),
             traps: Vec::new(),
             tamperer: None,

@@ -75,7 +75,7 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             Some((image, layout)) => (Some(image), layout),
             None => {
                 let layout = Layout::new(&mut cluster.dice, plan.extent_blocks);
-                (is_clone.then(|| create_image(cluster, number, &layout)), layout)
+                (is_clone.then(|| create_image(cluster, plan, number, &layout)), layout)
             }
         };
         last_image = image.clone().map(|image| (image, layout.clone()));
@@ -84,6 +84,7 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             let bitmap = Block::split(&bitmap::encode(id, std::iter::empty()));
             bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
         }
+        let image = image.map(|image| cluster.perhaps_from_before_its_index(image));
         let origin = image.map(|image| CloneOrigin { image, bitmap_slot: number as u32 });
         let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
         let ring = redo::Layout::with_ring(plan.ring_blocks).expect("plans have rings that are long enough");
@@ -95,13 +96,14 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
     disks
 }
 
-fn create_image(cluster: &mut Cluster, number: u64, layout: &Layout) -> Image {
+fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &Layout) -> Image {
     let volume = cluster.array.create(&format!("image-{number}"), layout.size_bytes, layout.blocks.clone());
     if cluster.dice.percent(50) {
         let starts: Vec<_> = layout.extents.iter().map(|extent| content::blocks_of(extent).start).collect();
         cluster.make_up_trace(volume.id, &starts);
     }
-    Image::new(ImageId(number), volume)
+    let index = plan.has_indexes.then(|| cluster.make_index(&volume, &layout.blocks));
+    Image { id: ImageId(number), volume, index }
 }
 
 impl Disk {

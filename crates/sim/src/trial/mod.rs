@@ -14,7 +14,7 @@ mod violation;
 
 pub use delete::DELETING_SEEDS;
 pub use digest::{SeedDigest, digests};
-pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS};
+pub use plan::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS};
 pub use search::{Failure, Findings, search, search_for};
 pub use violation::{Symptom, Violation};
 

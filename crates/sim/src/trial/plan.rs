@@ -8,6 +8,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
+/// The seeds in which images have indexes, and either those or the images' volumes are damaged (R13).
+pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
 pub const IDENTITY_SEEDS: std::ops::Range<u64> = 1 << 30..1 << 31;
 /// From this seed on, the array can't fence and the hosts have a fence agent (R20).
@@ -34,6 +36,7 @@ pub struct Plan {
     pub old_handshake_percent: u64,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
+    pub has_indexes: bool,
     pub disks: usize,
     pub extent_blocks: u64,
     /// The shortest are lapped many times in a run, and often full.
@@ -55,6 +58,7 @@ impl Plan {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
             FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
         }
     }
@@ -80,6 +84,7 @@ impl Plan {
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             reuses_names: false,
+            has_indexes: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
             extent_blocks,
             ring_blocks,
@@ -101,6 +106,11 @@ impl Plan {
             16..19 => self.unreadable(dice),
             _ => self,
         }
+    }
+
+    /// Guests mostly read, so that much of an image is still in use when hosts have lost their memory.
+    fn with_indexes(self, dice: &mut Dice) -> Plan {
+        Plan { has_indexes: true, write_percent: dice.pick(&[2, 10, 50]), disks: dice.pick(&[1, 2, 3]), ..self }
     }
 
     /// Hosts fall silent for long enough to be powered off, often two at a time, while their disks are on the move.

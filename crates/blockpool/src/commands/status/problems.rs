@@ -72,6 +72,7 @@ pub(super) fn find(
     hosts.iter().for_each(|host| of_host(&mut problems, host, survey, advice));
     advice.orders().iter().for_each(|order| of_order(&mut problems, order, survey, advice));
     of_array(&mut problems, names, survey);
+    of_images(&mut problems, names, survey);
     of_slow_peers(&mut problems, survey);
     disks.iter().for_each(|disk| of_disk(&mut problems, disk, survey, advice));
     for name in names.iter().filter(|name| matches!(name.named, Named::Claimed(_))) {
@@ -169,6 +170,16 @@ fn of_array(problems: &mut Problems, names: &[Name], survey: &Survey) {
             }
         };
         problems.add(Severity::Critical, Some(volume), what, format!("check that file or LUN; {KEEP_RUNNING}"));
+    }
+}
+
+fn of_images(problems: &mut Problems, names: &[Name], survey: &Survey) {
+    let changed: BTreeSet<_> = survey.answers().flat_map(|host| &host.host.pool.changed_images).collect();
+    for name in names.iter().filter(|name| matches!(&name.named, Named::Image(image) if changed.contains(&image.id))) {
+        let what = "the image's volume no longer matches its index, so some reads of it fail";
+        let step = "stop whatever writes to it, and restore it in place from a backup; `blockpool image index IMAGE` \
+                    checks the result";
+        problems.add(Severity::Critical, Some(&name.name), what, step);
     }
 }
 

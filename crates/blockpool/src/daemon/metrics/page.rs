@@ -66,6 +66,11 @@ impl Snapshot {
             "source",
             prefetched(pool.windows_prefetched_from_array_used, pool.blocks_prefetched_from_hosts_used),
         )?;
+        page.counter("index_read_bytes", "Read from images' indexes", pool.index_blocks_read * BLOCK)?;
+        let help = "Blocks of images' indexes that were missing, damaged or too slow";
+        page.counter("index_blocks_unusable", help, pool.index_blocks_unusable)?;
+        let help = "Blocks from images' volumes that didn't match their index, and were not served";
+        page.counter("image_blocks_mismatched", help, pool.image_blocks_mismatched)?;
         page.counter("boot_traces_saved", "Times that this host saved an image's boot trace", pool.boot_traces_saved)?;
         page.counter("pool_requests_served", "Directory and fetch requests of other hosts", pool.requests_served)?;
         page.counter(
