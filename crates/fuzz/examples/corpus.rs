@@ -6,6 +6,7 @@ fn main() -> std::io::Result<()> {
     let targets = [
         ("nbd_server", samples::nbd_server()),
         ("nbd_client", samples::nbd_client()),
+        ("index", samples::index()),
         ("bitmap", samples::bitmap()),
         ("boot_trace", samples::boot_trace()),
     ];

@@ -2,9 +2,11 @@
 //!
 //! `fuzz/` runs them under libFuzzer, and this crate's test runs them on seeded mutations with a stable compiler.
 
+mod index;
 mod nbd;
 pub mod samples;
 
+pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
 
 use blockpool_block::DiskId;

@@ -45,3 +45,11 @@ pub fn boot_trace() -> Vec<Vec<u8>> {
     let boot = [7, 3, 0x83, 0x01, 0xff, 0xff, 0x7f, 5, 1];
     [1, 4].map(|count| [vec![count], boot.repeat(count.into())].concat()).into()
 }
+
+/// Images whose indexes have two, three and four levels, with a true digest and a forged one, and each kind of edit.
+pub fn index() -> Vec<Vec<u8>> {
+    let sizes_and_modes = [0, 1, 70].into_iter().flat_map(|size| [[size, 100, 0], [size, 100, 1]]);
+    sizes_and_modes
+        .flat_map(|start| (0..5).map(move |kind| [&start[..], &[kind, kind, 1, 7, 3, 2, 0, 9]].concat()))
+        .collect()
+}

@@ -83,6 +83,11 @@ fn boot_trace() {
     fuzz(blockpool_fuzz::boot_trace, &samples::boot_trace(), 50_000, 4 << 20);
 }
 
+#[test]
+fn index() {
+    fuzz(blockpool_fuzz::index, &samples::index(), 10_000, 8 << 20);
+}
+
 /// Small numbers choose real kinds of message, and short lists.
 #[test]
 fn host_decoder() {

@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
+use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, ImageId, Incarnation};
 use blockpool_log::{
     AgentAction, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
@@ -65,6 +65,10 @@ pub enum Input {
         tag: u64,
         disk: Box<Revised>,
     },
+    /// Load the image's boot trace into the pool of this host's cell.
+    Warm(Image),
+    /// The operator has found that the image's volume matches its index, and has written that again (R13).
+    ImageChecked(ImageId),
     /// Hand over or destage all that this host holds. The driver has disconnected every client, and accepts no more.
     Leave,
     /// The time that `poll_timeout` gave has come.

@@ -7,7 +7,9 @@ mod message;
 pub use event::{Export, Input, Output};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, PROTOCOL_VERSION};
 
-use blockpool_block::{ArrayOp, Block, BlockAddr, DiskId, Image, ImageId, Incarnation, Map, Store, Time, mix};
+use blockpool_block::{
+    ArrayOp, Block, BlockAddr, DiskId, Fingerprint, Image, ImageId, Incarnation, Map, Store, Time, mix,
+};
 use blockpool_log::{
     ConnectionId, DiskStatus, FenceAgent, FirstBlock, ImageCache, Log, Reply, Request, RequestId, SegmentId, blocks_of,
 };
@@ -110,6 +112,8 @@ impl Host {
             Input::Agent { tag, is_off } => self.log.handle_agent(tag, is_off),
             Input::Drain { tag, disk } => self.log.handle_drain(tag, &disk),
             Input::Quiesce { tag, disk } => self.log.handle_quiesce(tag, &disk),
+            Input::Warm(image) => self.pool.warm(now, &image),
+            Input::ImageChecked(image) => self.pool.handle_image_checked(image),
             Input::Leave => self.log.handle_leave(),
             Input::Timeout => {
                 self.pool.handle_timeout(now);
@@ -208,6 +212,11 @@ impl Host {
 
     pub fn first_block(&self, disk: DiskId) -> FirstBlock {
         self.log.first_block(disk)
+    }
+
+    /// For each block, whether it is in this host's memory. Asking doesn't count as a use.
+    pub fn holds(&self, blocks: &[Fingerprint]) -> Vec<bool> {
+        blocks.iter().map(|fingerprint| self.store.peek(fingerprint).is_some()).collect()
     }
 
     pub fn status(&self) -> Status {

@@ -66,6 +66,11 @@ impl Pool {
         self.prefetcher.warm(&mut self.services, image);
     }
 
+    /// The operator has found that the image's volume matches its index, and has written that again.
+    pub fn handle_image_checked(&mut self, image: ImageId) {
+        self.images.handle_image_checked(image);
+    }
+
     /// An image's block, if both its fingerprint and its content are on this host.
     pub fn peek(&self, image: ImageId, addr: BlockAddr) -> Option<Block> {
         let (page, index) = PageId::of(image, addr);

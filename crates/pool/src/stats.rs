@@ -27,7 +27,7 @@ pub struct Stats {
     pub index_blocks_unusable: u64,
     /// Blocks from images' volumes that didn't match their index (R13).
     pub image_blocks_mismatched: u64,
-    /// The images that gave those, unless the last such block has been read right since.
+    /// The images that gave those, unless the operator has checked them since.
     pub changed_images: Vec<ImageId>,
     /// Primaries spilled to hosts with more room.
     pub blocks_passed: u64,

@@ -44,6 +44,10 @@ pub struct Array {
     pub blocks_read: u64,
     /// The content of the trace volumes, whose ops are not counted. Absent blocks are zeros.
     pub traces: BTreeMap<(VolumeId, BlockAddr), Block>,
+    /// The content of the indexes, by their volumes. Reading them takes ops, and doesn't count in `blocks_read`.
+    pub indexes: BTreeMap<VolumeId, BTreeMap<BlockAddr, Block>>,
+    /// Reads of indexes take this much longer.
+    pub index_delay: Duration,
     free_at: Time,
 }
 
@@ -89,6 +93,8 @@ impl Testbed {
                 ops: 0,
                 blocks_read: 0,
                 traces: BTreeMap::new(),
+                indexes: BTreeMap::new(),
+                index_delay: Duration::ZERO,
                 free_at: Time::default(),
             },
             round_trip: Duration::from_micros(120),
@@ -225,11 +231,16 @@ impl Testbed {
     fn read_image(&mut self, host: usize, tag: u64, volume: &Volume, range: BlockRange) {
         let (array, count) = (&mut self.array, range.end - range.start);
         array.ops += count.div_ceil(OP_BLOCKS);
-        array.blocks_read += count;
         array.free_at = array.free_at.max(self.now) + array.op_time * count.div_ceil(OP_BLOCKS) as u32;
         let jitter = array.jitter.mul_f64(-(1.0 - self.random.fraction()).ln());
-        let done = array.free_at + (array.latency - array.op_time) + jitter;
-        let blocks = range.map(|addr| (array.content)(&volume.name, addr)).collect::<Option<_>>();
+        let mut done = array.free_at + (array.latency - array.op_time) + jitter;
+        let blocks: Option<Vec<Block>> = if let Some(index) = array.indexes.get(&volume.id) {
+            done = done + array.index_delay;
+            Some(range.map(|addr| index.get(&addr).cloned().unwrap_or(Block::ZERO)).collect())
+        } else {
+            array.blocks_read += count;
+            range.map(|addr| (array.content)(&volume.name, addr)).collect()
+        };
         let result = blocks.map(ArrayReply::Blocks).ok_or_else(|| ArrayError::Failed("unreadable".into()));
         self.schedule(done.max(self.hosts[host].without_array_until), Event::Array { host, tag, result });
     }

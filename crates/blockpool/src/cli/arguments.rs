@@ -152,7 +152,15 @@ pub enum ImageCommand {
         /// The image's name
         name: String,
     },
-    /// List the images
+    /// Load the blocks of an image's boot trace into the pool now
+    ///
+    /// An image that has no trace first borrows one from an image whose content it shares. The command returns once
+    /// the pool has the whole boot, or takes no more of it.
+    Warm {
+        /// The image's name
+        name: String,
+    },
+    /// List the images, and how much of each one's boot is in the pool
     List {
         /// Print JSON
         #[arg(long)]

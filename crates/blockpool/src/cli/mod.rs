@@ -5,7 +5,7 @@ mod manual;
 mod print;
 mod status;
 
-use crate::commands::{Content, Indexing, Operator, Overlays, Removal};
+use crate::commands::{BootInPool, Content, Indexing, Operator, Overlays, Removal};
 use crate::config::Config;
 use anyhow::{Result, ensure};
 use arguments::{ArrayCommand, CaCommand, Cli, ClusterCommand, Command, DiskCommand, ImageCommand, Switch};
@@ -83,6 +83,11 @@ async fn image(operator: &Operator, command: ImageCommand) -> Result<()> {
             operator.adopt_image(&name, content(as_is), indexing).await
         }
         ImageCommand::Index { name } => operator.index_image(&name).await,
+        ImageCommand::Warm { name } => {
+            let BootInPool { bytes, percent } = operator.warm_image(&name).await?;
+            print::text(&format!("a boot of {name} reads {}, of which {percent}% is in the pool", ByteSize(bytes)));
+            Ok(())
+        }
         ImageCommand::List { json } => operator.list_images().await.map(|rows| print::images(&rows, json)),
         ImageCommand::Delete { name, ignore_overlays } => {
             operator.remove_image(&name, Removal::Delete, overlays(ignore_overlays)).await

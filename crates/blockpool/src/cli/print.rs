@@ -56,6 +56,8 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
             row.name.clone(),
             bytes(row.size_bytes),
             if row.indexed { "yes" } else { "no" }.to_owned(),
+            row.boot_bytes.map_or("-".into(), bytes),
+            row.boot_in_pool_percent.map_or("-".into(), |percent| format!("{percent}%")),
             row.clones.to_string(),
             row.clients.to_string(),
             row.pinned_name.clone(),
@@ -64,7 +66,10 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
     if as_json {
         json(&rows)
     } else {
-        text(&table(["IMAGE", "SIZE", "INDEXED", "CLONES", "CLIENTS", "PINNED NAME"], rows.iter().map(cells)))
+        text(&table(
+            ["IMAGE", "SIZE", "INDEXED", "BOOT", "IN POOL", "CLONES", "CLIENTS", "PINNED NAME"],
+            rows.iter().map(cells),
+        ))
     };
 }
 

@@ -232,8 +232,9 @@ impl Operator {
 
     async fn publish_image(&self, claimed: &Claimed, volume: Volume, index: Option<Fingerprint>) -> Result<()> {
         self.or_undo(claimed, self.create_trace_volume(volume.id)).await?;
-        let is_published =
-            self.etcd.publish_image(claimed, Image { id: claimed.new_image_id(), volume, index }).await?;
+        let image = Image { id: claimed.new_image_id(), volume, index };
+        self.try_to_borrow_trace(&image).await;
+        let is_published = self.etcd.publish_image(claimed, image).await?;
         if is_published { Ok(()) } else { Err(self.give_up(claimed).await) }
     }
 

@@ -2,17 +2,20 @@
 
 use super::Operator;
 use super::array::make_anew;
+use super::warm::ANSWER_WITHIN;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Image, Volume, VolumeId};
 use blockpool_log::{CloneOrigin, Record};
 use blockpool_pool::index::{self, Builder, ENTRIES, Layout, PAGE_BYTES};
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::pin::pin;
+use tokio::time::timeout;
 
 const PAGES_IN_FLIGHT: usize = 32;
 const WRITES_IN_FLIGHT: usize = 32;
@@ -51,14 +54,18 @@ impl Operator {
             ensure!(is_unchanged, "image {name} has changed since it was indexed; restore its volume from a backup");
         }
         let index = self.index_volume(&image.volume, Indexing::FromContent).await?;
+        self.create_trace_volume(image.volume.id).await?;
         let indexed = Image { index, ..image.clone() };
         if !self.etcd.replace_image(&image, indexed.clone()).await? {
             if !self.image(name).await.is_ok_and(|now| now.id == image.id) {
                 self.delete_index(image.volume.id).await?;
+                self.delete_trace_volume(image.volume.id).await?;
             }
             bail!("another command has changed or removed image {name} meanwhile; see `blockpool image list`");
         }
-        self.tell_clones(&indexed).await
+        self.try_to_borrow_trace(&indexed).await;
+        self.tell_clones(&indexed).await?;
+        self.tell_hosts(&indexed).await
     }
 
     /// Gives the digest, once the image and its index are flushed.
@@ -84,6 +91,14 @@ impl Operator {
     pub(super) async fn delete_index(&self, image: VolumeId) -> Result<()> {
         let (name, id) = index::volume_of(image);
         Ok(self.array.delete(&name, id).await?)
+    }
+
+    /// A host that doesn't answer goes on reporting any mismatch that it has seen, until this is run again.
+    async fn tell_hosts(&self, image: &Image) -> Result<()> {
+        let tell = async |address| self.contacts.client(address).await.ok()?.image_checked(image.id).await.ok();
+        let members = self.contacts.members().await?;
+        join_all(members.values().map(|host| timeout(ANSWER_WITHIN, tell(host.address)))).await;
+        Ok(())
     }
 
     /// A clone's record has a copy of its image's, which is the one that hosts read.

@@ -4,10 +4,15 @@ use super::contacts::Survey;
 use super::copies::Holdings;
 use super::{Operator, some_of};
 use anyhow::Result;
-use blockpool_block::Incarnation;
+use blockpool_block::{Image, Incarnation};
 use blockpool_cluster::etcd::{Named, StoredRecord};
 use blockpool_log::{DiskStatus, Record, Throttled};
+use futures::future::join_all;
 use serde::Serialize;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const BOOT_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -64,6 +69,10 @@ pub struct ImageRow {
     pub pinned_name: String,
     pub size_bytes: u64,
     pub indexed: bool,
+    /// How much its boot trace reads. None if it has no trace, or that can't be read.
+    pub boot_bytes: Option<u64>,
+    /// How much of that is in the pool, estimated from a sample.
+    pub boot_in_pool_percent: Option<u32>,
     pub clones: usize,
     /// Those connected to the image itself.
     pub clients: usize,
@@ -157,18 +166,28 @@ impl Operator {
         let (names, slots, survey) =
             (self.etcd.names().await?, self.etcd.slots().await?, self.contacts.survey().await?);
         let clients = survey.clients();
-        let rows = names.into_iter().filter_map(|name| {
-            let Named::Image(image) = name.named else { return None };
-            Some(ImageRow {
+        let mut answering = (*survey.members).clone();
+        answering.retain(|id, _| survey.has_answered(*id));
+        let row = async |image: Image| {
+            // The rest of the listing must not depend on the array.
+            let boot =
+                timeout(BOOT_WITHIN, self.boot_in_pool(&image, &answering)).await.ok().and_then(|boot| boot.ok()?);
+            ImageRow {
+                name: image.volume.to_string(),
                 pinned_name: image.pinned_name(),
                 size_bytes: image.volume.size_bytes,
                 indexed: image.index.is_some(),
+                boot_bytes: boot.map(|boot| boot.bytes),
+                boot_in_pool_percent: boot.map(|boot| boot.percent),
                 clones: slots.used.values().filter(|origin| **origin == image.id).count(),
-                clients: clients.get(name.name.as_str()).copied().unwrap_or(0),
-                name: name.name,
-            })
+                clients: clients.get(&*image.volume.name).copied().unwrap_or(0),
+            }
+        };
+        let images = names.into_iter().filter_map(|name| match name.named {
+            Named::Image(image) => Some(image),
+            _ => None,
         });
-        Ok(rows.collect())
+        Ok(join_all(images.map(row)).await)
     }
 }
 

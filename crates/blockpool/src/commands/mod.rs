@@ -2,6 +2,7 @@
 
 mod array;
 mod boot_traces;
+mod borrow;
 mod clients;
 mod contacts;
 mod copies;
@@ -19,6 +20,7 @@ mod remove;
 mod reopen;
 mod scan;
 mod status;
+mod warm;
 
 pub use formats::Content;
 pub use index::Indexing;
@@ -26,6 +28,7 @@ pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
 pub use overlays::Overlays;
 pub use remove::Removal;
 pub use status::{HostRow, HostState, Problem, Severity, Status, Totals};
+pub use warm::BootInPool;
 
 use crate::config::Config;
 use anyhow::{Result, anyhow, bail};

@@ -281,6 +281,15 @@ impl Driver {
                 self.tell_host(Input::Quiesce { tag: self.last_operator_tag, disk });
             }
             Event::FirstBlock(disk, operator) => drop(operator.send(self.host.first_block(disk))),
+            Event::Warm(image, operator) => {
+                self.tell_host(Input::Warm(image));
+                _ = operator.send(());
+            }
+            Event::ImageChecked(image, operator) => {
+                self.tell_host(Input::ImageChecked(image));
+                _ = operator.send(());
+            }
+            Event::Holds(blocks, operator) => drop(operator.send(self.host.holds(&blocks))),
             Event::Leave(waiter) => self.leave(waiter),
             Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
             Event::Received { connection, received } => {

@@ -79,6 +79,15 @@ impl Handshakes {
             Question::FirstBlock(disk) => {
                 self.mailbox.ask(|operator| Event::FirstBlock(disk, operator)).await.map(Answer::FirstBlock)
             }
+            Question::Warm(image) => {
+                self.mailbox.ask(|operator| Event::Warm(image, operator)).await.map(|()| Answer::Noted)
+            }
+            Question::ImageChecked(image) => {
+                self.mailbox.ask(|operator| Event::ImageChecked(image, operator)).await.map(|()| Answer::Noted)
+            }
+            Question::Holds(blocks) => {
+                self.mailbox.ask(|operator| Event::Holds(blocks, operator)).await.map(Answer::Holds)
+            }
             Question::Leave => {
                 self.evacuation.notify_one();
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)

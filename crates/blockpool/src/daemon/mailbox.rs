@@ -6,7 +6,7 @@ use super::catalog::Opened;
 use super::clients::{Parcel, Received};
 use super::metrics::Snapshot;
 use blockpool_array::Outcome;
-use blockpool_block::{CellMembers, DiskId};
+use blockpool_block::{CellMembers, DiskId, Fingerprint, Image, ImageId};
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
 use blockpool_log::{ConnectionId, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
@@ -40,6 +40,9 @@ pub enum Event {
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),
     FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
+    Warm(Image, oneshot::Sender<()>),
+    ImageChecked(ImageId, oneshot::Sender<()>),
+    Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
     /// From the reply sender.

@@ -23,6 +23,12 @@ pub(super) struct Listing {
 }
 
 impl Etcd {
+    /// How often the cluster has been halved into cells.
+    pub async fn splits(&self) -> Result<u32, EtcdError> {
+        let splits = self.read(vec![get(keys::SPLITS)]).await?.first(0).map_or(Ok(0), decode)?;
+        Ok(splits.min(Cell::MOST_SPLITS))
+    }
+
     /// Splits the cells first if they have grown too large. `guess` saves a round trip if it is still the host's cell.
     pub(super) async fn list_cell(&self, host: HostId, mut guess: Option<Cell>) -> Result<Listing, EtcdError> {
         loop {

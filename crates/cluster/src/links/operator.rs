@@ -4,7 +4,7 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, Incarnation};
+use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Incarnation};
 use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -49,6 +49,12 @@ pub enum Question {
     Drain(Box<Revised>),
     Quiesce(Box<Revised>),
     FirstBlock(DiskId),
+    /// Start loading the image's boot trace into the pool of this host's cell.
+    Warm(Image),
+    /// The image's volume matches its index, which has just been written again.
+    ImageChecked(ImageId),
+    /// Which of these blocks are in this host's memory?
+    Holds(Vec<Fingerprint>),
     Leave,
 }
 
@@ -58,6 +64,8 @@ pub enum Answer {
     Drained(Result<(), DrainError>),
     Quiesced(Result<Epoch, QuiesceError>),
     FirstBlock(FirstBlock),
+    Noted,
+    Holds(Vec<bool>),
     Left,
 }
 
@@ -107,6 +115,22 @@ impl HostClient {
     pub async fn first_block(&self, disk: DiskId) -> io::Result<FirstBlock> {
         let Answer::FirstBlock(block) = self.ask(Question::FirstBlock(disk)).await? else { return Err(wrong_answer()) };
         Ok(block)
+    }
+
+    /// Returns as soon as the loading has been asked for.
+    pub async fn warm(&self, image: Image) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::Warm(image)).await? else { return Err(wrong_answer()) };
+        Ok(())
+    }
+
+    pub async fn image_checked(&self, image: ImageId) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::ImageChecked(image)).await? else { return Err(wrong_answer()) };
+        Ok(())
+    }
+
+    pub async fn holds(&self, blocks: Vec<Fingerprint>) -> io::Result<Vec<bool>> {
+        let Answer::Holds(holds) = self.ask(Question::Holds(blocks)).await? else { return Err(wrong_answer()) };
+        Ok(holds)
     }
 
     /// As SIGTERM: returns once nothing depends on the host, whose process then ends.

@@ -1,6 +1,6 @@
 //! Images' indexes (R13): the commands that write them, and what hosts gain from them.
 
-use crate::harness::{Cluster, MIB, assert_same, random_bytes};
+use crate::harness::{Cluster, MIB, assert_same, nbd, random_bytes, wait_until};
 use crate::in_and_out::{array_bytes, on_array};
 use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::Backend;
@@ -43,8 +43,9 @@ fn adopting_an_image_reads_its_content_once_and_none_of_its_holes() {
     });
     let written = array_bytes(&cluster, "write");
     cluster.ok("image adopt golden");
+    // Besides the content: its first block, to see that it is raw, and the two slots of its boot trace.
+    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 3 * BLOCK);
     assert_eq!(row(&cluster, "golden")["indexed"], true);
-    assert_eq!(array_bytes(&cluster, "read"), BLOCK + 2 * MIB);
     // The header, and for each stretch two pieces and two blocks above them.
     assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK);
     assert_same("the image", &cluster.connect(0, "golden").read(70 << 30, MIB), &content);
@@ -105,4 +106,97 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     overwrite(&image, MIB, b"change");
     assert!(cluster.fails("image index golden").contains("has changed"));
     assert_same("the index", &fs::read(index).unwrap(), &whole);
+}
+
+fn total(cluster: &Cluster, metric: &str) -> usize {
+    (0..3).map(|host| cluster.metrics(host).sum(metric) as usize).sum()
+}
+
+#[test]
+fn a_damaged_foreign_or_missing_index_changes_no_read() {
+    let cluster = on_files();
+    cluster.import("other", &random_bytes(9, 4 * MIB));
+    let foreign = fs::read(&index_files(&cluster)[0]).unwrap();
+    cluster.ok("image delete other");
+    let harms: [&dyn Fn(&Path); 4] = [
+        &|index| overwrite(index, 2 * BLOCK, &[0; 3 * BLOCK]),
+        &|index| overwrite(index, 0, &foreign),
+        &|index| fs::write(index, b"").unwrap(),
+        &|index| fs::remove_file(index).unwrap(),
+    ];
+    for (seed, harm) in (0..).zip(harms) {
+        let (content, before) = (random_bytes(seed, 4 * MIB), total(&cluster, "blockpool_index_blocks_unusable_total"));
+        cluster.import("golden", &content);
+        harm(&index_files(&cluster)[0]);
+        assert_same("the image", &cluster.connect(0, "golden").read(0, content.len()), &content);
+        wait_until("the damage is counted", || total(&cluster, "blockpool_index_blocks_unusable_total") > before);
+        cluster.ok("image delete golden");
+    }
+    assert_eq!(total(&cluster, "blockpool_image_blocks_mismatched_total"), 0);
+    cluster.ok("status");
+}
+
+#[test]
+fn a_changed_image_fails_the_read_and_raises_the_alarm_but_a_clone_has_its_own_volume() {
+    let (cluster, content) = (on_files(), random_bytes(1, 4 * MIB));
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm --from golden");
+    let image = cluster.volumes_dir().join("golden");
+    overwrite(&image, MIB, b"change");
+
+    let mut client = cluster.connect(0, "golden");
+    client.send(&nbd::request(nbd::READ, MIB as u64, BLOCK as u32)).unwrap();
+    assert_eq!(client.reply().unwrap(), libc::EIO as u32);
+    assert_same("the block after it", &client.read(MIB + BLOCK, BLOCK), &content[MIB + BLOCK..][..BLOCK]);
+    wait_until("it is counted", || total(&cluster, "blockpool_image_blocks_mismatched_total") > 0);
+    let status = cluster.command(&["status"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&status.stdout).contains("golden: the image's volume no longer matches"));
+    assert_eq!(status.status.code(), Some(2));
+    assert_same("the clone", &cluster.connect(1, "vm").read(0, content.len()), &content);
+
+    overwrite(&image, MIB, &content[MIB..][..BLOCK]);
+    cluster.ok("image index golden");
+    assert_same("the image", &client.read(0, content.len()), &content);
+    cluster.ok("status");
+}
+
+/// Reads 16 KiB at every 256 KiB from `start` on, in a scrambled order, and checks it.
+fn boot(cluster: &Cluster, host: usize, disk: &str, start: usize, content: &[u8]) {
+    let mut client = cluster.connect(host, disk);
+    for offset in (0..256).map(|turn| start + turn * 101 % 256 * (256 << 10)) {
+        assert_same(disk, &client.read(offset, 4 * BLOCK), &content[offset..][..4 * BLOCK]);
+    }
+}
+
+#[test]
+fn a_new_version_borrows_its_trace_and_is_warmed_by_reading_only_what_is_new() {
+    const SHIFT: usize = 9 * BLOCK;
+    let (cluster, old) = (on_files(), random_bytes(1, 64 * MIB));
+    let loaded = || total(&cluster, "blockpool_image_loaded_bytes_total");
+    cluster.import("old", &old);
+    assert!(cluster.fails("image warm old").contains("no boot trace"));
+    cluster.ok("disk clone vm-0 --from old");
+    boot(&cluster, 0, "vm-0", 0, &old);
+    wait_until("the trace is saved", || row(&cluster, "old")["boot_bytes"] == 4 * MIB);
+    assert_eq!(row(&cluster, "old")["boot_in_pool_percent"], 100);
+
+    cluster.import("unrelated", &random_bytes(2, 8 * MIB));
+    assert_eq!(row(&cluster, "unrelated")["boot_bytes"], Value::Null);
+
+    // The second half of one read in eight is new.
+    let mut new = [&random_bytes(3, SHIFT), &old[..]].concat();
+    for offset in (SHIFT + 2 * BLOCK..new.len()).step_by(2 * MIB) {
+        new[offset..][..2 * BLOCK].copy_from_slice(&random_bytes(offset as u64, 2 * BLOCK));
+    }
+    cluster.import("new", &new);
+    let listed = row(&cluster, "new");
+    assert_eq!(listed["boot_bytes"], 4 * MIB);
+    assert!((85..=99).contains(&listed["boot_in_pool_percent"].as_u64().unwrap()), "{listed}");
+
+    let before = loaded();
+    assert!(cluster.ok("image warm new").contains("100%"));
+    cluster.ok("disk clone vm-1 --from new");
+    boot(&cluster, 1, "vm-1", SHIFT, &new);
+    wait_until("the new content is counted", || loaded() - before >= 32 * 2 * BLOCK);
+    assert!(loaded() - before <= 4 * MIB * 15 / 100, "{} bytes were read", loaded() - before);
 }

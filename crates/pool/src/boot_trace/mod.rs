@@ -5,8 +5,10 @@
 mod file;
 mod merge;
 mod step;
+mod translate;
 
 pub use file::{Header, SLOTS, Unusable, decode, encode, slot_start};
 pub use merge::merge;
 pub(crate) use step::by_page;
 pub use step::{BOOTS, Boot, MAX_STEPS, Step};
+pub use translate::{Places, translate};

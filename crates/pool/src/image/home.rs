@@ -9,7 +9,6 @@
 
 use super::array_queue::ArrayQueue;
 use super::array_reads::{ArrayRead, ArrayReads};
-use super::changed::ChangedImages;
 use super::hit_rates::HitRates;
 use super::index_reader::{IndexReader, Progress};
 use super::map::{MapPage, Origin};
@@ -20,14 +19,16 @@ use crate::index::entry;
 use crate::message::Need;
 use crate::page::{Mask, PageId, indices, mask_of, select};
 use crate::services::Services;
-use blockpool_block::{ArrayReply, ArrayResult, Block, Fingerprint, Map, Store};
+use blockpool_block::{ArrayReply, ArrayResult, Block, Fingerprint, ImageId, Map, Store};
+use std::collections::BTreeSet;
 
 pub struct Home {
     queue: ArrayQueue,
     index: IndexReader,
     piece_waits: Map<PageId, PieceWait>,
     hit_rates: HitRates,
-    changed_images: ChangedImages,
+    /// Those whose volumes have given a block that doesn't match the index, for the operator to hear of.
+    changed_images: BTreeSet<ImageId>,
 }
 
 impl Home {
@@ -40,8 +41,13 @@ impl Home {
         self.queue.reads()
     }
 
-    pub fn changed_images(&self) -> &ChangedImages {
-        &self.changed_images
+    pub fn changed_images(&self) -> Vec<ImageId> {
+        self.changed_images.iter().copied().collect()
+    }
+
+    pub fn handle_image_checked(&mut self, image: ImageId) {
+        self.changed_images.remove(&image);
+        self.index.try_again(image);
     }
 
     pub fn has_array_read(&self, tag: u64) -> bool {
@@ -242,13 +248,13 @@ impl Home {
         let bad = mask_of(wrong.iter().map(|(index, _)| *index));
         let good = mask & !bad;
         io.stats.image_blocks_mismatched += wrong.len() as u64;
-        self.changed_images.note(page, good, bad);
         pages.get_mut(page).expect("a page is open while it loads").end_loading(good);
         let blocks = select(mask, blocks, good);
         pages.maps_mut().learn(page, Origin::Own, good, &blocks);
         directory.keep_loaded(io, members, &blocks);
         pages.deliver(io, page, good, &blocks, good);
         if bad != 0 {
+            self.changed_images.insert(page.image);
             let entries = wrong.into_iter().map(|(_, entry)| entry).collect();
             self.look_up(services, pages, LookupFor::Replacement { page, mask: bad }, entries);
         }

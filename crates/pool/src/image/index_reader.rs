@@ -76,6 +76,11 @@ impl IndexReader {
         }
     }
 
+    /// The image's index has been written again.
+    pub fn try_again(&mut self, image: ImageId) {
+        self.unusable.retain(|(other, _)| *other != image);
+    }
+
     /// The result of a lookup of blocks above the pieces.
     pub fn handle_lookup(&mut self, services: &mut Services, id: FetchId, blocks: Vec<Option<Block>>) {
         let Some(fetch) = self.fetches.get(&id) else { return };

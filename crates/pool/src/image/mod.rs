@@ -8,7 +8,6 @@
 
 mod array_queue;
 mod array_reads;
-mod changed;
 mod headroom;
 mod hit_rates;
 mod home;
@@ -68,7 +67,11 @@ impl Images {
     }
 
     pub fn changed_images(&self) -> Vec<ImageId> {
-        self.home.changed_images().ids()
+        self.home.changed_images()
+    }
+
+    pub fn handle_image_checked(&mut self, image: ImageId) {
+        self.home.handle_image_checked(image);
     }
 
     pub fn is_idle(&self) -> bool {

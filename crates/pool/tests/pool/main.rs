@@ -3,6 +3,7 @@
 mod boot_traces;
 mod faults;
 mod hints;
+mod indexes;
 mod laggards;
 mod memory;
 mod sharing;

@@ -66,6 +66,7 @@ impl Snapshot {
             "source",
             prefetched(pool.windows_prefetched_from_array_used, pool.blocks_prefetched_from_hosts_used),
         )?;
+        page.counter("image_loaded_bytes", "Read from images' volumes, for any host", pool.blocks_loaded * BLOCK)?;
         page.counter("index_read_bytes", "Read from images' indexes", pool.index_blocks_read * BLOCK)?;
         let help = "Blocks of images' indexes that were missing, damaged or too slow";
         page.counter("index_blocks_unusable", help, pool.index_blocks_unusable)?;
