@@ -3,7 +3,9 @@
 //! A bug counts as found only by the harm that its rule exists to prevent. A panic or any other side effect of the
 //! planting would show nothing about the checks.
 
-use crate::trial::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, POWER_CUT_SEEDS, Symptom, search_for};
+use crate::trial::{
+    DELETING_SEEDS, FENCE_AGENT_SEEDS, Findings, IDENTITY_SEEDS, INDEX_SEEDS, POWER_CUT_SEEDS, Symptom, search_for,
+};
 use blockpool_block::planted::{BUGS, Bug, plant};
 use std::ops::Range;
 
@@ -15,6 +17,7 @@ const LATE_WRITE: &[Symptom] = &[Symptom::WrongArray, Symptom::NeverHad, Symptom
 /// Searches for seeds in which the bug does its harm. `seeds` counts from the first seed that tests its rule.
 pub fn hunt(bug: Bug, seeds: Range<u64>, threads: Option<usize>, enough: usize) -> Findings {
     let first = match BUGS.iter().find(|(_, planted)| *planted == bug) {
+        Some((13, _)) => INDEX_SEEDS.start,
         Some((14 | 18, _)) => POWER_CUT_SEEDS.start,
         Some((19, _)) => IDENTITY_SEEDS.start,
         Some((20, _)) => FENCE_AGENT_SEEDS,
@@ -59,6 +62,9 @@ fn harm(bug: Bug) -> &'static [Symptom] {
 
         VolumeKnownByName => &[Symptom::WrongRead],
         BareMountIsArray => &[Symptom::NotDrained],
+
+        MissingPieceIsZeros | PieceNotVerified | HeaderNotVerified => &[Symptom::WrongRead],
+        MismatchIsServed | ServeBeforePiece => &[Symptom::WrongRead],
 
         DeleteWithoutSeal => &[Symptom::ServedAfterDelete],
         DeleteWithoutFence | DeleteAtAnyEpoch | ServeAtQuiescedEpoch => &[Symptom::WrongArray],

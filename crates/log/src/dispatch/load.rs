@@ -19,7 +19,7 @@ pub(crate) fn tick(shared: &mut Shared, disks: &Disks, scheduler: &Scheduler) {
     };
     let slowed_for = |work| disks.owners().filter(|owner| owner.admission().is_slowed_for(now, work)).count();
     shared.array.pacer.need = DestageNeed {
-        slowed_for_logging: slowed_for(Work::Logging),
+        slowed_for_logging: disks.owners().filter(|owner| owner.admission().is_slowed_only_for_logging(now)).count(),
         slowed_for_applying: slowed_for(Work::Applying),
         is_awaited: disks.iter().any(|disk| disk.owner().is_some_and(|owner| owner.is_awaited(shared, disk.demand()))),
         unlogged_intervals: oldest(Ages::oldest_unlogged).div_duration_f64(shared.array.timing.interval()),

@@ -8,6 +8,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
+/// The seeds in which images have indexes, and either those or the images' volumes are damaged (R13).
+pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
 /// The seeds in which the whole site loses power, and guests flush (R14 to R18).
 pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
@@ -36,6 +38,7 @@ pub struct Plan {
     pub old_handshake_percent: u64,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
+    pub has_indexes: bool,
     /// How often a burst ends with a flush.
     pub flush_percent: u64,
     pub has_durable_flush: bool,
@@ -62,6 +65,7 @@ impl Plan {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
             FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
         }
     }
@@ -87,6 +91,7 @@ impl Plan {
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             reuses_names: false,
+            has_indexes: false,
             flush_percent: 0,
             has_durable_flush: false,
             is_calm: false,
@@ -135,6 +140,11 @@ impl Plan {
             is_calm: true,
             ..self
         }
+    }
+
+    /// Guests mostly read, so that much of an image is still in use when hosts have lost their memory.
+    fn with_indexes(self, dice: &mut Dice) -> Plan {
+        Plan { has_indexes: true, write_percent: dice.pick(&[2, 10, 50]), disks: dice.pick(&[1, 2, 3]), ..self }
     }
 
     /// Hosts fall silent for long enough to be powered off, often two at a time, while their disks are on the move.

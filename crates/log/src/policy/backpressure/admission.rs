@@ -132,6 +132,11 @@ impl Admission {
         self.shortage(work).was_slowed(now)
     }
 
+    /// Whether it would write faster if only logging did.
+    pub fn is_slowed_only_for_logging(&self, now: Time) -> bool {
+        self.buffers.was_slowed(now) && !self.backlog.was_slowed(now)
+    }
+
     pub fn is_heavy_writer(&self, now: Time) -> bool {
         self.buffers.was_slowed(now) || self.backlog.was_slowed(now)
     }

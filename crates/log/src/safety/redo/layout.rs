@@ -14,8 +14,12 @@ const RING_START: BlockAddr = 16;
 pub(super) const LONGEST_STRIPE_BLOCKS: u64 = 96;
 const LEAST_STRIPES: u64 = 8;
 const SHORTEST_RING_BLOCKS: u64 = 32;
-/// A disk gets a ring of four times its size, within these bounds. Only the chain takes space on the array.
-const USUAL_RING_BYTES: (u64, u64) = (24 << 20, 1536 << 20);
+/// A ring has to hold a peak's writes, which can be many times a small disk's size. It is sparse, so its size costs
+/// nothing: only the chain takes space on the array.
+const USUAL_RING_BYTES: u64 = 1536 << 20;
+/// But a disk of a few megabytes, as for a firmware's variables, should not come with a file of that size.
+const TINY_DISK_BYTES: u64 = 6 << 20;
+const TINY_RING_BYTES: u64 = 24 << 20;
 
 /// The ring is cut into *stripes*, and no part crosses from one into the next. So every stripe of the chain begins
 /// with a header, and a reader can follow many at once.
@@ -28,7 +32,7 @@ pub struct Layout {
 impl Layout {
     /// For a new redo log.
     pub fn for_disk(disk_bytes: u64) -> Layout {
-        let ring_bytes = disk_bytes.saturating_mul(4).clamp(USUAL_RING_BYTES.0, USUAL_RING_BYTES.1);
+        let ring_bytes = if disk_bytes <= TINY_DISK_BYTES { TINY_RING_BYTES } else { USUAL_RING_BYTES };
         Layout::with_ring(ring_bytes / BLOCK_BYTES as u64).expect("the usual rings are long enough")
     }
 
