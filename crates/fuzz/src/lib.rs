@@ -3,9 +3,11 @@
 //! `fuzz/` runs them under libFuzzer, and this crate's test runs them on seeded mutations with a stable compiler.
 
 mod nbd;
+mod redo;
 pub mod samples;
 
 pub use nbd::{nbd_client, nbd_server};
+pub use redo::redo_log;
 
 use blockpool_block::DiskId;
 use blockpool_log::bitmap;

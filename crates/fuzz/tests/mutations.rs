@@ -78,6 +78,11 @@ fn bitmap() {
     fuzz(blockpool_fuzz::bitmap, &samples::bitmap(), 3000, 16 << 20);
 }
 
+#[test]
+fn redo_log() {
+    fuzz(blockpool_fuzz::redo_log, &[noise(3000, 41, 256), noise(500, 201, 256)].concat(), 3500, 8 << 20);
+}
+
 /// Small numbers choose real kinds of message, and short lists.
 #[test]
 fn host_decoder() {

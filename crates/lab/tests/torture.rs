@@ -16,6 +16,8 @@ fn passes(arguments: &str) -> Value {
     let report: Value = serde_json::from_str(out.lines().next_back().unwrap()).unwrap();
     assert_eq!(report["passed"], true);
     if report["scenario"] == "torture" {
+        assert_checked(&report, &["power_cut_leaves_a_past_state", "power_cut_keeps_what_was_flushed"]);
+        assert_checked(&report, &["power_cut_costs_seconds"]);
         let can_cut = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off").unwrap();
         assert_eq!(report["cuts"], can_cut, "whether hosts could be cut off");
     }

@@ -19,6 +19,9 @@ pub struct DiskStatus {
     pub dirty_bytes: u64,
     pub clients: usize,
     pub short_of_copies: bool,
+    /// Earlier programs have none.
+    #[serde(default)]
+    pub redo_log: Option<String>,
 }
 
 impl Lab {

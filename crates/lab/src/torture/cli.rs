@@ -10,12 +10,15 @@ use std::time::{Duration, SystemTime};
 
 #[derive(clap::Args)]
 pub struct Torture {
-    /// For how long faults go on. The last checks take about half a minute more
+    /// For how long faults go on. The last checks take about a minute more
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Go on until there have been at least this many faults
     #[arg(long, default_value_t = 0)]
     faults: u64,
+    /// How often the whole site then loses power under load. The first time, the load is light
+    #[arg(long, default_value_t = 3)]
+    power_cuts: u32,
     /// Picks the faults and the requests [default: from the clock]
     #[arg(long)]
     seed: Option<u64>,
@@ -53,10 +56,11 @@ impl Torture {
         let replicas = self.replicas.unwrap_or(2 - seed as usize % 2);
         eprintln!("seed {seed}, N = {replicas}");
         let duration = Duration::from_secs(self.seconds);
-        let Torture { faults, backend, mounts, crowd, hosts, slowdown, programs, .. } = self;
+        let Torture { faults, power_cuts, backend, mounts, crowd, hosts, slowdown, programs, .. } = self;
         // Three hosts may go, and leave the N + 1 that writes need.
         let hosts = if crowd { hosts } else { replicas + 4 };
-        let plan = Plan { seed, duration, faults, hosts, replicas, backend, mounts, crowd, slowdown, programs };
+        let plan =
+            Plan { seed, duration, faults, power_cuts, hosts, replicas, backend, mounts, crowd, slowdown, programs };
         super::run(&new_dir(self.dir.as_deref(), &format!("torture-{seed}")), &plan)?.print()
     }
 }

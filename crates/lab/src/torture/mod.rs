@@ -3,6 +3,7 @@
 //! Guests (`guest`, `workload`) use their disks through connections (`line`) that record all they send and get
 //! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
+//! Then `power_cut` takes the whole site down under load, and judges what a reopen brings back.
 //! A run with a `crowd` adds booting desktops, `cells` that split and merge, and with files a `fence_agent`.
 //! A run on the slow mount always has that agent, and adds `mount_faults` and racing commands (`clerk`).
 
@@ -26,6 +27,7 @@ mod line;
 mod mount_faults;
 mod moves;
 mod power;
+mod power_cut;
 mod report;
 mod rig;
 mod run;

@@ -8,7 +8,7 @@ use super::guest::{Guest, Habits};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::workload::Mix;
-use super::{Draw, ambush, chores, crowd, fence_agent, finale, watcher};
+use super::{Draw, ambush, chores, crowd, fence_agent, finale, power_cut, watcher};
 use crate::abilities::Ability;
 use crate::cluster::{ArraySpec, Backend, LabSpec, Node};
 use anyhow::Result;
@@ -41,6 +41,8 @@ pub struct Plan {
     /// on until each of its own kinds has been dealt.
     pub duration: Duration,
     pub faults: u64,
+    /// How often the whole site loses power under load, once the faults are over.
+    pub power_cuts: u32,
     pub hosts: usize,
     pub replicas: usize,
     pub backend: Backend,
@@ -139,6 +141,7 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     let fast_array = ArraySpec { iops: 1_000_000, ..rig.lab.spec().array.clone() };
     finale::read_back(rig, &disks, &fast_array)?;
     finale::lose_power(rig, &[&disks[..], &images].concat())?;
+    report.figures["power_cuts"] = power_cut::play(rig, plan, images[0], random)?;
     if has_stand_in { finale::lose_too_many(rig, images[0], disks[1]) } else { Ok(()) }
 }
 

@@ -32,6 +32,12 @@ pub enum Promise {
     WorksWithoutEtcd,
     WorksWithoutArray,
     WaitsAfterLoss,
+    /// After all hosts are lost, a reopened disk is as it was at some moment (R18).
+    PowerCutLeavesAPastState,
+    /// That moment is no earlier than its last drain or durable flush.
+    PowerCutKeepsWhatWasFlushed,
+    /// And at most 10 s before the cut, while the array keeps up.
+    PowerCutCostsSeconds,
     MemoryIsBounded,
     CopiesSpanDomains,
     AgentSparesHealthyHosts,

@@ -11,6 +11,7 @@ use super::check::Promise;
 use super::rig::Rig;
 use anyhow::Result;
 use blockpool_block::{BLOCK_BYTES, Random};
+use blockpool_log::redo::Layout;
 use round::Clerk;
 use serde::Serialize;
 use std::path::{Path, PathBuf};
@@ -71,6 +72,16 @@ impl Office {
         let mut left = files_below(&rig.lab.volumes_dir());
         left.retain(|path| path.metadata().is_ok_and(|metadata| sizes.contains(&metadata.len())));
         rig.expect(Promise::NothingIsLeftBehind, left.is_empty(), || format!("deleted volumes remain as {left:?}"));
+        let in_use: Vec<String> = rig.lab.disks()?.into_iter().filter_map(|row| row.redo_log).collect();
+        let redo_log_sizes = Layout::for_disk(sizes.start).volume_bytes()..=Layout::for_disk(sizes.end).volume_bytes();
+        let mut strays = files_below(&rig.lab.volumes_dir());
+        strays.retain(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_redo_log = path.metadata().is_ok_and(|metadata| redo_log_sizes.contains(&metadata.len()));
+            // A pin is named for the identity with which the redo log's name ends.
+            is_redo_log && !in_use.iter().any(|redo_log| redo_log.ends_with(&*name))
+        });
+        rig.expect(Promise::NothingIsLeftBehind, strays.is_empty(), || format!("redo logs remain as {strays:?}"));
         Ok(self.tally)
     }
 

@@ -1,7 +1,7 @@
 //! A lab in a temporary folder, with the operator's commands at hand.
 
 use super::{Run, assert_same, nbd, program, tool, wait_until};
-use blockpool_lab::cluster::{Lab, LabSpec, Metrics, scrape};
+use blockpool_lab::cluster::{Lab, LabSpec, Metrics, Node, scrape};
 use serde_json::Value;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -130,6 +130,22 @@ impl Cluster {
 
     pub fn array_metrics(&self) -> Metrics {
         scrape(&self.lab.array().expect("the lab has a stand-in array").metrics).unwrap()
+    }
+
+    /// Kills every process at the same moment, and starts them again.
+    pub fn cut_power(&self) {
+        let nodes = self.lab.nodes();
+        nodes.iter().for_each(|node| self.lab.signal(*node, libc::SIGKILL));
+        nodes.iter().for_each(|node| self.lab.kill(*node).unwrap());
+        nodes.iter().for_each(|node| self.lab.start(*node).unwrap());
+        nodes.iter().for_each(|node| self.lab.wait_until_serving(*node).unwrap());
+    }
+
+    /// Replaces etcd with an empty one. The hosts are left as they are.
+    pub fn lose_etcd(&self) {
+        self.lab.kill(Node::Etcd(0)).unwrap();
+        std::fs::remove_dir_all(self.lab.dir().join("etcd/etcd-0")).unwrap();
+        self.lab.restart(Node::Etcd(0)).unwrap();
     }
 
     #[track_caller]

@@ -7,6 +7,8 @@ use std::path::Path;
 
 pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
+pub const FLUSH: u16 = 3;
+const FUA: u8 = 1;
 pub const OPTION_GO: u32 = 7;
 pub const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
@@ -73,6 +75,19 @@ impl Client {
     #[track_caller]
     pub fn start_write(&mut self, offset: usize, data: &[u8]) {
         self.send(&[&request(WRITE, offset as u64, data.len() as u32), data].concat()).unwrap();
+    }
+
+    #[track_caller]
+    pub fn start_fua_write(&mut self, offset: usize, data: &[u8]) {
+        let mut header = request(WRITE, offset as u64, data.len() as u32);
+        header[5] = FUA;
+        self.send(&[&header, data].concat()).unwrap();
+    }
+
+    #[track_caller]
+    pub fn flush(&mut self) {
+        self.send(&request(FLUSH, 0, 0)).unwrap();
+        assert_eq!(self.reply().unwrap(), 0, "the error of a flush");
     }
 
     /// The error of the next simple reply; 0 for none.

@@ -1,4 +1,4 @@
-//! A Linux guest with ext4 lives through migrations, a restart and a crash of its host.
+//! A Linux guest with ext4 lives through migrations, a restart and a crash of its host, and a power cut of the site.
 
 mod qemu;
 
@@ -7,6 +7,7 @@ use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::Node;
 use qemu::{Layout, Vm, guest_file};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Writes files of random bytes until told to stop, and lists each with its checksum once it is synced.
 /// The list is in the guest's memory, so that it doesn't depend on the disk.
@@ -115,4 +116,50 @@ fn a_vm_on_a_clone_migrates_and_outlives_its_host() {
 #[test]
 fn a_vm_on_a_qcow2_overlay_migrates_and_outlives_its_host() {
     life_of_a_vm(Layout::Overlay);
+}
+
+/// Keeps the file system's metadata changing, with no sync of its own.
+const CHURN: &str = "mkdir /churn; (n=0; while :; do n=$((n+1)); mkdir -p /churn/$((n % 9))/$n; \
+    head -c $((n % 11 * 30000)) /dev/urandom >/churn/$((n % 9))/$n/file; rm -rf /churn/$((n % 4))/*$((n % 10)); done &)";
+
+/// Replays the journal in a copy of the drained volume. A full check must then find nothing to repair.
+fn assert_needs_only_its_journal(cluster: &Cluster) {
+    let copy = cluster.file("cut.raw", &cluster.content(&cluster.array_uri("vm")));
+    let header = tool("dumpe2fs").args(["-h", &copy]).succeeds();
+    assert!(header.contains("needs_recovery"), "the cut didn't catch the file system mounted");
+    tool("e2fsck").args(["-p", "-E", "journal_only", &copy]).succeeds();
+    tool("e2fsck").args(["-f", "-n", &copy]).succeeds();
+}
+
+#[test]
+fn after_a_power_cut_a_guest_needs_only_its_journal_and_with_durable_flush_has_all_that_it_synced() {
+    if !Ability::Qemu.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| {
+        // Slow enough that the volume lags far behind the redo log.
+        (spec.array.iops, spec.array.latency) = (400, Duration::from_millis(2));
+        spec.array.extra_args = vec!["--volatile-cache".into()];
+        spec.settings = vec!["redo.interval='500ms'".into()];
+    });
+    create_disk(&cluster, Layout::Raw);
+    let mut durable_sums = Sums::new();
+    for durable_flush in ["off", "on"] {
+        cluster.ok(&format!("disk durable-flush vm {durable_flush}"));
+        let mut vm = Vm::boot(&cluster, 0, Layout::Raw);
+        vm.run("rm -rf /files /list /churn");
+        vm.run(WRITER);
+        vm.run(CHURN);
+        let logged = || cluster.metrics(0).sum("blockpool_logged_blocks_total");
+        wait_until("the guest has written much", || synced(&mut vm).len() >= 15 && logged() > 1000.0);
+        durable_sums = synced(&mut vm);
+        cluster.signal(Node::Array, libc::SIGKILL);
+        cluster.kill_all_hosts().unwrap();
+        drop(vm);
+        cluster.cut_power();
+        cluster.wait_for_state("vm", "waiting");
+        assert_eq!(cluster.ok("disk reopen vm --accept-data-loss"), "");
+        assert_needs_only_its_journal(&cluster);
+    }
+    assert_has(&mut Vm::boot(&cluster, 1, Layout::Raw), &durable_sums);
 }

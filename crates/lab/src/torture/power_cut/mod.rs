@@ -1,0 +1,149 @@
+//! The whole site loses power under load: every host, etcd, and the array with what it had not flushed. After a reopen
+//! each disk must be as it was at some moment, and no older than it was promised to be (R18).
+
+mod timeline;
+mod writer;
+
+use super::check::Promise;
+use super::fence_agent;
+use super::history::{Time, seconds};
+use super::line::lock;
+use super::power::Silence;
+use super::rig::Rig;
+use super::{Draw, Plan};
+use crate::cluster::Node;
+use anyhow::{Result, ensure};
+use blockpool_block::Random;
+use serde_json::{Value, json};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use writer::{Role, Writer};
+
+/// What a power cut may cost while the array keeps up.
+const MOST_LOSS: Duration = Duration::from_secs(10);
+/// Long enough that a disk which logged nothing would lose more than that.
+const CALM_MILLIS: (u64, u64) = (11_000, 16_000);
+const ROUGH_MILLIS: (u64, u64) = (1_500, 7_000);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Weather {
+    /// The array keeps up.
+    Calm,
+    /// Rings fill and wrap round, disks move and are drained, and a host may crash just before the rest.
+    Rough,
+}
+
+/// The first cut is calm and the others are rough, all on the same disks. Gives the figures of each.
+pub fn play(rig: &Rig, plan: &Plan, image: usize, random: &mut Random) -> Result<Value> {
+    let writers: Vec<Writer> = Role::ALL.iter().map(|role| Writer::create(rig, *role, image)).collect::<Result<_>>()?;
+    let mut figures = Vec::new();
+    for cut in 0..plan.power_cuts {
+        let weather = if cut == 0 { Weather::Calm } else { Weather::Rough };
+        let cut_at = write_until_cut(rig, &writers, weather, random)?;
+        reopen(rig, &writers)?;
+        let most_loss = (weather == Weather::Calm).then(|| MOST_LOSS * plan.slowdown);
+        let losses = writers.iter().map(|writer| judge(rig, writer, cut_at, most_loss));
+        let most_seconds = losses.collect::<Result<Vec<f64>>>()?.into_iter().fold(0.0, f64::max);
+        figures.push(json!({"calm": weather == Weather::Calm, "most_seconds_lost": most_seconds}));
+    }
+    for writer in &writers {
+        rig.eventually(|| rig.operate(&["disk", "delete", writer.name()]))?;
+    }
+    Ok(figures.into())
+}
+
+fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<Time> {
+    rig.recorder.note(format!("writing until a power cut: {weather:?}"));
+    let start = |writer: &Writer| rig.runtime.spawn(writer.clone().work(weather == Weather::Rough, random.next_u64()));
+    let tasks: Vec<_> = writers.iter().map(start).collect();
+    let outcome = await_cut(rig, writers, weather, random);
+
+    let (nodes, cut_at) = (rig.lab.nodes(), rig.recorder.now());
+    rig.power.silence(&nodes, Silence::Both);
+    nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
+    for task in tasks {
+        task.abort();
+        _ = rig.runtime.block_on(task);
+    }
+    rig.recorder.note("the site has lost power");
+    nodes.iter().try_for_each(|node| rig.lab.kill(*node))?;
+    nodes.iter().try_for_each(|node| rig.power.start(rig.lab, *node))?;
+    nodes.iter().try_for_each(|node| rig.await_serving(*node))?;
+    outcome.and(fence_agent::settle(rig)).map(|()| cut_at)
+}
+
+fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<()> {
+    rig.eventually(|| {
+        let idle = writers.iter().find(|writer| lock(writer.timeline()).acknowledged_rounds() == 0);
+        idle.map_or(Ok(()), |writer| anyhow::bail!("{} takes no write", writer.name()))
+    })?;
+    let (least, most) = if weather == Weather::Calm { CALM_MILLIS } else { ROUGH_MILLIS };
+    let end = Instant::now() + random.millis(least, most);
+    while weather == Weather::Rough && Instant::now() < end {
+        writers.iter().filter(|writer| writer.role() == Role::Drained).try_for_each(|writer| writer.drain(rig))?;
+        sleep(random.millis(0, 1000));
+    }
+    sleep(end.saturating_duration_since(Instant::now()));
+    rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+    if weather == Weather::Rough && random.one_in(2) {
+        let host = Node::Host(random.index(rig.lab.spec().hosts));
+        rig.recorder.note(format!("{host} goes first"));
+        rig.power.silence(&[host], Silence::Both);
+        rig.lab.kill(host)?;
+        sleep(random.millis(0, 4000));
+    }
+    Ok(())
+}
+
+fn reopen(rig: &Rig, writers: &[Writer]) -> Result<()> {
+    let is_ours = |name: &str| writers.iter().any(|writer| writer.name() == name);
+    let rows = || anyhow::Ok(Vec::from_iter(rig.lab.disks()?.into_iter().filter(|row| is_ours(&row.name))));
+    // A disk that was between two hosts may have been clean.
+    let before = rig.eventually(|| {
+        let rows = rows()?;
+        ensure!(rows.iter().all(|row| matches!(row.state.as_str(), "waiting" | "clean")), "not all wait: {rows:?}");
+        Ok(rows)
+    })?;
+    if rig.lab.spec().mounts.is_some() {
+        // These hosts share one kernel, which has not been rebooted.
+        for host in rig.hosts() {
+            rig.operate(&["fence", &host.to_string(), "--powered-off"])?;
+        }
+    }
+    rig.operate(&["disk", "reopen", "--all", "--accept-data-loss"])?;
+    for (before, after) in before.iter().zip(rows()?) {
+        rig.expect(Promise::PowerCutLeavesAPastState, before.redo_log == after.redo_log, || {
+            format!("the power cut damaged the redo log of {}", before.name)
+        });
+    }
+    Ok(())
+}
+
+/// Gives the age at the cut of the oldest acknowledged write that is lost, in seconds.
+fn judge(rig: &Rig, writer: &Writer, cut_at: Time, most_loss: Option<Duration>) -> Result<f64> {
+    let (name, found) = (writer.name(), rig.eventually(|| writer.read_through_host(rig))?);
+    rig.operate(&["drain", name])?;
+    let is_on_array = writer.read_from_array(rig)? == found;
+    rig.expect(Promise::WritesSurvive, is_on_array, || {
+        format!("the drained volume of {name} is not the reopened disk")
+    });
+
+    let timeline = lock(writer.timeline()).restart_from(found.clone());
+    let kept = timeline.rounds_kept_in(&found);
+    rig.expect(Promise::PowerCutLeavesAPastState, kept.is_ok(), || format!("{name} {}", kept.clone().unwrap_err()));
+    let Ok(kept) = kept else { return Ok(0.0) };
+    let (promised, acknowledged) = (timeline.promised_rounds(), timeline.acknowledged_rounds());
+    rig.recorder.note(format!("{name} has {kept} of {acknowledged} rounds of writes, and was promised {promised}"));
+    if promised > 0 {
+        rig.expect(Promise::PowerCutKeepsWhatWasFlushed, kept >= promised, || {
+            format!("{name} has {kept} rounds of writes, although {promised} were drained or flushed")
+        });
+    }
+    let lost_seconds = timeline.acknowledged_at(kept).map_or(0.0, |at| seconds(cut_at.saturating_sub(at)));
+    if let Some(most_loss) = most_loss {
+        rig.expect(Promise::PowerCutCostsSeconds, lost_seconds <= most_loss.as_secs_f64(), || {
+            format!("{name} has lost a write that was acknowledged {lost_seconds:.1} s before the cut")
+        });
+    }
+    Ok(lost_seconds)
+}
