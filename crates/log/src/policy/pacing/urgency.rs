@@ -68,6 +68,8 @@ pub(crate) struct Turn {
 
 /// What one disk has yet to log and to apply.
 pub(crate) struct Backlog {
+    /// The disk isn't served until a pass has erased it.
+    pub has_torn_tail: bool,
     pub has_batch: bool,
     pub has_room_for_batch: bool,
     pub unlogged: LogSize,
@@ -99,6 +101,7 @@ pub(crate) struct DestageTiming {
 
 impl DestageTiming {
     pub fn new(interval: Duration) -> DestageTiming {
+        let interval = if planted!(LateBatches) { 4 * interval } else { interval };
         DestageTiming { interval, misses_per_second: 0.0 }
     }
 
@@ -117,6 +120,7 @@ impl DestageTiming {
     /// None if the work should wait, or there is none.
     pub fn turn(&self, memory: &Memory, pacer: &Pacer, work: Work, disk: &Situation) -> Option<Turn> {
         let (rank, age) = match work {
+            Work::Logging if disk.backlog.has_torn_tail => (Rank::Prompt, Duration::ZERO),
             Work::Logging => {
                 let rank = self.rank_of_batch(memory, pacer, disk).or_else(|| rank_of_note(disk))?;
                 (rank, disk.backlog.unlogged_age)
@@ -133,7 +137,7 @@ impl DestageTiming {
 
     fn rank_of_batch(&self, memory: &Memory, pacer: &Pacer, disk: &Situation) -> Option<Rank> {
         let backlog = &disk.backlog;
-        let is_awaited = disk.for_logging > Waiter::Nobody || disk.for_applying >= Waiter::Blocked;
+        let is_awaited = disk.for_logging > Waiter::Nobody;
         let is_old = backlog.unlogged_age + TICK >= self.interval;
         let frees_buffers = memory.pressure() >= PRESSURE && backlog.unlogged.entries >= BURST_ENTRIES;
         let has_many_trims = backlog.unlogged.entries - backlog.unlogged.blocks >= MOST_TRIMS;

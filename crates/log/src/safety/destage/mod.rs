@@ -67,29 +67,26 @@ pub(crate) struct Destage {
     disk: DiskId,
     epoch: Epoch,
     scope: Scope,
-    /// A batch must be logged even if it is empty, and before the disk is served.
-    owes_batch: bool,
+    /// Its slice has yet to be logged, even if that is empty.
+    owes_slice: bool,
     logger: Logger,
     applier: Applier,
 }
 
 impl Destage {
     pub fn new(record: &Record, redo_log: Volume, ring: Ring, scope: Scope) -> Destage {
-        let owes_batch = match scope {
-            Scope::Whole => ring.has_torn_tail(),
-            Scope::ChainRange { .. } => false,
-            Scope::Slice { .. } => true,
-        };
+        let owes_slice = matches!(scope, Scope::Slice { .. });
         let (logger, applier) = (Logger::new(redo_log, ring), Applier::default());
-        Destage { disk: record.id, epoch: record.epoch, scope, owes_batch, logger, applier }
+        Destage { disk: record.id, epoch: record.epoch, scope, owes_slice, logger, applier }
     }
 
     pub fn scope(&self) -> Scope {
         self.scope
     }
 
-    pub fn owes_batch(&self) -> bool {
-        self.owes_batch
+    /// Whether the disk may not be served yet, since a batch that didn't count could still be completed (R17).
+    pub fn must_erase_tail(&self) -> bool {
+        self.scope == Scope::Whole && self.ring().has_torn_tail()
     }
 
     pub fn redo_log(&self) -> &Volume {
@@ -102,8 +99,8 @@ impl Destage {
 
     /// Whether all is applied, a durable note says so, and no write can still land.
     pub fn is_done(&self, contents: &DiskContents, session: &Session) -> bool {
-        let has_work = contents.dirty_entries() > 0 || self.owes_batch || self.next_note(contents).is_some();
-        !has_work && self.logger.pass().is_none() && session.is_quiet(self.disk)
+        let has_work = contents.dirty_entries() > 0 || self.owes_slice || self.next_note(contents).is_some();
+        !has_work && !self.must_erase_tail() && self.logger.pass().is_none() && session.is_quiet(self.disk)
     }
 
     /// How the takeover goes on once `is_done`. None if it has ended.
@@ -125,13 +122,14 @@ impl Destage {
     }
 
     fn has_batch(&self, contents: &DiskContents) -> bool {
-        self.owes_batch || !contents.log().is_empty()
+        self.owes_slice || !contents.log().is_empty()
     }
 
     pub fn backlog(&self, now: Time, contents: &DiskContents) -> Backlog {
         let ring_blocks = self.ring().layout().ring_blocks() as f64;
         let note_frees = self.next_note(contents).map_or(0, |note| self.ring().blocks_freed_by(&note));
         Backlog {
+            has_torn_tail: self.must_erase_tail(),
             has_batch: self.has_batch(contents),
             has_room_for_batch: self.logger.has_room_for(contents.log()),
             unlogged: contents.log().size(),
@@ -224,6 +222,9 @@ impl Destage {
     /// Cuts a batch at the present, if the ring has room for it, and adds a note if there is one to write.
     pub fn begin_logging(&mut self, session: SessionId, contents: &mut DiskContents, turn: Turn) {
         let errand = Errand { disk: self.disk, work: Work::Logging, session, unpaced_ops: turn.unpaced_ops };
+        if self.must_erase_tail() {
+            return self.logger.begin_erasing_tail(errand);
+        }
         let note = self.next_note(contents);
         let cuts = self.has_batch(contents) && self.logger.has_room_for(contents.log());
         if cuts {
@@ -268,7 +269,7 @@ impl Destage {
             return Some(Progress::Applied);
         }
         let mut batch = self.logger.handle_array(io, tag, result)?;
-        self.owes_batch = false;
+        self.owes_slice = false;
         io.stats_mut().blocks_logged += batch.entries.len() as u64;
         if self.scope != Scope::Whole {
             // They count only once the last slice is there. The chain is then read again.

@@ -196,7 +196,7 @@ impl Owner {
             contents: &self.contents,
             is_empty: self.is_empty(&shared.array.session),
             is_slice: self.destage.scope() != Scope::Whole,
-            owes_batch: self.destage.owes_batch(),
+            must_erase_tail: self.destage.must_erase_tail(),
             has_clients: demand.clients > 0,
             is_unused: self.idleness.is_unused(now, demand, shared.hosts.this_host_is_leaving),
             piece_bytes: shared.memory.limits().piece_bytes,
@@ -233,6 +233,10 @@ impl Owner {
             has_lease = true;
         }
         while let Some(read) = new.pop_confirmed(has_lease, view) {
+            if planted!(FlushDoesNotWait) && read.is_flush() {
+                read.answer(io, self.disk, Some(Vec::new()));
+                continue;
+            }
             if read.is_flush() {
                 self.flushes.push_back((read, self.contents.committed()));
             } else {

@@ -25,8 +25,8 @@ pub(crate) struct LogState<'a> {
     pub is_empty: bool,
     /// The owner has only a part of the disk (R17), which is destaged and never copied.
     pub is_slice: bool,
-    /// A batch has to be logged before the disk may be served (R17).
-    pub owes_batch: bool,
+    /// The redo log has a torn batch, and the disk may not be served before that is erased (R17).
+    pub must_erase_tail: bool,
     pub has_clients: bool,
     /// No client is expected soon.
     pub is_unused: bool,
@@ -160,7 +160,7 @@ impl Replication {
         }
         self.lacks_peers = self.stream.is_none();
         let segments = match &self.stream {
-            _ if log.owes_batch => return,
+            _ if log.must_erase_tail => return,
             Some(stream) if stream.is_copied() && stream.is_known_to_peers() => vec![stream.segment().clone()],
             None if log.is_empty => Vec::new(),
             _ => return,

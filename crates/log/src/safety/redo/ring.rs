@@ -57,7 +57,7 @@ impl Ring {
     }
 
     /// Whether the chain is followed by the beginning of a batch that doesn't count. A later write to the ring could
-    /// complete it by chance, so another batch must take its place before the disk is served (R17).
+    /// complete it by chance, so its first header must be erased before the disk is served (R17).
     pub fn has_torn_tail(&self) -> bool {
         self.has_torn_tail
     }
@@ -90,6 +90,11 @@ impl Ring {
         }
     }
 
+    /// The block at the end of the chain has been overwritten with zeros, and flushed.
+    pub fn tail_erased(&mut self) {
+        self.has_torn_tail = false;
+    }
+
     /// What follows the last whole batch doesn't count, and is to be overwritten.
     pub(super) fn tear_tail(&mut self) {
         (self.tip, self.has_torn_tail) = (self.end, true);
@@ -97,6 +102,7 @@ impl Ring {
 
     /// The note that frees most of the ring, if every write up to `applied` is flushed on the volume.
     pub fn next_note(&self, applied: Version) -> Note {
+        let applied = if planted!(NotePassesUnapplied) { self.end.version } else { applied };
         let passed = self.boundaries.partition_point(|boundary| boundary.version <= applied);
         let start = if self.end.version <= applied { self.end } else { self.boundaries[passed.saturating_sub(1)] };
         Note { number: self.note.number + 1, start, logged: self.end.version, ..self.note }
@@ -109,12 +115,16 @@ impl Ring {
 
     /// Never the slot of the durable note, which a torn write would destroy.
     pub fn next_note_address(&self) -> BlockAddr {
+        if planted!(NoteOverwritesDurableNote) {
+            return NOTE_SLOTS[self.slot];
+        }
         NOTE_SLOTS[1 - self.slot]
     }
 
     /// The note from `next_note` is flushed at `next_note_address`.
     pub fn note_flushed(&mut self, note: Note) {
-        (self.note, self.slot) = (note, 1 - self.slot);
+        self.slot = usize::from(self.next_note_address() == NOTE_SLOTS[1]);
+        self.note = note;
         while self.boundaries.pop_front_if(|boundary| boundary.position <= note.start.position).is_some() {}
         self.boundaries.push_front(note.start);
     }
