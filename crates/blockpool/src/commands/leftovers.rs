@@ -39,11 +39,17 @@ impl Operator {
         leftover: LeftoverRedoLog,
     ) -> Result<()> {
         for name in redo_logs_of(volume, forgotten, self.array.list_redo_logs().await?) {
+            let in_use = self.etcd.volumes_in_use().await?;
             // Its own identity may not have come along into a copy of the array.
             let borrowed = VolumeId(rand::random());
             let Adoption { volume: redo_log, others } =
                 self.array.adopt(&name.to_string(), borrowed, Access::ReadOnly).await?;
-            if let Err(error) = self.empty_redo_log(volume, &redo_log, leftover).await {
+            let empty = async {
+                let is_in_use = others.iter().any(|id| in_use.contains_key(id));
+                ensure!(!is_in_use, "{name} is a link to the redo log of a disk that is in use; copy it instead");
+                self.empty_redo_log(volume, &redo_log, leftover).await
+            };
+            if let Err(error) = empty.await {
                 _ = self.array.release(&redo_log.name, borrowed).await;
                 return Err(error);
             }
@@ -51,7 +57,10 @@ impl Operator {
                 self.array.release(&redo_log.name, id).await?;
             }
             self.array.delete(&redo_log.name, borrowed).await?;
-            self.remove_redo_log(&name).await?;
+            // A copy from a snapshot is named for the identity of an original that may still be in use.
+            if !in_use.contains_key(&name.id) {
+                self.remove_redo_log(&name).await?;
+            }
         }
         Ok(())
     }

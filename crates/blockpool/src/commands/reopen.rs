@@ -65,6 +65,8 @@ impl Operator {
             let mut given_up = Vec::new();
             if damage.is_some() {
                 given_up = self.redo_logs_on_array(&record.volume).await?;
+                // It may have lost its name on the array, and not its hidden names.
+                given_up.extend(record.redo_log.iter().filter_map(|redo_log| RedoLogName::parse(&redo_log.name)));
                 record.redo_log = Some(redo_log_of(&record.volume, VolumeId(rand::random())));
             }
             record.accept_data_loss();

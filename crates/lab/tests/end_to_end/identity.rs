@@ -413,14 +413,15 @@ fn no_host_keeps_a_volume_open_once_it_is_deleted_moved_or_released() {
             open_volumes() == count
         })
     };
-    assert!(open_volumes() >= 2);
+    let volume_and_redo_log = 2;
+    assert!(open_volumes() > volume_and_redo_log);
     cluster.ok("image delete gold");
-    assert!(falls_to(1), "the deleted image is still open");
+    assert!(falls_to(volume_and_redo_log), "the deleted image is still open");
     drop(client);
     let mut moved = cluster.connect(1, "vm");
     moved.write(0, &[2; 4096]);
     cluster.ok("drain");
-    assert!(falls_to(1), "the former owner still has the disk open");
+    assert!(falls_to(volume_and_redo_log), "the former owner still has the disk open");
     drop(moved);
     cluster.ok("disk release vm");
     assert!(falls_to(0), "the released disk is still open");

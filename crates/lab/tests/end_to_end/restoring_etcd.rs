@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, Node};
+use blockpool_lab::cluster::{ArraySpec, Backend, Node};
 
 const ETCD: Node = Node::Etcd(0);
 
@@ -77,6 +77,51 @@ fn after_a_restore_no_disk_is_served_until_the_operator_says_so() {
     cluster.ok("disk reopen --all --accept-data-loss");
     cluster.assert_holds(2, "idle", &image);
     cluster.assert_holds(2, "reborn", &vec![0; 8 * MIB]);
+}
+
+#[test]
+fn a_record_from_a_backup_leads_to_all_that_was_logged_since_even_in_a_later_redo_log() {
+    let cluster = Cluster::with(|spec| spec.array.iops = 100);
+    let names = ["vm", "renewed", "doomed"];
+    names.iter().for_each(|name| drop(cluster.ok(&format!("disk create {name} --size 64MiB"))));
+    let backup = back_up(&cluster);
+    for name in &names[1..] {
+        let notes = cluster.array_uri(cluster.disk(name)["redo_log"].as_str().unwrap());
+        tool("qemu-io").args(["-f", "raw", "-c", "write -P 1 0 64k", &notes]).succeeds();
+        let mut client = cluster.connect(0, name);
+        client.start_write(0, &[0; 4096]);
+        cluster.wait_for_state(name, "waiting");
+        cluster.ok(&format!("disk reopen {name} --accept-data-loss"));
+    }
+    // The chains get epochs that the backup's records have not reached, and more than this array can apply.
+    let mut content = vec![0; 64 * MIB];
+    content.chunks_mut(128 << 10).for_each(|chunk| chunk[..4096].fill(7));
+    for name in &names[..2] {
+        (0..3).for_each(|host| cluster.connect(host, name).write(0, &[host as u8; 4096]));
+        cluster.ok(&format!("disk durable-flush {name} on"));
+    }
+    for name in &names[..2] {
+        let mut client = cluster.connect(0, name);
+        (0..content.len()).step_by(128 << 10).for_each(|offset| client.write(offset, &[7; 4096]));
+        client.flush();
+    }
+    cluster.kill_all_hosts().unwrap();
+    cluster.restart_array_as(ArraySpec { iops: 100_000, ..cluster.spec().array.clone() }).unwrap();
+    assert!(cluster.content(&cluster.array_uri("renewed")) != content, "the volume has everything already");
+
+    restore(&cluster, backup, "after-the-restore");
+    cluster.start_all_hosts().unwrap();
+    cluster.ok("disk delete doomed");
+    assert_eq!(cluster.ok("disk reopen --all --accept-data-loss"), "");
+    for name in &names[..2] {
+        content[..4096].fill(7);
+        cluster.assert_holds(1, name, &content);
+        content[..4096].fill(8);
+        cluster.connect(2, name).write(0, &[8; 4096]);
+        cluster.assert_holds(0, name, &content);
+    }
+    let on_array = std::fs::read_dir(cluster.volumes_dir()).unwrap().map(|entry| entry.unwrap().file_name());
+    assert_eq!(on_array.filter(|name| name.to_string_lossy().starts_with("_redo.")).count(), 2);
 }
 
 #[test]

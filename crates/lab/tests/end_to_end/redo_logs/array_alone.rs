@@ -2,7 +2,7 @@
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
-use blockpool_lab::cluster::{Backend, Node};
+use blockpool_lab::cluster::{ArraySpec, Backend, Node};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -27,7 +27,7 @@ fn a_disk_comes_back_with_all_that_was_logged() {
     }
     client.flush();
     cluster.kill_all_hosts().unwrap();
-    let fast = blockpool_lab::cluster::ArraySpec { iops: 100_000, ..cluster.spec().array.clone() };
+    let fast = ArraySpec { iops: 100_000, ..cluster.spec().array.clone() };
     cluster.restart_array_as(fast).unwrap();
     start_new_cluster(&cluster);
 
@@ -93,6 +93,25 @@ fn a_leftover_redo_log_is_found_by_identity_or_by_name_and_never_passed_over() {
     assert_eq!(redo_logs(&cluster), [""; 0]);
     // Those of the image and the metadata volume, and of the file that `copied` replaced.
     assert_eq!(names_in(&cluster, ".blockpool/volumes").len(), 3);
+}
+
+#[test]
+fn a_snapshot_is_restored_beside_its_disk_and_leaves_that_alone() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let (folder, original, then) = (cluster.volumes_dir(), RedoFile::of(&cluster, "vm"), random_bytes(1, MIB));
+    original.write(&original.next_batch(&then));
+    let copy = folder.join(original.path.file_name().unwrap().to_str().unwrap().replace(".vm.", ".old."));
+    fs::copy(folder.join("vm"), folder.join("old")).unwrap();
+    fs::hard_link(&original.path, &copy).unwrap();
+    assert!(cluster.fails("disk adopt old --apply-redo-log").contains("in use"));
+    fs::remove_file(&copy).unwrap();
+    fs::copy(&original.path, &copy).unwrap();
+
+    cluster.ok("disk adopt old --apply-redo-log");
+    assert_same("the restored disk", &cluster.connect(1, "old").read(0, MIB), &then);
+    assert!(original.path.with_file_name(".blockpool/volumes").join(original.path.extension().unwrap()).exists());
+    assert_same("the original", &cluster.connect(0, "vm").read(0, MIB), &then);
 }
 
 #[test]
