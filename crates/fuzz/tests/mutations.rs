@@ -83,6 +83,11 @@ fn redo_log() {
     fuzz(blockpool_fuzz::redo_log, &[noise(3000, 41, 256), noise(500, 201, 256)].concat(), 3500, 8 << 20);
 }
 
+#[test]
+fn boot_trace() {
+    fuzz(blockpool_fuzz::boot_trace, &samples::boot_trace(), 50_000, 4 << 20);
+}
+
 /// Small numbers choose real kinds of message, and short lists.
 #[test]
 fn host_decoder() {

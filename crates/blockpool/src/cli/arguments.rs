@@ -133,13 +133,24 @@ pub enum ImageCommand {
     },
     /// Take a volume on the array as an image, without copying it
     ///
-    /// Nothing may write to the volume afterwards.
+    /// It is read once, but for its holes, to make its index. Nothing may write to the volume afterwards.
     Adopt {
         /// The volume's name
         name: String,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
+        /// Don't read the volume now. The image has no index until `blockpool image index` is run
+        #[arg(long)]
+        no_index: bool,
+    },
+    /// Give an image an index, or repair the one that it has
+    ///
+    /// An index lists the fingerprints of the image's blocks. With it, hosts don't read from the array what they hold
+    /// under another name, and notice if the image's volume changes. The image may be in use.
+    Index {
+        /// The image's name
+        name: String,
     },
     /// List the images
     List {
@@ -285,7 +296,7 @@ pub enum CaCommand {
         out: PathBuf,
         /// What it may do
         #[arg(long, default_value = "host")]
-        role: Role,
+        role: CertRole,
         /// A DNS name or IP address that is dialled to reach it; for etcd, and for a host that serves NBD over TCP
         #[arg(long = "address", value_name = "ADDRESS")]
         addresses: Vec<String>,
@@ -299,20 +310,20 @@ pub enum Switch {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Role {
+pub enum CertRole {
     Host,
     Operator,
     Etcd,
     NbdClient,
 }
 
-impl From<Role> for tls::Role {
-    fn from(role: Role) -> tls::Role {
+impl From<CertRole> for tls::CertRole {
+    fn from(role: CertRole) -> tls::CertRole {
         match role {
-            Role::Host => tls::Role::Host,
-            Role::Operator => tls::Role::Operator,
-            Role::Etcd => tls::Role::Etcd,
-            Role::NbdClient => tls::Role::NbdClient,
+            CertRole::Host => tls::CertRole::Host,
+            CertRole::Operator => tls::CertRole::Operator,
+            CertRole::Etcd => tls::CertRole::Etcd,
+            CertRole::NbdClient => tls::CertRole::NbdClient,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The operator's commands, as functions. They hold no state: everything is in etcd, on the array, or with the hosts.
 
 mod array;
+mod boot_traces;
 mod clients;
 mod contacts;
 mod copies;
@@ -9,6 +10,7 @@ mod delete;
 mod drain;
 mod formats;
 mod hosts;
+mod index;
 mod leftovers;
 mod list;
 mod overlays;
@@ -21,6 +23,7 @@ mod status;
 mod switches;
 
 pub use formats::Content;
+pub use index::Indexing;
 pub use leftovers::LeftoverRedoLog;
 pub use list::{DiskRow, DiskState, ImageRow, throttle_words};
 pub use overlays::Overlays;

@@ -3,7 +3,7 @@
 
 use super::Array;
 use super::budget::Work;
-use super::control::{self, Order};
+use super::control::{self, Instruction};
 use super::layer::Base;
 use super::volume::Volume;
 use super::volumes::Shared;
@@ -65,9 +65,9 @@ impl Exports for Visitor {
                 Ok(command) => postcard::to_stdvec(&self.answer(command).await),
                 Err(error) => Err(error),
             },
-            control::OPTION => postcard::from_bytes(data).and_then(|order| {
-                self.metered &= !matches!(order, Order::Unmetered);
-                self.array.obey(order)
+            control::OPTION => postcard::from_bytes(data).and_then(|instruction| {
+                self.metered &= !matches!(instruction, Instruction::Unmetered);
+                self.array.obey(instruction)
             }),
             _ => return None,
         };
@@ -79,7 +79,8 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            Adopt, Clone, Create, Delete, Fence, FenceAll, Join, OpenSession, ReadMarker, Release, WriteMarker,
+            Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, ReadMarker, Release,
+            WriteMarker,
         };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -104,6 +105,10 @@ impl Visitor {
             }
             Delete(id) => volumes.delete(id)?,
             Release(id) => volumes.release(id)?,
+            NextData { volume, offset } => {
+                let data = volumes.get(&command::export_name(volume))?.view(|volume| Ok(volume.next_data(offset)));
+                return data.map(Reply::Data).map_err(super::volumes::failed);
+            }
         }
         Ok(Reply::Done)
     }

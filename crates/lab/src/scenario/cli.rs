@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use super::isolation::{self, Trouble};
 use super::rig::Then;
-use super::{Conditions, Overrides, Rival, Scenario, Setup};
+use super::{Conditions, Coverage, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
 use crate::torture;
 
@@ -18,6 +18,9 @@ pub struct Run {
     /// What holds the volumes: the stand-in array, or a mount that is as slow
     #[arg(long, value_enum, default_value_t = Backend::StandIn)]
     backend: Backend,
+    /// How much of each image its index describes
+    #[arg(long, value_enum, default_value_t)]
+    index: Coverage,
     /// Decides the content, the images' layouts and the order of power-on [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -61,6 +64,7 @@ impl Run {
             seed: self.seed.unwrap_or(usual.seed),
             backend: self.backend,
             conditions: self.conditions,
+            index: self.index,
             dir: self.dir,
             programs: self.programs,
             settings: self.settings,

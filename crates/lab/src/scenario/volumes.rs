@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blockpool::commands::{Content, Operator};
 use blockpool::config::Config;
-use blockpool_array::ArrayConfig;
+use blockpool_array::{ArrayConfig, RedoLogName};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
+use super::indexes::indexing;
+use super::{Setup, start};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
@@ -24,7 +26,8 @@ pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
     admin: Admin,
-    backend: Backend,
+    /// Where the files are, if the hosts reach the array through mounts.
+    exported_folder: Option<PathBuf>,
     runtime: Runtime,
 }
 
@@ -44,8 +47,8 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.backend = lab.spec().backend;
-        volumes.admin = if lab.spec().programs.is_some() && volumes.backend == Backend::StandIn {
+        volumes.exported_folder = (lab.spec().backend == Backend::Mount).then(|| lab.volumes_dir());
+        volumes.admin = if lab.spec().programs.is_some() && volumes.exported_folder.is_none() {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
             Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
@@ -56,18 +59,19 @@ impl Volumes {
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, admin: Admin::Nobody, backend: Backend::StandIn, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, exported_folder: None, runtime })
     }
 
-    pub fn create_images(&self, seed: u64) -> Result<()> {
+    pub fn create_images(&self, setup: &Setup) -> Result<()> {
+        let seed = setup.seed;
         (0..IMAGES).try_for_each(|index| {
             self.runtime.block_on(self.array.create_image(&image_name(index), Image::new(seed, index)))?;
-            self.adopt_image(Image::new(seed, index))
+            self.adopt_image(setup, Image::new(seed, index))
         })
     }
 
-    /// `regions` are the logical ones that desktops will use.
-    pub fn create_new_versions(&self, seed: u64, regions: &BTreeSet<u64>) -> Result<()> {
+    pub fn create_new_versions(&self, setup: &Setup) -> Result<()> {
+        let (seed, regions) = (setup.seed, &start::boot_regions(setup));
         let versions = (IMAGES..2 * IMAGES).map(|index| Image::new(seed, index));
         let must_write = matches!(&self.admin, Admin::Commands(lab) if lab.has_early_programs());
         let create = |image: Image| {
@@ -80,7 +84,7 @@ impl Volumes {
             let threads: Vec<_> = versions.clone().map(|image| scope.spawn(move || create(image))).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("creating an image doesn't panic"))
         })?;
-        versions.into_iter().try_for_each(|image| self.adopt_image(image))
+        versions.into_iter().try_for_each(|image| self.adopt_image(setup, image))
     }
 
     /// For an array that would generate other content. What it generates outside these regions is never asked for.
@@ -94,12 +98,19 @@ impl Volumes {
         Ok(())
     }
 
-    fn adopt_image(&self, image: Image) -> Result<()> {
+    fn adopt_image(&self, setup: &Setup, image: Image) -> Result<()> {
         let name = image_name(image.index);
         match &self.admin {
             Admin::Nobody => Ok(()),
-            Admin::Library(operator) => self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs)),
-            Admin::Commands(lab) => lab.run(&["image", "adopt", &name]).map(drop),
+            Admin::Library(operator) => {
+                self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs, indexing(setup, image)))
+            }
+            // Another build would have to read all of the image for an index, if it knows of them at all.
+            Admin::Commands(lab) => {
+                let knows_indexes = lab.run(&["image", "adopt", "--help"])?.contains("--no-index");
+                let flags: &[&str] = if knows_indexes { &["--no-index"] } else { &[] };
+                lab.run(&[&["image", "adopt", &name], flags].concat()).map(drop)
+            }
         }
     }
 
@@ -111,9 +122,21 @@ impl Volumes {
             Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones))?,
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
-        let lack_content = matches!(self.admin, Admin::Nobody) || self.backend != Backend::StandIn;
+        let lack_content = matches!(self.admin, Admin::Nobody) || self.exported_folder.is_some();
         if lack_content {
             clones.iter().try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?;
+        }
+        self.make_redo_logs_thin(&clones.iter().map(|(disk, _)| disk.as_str()).collect())
+    }
+
+    /// As files they would take as much of this machine's disk as the desktops write.
+    fn make_redo_logs_thin(&self, disks: &BTreeSet<&str>) -> Result<()> {
+        let Some(folder) = &self.exported_folder else { return Ok(()) };
+        for entry in std::fs::read_dir(folder)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if RedoLogName::parse(&name).is_some_and(|log| disks.contains(log.disk.as_str())) {
+                self.runtime.block_on(self.array.make_thin(&name))?;
+            }
         }
         Ok(())
     }
