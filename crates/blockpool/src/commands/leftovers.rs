@@ -1,7 +1,6 @@
 //! The redo log that a volume still has from a cluster whose etcd is lost, and what adoption does with it (R18).
 
 use super::Operator;
-use super::create::CHUNK_BYTES;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{Access, Adoption, RedoLogName};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, Volume, VolumeId};
@@ -12,6 +11,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+const LONGEST_RUN_BLOCKS: usize = 256;
 const COPIES_IN_FLIGHT: usize = 32;
 const TO_DISCARD: &str = "--discard-redo-log, after which the disk may be a mix of older and newer blocks";
 
@@ -145,7 +145,7 @@ fn runs_of(chain: &Chain) -> Vec<Run> {
         let address = chain.ring.layout().address(place.position);
         let continues = |start: BlockAddr, in_redo_log: BlockAddr, blocks: usize| {
             (start + blocks as u64, in_redo_log + blocks as u64) == (range.start, address)
-                && blocks * BLOCK_BYTES < CHUNK_BYTES
+                && blocks < LONGEST_RUN_BLOCKS
         };
         match runs.last_mut() {
             _ if place.is_zeros() => runs.push(Run::Zeros(range)),
