@@ -148,6 +148,8 @@ impl Operator {
         self.settle_redo_logs(&volume, &others, leftover).await?;
         // These are of records that were lost with an earlier etcd.
         for forgotten in others {
+            self.delete_index(forgotten).await?;
+            self.delete_trace_volume(forgotten).await?;
             self.array.release(&volume.name, forgotten).await?;
         }
         // Hosts will take what they read there for durable.

@@ -8,6 +8,10 @@ use anyhow::{Context, Result};
 use blockpool_array::RedoLogName;
 use blockpool_block::{BLOCK_BYTES, Volume, VolumeId};
 use blockpool_log::redo::{self, Key, Layout};
+use futures::future::join_all;
+
+/// Fills a slot that has had no note yet. Some arrays would store zeros as a hole.
+const NO_NOTE: u8 = 0xff;
 
 /// The redo log with this identity, for the disk that has this volume.
 pub(super) fn redo_log_of(volume: &Volume, id: VolumeId) -> Volume {
@@ -21,7 +25,12 @@ impl Operator {
         let layout = Layout::of_volume(redo_log.size_bytes).context("that size has no room for a ring")?;
         let (address, note) = redo::first_note(layout, Key(rand::random()));
         self.array.create(redo_log).await?;
-        self.array.store(redo_log, address * BLOCK_BYTES as u64, note.to_vec().into()).await?;
+        // Both slots are written, so that the note which frees space on a full array needs none itself.
+        let writes = redo::NOTE_SLOTS.map(|slot| {
+            let content = if slot == address { note.to_vec() } else { vec![NO_NOTE; BLOCK_BYTES] };
+            self.array.store(redo_log, slot * BLOCK_BYTES as u64, content.into())
+        });
+        join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
         self.array.sync(redo_log).await?;
         Ok(self.array.close(&[redo_log.to_string()]).await?)
     }

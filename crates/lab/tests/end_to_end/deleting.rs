@@ -40,8 +40,8 @@ fn dirty_data_is_discarded_and_never_written_out() {
 
     cluster.ok("disk create vm --size 64KiB");
     assert_same("the new disk", &cluster.connect(1, "vm").read(0, 65536), &[0; 65536]);
-    let first_note = 4096;
-    assert_eq!(bytes_written(&cluster), written + first_note, "the deleted disk was still being written");
+    let new_notes = 2 * 4096;
+    assert_eq!(bytes_written(&cluster), written + new_notes, "the deleted disk was still being written");
 }
 
 #[test]

@@ -45,8 +45,8 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden --no-index");
-    // Each volume's first block is read, to see that it is raw. The disk's redo log gets its first note.
-    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (2 * 4096, written + 4096));
+    // Each volume's first block is read, to see that it is raw. The disk's redo log gets its two slots for notes.
+    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (2 * 4096, written + 2 * 4096));
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
     let mut client = cluster.connect(0, "old");

@@ -91,8 +91,9 @@ fn a_leftover_redo_log_is_found_by_identity_or_by_name_and_never_passed_over() {
     }
     cluster.ok("disk delete idle torn new-name copied discarded unreadable");
     assert_eq!(redo_logs(&cluster), [""; 0]);
-    // Those of the image and the metadata volume, and of the file that `copied` replaced.
-    assert_eq!(names_in(&cluster, ".blockpool/volumes").len(), 3);
+    cluster.ok("image delete golden");
+    // Those of the metadata volume, and of the file that `copied` replaced.
+    assert_eq!(names_in(&cluster, ".blockpool/volumes").len(), 2);
 }
 
 #[test]

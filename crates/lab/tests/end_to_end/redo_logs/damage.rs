@@ -1,8 +1,10 @@
 //! A disk whose redo log is damaged or gone waits, until the operator repairs it or gives it up.
 
-use super::{RedoFile, names_in, on_files, redo_logs};
+use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
 use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, wait_until};
+use blockpool_log::redo::NOTE_SLOTS;
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 fn status(cluster: &Cluster) -> String {
     cluster.command(&["status"]).start().finish().stdout
@@ -69,6 +71,34 @@ fn reopen_finds_out_about_damage_that_came_with_a_power_cut() {
         assert_same(name, &cluster.connect(1, name).read(0, MIB), content);
     }
     assert_eq!(redo_logs(&cluster).len(), 3);
+}
+
+#[test]
+fn one_bad_block_in_the_ring_is_never_served_is_reported_and_costs_no_other_block() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let (redo_log, mut content) = (RedoFile::of(&cluster, "vm"), random_bytes(1, MIB));
+    redo_log.write(&redo_log.next_batch(&content));
+    // A note vouches for the batch, so a takeover reads only its headers.
+    let chain = redo_log.chain();
+    redo_log.file.write_all_at(&chain.ring.next_note(Default::default()).encode()[..], NOTE_SLOTS[1] * BLOCK).unwrap();
+    let (_, place) = chain.unapplied.get(5).unwrap();
+    redo_log.file.write_all_at(b"rot", redo_log.layout.address(place.position) * BLOCK).unwrap();
+    redo_log.file.sync_all().unwrap();
+
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &content[..4096]);
+    client.send(&nbd::request(nbd::READ, 5 * BLOCK, 4096)).unwrap();
+    assert_ne!(client.reply().unwrap(), 0, "the bad block was served");
+    assert!(cluster.fails("drain vm").contains("disk reopen vm --accept-data-loss"));
+    assert!(status(&cluster).contains("[critical] vm: "));
+    assert_eq!(cluster.metrics(0).sum("blockpool_damaged_redo_logs"), 1.0);
+
+    drop(client);
+    assert!(cluster.ok("disk reopen vm --accept-data-loss").starts_with("vm: "));
+    content[5 * 4096..][..4096].fill(0);
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, MIB), &content);
+    cluster.ok("drain vm");
 }
 
 #[test]

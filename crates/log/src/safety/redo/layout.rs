@@ -7,7 +7,7 @@ use std::ops::Range;
 pub type Position = u64;
 
 /// Far enough apart not to share a page of the array's, and near enough for one read.
-pub(super) const NOTE_SLOTS: [BlockAddr; 2] = [0, 8];
+pub const NOTE_SLOTS: [BlockAddr; 2] = [0, 8];
 const RING_START: BlockAddr = 16;
 
 /// One header has room to list the rest of a stripe this long.
