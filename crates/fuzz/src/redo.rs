@@ -73,8 +73,8 @@ impl Volume {
 pub fn redo_log(input: &[u8]) {
     let Some((size, script)) = input.split_first() else { return };
     let layout = Layout::with_ring(32 + u64::from(*size)).expect("that is long enough");
-    let (addr, note) = redo::first_note(layout, KEY);
-    let mut volume = Volume { layout, blocks: [(addr, note)].into(), structure: vec![addr], is_resealed: false };
+    let blocks = BTreeMap::from(redo::first_blocks(layout, KEY));
+    let mut volume = Volume { layout, structure: blocks.keys().copied().collect(), blocks, is_resealed: false };
     let mut logged = Vec::new();
     for &[kind, a, b, c] in script.as_chunks().0.iter().take(64) {
         let recent = volume.structure[volume.structure.len() - 1 - usize::from(a % 4).min(volume.structure.len() - 1)];

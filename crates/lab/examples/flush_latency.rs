@@ -41,7 +41,7 @@ async fn measure(what: &str, uris: Vec<String>) -> Result<()> {
     Ok(())
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let lab = Lab::up(&dir.path().join("lab"), &LabSpec::default())?;

@@ -5,6 +5,7 @@ use crate::safety::redo::Damage;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fingerprint, Incarnation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// Chosen by the driver, and never used twice.
@@ -26,6 +27,11 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// A write of whole blocks, which may have been hashed on another thread.
+    WriteBlocks {
+        offset: u64,
+        blocks: Vec<Block>,
+    },
     Write {
         offset: u64,
         data: Bytes,
@@ -38,6 +44,17 @@ pub enum Request {
     /// Answered with `Written`. Every acknowledged write is committed (R1), so that is at once unless the disk has
     /// durable flush. Then it waits until all that was acknowledged before it is logged.
     Flush,
+}
+
+impl Request {
+    /// A write of these bytes, as blocks if they are whole ones.
+    pub fn write(offset: u64, data: Cow<[u8]>) -> Request {
+        if offset.is_multiple_of(BLOCK_BYTES as u64) && data.len().is_multiple_of(BLOCK_BYTES) {
+            Request::WriteBlocks { offset, blocks: Block::split(&data) }
+        } else {
+            Request::Write { offset, data: data.into_owned().into() }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -94,7 +111,7 @@ pub struct DiskStatus {
     /// The part of that which is not logged either, and would be lost if every host were lost now.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
-    /// Why a takeover can't use the redo log.
+    /// Why a takeover can't use the redo log, or an owner can't apply all of it.
     pub redo_damage: Option<Damage>,
     /// It has dirty data, and fewer than N peers that answer.
     pub short_of_copies: bool,

@@ -2,7 +2,6 @@
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
 use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, wait_until};
-use blockpool_log::redo::NOTE_SLOTS;
 use std::fs;
 use std::os::unix::fs::FileExt;
 
@@ -81,7 +80,10 @@ fn one_bad_block_in_the_ring_is_never_served_is_reported_and_costs_no_other_bloc
     redo_log.write(&redo_log.next_batch(&content));
     // A note vouches for the batch, so a takeover reads only its headers.
     let chain = redo_log.chain();
-    redo_log.file.write_all_at(&chain.ring.next_note(Default::default()).encode()[..], NOTE_SLOTS[1] * BLOCK).unwrap();
+    redo_log
+        .file
+        .write_all_at(&chain.ring.next_note(Default::default()).encode()[..], chain.ring.next_note_address() * BLOCK)
+        .unwrap();
     let (_, place) = chain.unapplied.get(5).unwrap();
     redo_log.file.write_all_at(b"rot", redo_log.layout.address(place.position) * BLOCK).unwrap();
     redo_log.file.sync_all().unwrap();

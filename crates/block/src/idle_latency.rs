@@ -1,13 +1,15 @@
-//! What a write to the array takes when nothing is queued, which the pacer measures the queue against.
+//! What a request to the array takes when nothing is queued. Whatever a request takes beyond that is the array's queue.
 //!
-//! It is the lowest mean of a *round* of answers, and not the lowest single answer. An array's latency varies by
-//! itself, and a pacer that mistook that for a queue would starve. Under a steady overload there is always a queue, so
-//! all hosts slow down briefly at the same time of day: a *latency probe*. Clocks that disagree cost only fairness.
+//! The log's pacer keeps one estimate for writes, and the pool's prefetch one for reads: an array with a write cache
+//! answers the two quite differently. An array's latency also varies by itself, which must not pass for a queue. So
+//! compare like with like: a mean of recent answers with [`IdleLatency::seconds`], or the quickest of them with
+//! [`IdleLatency::least_seconds`].
 //!
-//! A host whose estimate is higher than the others' takes more than its share. So hosts pass the lowest estimate on
-//! with their heartbeats.
+//! Under a steady overload of writes there is always a queue, so all hosts slow their destage briefly at the same time
+//! of day: a *latency probe*. Clocks that disagree cost only fairness. A host whose mean is higher than the others'
+//! would take more than its share, so hosts pass the lowest on with their heartbeats.
 
-use blockpool_block::Time;
+use crate::Time;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -35,7 +37,7 @@ impl MinLatency {
 
     fn add(&mut self, period: u64, seconds: f64) {
         self.advance(period);
-        self.lower(0, (seconds * 1e6) as u32);
+        self.lower(0, (seconds * 1e6).round() as u32);
     }
 
     fn advance(&mut self, period: u64) {
@@ -61,14 +63,14 @@ impl MinLatency {
 }
 
 #[derive(Default)]
-pub(crate) struct IdleLatency {
+pub struct IdleLatency {
     /// Added to a reading of this host's clock, it gives the time of day.
     clock_offset_nanos: u64,
     answers: f64,
     sum: f64,
     sum_of_squares: f64,
     /// The means of rounds, measured by any host.
-    pub rounds: MinLatency,
+    rounds: MinLatency,
     /// Measured by this host, which may be farther from the array than the others.
     single_answers: MinLatency,
 }
@@ -79,9 +81,14 @@ impl IdleLatency {
         IdleLatency { clock_offset_nanos, ..IdleLatency::default() }
     }
 
-    /// None until this host has had an answer, and some host a whole round of them.
+    /// The lowest mean of a *round* of answers. None until this host has had an answer, and some host a whole round.
     pub fn seconds(&self) -> Option<f64> {
-        Some(self.rounds.seconds()?.max(self.single_answers.seconds()?))
+        Some(self.rounds.seconds()?.max(self.least_seconds()?))
+    }
+
+    /// This host's quickest answer.
+    pub fn least_seconds(&self) -> Option<f64> {
+        self.single_answers.seconds()
     }
 
     pub fn add(&mut self, now: Time, seconds: f64) {
@@ -98,6 +105,11 @@ impl IdleLatency {
         (self.answers, self.sum, self.sum_of_squares) = (0.0, 0.0, 0.0);
         // The luckiest of many rounds lies about three standard errors below the true mean.
         self.rounds.add(period, mean + 3.0 * standard_error);
+    }
+
+    /// What other hosts should [`hear`](Self::hear).
+    pub fn to_tell(&self) -> MinLatency {
+        self.rounds
     }
 
     pub fn hear(&mut self, now: Time, rounds: MinLatency) {
@@ -118,5 +130,37 @@ impl IdleLatency {
 
     fn time_of_day_nanos(&self, now: Time) -> u64 {
         now.nanos.wrapping_add(self.clock_offset_nanos)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_period(period: u32) -> Time {
+        Time::default() + PROBE_EVERY * period
+    }
+
+    #[test]
+    fn jitter_lowers_the_least_but_not_the_mean() {
+        let mut idle = IdleLatency::default();
+        [0.004, 0.008].repeat(7).into_iter().for_each(|seconds| idle.add(at_period(0), seconds));
+        assert_eq!((idle.least_seconds(), idle.seconds()), (Some(0.004), None));
+        [0.004, 0.008].into_iter().for_each(|seconds| idle.add(at_period(0), seconds));
+        assert!(idle.seconds().is_some_and(|mean| (0.006..0.008).contains(&mean)));
+    }
+
+    #[test]
+    fn an_array_that_has_become_slower_is_accepted_as_such_although_hosts_pass_the_old_mean_around() {
+        let (mut one, mut other) = (IdleLatency::default(), IdleLatency::default());
+        (0..16).for_each(|_| other.add(at_period(0), 0.0625));
+        one.add(at_period(0), 0.0625);
+        for period in 1..=PERIODS as u32 {
+            let now = at_period(period);
+            (0..16).for_each(|_| one.add(now, 0.125));
+            one.hear(now, other.to_tell());
+            other.hear(now, one.to_tell());
+            assert_eq!(one.seconds(), Some(if period < PERIODS as u32 { 0.0625 } else { 0.125 }));
+        }
     }
 }
