@@ -4,10 +4,12 @@
 
 mod index;
 mod nbd;
+mod redo;
 pub mod samples;
 
 pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
+pub use redo::redo_log;
 
 use blockpool_block::DiskId;
 use blockpool_log::bitmap;

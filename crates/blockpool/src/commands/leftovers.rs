@@ -1,7 +1,6 @@
 //! The redo log that a volume still has from a cluster whose etcd is lost, and what adoption does with it (R18).
 
 use super::Operator;
-use super::scan::CHUNK_BYTES;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{Access, Adoption, RedoLogName};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Fingerprint, Volume, VolumeId};
@@ -12,6 +11,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+const LONGEST_RUN_BLOCKS: usize = 256;
 const COPIES_IN_FLIGHT: usize = 32;
 const TO_DISCARD: &str = "--discard-redo-log, after which the disk may be a mix of older and newer blocks";
 
@@ -39,11 +39,17 @@ impl Operator {
         leftover: LeftoverRedoLog,
     ) -> Result<()> {
         for name in redo_logs_of(volume, forgotten, self.array.list_redo_logs().await?) {
+            let in_use = self.etcd.volumes_in_use().await?;
             // Its own identity may not have come along into a copy of the array.
             let borrowed = VolumeId(rand::random());
             let Adoption { volume: redo_log, others } =
                 self.array.adopt(&name.to_string(), borrowed, Access::ReadOnly).await?;
-            if let Err(error) = self.empty_redo_log(volume, &redo_log, leftover).await {
+            let empty = async {
+                let is_in_use = others.iter().any(|id| in_use.contains_key(id));
+                ensure!(!is_in_use, "{name} is a link to the redo log of a disk that is in use; copy it instead");
+                self.empty_redo_log(volume, &redo_log, leftover).await
+            };
+            if let Err(error) = empty.await {
                 _ = self.array.release(&redo_log.name, borrowed).await;
                 return Err(error);
             }
@@ -51,7 +57,10 @@ impl Operator {
                 self.array.release(&redo_log.name, id).await?;
             }
             self.array.delete(&redo_log.name, borrowed).await?;
-            self.remove_redo_log(&name).await?;
+            // A copy from a snapshot is named for the identity of an original that may still be in use.
+            if !in_use.contains_key(&name.id) {
+                self.remove_redo_log(&name).await?;
+            }
         }
         Ok(())
     }
@@ -136,7 +145,7 @@ fn runs_of(chain: &Chain) -> Vec<Run> {
         let address = chain.ring.layout().address(place.position);
         let continues = |start: BlockAddr, in_redo_log: BlockAddr, blocks: usize| {
             (start + blocks as u64, in_redo_log + blocks as u64) == (range.start, address)
-                && blocks * BLOCK_BYTES < CHUNK_BYTES
+                && blocks < LONGEST_RUN_BLOCKS
         };
         match runs.last_mut() {
             _ if place.is_zeros() => runs.push(Run::Zeros(range)),

@@ -1,9 +1,10 @@
 //! A lab in a temporary folder, with the operator's commands at hand.
 
 use super::{Run, assert_same, nbd, program, tool, wait_until};
-use blockpool_lab::cluster::{Lab, LabSpec, Metrics, scrape};
+use blockpool_lab::cluster::{Lab, LabSpec, Metrics, Node, scrape};
 use serde_json::Value;
 use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -130,6 +131,29 @@ impl Cluster {
 
     pub fn array_metrics(&self) -> Metrics {
         scrape(&self.lab.array().expect("the lab has a stand-in array").metrics).unwrap()
+    }
+
+    /// Allocates the whole of a new disk's redo log, so that one lap of it needs no room on a full array.
+    pub fn allocate_redo_log(&self, disk: &str) {
+        let path = self.lab.volumes_dir().join(self.disk(disk)["redo_log"].as_str().unwrap());
+        let content = std::fs::read(&path).unwrap();
+        File::options().write(true).open(path).unwrap().write_all(&content).unwrap();
+    }
+
+    /// Kills every process at the same moment, and starts them again.
+    pub fn cut_power(&self) {
+        let nodes = self.lab.nodes();
+        nodes.iter().for_each(|node| self.lab.signal(*node, libc::SIGKILL));
+        nodes.iter().for_each(|node| self.lab.kill(*node).unwrap());
+        nodes.iter().for_each(|node| self.lab.start(*node).unwrap());
+        nodes.iter().for_each(|node| self.lab.wait_until_serving(*node).unwrap());
+    }
+
+    /// Replaces etcd with an empty one. The hosts are left as they are.
+    pub fn lose_etcd(&self) {
+        self.lab.kill(Node::Etcd(0)).unwrap();
+        std::fs::remove_dir_all(self.lab.dir().join("etcd/etcd-0")).unwrap();
+        self.lab.restart(Node::Etcd(0)).unwrap();
     }
 
     #[track_caller]
