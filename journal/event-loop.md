@@ -113,8 +113,8 @@ for eight replies or more in a busy turn, since otherwise it adds a wake-up.
 
 **Writes at 4 x 32: 0.35 of nbdkit, for a target of 0.4.** The owner's thread is 98% busy and the peer's 50%. The profile
 (busy) is flat: receiving from the clients 23%, the log's three B-trees 14%, sending to the peer 11%, hashing 6%, copies
-5%, encryption 3%. nbdkit spreads the same load over seven cores. Next I would move the link's encryption and writes to
-another thread. The B-trees are slow here only because fio overwrites 128 MiB twice a second, which no desktop does.
+5%, encryption 3%. nbdkit spreads the same load over seven cores. I thought that the link's encryption and writes
+should move to another thread next, and [was wrong](write-throughput.md): it was the clients' reads that paid. The B-trees are slow here only because fio overwrites 128 MiB twice a second, which no desktop does.
 
 **A remote 128 KiB read: 4.7 round trips' time, for a target of 3.** It makes one round trip between hosts, and the client's
 own is a second. The rest is 128 KiB being encrypted, decrypted, hashed and copied, mostly in sequence, which takes longer
