@@ -59,8 +59,8 @@ pub struct HostConfig {
     /// Off, this host's read cache is its own.
     #[serde(default = "yes")]
     pub sharing: bool,
-    /// Off, the daemon sleeps even between requests that follow each other closely.
-    #[serde(default = "yes")]
+    /// On, the daemon doesn't sleep between requests that follow each other closely, if its cores have time to spare.
+    #[serde(default)]
     pub polling: bool,
 }
 

@@ -1,10 +1,12 @@
 //! When to poll for the next event, and not sleep.
 //!
 //! Waking a thread takes longer than serving a hit. While a desktop boots, most events follow closely on the one
-//! before, and polling shortens its wait by a third. But the cores are the desktops' first: the loop polls only while
-//! that often finds something and the machine has cores to spare, and offers its core to other threads as it does.
+//! before, and polling can shorten its wait. But the cores are the desktops' first, so it is off unless configured.
+//! Even then the loop polls only while that often finds something and its cores have time to spare, and offers its core
+//! to other threads as it does.
 
-use super::{clock, process};
+use super::clock;
+use super::process::{self, CoreTime};
 use blockpool_block::Time;
 use blockpool_cluster::socket::{Poller, Readiness};
 use std::io;
@@ -19,30 +21,29 @@ const RECENT_WAITS: f64 = 8.0;
 /// After this long the host is idle, and the answers to its heartbeats are no reason to poll.
 const IDLE: Duration = Duration::from_millis(20);
 
-/// How often the machine's running threads are counted, and over how many counts they are averaged.
-const COUNT_INTERVAL: Duration = Duration::from_millis(25);
-const RECENT_COUNTS: f64 = 8.0;
-/// The part of the cores that they may take, this thread included.
-const MOST_LOAD: f64 = 0.8;
+/// How often the daemon's cores are looked at. The kernel counts their time in steps of 10 ms.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// The part of their time that they must have been idle, in spite of this thread.
+const LEAST_IDLE_SHARE: f64 = 0.2;
 
 pub struct Polling {
-    /// Zero if polling is turned off.
-    cores: usize,
+    is_enabled: bool,
     odds: f64,
-    running_threads: f64,
-    next_count: Time,
+    has_spare_cores: bool,
+    core_time: CoreTime,
+    next_look: Time,
 }
 
 impl Polling {
-    pub fn new(enabled: bool) -> Polling {
-        let cores = if enabled { std::thread::available_parallelism().map_or(0, usize::from) } else { 0 };
-        Polling { cores, odds: 0.0, running_threads: 0.0, next_count: Time::default() }
+    pub fn new(is_enabled: bool) -> Polling {
+        let (core_time, next_look) = Default::default();
+        Polling { is_enabled, odds: 0.0, has_spare_cores: false, core_time, next_look }
     }
 
     /// Until something is ready or a signal comes.
     pub fn wait(&mut self, poller: &Poller, found: &mut Readiness) -> io::Result<()> {
         let start = clock::now();
-        let mut polls = self.pays(start, process::running_threads);
+        let mut polls = self.pays(start, process::core_time);
         poller.wait(found, !polls)?;
         while polls && found.is_empty() {
             std::thread::yield_now();
@@ -53,15 +54,18 @@ impl Polling {
         Ok(())
     }
 
-    fn pays(&mut self, now: Time, running_threads: impl FnOnce() -> usize) -> bool {
-        if self.cores == 0 || self.odds < LEAST_ODDS {
+    fn pays(&mut self, now: Time, core_time: impl FnOnce() -> CoreTime) -> bool {
+        if !self.is_enabled || self.odds < LEAST_ODDS {
             return false;
         }
-        if now >= self.next_count {
-            self.next_count = now + COUNT_INTERVAL;
-            self.running_threads += (running_threads() as f64 - self.running_threads) / RECENT_COUNTS;
+        if now >= self.next_look {
+            self.next_look = now + LOOK_INTERVAL;
+            let before = std::mem::replace(&mut self.core_time, core_time());
+            let (idle, all) =
+                (self.core_time.idle.saturating_sub(before.idle), self.core_time.all.saturating_sub(before.all));
+            self.has_spare_cores = idle as f64 > all as f64 * LEAST_IDLE_SHARE;
         }
-        self.running_threads <= self.cores as f64 * MOST_LOAD
+        self.has_spare_cores
     }
 
     fn note_wait(&mut self, time: Duration) {
@@ -76,11 +80,12 @@ impl Polling {
 mod tests {
     use super::*;
 
-    /// How many of 10,000 waits, which take turns at these lengths, are polled for on a machine of ten cores.
-    fn polls(micros: &[u64], running_threads: usize) -> usize {
-        let (mut polling, mut now) = (Polling { cores: 10, ..Polling::new(true) }, Time::default());
+    /// How many of 10,000 waits, which take turns at these lengths, are polled for on cores that are this idle.
+    fn polls(micros: &[u64], idle_percent: u64) -> usize {
+        let (mut polling, mut now) = (Polling::new(true), Time::default());
         let mut wait = |time: Duration| {
-            let polls = polling.pays(now, || running_threads);
+            let all = now.since(Time::default()).as_millis() as u64;
+            let polls = polling.pays(now, || CoreTime { idle: all * idle_percent / 100, all });
             now = now + time;
             polling.note_wait(time);
             polls
@@ -90,9 +95,9 @@ mod tests {
 
     #[test]
     fn it_polls_only_while_that_finds_something_and_cores_are_spare() {
-        assert!(polls(&[50, 1000], 7) > 9900);
-        assert_eq!(polls(&[50, 1000, 1000, 1000, 1000, 1000, 1000], 7), 0);
-        assert_eq!(polls(&[50, 50, 100_000], 7), 0);
-        assert!(polls(&[50, 1000], 12) < 500);
+        assert!(polls(&[50, 1000], 30) > 9500);
+        assert_eq!(polls(&[50, 1000, 1000, 1000, 1000, 1000, 1000], 30), 0);
+        assert_eq!(polls(&[50, 50, 100_000], 30), 0);
+        assert_eq!(polls(&[50, 1000], 10), 0);
     }
 }

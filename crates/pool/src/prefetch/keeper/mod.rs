@@ -145,7 +145,8 @@ impl Keeper {
             last_used: io.now(),
             wants_warming: false,
         });
-        kept.last_used = io.now();
+        // An image may have been given an index since.
+        (kept.image, kept.last_used) = (image.clone(), io.now());
         kept
     }
 
