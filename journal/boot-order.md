@@ -1,5 +1,7 @@
 # Prefetch along a learned boot order
 
+This is how it was up to 5d7203d. [Boot traces](boot-traces.md) have replaced both the orders and hearsay.
+
 The six images' boot blocks don't fit in one host, so about half of a desktop's bytes come from other hosts, each read
 after a round trip. On separate machines, with a round trip of 1.1 ms, that made the median desktop of `storm-small` wait
 7.2 s (ebc7449), against a quarter of a second alone.

@@ -1,5 +1,7 @@
 # Read-ahead on a cold pool
 
+This is how it was up to 5d7203d. The rule for the reach still stands; [boot-traces.md](boot-traces.md) says what became of the rest.
+
 The slowest 1% of desktops are the first of each image and those who catch up with them. Figures are from the model
 (`crates/lab/examples/pool_model.rs`, which has no destage and no limit on CPU), unless they say otherwise.
 
