@@ -27,6 +27,12 @@ pub enum Message {
     Used {
         pages: Vec<(PageId, Mask)>,
     },
+    /// To a home: load these blocks now, since they lie near a miss.
+    Guessed {
+        image: Image,
+        page: u64,
+        mask: Mask,
+    },
     /// From a busy home: ask for these pages through relays.
     Hot(Hot),
 
@@ -112,7 +118,11 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Message::Ask(Ask { need, .. }) | Message::Answer(Answer { need, .. }) => *need != Need::Now,
-            Message::Used { .. } | Message::Report(_) | Message::StopReporting { .. } | Message::Preload { .. } => true,
+            Message::Used { .. }
+            | Message::Guessed { .. }
+            | Message::Report(_)
+            | Message::StopReporting { .. }
+            | Message::Preload { .. } => true,
             Message::Update { .. } | Message::Updated { .. } | Message::Overwritten { .. } | Message::Spill { .. } => {
                 true
             }

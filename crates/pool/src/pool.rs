@@ -4,7 +4,7 @@ use crate::directory::{Directory, Finished, LookupFor};
 use crate::image::Images;
 use crate::io::{Io, Output};
 use crate::members::{Members, Relays};
-use crate::message::Message;
+use crate::message::{Message, Need};
 use crate::page::PageId;
 use crate::prefetch::Prefetcher;
 use crate::services::Services;
@@ -108,6 +108,9 @@ impl Pool {
             Message::Answer(answer) => images.handle_answer(services, from, &answer),
             Message::Refuse { page, mask } => images.handle_refuse(services, from, page, mask),
             Message::Used { pages } => images.handle_used(now, from, &pages),
+            Message::Guessed { image, page, mask } => {
+                images.preload(services, &image, PageId { image: image.id, number: page }, mask, Need::Guess)
+            }
             Message::Hot(hot) => relays.note_hot(now, hot),
 
             Message::Report(_)

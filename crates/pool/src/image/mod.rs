@@ -110,11 +110,11 @@ impl Images {
     }
 
     /// Brings blocks of a page whose home this host is into the pool.
-    pub fn preload(&mut self, services: &mut Services, image: &Image, page: PageId, mask: Mask) {
+    pub fn preload(&mut self, services: &mut Services, image: &Image, page: PageId, mask: Mask, need: Need) {
         let mask = self.pages.lacking(page, mask & page.extent(image), None);
         if self.pages.can_serve(image, page, mask) {
             self.pages.open(image, page);
-            self.home.load(services, &mut self.pages, page, mask, Need::Soon);
+            self.home.load(services, &mut self.pages, page, mask, need);
         }
     }
 

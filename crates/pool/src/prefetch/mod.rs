@@ -232,7 +232,7 @@ impl Reader {
             if preload != 0 && !services.relays.is_hot(services.io.now(), page.image, home) {
                 services
                     .io
-                    .send(home, Message::Preload { image: self.image.clone(), pages: vec![(page.number, preload)] });
+                    .send(home, Message::Guessed { image: self.image.clone(), page: page.number, mask: preload });
             }
         }
     }

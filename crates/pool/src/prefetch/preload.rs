@@ -1,6 +1,7 @@
 //! Loads this home's pages of boot traces into the pool, in order, whenever the array has nothing better to do.
 
 use crate::image::Images;
+use crate::message::Need;
 use crate::page::{Mask, PageId};
 use crate::services::Services;
 use blockpool_block::Image;
@@ -51,7 +52,7 @@ impl Preloader {
             let (number, mask) = queue.pop_front().expect("no queue is empty");
             let page = PageId { image: image.id, number };
             self.queued -= 1;
-            images.preload(services, &image, page, mask);
+            images.preload(services, &image, page, mask, Need::Soon);
             self.loading.extend(images.is_loading(page).then_some(page));
             if !queue.is_empty() {
                 self.queues.push_back((image, queue));

@@ -2,7 +2,7 @@
 
 use super::*;
 use blockpool_pool::boot_trace::Step;
-use blockpool_pool::{AskTrace, Hot, Message, Report, Stretch};
+use blockpool_pool::{AskTrace, Hot, Message, PageId, Report, Stretch};
 
 const HOSTS: usize = 20;
 const BLOCKS: u64 = 1200;
@@ -17,7 +17,7 @@ fn hint(random: &mut Random, host: usize) -> Message {
         postcard::from_bytes::<Step>(&postcard::to_stdvec(&number(random).rotate_left(7)).unwrap()).unwrap()
     };
     let steps: Vec<Step> = (0..100).map(|_| step(random)).collect();
-    match random.below(7) {
+    match random.below(9) {
         0 => Message::Preload {
             image: image(id),
             pages: (0..20).map(|_| (number(random), number(random).into())).collect(),
@@ -36,6 +36,10 @@ fn hint(random: &mut Random, host: usize) -> Message {
         3 => {
             Message::Report(Report { image: image(id), reader: random.below(9), earlier: number(random) as u32, steps })
         }
+        6 => Message::Guessed { image: image(id), page: number(random), mask: number(random).into() },
+        7 => Message::Used {
+            pages: vec![(PageId { image: ImageId(id), number: number(random) }, number(random).into())],
+        },
         4 => Message::Warm { image: image(id) },
         5 => Message::StopReporting { image: ImageId(id), reader },
         _ => Message::Overwritten { keys: (0..100).map(|_| block(random.below(BLOCKS)).fingerprint().key()).collect() },
