@@ -17,6 +17,8 @@ const PROBATION_SHARE: usize = 10;
 #[derive(Default)]
 pub struct MapPage {
     known: Mask,
+    /// The blocks that have been on this host. With an index, far more than these are known.
+    received: Mask,
     unread: Unread,
     /// One for each known block, in order.
     fingerprints: Vec<Fingerprint>,
@@ -114,6 +116,10 @@ impl Maps {
         indices(mask).map(|index| *page.and_then(|page| page.fingerprint(index)).expect("it is known")).collect()
     }
 
+    pub fn received(&self, id: PageId) -> Mask {
+        self.peek(id).map_or(0, |page| page.received)
+    }
+
     pub fn has_piece(&self, id: PageId) -> bool {
         self.content(id).is_some()
     }
@@ -141,6 +147,7 @@ impl Maps {
         let mask = if planted!(PoolMapsWrongAddress) { mask.rotate_left(1) } else { mask };
         let page = self.open(id, origin);
         let before = page.bytes();
+        page.received |= mask;
         page.fingerprints.reserve_exact((mask & !page.known).count_ones() as usize);
         for (index, block) in indices(mask).zip(blocks) {
             let place = rank(page.known, index);

@@ -56,11 +56,11 @@ impl Guesser {
     }
 
     /// Notes a read. `factor` says how many blocks may be guessed for each that was used, and `lead_blocks` the most.
-    /// Blocks that this host has had before are `known`, and not guessed: they are here, or were not worth keeping.
+    /// Blocks that this host has `received` before are not guessed: they are here, or were not worth keeping.
     pub fn note(
         &mut self,
         budget: &mut Budget,
-        known: impl Fn(PageId) -> Mask,
+        received: impl Fn(PageId) -> Mask,
         (page, read): (PageId, Mask),
         is_miss: bool,
         factor: f64,
@@ -89,14 +89,14 @@ impl Guesser {
         let (near, far) = (around(factor.min(NEAR_FACTOR)), around(factor));
         // A single block says little about its neighbours.
         let near = if budget.is_healthy() && used_blocks > 1 { near } else { 0 };
-        let mut guesses = Vec::from_iter(self.guess(budget, page, near & !known(page), far & !known(page)));
+        let mut guesses = Vec::from_iter(self.guess(budget, page, near & !received(page), far & !received(page)));
 
         let far_blocks = ((f64::from(run_blocks) * factor / ONWARD_FACTOR) as u32).min(lead_blocks);
         let goes_on = run_blocks > 0 && factor >= ONWARD_FACTOR;
         for distance in 1..=(far_blocks / PAGE_BLOCKS).max(u32::from(goes_on)) {
             let is_near = distance * PAGE_BLOCKS <= run_blocks / STREAM_SHARE;
             let next = PageId { number: page.number + u64::from(distance), ..page };
-            guesses.extend(self.guess(budget, next, if is_near { !known(next) } else { 0 }, !known(next)));
+            guesses.extend(self.guess(budget, next, if is_near { !received(next) } else { 0 }, !received(next)));
         }
         guesses
     }
