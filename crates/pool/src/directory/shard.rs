@@ -69,6 +69,8 @@ impl Shard {
                 }
             }
         }
+        // The sender may have lost a claim, and then inherited that very block.
+        notices.duplicates.retain(|key| self.holder(*key) != Some(from));
         debug_assert_eq!(self.len, self.tables.iter().map(Map::len).sum::<usize>());
         notices
     }
@@ -99,7 +101,8 @@ mod tests {
         shard.apply(a, vec![(7, Change::Claim)], |_| false);
         assert_eq!(shard.apply(b, vec![(7, Change::Claim), (7, Change::Withdraw)], |_| false).duplicates, [7]);
         assert_eq!(shard.holder(7), Some(a));
-        assert_eq!(shard.apply(b, vec![(7, Change::Inherit { giver: a })], |_| false).displaced[&a], [7]);
+        let notices = shard.apply(b, vec![(7, Change::Claim), (7, Change::Inherit { giver: a })], |_| false);
+        assert_eq!((&notices.displaced[&a][..], &notices.duplicates[..]), (&[7][..], &[][..]));
         assert_eq!(shard.holder(7), Some(b));
         shard.apply(c, vec![(7, Change::Claim)], |host| host == b);
         assert_eq!(shard.holder(7), Some(c));
