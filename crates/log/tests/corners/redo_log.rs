@@ -4,7 +4,7 @@ use crate::rig::{DISK_BYTES, Rig};
 use crate::{MEMORY, write};
 use blockpool_block::{BLOCK_BYTES, Block, DiskId};
 use blockpool_log::redo::Damage;
-use blockpool_log::{ConnectionId, Reply, Request};
+use blockpool_log::{ConnectionId, Record, Reply, Request};
 
 /// Writes blocks that are too far apart to share an op, and waits until all are logged.
 fn scatter(rig: &mut Rig, host: usize, client: ConnectionId, blocks: u64) {
@@ -34,6 +34,14 @@ fn ask(rig: &mut Rig, host: usize, client: ConnectionId, request: Request) -> Re
         rig.run_millis(10);
     }
     rig.replies.pop().expect("the request is answered")
+}
+
+/// Every host starts again, with only the array and this record.
+fn reopen_after_power_cut(rig: Rig, mut record: Record) -> Rig {
+    let mut restarted = Rig { stored: rig.stored, last_number: rig.last_number, ..Rig::new(2, MEMORY) };
+    record.accept_data_loss();
+    restarted.store(Record { former_owners: Vec::new(), ..record });
+    restarted
 }
 
 fn kill(rig: &mut Rig, host: usize) {
@@ -200,15 +208,12 @@ fn a_block_that_is_damaged_in_the_ring_is_neither_served_nor_applied() {
 fn a_record_from_a_backup_is_served_at_an_epoch_above_the_chains() {
     let mut rig = Rig { volumes_hang: true, ..Rig::new(4, MEMORY) };
     let disk = rig.create("desktop");
-    let mut backup = rig.records[&disk].record.clone();
+    let backup = rig.records[&disk].record.clone();
     for host in [0, 1, 0, 1] {
         let client = rig.connect(host, disk);
         scatter(&mut rig, host, client, 10);
     }
-    // Every host starts again, with only the array and the backup.
-    let mut restored = Rig { stored: rig.stored, last_number: rig.last_number, ..Rig::new(2, MEMORY) };
-    backup.accept_data_loss();
-    restored.store(backup);
+    let mut restored = reopen_after_power_cut(rig, backup);
     read_back(&mut restored, 0, disk, 10);
     assert_eq!(restored.records[&disk].record.epoch.0, 5);
 }
@@ -223,5 +228,23 @@ fn disks_that_only_overwrite_get_by_on_a_nearly_full_array() {
         }
         rig.run(60);
         assert_eq!(rig.logs[0].stats().dirty_bytes, 0, "in round {round}");
+    }
+}
+
+#[test]
+fn a_torn_batch_that_a_reopen_left_out_cannot_be_completed_later() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(2, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    scatter(&mut rig, 0, client, 2);
+    let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap().id;
+    let lost = rig.stored.get_mut(&redo_log).unwrap().remove_entry(&18).unwrap();
+    for _ in 0..2 {
+        let record = rig.records[&disk].record.clone();
+        rig = reopen_after_power_cut(rig, record);
+        let client = rig.connect(0, disk);
+        assert!(matches!(ask(&mut rig, 0, client, crate::READ), Reply::Blocks(blocks) if blocks == [Block::ZERO]));
+        // As if the guest had written that block again, and only this much of the next batch had landed.
+        rig.stored.get_mut(&redo_log).unwrap().extend([lost.clone()]);
     }
 }
