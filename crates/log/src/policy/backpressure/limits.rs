@@ -1,6 +1,6 @@
 //! How memory is shared out, and how long things may take.
 
-use super::usage::{ENTRY_BYTES, FULL_ENTRY_BYTES};
+use super::usage::FULL_ENTRY_BYTES;
 pub(crate) use blockpool_block::TICK;
 use std::time::Duration;
 
@@ -52,8 +52,7 @@ impl Limits {
             recovery_bytes: memory_bytes * 88 / 100,
             ceiling_bytes: memory_bytes * 92 / 100,
             slice_bytes: memory_bytes * 95 / 100,
-            // Each entry keeps its block. The peers keep none, so the owner can have their share too.
-            entry_bytes: (memory_bytes / 2 / FULL_ENTRY_BYTES).max(16) * ENTRY_BYTES,
+            entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),

@@ -8,8 +8,7 @@ use crate::interface::ids::Version;
 use crate::policy::backpressure::usage::{Charge, LogSize, Usage};
 use crate::safety::metadata::record::Record;
 use crate::safety::redo::{Place, Point, Unapplied};
-use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint, ImageId, Pinned, Time};
-use std::collections::BTreeMap;
+use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint, ImageId, Time};
 
 /// A longer run of zeros stays out of the disk's map, where it would take memory from the cache.
 const MAPPED_ZEROS: u64 = 128;
@@ -34,8 +33,6 @@ pub(crate) struct DiskContents {
     /// What is committed and not logged. Its watermark is the logged mark.
     log: Entries,
     unapplied: Unapplied,
-    /// The blocks of those entries, which stay in memory until they are applied.
-    kept: BTreeMap<BlockAddr, Pinned>,
     unapplied_charge: Charge,
     ages: Ages,
     maps: DiskMaps,
@@ -62,8 +59,7 @@ impl DiskContents {
         if !log.is_empty() {
             ages.written(now);
         }
-        let mut contents =
-            DiskContents { image, log, unapplied, kept: BTreeMap::new(), unapplied_charge, ages, maps, committed };
+        let mut contents = DiskContents { image, log, unapplied, unapplied_charge, ages, maps, committed };
         let recovered = contents.log.starting_at(0).map(|(range, ..)| range);
         let first_logged = if planted!(ChainNotDiverged) { record.blocks() } else { 0 };
         for range in recovered.chain(contents.unapplied.starting_at(first_logged).map(|(range, _)| range)) {
@@ -165,19 +161,9 @@ impl DiskContents {
     }
 
     /// That batch is flushed, so the watermark rises over it (R2). Returns the fingerprints that it has replaced.
-    pub fn mark_logged(
-        &mut self,
-        through: Version,
-        entries: Vec<(BlockRange, Place)>,
-        blocks: &[Pinned],
-    ) -> Vec<Fingerprint> {
-        let mut blocks = blocks.iter().cloned();
+    pub fn mark_logged(&mut self, through: Version, entries: Vec<(BlockRange, Place)>) -> Vec<Fingerprint> {
         let (after, mut replaced) = (self.log.watermark(), Vec::new());
         for (range, place) in entries {
-            self.kept.extract_if(range.clone(), |_, _| true).for_each(drop);
-            if !place.is_zeros() {
-                self.kept.extend(blocks.next().map(|block| (range.start, block)));
-            }
             self.unapplied.insert(range, place, after, |old| replaced.push(old.fingerprint));
         }
         self.log.raise_watermark(through);
@@ -191,7 +177,6 @@ impl DiskContents {
     pub fn mark_applied(&mut self, ranges: &[BlockRange], as_of: Point) {
         for range in ranges {
             self.unapplied.applied(range, as_of, |run, place| {
-                self.kept.remove(&run.start);
                 if run.end - run.start <= MAPPED_ZEROS {
                     let clean = run.filter(|addr| self.log.get(*addr).is_none());
                     clean.for_each(|addr| self.maps.own.insert(addr, place.fingerprint));

@@ -282,9 +282,6 @@ impl Destage {
             // They count only once the last slice is there. The chain is then read again.
             batch.entries.clear();
         }
-        Some(Progress::Logged {
-            replaced: contents.mark_logged(batch.through, batch.entries, &batch.blocks),
-            blocks: batch.blocks,
-        })
+        Some(Progress::Logged { replaced: contents.mark_logged(batch.through, batch.entries), blocks: batch.blocks })
     }
 }
