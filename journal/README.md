@@ -1,0 +1,72 @@
+# The journal
+
+One page for each design decision: the problem, the options with their figures and commits, and what failed. A page is true of the
+commits that it names, and later pages may overturn it. [docs/](../docs) says what holds now.
+
+## Never losing a write
+
+- [How the log is built](log-structure.md)
+- [Cutting the log into parts](log-parts.md)
+- [Knowing the array and its volumes](identity.md)
+- [Names, records and the operator's commands](names-and-records.md)
+- [Deleting a disk](deleting.md)
+- [Fencing on a shared mount](fencing-files.md)
+- [A process that does the writing, and marks that need no space](writer-process.md)
+- [A power-off is a crash](power-offs.md)
+- [qcow2 overlays, and files that are not raw](overlays.md)
+- [An operator's mistakes, and advice that was wrong](operators-mistakes.md)
+- [Telling the operator only what was just confirmed](what-the-operator-is-told.md)
+
+## Reads, and the pool
+
+- [Where a block is kept](placement.md)
+- [Eviction, and the share of local copies](eviction.md)
+- [Which maps to forget](map-eviction.md)
+- [Compressing cached blocks](compression.md)
+- [Hot pages](hot-pages.md)
+- [Reading a disk's own blocks from the array](own-blocks.md)
+- [Read-ahead on a cold pool](read-ahead.md)
+- [Prefetch along a learned boot order](boot-order.md)
+
+## Writes, and the array's time
+
+- [What to destage next, and how much memory may be dirty](destage-order.md)
+- [Pacing destage](pacing.md)
+- [More writes a second than one thread can take](write-throughput.md)
+
+## When something fails, or is slow
+
+- [Membership in etcd](membership.md)
+- [One failure detector, and one idle latency](one-of-each.md)
+- [Handover time](handover.md)
+- [The long tail of recovery](recovery-tail.md)
+- [A host killed in a burst](killed-in-a-burst.md)
+- [Telling a slow host from a busy cluster](slow-hosts.md)
+- [What one hung volume may occupy](hung-volumes.md)
+- [One failing volume, and the host's other disks](failing-volumes.md)
+- [Guests that take all there is](greedy-guests.md)
+
+## The daemon
+
+- [The event loop, and the cost of one request](event-loop.md)
+- [A lane and a thread for what is fetched ahead](bulk-lane.md)
+- [Links between hosts, and the clients' buffers](links-and-buffers.md)
+- [Holding the process to `--memory`](memory-limit.md)
+- [The daemon's edges: floods, long reads and twins](edges.md)
+- [Through QEMU's block layer](through-qemu.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Checking that a power cut leaves a disk as it once was](checking-power-cuts.md)
+- [How to judge the promises from outside](torture.md)
+- [A slow and faulty mount, and torture on it](slow-mount.md)
+- [Testing on Linux's NFS](nfs-tests.md)
+- [Fuzzing the messages between hosts](fuzzing.md)
+- [A review of the risky code](review.md)
+- [Real VMs, and following the guide](real-use.md)
+
+## Measuring
+
+- [Measuring the storm](measuring.md)
+- [What separate machines showed](real-machines.md)
