@@ -50,6 +50,21 @@ Rounded (88fc9ee), three of the four seeds that had lost give exactly the old fi
 
 What each does about a queue stays its own. The pacer shares the array out among hosts, and prefetch only keeps out of the way.
 
+## Before and after
+
+Each pair ran side by side with the same seed, in the dev profile, on 32 cores with a load average of 70 to 210. So compare only within
+a pair: on a quiet machine the storm's p99 is about 9 s. `burst` had `--spread 50s`. Seeds 1 to 3, before → after:
+
+| | The detector, 8591814 → 8ccc67c | The idle latency, f667e37 → 88fc9ee |
+|---|---|---|
+| `storm-small`, p99 wait, s | 26.8 → 27.7, 73.7 → 73.1, 63.3 → 66.4 | 87.7 → 86.7, 78.5 → 77.0, 51.1 → 51.3 |
+| Changes of peers in it | 0 → 0, 0 → 0, 1 → 0 | 0 → 0, 2 → 12, 2 → 2 |
+| `burst`, array busy once full, % | 97.5 → 96.7, 97.5 → 97.7, 77.5 → 76.4 | 62.9 → 70.5, 24.8 → 25.3, 61.0 → 46.8 |
+| Its longest write, s | 1.66 → 1.65, 1.62 → 1.63, 2.09 → 2.07 | 2.20 → 2.06, 4.18 → 4.22, 2.54 → 3.10 |
+
+No run read a wrong byte, and no storm passed a home by. The detector's storms are 2% slower on average, which three such pairs can't tell from chance.
+The bursts on the right were starved of CPU and say little; the pacer changed only by rounding. A quiet machine has not confirmed any of this.
+
 ## Why disks changed peers in a storm without faults
 
 Two full storms on 120 machines counted 161 and 205 changes. That was before hosts were judged slow, so the possible causes were a silent
