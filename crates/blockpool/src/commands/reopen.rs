@@ -3,7 +3,7 @@
 use super::contacts::Survey;
 use super::list::{DiskState, Wait};
 use super::redo_logs::redo_log_of;
-use super::{Operator, first_failure, some_of};
+use super::{Kind, Operator, first_failure, some_of};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::RedoLogName;
 use blockpool_block::{Incarnation, Volume, VolumeId};
@@ -61,9 +61,11 @@ impl Operator {
         let mut fresh_survey = None;
         loop {
             let mut record = disk.revised.record.clone();
-            let damage = self.assess_loss(&disk, &mut record, fresh_survey.as_ref().unwrap_or(survey)).await?;
+            let survey = fresh_survey.as_ref().unwrap_or(survey);
+            let damage = self.assess_loss(&disk, &mut record, survey).await?;
             let mut given_up = Vec::new();
             if damage.is_some() {
+                self.ensure_no_guest_is_served(&record, survey).await?;
                 given_up = self.redo_logs_on_array(&record.volume).await?;
                 // It may have lost its name on the array, and not its hidden names.
                 given_up.extend(record.redo_log.iter().filter_map(|redo_log| RedoLogName::parse(&redo_log.name)));
@@ -115,6 +117,15 @@ impl Operator {
             return Ok(None);
         }
         Ok(Some(Damage::Missing))
+    }
+
+    /// Damage may come to light under a running guest, whose writes would then vanish behind its back.
+    async fn ensure_no_guest_is_served(&self, record: &Record, survey: &Survey) -> Result<()> {
+        let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
+        match by_owner.is_some_and(|status| status.serving) {
+            true => self.ensure_no_clients(Kind::Disk, &record.volume.name).await,
+            false => Ok(()),
+        }
     }
 
     async fn has_redo_log(&self, record: &Record) -> Result<bool> {

@@ -96,6 +96,7 @@ fn one_bad_block_in_the_ring_is_never_served_is_reported_and_costs_no_other_bloc
     assert!(status(&cluster).contains("[critical] vm: "));
     assert_eq!(cluster.metrics(0).sum("blockpool_damaged_redo_logs"), 1.0);
 
+    assert!(cluster.fails("disk reopen --all --accept-data-loss").contains("in use on host-0"));
     drop(client);
     assert!(cluster.ok("disk reopen vm --accept-data-loss").starts_with("vm: "));
     content[5 * 4096..][..4096].fill(0);
