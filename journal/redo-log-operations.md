@@ -41,7 +41,17 @@ Seed 11, six cuts on each back end, seven disks each: every disk was in a past s
 a disk lost in the calm cut was 1.0 s on the stand-in, 4.8 s on files and 2.5 s on the mount. Files and the mount keep unflushed data through
 the lab's power cut, so only the stand-in tests the flushes themselves.
 
-PLANTED
+`scripts/torture-planted-bugs` was run with seed 11 and no other faults. Each of four bugs broke the promises that it should:
+
+| Planted bug | A past state | What was flushed | At most 10 s |
+|---|--:|--:|--:|
+| `ReopenIgnoresChain` | 3 | 6 | 6 |
+| `LoggedWithoutFlush` | 9 | 6 | 6 |
+| `FlushDoesNotWait` | | 6 | |
+| `LateBatches` | | | 2 |
+
+The test with a Linux guest also fails with `ReopenIgnoresChain`, but only by a synced file that is missing. `e2fsck` passed in that one
+run, so that half of the test has not been shown to catch anything.
 
 ## Figures
 

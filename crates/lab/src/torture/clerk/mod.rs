@@ -73,7 +73,7 @@ impl Office {
         left.retain(|path| path.metadata().is_ok_and(|metadata| sizes.contains(&metadata.len())));
         rig.expect(Promise::NothingIsLeftBehind, left.is_empty(), || format!("deleted volumes remain as {left:?}"));
         let in_use: Vec<String> = rig.lab.disks()?.into_iter().filter_map(|row| row.redo_log).collect();
-        let redo_log_sizes = Layout::for_disk(sizes.start).volume_bytes()..=Layout::for_disk(sizes.end).volume_bytes();
+        let redo_log_sizes = [sizes.start, u64::MAX].map(|disk_bytes| Layout::for_disk(disk_bytes).volume_bytes());
         let mut strays = files_below(&rig.lab.volumes_dir());
         strays.retain(|path| {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
