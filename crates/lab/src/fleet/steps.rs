@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::description::Description;
 use super::{Play, ledger_copies};
@@ -40,6 +40,8 @@ struct Watched {
     /// From the start.
     drained: Duration,
     read_early_bytes: f64,
+    /// Of peers and homes. Null if a host was gone by the end.
+    changes: Value,
 }
 
 /// This machine's part of a lab that is up.
@@ -107,7 +109,8 @@ impl Machine {
         if play.earlier {
             volumes.drain_until_clean()?;
         }
-        Ok(Watched { hosts, array, drained, read_early_bytes })
+        let changes = figures::changes(&self.lab).unwrap_or_default();
+        Ok(Watched { hosts, array, drained, read_early_bytes, changes })
     }
 
     fn read_since_earlier_storm(&self) -> Result<f64> {
@@ -213,7 +216,7 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
         watched = watched.or(part.watched);
     }
     outcome.check()?;
-    let Watched { hosts, array, drained, read_early_bytes } =
+    let Watched { hosts, array, drained, read_early_bytes, changes } =
         watched.context("the result of the array's machine is missing")?;
     let (planned, reported) = (description.setup.scale.desktops as usize, outcome.desktops.len());
     ensure!(reported <= planned, "there are results for {reported} of {planned} desktops; is a file given twice?");
@@ -225,7 +228,7 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
         "desktops_without_result": planned - reported,
         "disks_unchecked": if description.ledger_port.is_some() { 0 } else { planned - reported },
     });
-    let mut findings = description.findings(&seen).with("fleet", fleet);
+    let mut findings = description.findings(&seen).with("changes", changes).with("fleet", fleet);
     if seen.outcome.desktops.iter().any(|desktop| desktop.restarted.is_some()) {
         findings = findings.with("faults", figures::restarts(&seen.outcome));
     }

@@ -59,7 +59,8 @@ impl Setup {
 
     /// Refuses options that the scenario has no use for.
     pub fn check(&self) -> Result<()> {
-        let Conditions { start, vary } = self.conditions;
+        let Conditions { start, vary, earlier_desktops } = self.conditions;
+        ensure!(start != Start::Cold || earlier_desktops.is_none(), "a cold start has no earlier storm to shorten");
         ensure!(self.scenario.is_storm() || start == Start::Cold && !vary, "--start and --vary are only for storms");
         ensure!(self.against != Rival::Array || start == Start::Cold, "the bare array always starts cold");
         Ok(())

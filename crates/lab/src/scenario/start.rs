@@ -37,11 +37,17 @@ pub struct Conditions {
     /// Each desktop leaves out a random tenth of the trace's regions, and shuffles each run of 64 reads
     #[arg(long)]
     pub vary: bool,
+    /// To save time, only the first so many desktops take part in the earlier storm [default: all]
+    #[arg(long, value_name = "COUNT")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_desktops: Option<usize>,
 }
 
 /// The storm from which the cluster may learn, unless the start is cold.
 pub fn earlier_storm(setup: &Setup) -> Option<Vec<Assignment>> {
-    (setup.conditions.start != Start::Cold).then(|| desktops(setup, setup.scale.trace))
+    let mut desktops = (setup.conditions.start != Start::Cold).then(|| desktops(setup, setup.scale.trace))?;
+    desktops.truncate(setup.conditions.earlier_desktops.unwrap_or(usize::MAX));
+    Some(desktops)
 }
 
 /// After an earlier storm these are new clones, each on another host than the desktop whose place it takes, and the
@@ -136,5 +142,12 @@ mod tests {
         };
         assert!(earlier.iter().all(|old| measured.iter().all(|new| are_strangers(old, new))));
         assert!(measured.iter().any(|desktop| desktop.power_on == Duration::ZERO));
+    }
+
+    #[test]
+    fn a_shortened_earlier_storm_leaves_the_measured_one_whole() {
+        let mut setup = Setup::new(Scenario::Rush, Rival::Blockpool, Scale::of(Scenario::Rush));
+        setup.conditions = Conditions { start: Start::Restart, vary: false, earlier_desktops: Some(60) };
+        assert_eq!((earlier_storm(&setup).unwrap().len(), measured_storm(&setup).len()), (60, 4000));
     }
 }
