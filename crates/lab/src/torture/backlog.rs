@@ -1,4 +1,4 @@
-//! The `backlog-crash` scenario: with buffers full, an owner dies, and then its successor.
+//! The `backlog-crash` scenario: with a long backlog in the redo logs and the buffers full, an owner dies, and then its successor.
 
 use super::fault::Fault;
 use super::fleet;
@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+const STEP: Duration = Duration::from_secs(1);
 const QUIET_DISK_BYTES: u64 = 4 << 20;
 
 const QUIET: Habits = Habits {
@@ -32,17 +33,23 @@ pub fn run(dir: &Path, setup: &Setup, replicas: usize) -> Result<Report> {
     on_new_lab(dir, &fleet::lab_spec(setup, replicas), |rig, report| {
         report.figures = json!({"scenario": "backlog-crash", "seed": seed, "replicas": replicas, "scale": scale});
         let guests = start_burst(rig, setup)?;
-        report.figures["seconds_to_fill"] = json!(await_full_buffers(rig, scale)?);
+        report.figures["seconds_to_fill"] = json!(await_backlog(rig, scale)?);
         report.episodes_with_full_buffers = 1;
 
-        let owner = owner_of(rig, &guests[0])?;
+        let crash_owner = |then: &dyn Fn(Node) -> Result<Vec<Node>>| {
+            let owner = owner_of(rig, &guests[0])?;
+            pause_array_until_buffers_are_full(rig, scale, owner)?;
+            crash(rig, &guests, owner, || then(owner))
+        };
+        let resume_array = |_| {
+            rig.lab.resume(Node::Array);
+            Ok(Vec::new())
+        };
         let crashes = if replicas == 1 {
-            let first = crash(rig, &guests, owner, || Ok(Vec::new()))?;
-            vec![first, crash(rig, &guests, owner_of(rig, &guests[0])?, || Ok(Vec::new()))?]
+            vec![crash_owner(&resume_array)?, crash_owner(&resume_array)?]
         } else {
             // With the array paused, a takeover can't get past fencing, so the second kill is sure to meet it.
-            rig.lab.pause(Node::Array);
-            vec![crash(rig, &guests, owner, || kill_successor(rig, &guests[0], owner))?]
+            vec![crash_owner(&|owner| kill_successor(rig, &guests[0], owner))?]
         };
         (0..2).for_each(|_| report.count_fault(Fault::Kill));
         report.figures["crashes"] = crashes.into();
@@ -70,23 +77,41 @@ fn start_burst(rig: &Rig, setup: &Setup) -> Result<Vec<Guest>> {
     fleet::start_desktops(rig, setup, make_disk, habits)
 }
 
-/// Buffers are full when writers are held back, and what is dirty has all but stopped growing.
-fn await_full_buffers(rig: &Rig, scale: &Scale) -> Result<f64> {
-    const STEP: Duration = Duration::from_secs(2);
-    let total =
-        |name: &str| rig.hosts().into_iter().map(|host| Ok(rig.lab.metrics(host)?.sum(name))).sum::<Result<f64>>();
+/// Waits until the hosts have more to apply than their buffers could hold, and gives the seconds that took.
+fn await_backlog(rig: &Rig, scale: &Scale) -> Result<f64> {
+    let began = Instant::now();
+    while began.elapsed() < scale.spread().max(STUCK_AFTER) {
+        std::thread::sleep(STEP);
+        if total(rig, "blockpool_dirty_bytes")? >= scale.pool_bytes() as f64 / 3.0 {
+            return Ok(began.elapsed().as_secs_f64());
+        }
+    }
+    bail!("no backlog built up")
+}
+
+/// Logging keeps up with the burst, so only a pause fills the buffers. They are full when the owner holds writers back,
+/// and what is not logged has all but stopped growing on every host.
+fn pause_array_until_buffers_are_full(rig: &Rig, scale: &Scale, owner: Node) -> Result<()> {
+    rig.lab.pause(Node::Array);
     let (began, mut before) = (Instant::now(), 0.0);
     while began.elapsed() < scale.spread().max(STUCK_AFTER) {
         std::thread::sleep(STEP);
-        let dirty_bytes = total("blockpool_dirty_bytes")?;
-        let blocks_per_second = (dirty_bytes - before) / 4096.0 / STEP.as_secs_f64();
-        if total("blockpool_disks_throttled")? > 0.0 && blocks_per_second < scale.array_iops as f64 / 2.0 {
-            rig.recorder.note(format!("buffers are full, with {:.0} MiB dirty", dirty_bytes / f64::from(1 << 20)));
-            return Ok(began.elapsed().as_secs_f64());
+        let unlogged_bytes = total(rig, "blockpool_unlogged_bytes")?;
+        let blocks_per_second = (unlogged_bytes - before) / 4096.0 / STEP.as_secs_f64();
+        let holds_writers_back = rig.lab.metrics(owner)?.sum("blockpool_disks_throttled") > 0.0;
+        if holds_writers_back && blocks_per_second < scale.array_iops as f64 / 2.0 {
+            rig.recorder
+                .note(format!("buffers are full, with {:.0} MiB not logged", unlogged_bytes / f64::from(1 << 20)));
+            return Ok(());
         }
-        before = dirty_bytes;
+        before = unlogged_bytes;
     }
     bail!("the buffers never filled")
+}
+
+fn total(rig: &Rig, metric: &str) -> Result<f64> {
+    let running = rig.hosts().into_iter().filter(|host| rig.lab.is_running(*host));
+    running.map(|host| Ok(rig.lab.metrics(host)?.sum(metric))).sum()
 }
 
 fn owner_of(rig: &Rig, guest: &Guest) -> Result<Node> {
@@ -110,6 +135,7 @@ fn crash(rig: &Rig, guests: &[Guest], host: Node, then: impl FnOnce() -> Result<
     let is_there = |guest: &&Guest| guest.host().map(Node::Host) == Some(host);
     let orphans: BTreeSet<usize> = guests.iter().filter(is_there).map(|guest| guest.export).collect();
     let dirty_bytes = rig.lab.metrics(host)?.sum("blockpool_dirty_bytes");
+    let unlogged_bytes = rig.lab.metrics(host)?.sum("blockpool_unlogged_bytes");
     rig.inspect(host)?;
     rig.recorder.note(format!("Kill {host}"));
     let mut killed = rig.recorder.now();
@@ -126,6 +152,7 @@ fn crash(rig: &Rig, guests: &[Guest], host: Node, then: impl FnOnce() -> Result<
     Ok(json!({
         "disks": orphans.len(),
         "dirty_bytes": dirty_bytes,
+        "unlogged_bytes": unlogged_bytes,
         "seconds_until_serving": seconds(serving - killed),
         "seconds_until_copies": seconds(restored - killed),
     }))
