@@ -23,6 +23,11 @@ a record from a backup, which may name a redo log that has been replaced since, 
 One mistake was caught while writing the guide. A snapshot's copy of a redo log carries the original's identity in its name. Adopting
 it beside the original would have removed the live redo log's pin.
 
+Torture on the mount found another. A release overtook an adopt that was making the redo log, removed its bin, and was killed. The
+adopt went on and gave the file its name, which without a bin could never be deleted, so the disk's name stayed claimed for good. A bin
+only protects a name's next volume, and a redo log's name has none, so it is now unlinked directly in that case. A disk's own volume
+can still lose its bin in the same way, and the command then says which folder to make.
+
 ## Fencing with no etcd
 
 Sessions are listed in etcd, so a new cluster knows none of the old one's. Until now `array init --take-over` rested on the operator's word

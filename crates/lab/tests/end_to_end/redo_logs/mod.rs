@@ -102,6 +102,17 @@ fn a_redo_log_comes_and_goes_with_its_disk_and_no_client_or_command_can_name_it(
     }
 }
 
+/// That is what a delete leaves if it overtakes the command that is making the redo log, and is then killed.
+#[test]
+fn a_redo_log_that_has_lost_its_bin_does_not_block_its_disks_name() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 1MiB");
+    let path = RedoFile::of(&cluster, "vm").path;
+    fs::remove_dir(cluster.volumes_dir().join(".blockpool/bins").join(path.extension().unwrap())).unwrap();
+    cluster.ok("disk release vm");
+    assert_eq!((redo_logs(&cluster), names_in(&cluster, ".blockpool/volumes").len()), (vec![], 1));
+}
+
 /// A guest chooses what its blocks in the ring hold, and they may still lie where the next header goes a lap later.
 /// This one knows the format, the position, the hash before it, and even the key of another disk.
 #[test]
