@@ -4,7 +4,7 @@
 use crate::page::PAGE_BLOCKS;
 
 /// A block that was fetched ahead and then read pays for this many. Guesses on a cold boot are right one time in three.
-const REWARD: u32 = 8;
+const REWARD: u32 = 7;
 /// A miss pays for this much, so that prefetching can start again.
 const MISS_REWARD_BLOCKS: u32 = 1;
 const FIRST_BLOCKS: u32 = 4 * PAGE_BLOCKS;

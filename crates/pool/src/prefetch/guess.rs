@@ -10,6 +10,9 @@ use std::collections::VecDeque;
 /// How many of a reader's latest pages are remembered. A guess that is used only later earns nothing: among random
 /// reads, some always are.
 const RECENT_PAGES: usize = 64;
+/// A hit in one of the very latest pages is hardly ever chance, and earns this many times as much.
+const PROMPT_PAGES: usize = 2;
+const PROMPT_WEIGHT: u32 = 3;
 
 /// For each block used, this many are brought to the reader's host. Further out, a guess is right too seldom for that,
 /// but still spares the reader a wait for the array.
@@ -68,12 +71,14 @@ impl Guesser {
     ) -> Vec<Guess> {
         let previous = self.find(page.number.wrapping_sub(1));
         let run_blocks = previous.map_or(0, |visit| visit.run_blocks.saturating_add(visit.used.count_ones()));
+        let is_latest = |number| self.visits.iter().take(PROMPT_PAGES).any(|visit| visit.page == number);
+        let (is_prompt, has_moved_on) = (is_latest(page.number), is_latest(page.number.wrapping_sub(1)));
         let visit = self.visit(page.number);
         let entered = windows(read) & !windows(visit.used);
         let right = entered & visit.guessed;
         visit.used |= read;
         visit.run_blocks = visit.run_blocks.max(run_blocks);
-        budget.earn_for_hit(right.count_ones());
+        budget.earn_for_hit(right.count_ones() * if is_prompt { PROMPT_WEIGHT } else { 1 });
         if !is_miss && right == 0 {
             return Vec::new();
         }
@@ -92,7 +97,7 @@ impl Guesser {
         let mut guesses = Vec::from_iter(self.guess(budget, page, near & !received(page), far & !received(page)));
 
         let far_blocks = ((f64::from(run_blocks) * factor / ONWARD_FACTOR) as u32).min(lead_blocks);
-        let goes_on = run_blocks > 0 && factor >= ONWARD_FACTOR;
+        let goes_on = has_moved_on && run_blocks > 0 && factor >= ONWARD_FACTOR;
         for distance in 1..=(far_blocks / PAGE_BLOCKS).max(u32::from(goes_on)) {
             let is_near = distance * PAGE_BLOCKS <= run_blocks / STREAM_SHARE;
             let next = PageId { number: page.number + u64::from(distance), ..page };
