@@ -60,7 +60,7 @@ fn a_restart_empties_the_pool_and_a_rollout_brings_new_content() {
     });
     // Three quarters of the images' content is distinct, and a twentieth of the new versions' is new.
     assert!(warm < restart / 2.0 && restart > 0.6, "{warm} {restart}");
-    assert!(rollout > 0.02, "{rollout}");
+    assert!((0.02..=0.15).contains(&rollout), "{rollout}");
 }
 
 #[test]

@@ -15,9 +15,10 @@ use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
 use crate::scenario::generators::{Generators, endpoint, ledgers};
 use crate::scenario::progress::progress_bar;
+use crate::scenario::start::ArrayReads;
 use crate::scenario::volumes::Volumes;
 use crate::scenario::watch::{Readings, Watch};
-use crate::scenario::{LEAD, Observation, Report, Start, figures, start};
+use crate::scenario::{LEAD, Observation, Report, Start, figures};
 
 const LEDGER_COPIES: &str = "ledger-copies";
 /// Is there once the earlier storm has been played. On the array's machine it holds the bytes read by then.
@@ -39,7 +40,7 @@ struct Watched {
     array: Readings,
     /// From the start.
     drained: Duration,
-    read_early_bytes: f64,
+    read_early: ArrayReads,
     /// Of peers and homes. Null if a host was gone by the end.
     changes: Value,
 }
@@ -93,7 +94,7 @@ impl Machine {
     /// The desktops are done when the last has powered on and all have hung up, which they do a machine at a time.
     fn watch(&self, play: &Play, desktops: &[Assignment], start: SystemTime) -> Result<Watched> {
         let start = Instant::now() + start.duration_since(SystemTime::now()).context("the start has passed")?;
-        let read_early_bytes = self.read_since_earlier_storm()?;
+        let read_early = self.read_since_earlier_storm()?;
         let watch = Watch::start(&self.lab, start)?;
         let volumes = self.volumes(true)?;
         let power_ons = desktops.iter().map(|desktop| desktop.power_on);
@@ -110,12 +111,14 @@ impl Machine {
             volumes.drain_until_clean()?;
         }
         let changes = figures::changes(&self.lab).unwrap_or_default();
-        Ok(Watched { hosts, array, drained, read_early_bytes, changes })
+        Ok(Watched { hosts, array, drained, read_early, changes })
     }
 
-    fn read_since_earlier_storm(&self) -> Result<f64> {
-        let Ok(read_by_then) = json_file::read::<f64>(&self.work.join(EARLIER_STORM)) else { return Ok(0.0) };
-        Ok(start::array_read_bytes(&self.lab)? - read_by_then)
+    fn read_since_earlier_storm(&self) -> Result<ArrayReads> {
+        let Ok(read_by_then) = json_file::read::<ArrayReads>(&self.work.join(EARLIER_STORM)) else {
+            return Ok(ArrayReads::default());
+        };
+        Ok(ArrayReads::so_far(&self.lab)?.since(read_by_then))
     }
 
     fn ensure_earlier_storm_is_over(&self) -> Result<()> {
@@ -186,8 +189,8 @@ pub fn play(play: &Play) -> Result<()> {
     println!("{} desktops are ready{}", part.outcome.desktops.len(), if has_array { "; drained" } else { "" });
     if play.earlier {
         part.outcome.check()?;
-        let read_bytes = if has_array { start::array_read_bytes(&machine.lab)? } else { 0.0 };
-        return json_file::write(&machine.work.join(EARLIER_STORM), &read_bytes);
+        let reads = if has_array { ArrayReads::so_far(&machine.lab)? } else { ArrayReads::default() };
+        return json_file::write(&machine.work.join(EARLIER_STORM), &reads);
     }
     json_file::write(&machine.work.join("part.json"), &part)?;
     part.outcome.check()
@@ -216,13 +219,13 @@ pub fn report(folder: &Path, results: &[PathBuf]) -> Result<Report> {
         watched = watched.or(part.watched);
     }
     outcome.check()?;
-    let Watched { hosts, array, drained, read_early_bytes, changes } =
+    let Watched { hosts, array, drained, read_early, changes } =
         watched.context("the result of the array's machine is missing")?;
     let (planned, reported) = (description.setup.scale.desktops as usize, outcome.desktops.len());
     ensure!(reported <= planned, "there are results for {reported} of {planned} desktops; is a file given twice?");
 
     let drain = Some(drained.saturating_sub(outcome.last_ready()));
-    let seen = Observation { outcome, hosts, array, drain, read_early_bytes };
+    let seen = Observation { outcome, hosts, array, drain, read_early };
     let fleet = json!({
         "machines": results.len(),
         "desktops_without_result": planned - reported,

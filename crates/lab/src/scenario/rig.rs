@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::generators::{Generators, endpoint, ledgers};
 use super::progress::{progress_bar, spinner};
 use super::report::Findings;
+use super::start::ArrayReads;
 use super::volumes::Volumes;
 use super::watch::{Measure, Readings, Watch};
 use super::{Conditions, Coverage, Report, Rival, Scale, Scenario, Start, name};
@@ -92,8 +93,8 @@ pub struct Observation {
     pub array: Readings,
     /// From when the last desktop was ready until the array had everything.
     pub drain: Option<Duration>,
-    /// What the hosts read from the array between an earlier storm and this plan's start.
-    pub read_early_bytes: f64,
+    /// What was read from the array between an earlier storm and this plan's start.
+    pub read_early: ArrayReads,
 }
 
 impl Observation {
@@ -200,7 +201,7 @@ impl Rig<'_> {
             let _bar = spinner("checking the array's bytes");
             self.volumes.check(&ledgers(self.work.path()))?;
         }
-        Ok((Observation { outcome, hosts, array, drain, read_early_bytes: 0.0 }, meddled))
+        Ok((Observation { outcome, hosts, array, drain, read_early: ArrayReads::default() }, meddled))
     }
 
     fn drain(&self, last_ready: Instant) -> Result<Duration> {

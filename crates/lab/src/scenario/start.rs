@@ -10,7 +10,7 @@ use super::progress::spinner;
 use super::rig::{Rig, Then};
 use super::{Observation, Setup, storm};
 use crate::cluster::{Lab, Node};
-use crate::content::{IMAGES, REGION_BYTES};
+use crate::content::{BLOCK_BYTES, IMAGES, REGION_BYTES};
 use crate::desktops::trace::Trace;
 use crate::desktops::{Assignment, Load, Outage, Plan};
 
@@ -88,9 +88,25 @@ fn desktops(setup: &Setup, trace: Trace) -> Vec<Assignment> {
     storm::fleet(&setup.scale, setup.seed).into_iter().map(|desktop| Assignment { load, ..desktop }).collect()
 }
 
-/// Since the array started.
-pub fn array_read_bytes(lab: &Lab) -> Result<f64> {
-    Ok(lab.metrics(Node::Array)?.get("array_bytes_total", "\"read\""))
+/// What the array has given in some period.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ArrayReads {
+    pub bytes: f64,
+    /// The part of that which is images' content, and not their indexes or traces.
+    pub image_bytes: f64,
+}
+
+impl ArrayReads {
+    /// Since the array started.
+    pub fn so_far(lab: &Lab) -> Result<ArrayReads> {
+        let metrics = lab.metrics(Node::Array)?;
+        let image_bytes = metrics.sum("array_image_blocks_read_total") * BLOCK_BYTES as f64;
+        Ok(ArrayReads { bytes: metrics.get("array_bytes_total", "\"read\""), image_bytes })
+    }
+
+    pub fn since(self, earlier: ArrayReads) -> ArrayReads {
+        ArrayReads { bytes: self.bytes - earlier.bytes, image_bytes: self.image_bytes - earlier.image_bytes }
+    }
 }
 
 /// Brings the start about, and then plays the measured storm while `meddle` does what it likes.
@@ -105,7 +121,7 @@ pub(super) fn play_storm<T: Send>(
         rig.create_disks(&desktops)?;
         rig.play("the earlier storm", desktops, Then::Drain)?;
         rig.volumes.drain_until_clean()?;
-        read_by_earlier_storm = Some(array_read_bytes(rig.lab)?);
+        read_by_earlier_storm = Some(ArrayReads::so_far(rig.lab)?);
     }
     if start == Start::Rollout {
         let _bar = spinner("making new versions of the images");
@@ -119,10 +135,10 @@ pub(super) fn play_storm<T: Send>(
         rig.lab.kill_all_hosts()?;
         rig.lab.start_all_hosts()?;
     }
-    let read_by_now = array_read_bytes(rig.lab)?;
-    let read_early_bytes = read_by_earlier_storm.map_or(0.0, |read_by_then| read_by_now - read_by_then);
+    let read_by_now = ArrayReads::so_far(rig.lab)?;
+    let read_early = read_by_earlier_storm.map(|by_then| read_by_now.since(by_then)).unwrap_or_default();
     let (seen, meddled) = rig.play_prepared("boot storm", &plan, generators, rig.setup.after_load, meddle)?;
-    Ok((Observation { read_early_bytes, ..seen }, meddled))
+    Ok((Observation { read_early, ..seen }, meddled))
 }
 
 #[cfg(test)]

@@ -79,9 +79,9 @@ fn boot_set(seen: &Observation, setup: &Setup) -> Value {
     let counts_images = setup.programs.is_none() || setup.conditions.start != Start::Rollout;
     json!({
         "mib": bytes / MIB,
-        "array_bytes_per_byte": (seen.read_early_bytes + seen.array.last(Measure::ArrayReadBytes)) / bytes,
-        "image_bytes_per_byte": counts_images.then_some((seen.read_early_bytes + image_bytes) / bytes),
-        "read_before_the_start_mib": seen.read_early_bytes / MIB,
+        "array_bytes_per_byte": (seen.read_early.bytes + seen.array.last(Measure::ArrayReadBytes)) / bytes,
+        "image_bytes_per_byte": counts_images.then_some((seen.read_early.image_bytes + image_bytes) / bytes),
+        "read_before_the_start_mib": seen.read_early.bytes / MIB,
         "array_ops_per_window": seen.array.last(Measure::ArrayReadOps) / windows,
     })
 }

@@ -15,7 +15,7 @@ fn on_files() -> Cluster {
     Cluster::with(|spec| spec.backend = Backend::Files)
 }
 
-fn row(cluster: &Cluster, image: &str) -> Value {
+pub fn row(cluster: &Cluster, image: &str) -> Value {
     let rows: Vec<Value> = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
     rows.into_iter().find(|row| row["name"] == image).expect("the image should be listed")
 }
@@ -108,7 +108,7 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     assert_same("the index", &fs::read(index).unwrap(), &whole);
 }
 
-fn total(cluster: &Cluster, metric: &str) -> usize {
+pub fn total(cluster: &Cluster, metric: &str) -> usize {
     (0..3).map(|host| cluster.metrics(host).sum(metric) as usize).sum()
 }
 

@@ -1,6 +1,7 @@
 //! A Linux guest with ext4 lives through migrations, a restart and a crash of its host, and a power cut of the site.
 
 mod qemu;
+mod rollout;
 
 use crate::harness::{Cluster, Run, tool, wait_until};
 use blockpool_lab::abilities::Ability;
