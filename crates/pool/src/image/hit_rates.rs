@@ -6,9 +6,11 @@
 use blockpool_block::{ImageId, Map};
 
 const MOSTLY: f64 = 0.7;
-/// A new image gets the benefit of the doubt, for about five misses.
-const FIRST: f64 = 0.8;
-const WEIGHT: f64 = 1.0 / 32.0;
+/// A new image gets the benefit of the doubt for about 100 blocks. Its first reads are of the file system's metadata,
+/// which is new in every version.
+const FIRST: f64 = 0.85;
+/// The rate is an average over about this many of the latest blocks.
+const MEMORY_BLOCKS: f64 = 512.0;
 const MAX_IMAGES: usize = 1024;
 
 #[derive(Default)]
@@ -24,9 +26,7 @@ impl HitRates {
         if self.0.len() > MAX_IMAGES {
             self.0.clear();
         }
-        if wanted > 0 {
-            let rate = self.0.entry(image).or_insert(FIRST);
-            *rate += (f64::from(found) / f64::from(wanted) - *rate) * WEIGHT;
-        }
+        let rate = self.0.entry(image).or_insert(FIRST);
+        *rate += (f64::from(found) - *rate * f64::from(wanted)) / MEMORY_BLOCKS;
     }
 }
