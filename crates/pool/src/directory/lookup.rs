@@ -22,6 +22,8 @@ pub enum LookupFor {
     Page { page: PageId, mask: Mask },
     /// This host, for those blocks of a page that are wrong on the image's volume (R13).
     Replacement { page: PageId, mask: Mask },
+    /// This host, to learn whether the pool has an image's blocks. The one that is looked up stands for `weight`.
+    HitRate { image: ImageId, weight: u32 },
     /// This host, for neighbouring blocks of an image's index.
     Index { image: ImageId, first: Node },
 }

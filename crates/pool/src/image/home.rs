@@ -4,20 +4,29 @@
 //! Fingerprints become known from the page's piece of the index, or without one by reading the blocks. A host does the
 //! same for itself when a page's home fails it.
 //!
-//! A guest's miss may read the array while the piece is still on its way. What it reads is then held back, since no
+//! How much a miss waits for before it reads the array depends on the image's `hit_rates`:
+//!
+//! | the pool has its blocks | a guest's miss waits for | guesses |
+//! |---|---|---|
+//! | mostly | the piece and the lookup | don't go to the array |
+//! | partly | the lookup, if the piece is here | do the same as misses |
+//! | rarely | the same, but only while reads queue at the array | do the same as misses |
+//!
+//! A prefetch along a trace always waits for both. What is read while the piece is on its way is held back, since no
 //! block is served before it has been checked against the piece (R13).
 
 use super::array_queue::ArrayQueue;
 use super::array_reads::{ArrayRead, ArrayReads};
-use super::hit_rates::HitRates;
+use super::hit_rates::{HitRates, Pooled};
 use super::index_reader::{IndexReader, Progress};
 use super::map::{MapPage, Origin};
+use super::open_page::OpenPage;
 use super::pages::Pages;
 use super::piece_wait::PieceWait;
 use crate::directory::{Finished, LookupFor};
 use crate::index::entry;
 use crate::message::Need;
-use crate::page::{Mask, PageId, indices, mask_of, select};
+use crate::page::{Mask, PageId, bit, indices, mask_of, select};
 use crate::services::Services;
 use blockpool_block::{ArrayReply, ArrayResult, Block, Fingerprint, ImageId, Map, Store};
 use std::collections::BTreeSet;
@@ -27,14 +36,16 @@ pub struct Home {
     index: IndexReader,
     piece_waits: Map<PageId, PieceWait>,
     hit_rates: HitRates,
+    /// Pages of which guessed blocks will not be loaded after all. Those who asked are told when the call ends.
+    refused_guesses: Vec<PageId>,
     /// Those whose volumes have given a block that doesn't match the index, for the operator to hear of.
     changed_images: BTreeSet<ImageId>,
 }
 
 impl Home {
     pub fn new(store: Store) -> Home {
-        let (queue, piece_waits, hit_rates, changed_images) = Default::default();
-        Home { queue, index: IndexReader::new(store), piece_waits, hit_rates, changed_images }
+        let (queue, piece_waits, hit_rates, refused_guesses, changed_images) = Default::default();
+        Home { queue, index: IndexReader::new(store), piece_waits, hit_rates, refused_guesses, changed_images }
     }
 
     pub fn array_reads(&self) -> &ArrayReads {
@@ -59,6 +70,9 @@ impl Home {
         let Some(open) = pages.get_mut(page) else { return };
         if need != Need::Soon {
             open.hurry(mask);
+        }
+        if need != Need::Guess {
+            open.add_needed(mask);
         }
         let mut mask = mask & !open.loading();
         if let Some(wait) = (mask != 0).then(|| self.wait_for_piece(services, pages, page)).flatten() {
@@ -129,6 +143,7 @@ impl Home {
                 Progress::Finished(page, piece) => self.end_piece_wait(services, pages, page, piece),
             }
         }
+        self.refused_guesses.drain(..).for_each(|page| pages.abandon(&mut services.io, page));
         self.queue.reads_mut().set_index_reads(self.index.open_reads());
         self.queue.work_off_backlog(&mut services.io, pages);
     }
@@ -136,9 +151,10 @@ impl Home {
     fn end_piece_wait(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, piece: Option<Block>) {
         let Some(mut wait) = self.piece_waits.remove(&page) else { return };
         let postponed = wait.take_postponed(Mask::MAX);
-        match &piece {
-            Some(piece) => pages.maps_mut().learn_piece(page, piece),
-            None => self.hit_rates.note(page.image, 0, postponed.count_ones()),
+        if let Some(piece) = &piece {
+            pages.maps_mut().learn_piece(page, piece);
+        } else if let Some(open) = pages.get(page) {
+            self.hit_rates.note(page.image, 0, (postponed & open.needed()).count_ones());
         }
         for (mask, blocks) in wait.into_held() {
             let wrong = piece
@@ -155,7 +171,8 @@ impl Home {
     /// What a guest waits for doesn't wait for the piece as well, unless the pool is likely to have it.
     fn read_beside_piece(&mut self, services: &mut Services, pages: &mut Pages, page: PageId) {
         let has_content = self.piece_waits.get(&page).is_some_and(PieceWait::has_content);
-        if let Some(open) = pages.get(page).filter(|_| has_content && !self.hit_rates.is_mostly_pooled(page.image)) {
+        let is_unlikely = matches!(self.hit_rates.of(page.image), Pooled::Rarely | Pooled::Partly);
+        if let Some(open) = pages.get(page).filter(|_| has_content && is_unlikely) {
             self.read_postponed(services, pages, page, open.hurried());
         }
     }
@@ -168,14 +185,31 @@ impl Home {
         }
     }
 
-    /// Looks up the blocks whose fingerprints are known, and reads the others.
+    /// Looks up the blocks that the pool may have, and reads the others.
     fn find(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, mask: Mask) {
-        let known = pages.maps().known(page) & mask;
-        let fingerprints = pages.maps().fingerprints(page, known);
-        pages.get_mut(page).expect("only an open page is loaded").begin_loading(known);
-        self.queue.read(&mut services.io, pages, page, mask & !known, Mask::MAX);
-        if known != 0 {
-            self.look_up(services, pages, LookupFor::Page { page, mask: known }, fingerprints);
+        let hurried = pages.get(page).expect("only an open page is loaded").hurried();
+        let is_hasty = self.hit_rates.of(page.image) == Pooled::Rarely && self.array_reads().is_array_idle();
+        let unlikely = if is_hasty { pages.maps().never_seen(page) & hurried } else { 0 };
+        let likely = pages.maps().known(page) & mask & !unlikely;
+        let fingerprints = pages.maps().fingerprints(page, likely);
+        pages.get_mut(page).expect("it was just there").begin_loading(likely);
+        self.read(services, pages, page, mask & !likely, 0);
+        if likely != 0 {
+            self.look_up(services, pages, LookupFor::Page { page, mask: likely }, fingerprints);
+        }
+    }
+
+    /// Reads blocks from the array. Those that were just `found` in the pool are not worth reading along with them.
+    fn read(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, mask: Mask, found: Mask) {
+        if self.hit_rates.of(page.image) != Pooled::Mostly {
+            let worth_reading = pages.maps().content(page).map_or(Mask::MAX, |content| content & !found);
+            return self.queue.read(&mut services.io, pages, page, mask, worth_reading);
+        }
+        // No desktop has read these guessed blocks under any other image, or the pool would have them.
+        let needed = pages.get(page).map_or(0, OpenPage::needed);
+        self.queue.read(&mut services.io, pages, page, mask & needed, 0);
+        if mask & !needed != 0 {
+            self.refused_guesses.push(page);
         }
     }
 
@@ -191,6 +225,9 @@ impl Home {
         let (page, mask) = match purpose {
             LookupFor::Page { page, mask } | LookupFor::Replacement { page, mask } => (page, mask),
             LookupFor::Index { image, first } => return self.index.handle_lookup(services, (image, first), blocks),
+            LookupFor::HitRate { image, weight } => {
+                return self.hit_rates.note(image, if blocks.iter().all(Option::is_some) { weight } else { 0 }, weight);
+            }
             LookupFor::Fetch { .. } => unreachable!("the log's lookups don't come here"),
         };
         pages.get_mut(page).expect("a page is open while it loads").end_loading(mask);
@@ -198,17 +235,20 @@ impl Home {
         if let LookupFor::Replacement { .. } = purpose {
             pages.fail(&mut services.io, page, mask & !found);
         } else {
-            let worth_reading = self.worth_reading(pages, page, mask, found);
-            self.queue.read(&mut services.io, pages, page, mask & !found, worth_reading);
+            let counted = pages.maps().content(page).unwrap_or(0) & pages.get(page).map_or(0, OpenPage::needed);
+            self.hit_rates.note(page.image, (found & counted).count_ones(), (mask & counted).count_ones());
+            self.read(services, pages, page, mask & !found, found);
         }
         pages.deliver(&mut services.io, page, found, &blocks.into_iter().flatten().collect::<Vec<_>>(), 0);
     }
 
-    /// After a lookup: the blocks that may be read along with those that it didn't find.
-    fn worth_reading(&mut self, pages: &Pages, page: PageId, wanted: Mask, found: Mask) -> Mask {
-        let Some(content) = pages.maps().content(page) else { return Mask::MAX };
-        self.hit_rates.note(page.image, (found & content).count_ones(), (wanted & content).count_ones());
-        if self.hit_rates.is_mostly_pooled(page.image) { 0 } else { content & !found }
+    /// Where misses don't ask the pool, a lookup that nothing waits for keeps the hit rate up to date.
+    fn sample_hit_rate(&mut self, services: &mut Services, pages: &mut Pages, page: PageId, mask: Mask) {
+        let needed = pages.get(page).map_or(0, OpenPage::needed) & mask & pages.maps().never_seen(page);
+        if let Some(first) = indices(needed).next().filter(|_| self.hit_rates.of(page.image) != Pooled::Mostly) {
+            let purpose = LookupFor::HitRate { image: page.image, weight: needed.count_ones() };
+            self.look_up(services, pages, purpose, pages.maps().fingerprints(page, bit(first)));
+        }
     }
 
     fn accept_or_hold(
@@ -244,6 +284,7 @@ impl Home {
         if planted!(MismatchIsServed) {
             wrong.clear();
         }
+        self.sample_hit_rate(services, pages, page, mask);
         let Services { io, members, directory, .. } = services;
         let bad = mask_of(wrong.iter().map(|(index, _)| *index));
         let good = mask & !bad;

@@ -24,6 +24,8 @@ pub struct MapPage {
     fingerprints: Vec<Fingerprint>,
     /// If the fingerprints are those of the page's piece of the index: the blocks that aren't zeros.
     content: Option<Mask>,
+    /// The blocks that this host has had from the array or from a home.
+    seen: Mask,
     uses: u8,
     last_user: u64,
 }
@@ -129,6 +131,11 @@ impl Maps {
         self.peek(id)?.content
     }
 
+    /// The blocks that aren't zeros, and that this host knows of only from the index.
+    pub fn never_seen(&self, id: PageId) -> Mask {
+        self.peek(id).map_or(0, |page| page.content.unwrap_or(0) & !page.seen)
+    }
+
     pub fn unread(&mut self, id: PageId) -> Option<&mut Unread> {
         self.pages.get_mut(&id).map(MapPage::unread)
     }
@@ -148,6 +155,7 @@ impl Maps {
         let page = self.open(id, origin);
         let before = page.bytes();
         page.received |= mask;
+        page.seen |= mask;
         page.fingerprints.reserve_exact((mask & !page.known).count_ones() as usize);
         for (index, block) in indices(mask).zip(blocks) {
             let place = rank(page.known, index);

@@ -71,6 +71,30 @@ fn content_that_the_pool_has_under_another_image_is_not_read_again() {
 }
 
 #[test]
+fn a_new_version_whose_first_reads_are_new_soon_stops_reading_what_the_pool_has() {
+    let mut cluster = Cluster::new(4, 1 << 16);
+    cluster.read(0, 0, 8192..BLOCKS + SHIFT);
+    cluster.bed.run_for(SECOND);
+    let image = cluster.indexed(1);
+    cluster.visit(1, &image, one_in_each_page().filter(|addr| *addr < 2048));
+    let old: Vec<_> = one_in_each_page().filter(|addr| *addr > 8192).collect();
+    let (first, last) = old.split_at(old.len() / 2);
+    assert!(cluster.array_blocks(|cluster| cluster.visit(1, &image, first.to_vec())) > 0);
+    assert_eq!(cluster.array_blocks(|cluster| cluster.visit(1, &image, last.to_vec())), 0);
+}
+
+#[test]
+fn on_a_slow_network_an_index_hardly_slows_a_cold_boot() {
+    let [with, without] = [true, false].map(|is_indexed| {
+        let mut cluster = Cluster::new(4, 1 << 16);
+        cluster.bed.round_trip = Duration::from_millis(2);
+        let image = if is_indexed { cluster.indexed(0) } else { image(0) };
+        cluster.visit(0, &image, scattered(BLOCKS, 2000))
+    });
+    assert!(with < without.mul_f64(1.05), "{with:?} and {without:?}");
+}
+
+#[test]
 fn misses_of_new_content_do_not_wait_for_the_index_and_the_array_in_turn() {
     let mut cluster = Cluster::new(4, 1 << 16);
     let image = cluster.indexed(0);

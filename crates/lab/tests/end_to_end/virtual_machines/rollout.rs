@@ -6,30 +6,47 @@ use crate::indexes::{row, total};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::Backend;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// Reads all of the shell's program, as the guest's last step in booting.
-const CHECKSUM: &str = "md5sum </bin/sh";
+/// The guest's last step in booting: it reads all of its shell, and of an application.
+const CHECKSUM: &str = "cat /bin/sh /application | md5sum";
+/// The small guest alone reads 2 MiB, and a home may read a page or three before it learns that the pool has most.
+const APPLICATION_BYTES: usize = 32 << 20;
 
-/// Makes a new file system from the guest's files, with a changed shell and a new file that moves the others.
-/// Gives the path of the image, and the new shell's checksum.
-fn patch_and_rebuild(cluster: &Cluster) -> (String, String) {
-    let (old, root, new) = (guest_file("disk.raw"), cluster.path("root"), cluster.path("patched.raw"));
+/// Gives the folder into which the guest's files are unpacked.
+fn unpack_guest(cluster: &Cluster) -> PathBuf {
+    let root = cluster.path("root");
     fs::create_dir(&root).unwrap();
-    tool("debugfs").args(["-R", &format!("rdump / {root}"), &old]).succeeds();
-    let shell = Path::new(&root).join("bin/sh").canonicalize().unwrap();
-    assert!(shell.starts_with(Path::new(&root).canonicalize().unwrap()), "the link leads out of the guest's files");
-    fs::write(&shell, [fs::read(&shell).unwrap(), random_bytes(1, 64 << 10)].concat()).unwrap();
-    fs::write(Path::new(&root).join("added"), random_bytes(2, 301 << 12)).unwrap();
-
-    fs::File::create(&new).unwrap().set_len(fs::metadata(old).unwrap().len()).unwrap();
-    let eagerly = "lazy_itable_init=0,lazy_journal_init=0";
-    tool("mke2fs").args(["-q", "-t", "ext4", "-b", "4096", "-E", eagerly, "-d", &root, &new]).succeeds();
-    let checksum = tool("md5sum").arg(shell).succeeds();
-    (new, checksum[..32].to_owned())
+    tool("debugfs").args(["-R", &format!("rdump / {root}"), &guest_file("disk.raw")]).succeeds();
+    fs::write(format!("{root}/application"), random_bytes(0, APPLICATION_BYTES)).unwrap();
+    fs::canonicalize(root).unwrap()
 }
 
-/// Boots a new clone. Gives the shell's checksum, and how many bytes the guest has read.
+/// Changes the shell and a 32nd of the application, and adds a file that moves the others.
+fn patch(root: &Path) {
+    let shell = root.join("bin/sh").canonicalize().unwrap();
+    assert!(shell.starts_with(root), "the link leads out of the guest's files");
+    fs::write(&shell, [fs::read(&shell).unwrap(), random_bytes(1, 64 << 10)].concat()).unwrap();
+    let mut application = fs::read(root.join("application")).unwrap();
+    for (seed, part) in (2..).zip(application.chunks_mut(4 << 20)) {
+        part[1 << 20..][..128 << 10].copy_from_slice(&random_bytes(seed, 128 << 10));
+    }
+    fs::write(root.join("application"), application).unwrap();
+    fs::write(root.join("added"), random_bytes(99, 301 << 12)).unwrap();
+}
+
+/// Makes a new file system of these files, and imports it. Gives the checksum that its guest should find.
+fn import(cluster: &Cluster, image: &str, root: &Path) -> String {
+    let (path, size_bytes) = (cluster.path(image), fs::metadata(guest_file("disk.raw")).unwrap().len());
+    fs::File::create(&path).unwrap().set_len(size_bytes).unwrap();
+    let eagerly = "lazy_itable_init=0,lazy_journal_init=0";
+    tool("mke2fs").args(["-q", "-t", "ext4", "-b", "4096", "-E", eagerly, "-d"]).arg(root).arg(&path).succeeds();
+    cluster.ok(&format!("image import {image} {path}"));
+    fs::remove_file(path).unwrap();
+    tool("sh").current_dir(root).args(["-c", "cat bin/sh application | md5sum"]).succeeds()[..32].to_owned()
+}
+
+/// Boots a new clone. Gives its checksum, and how many bytes the guest has read.
 fn boot(cluster: &Cluster, host: usize, image: &str) -> (String, usize) {
     cluster.ok(&format!("disk clone vm --from {image}"));
     let mut vm = Vm::boot(cluster, host, Layout::Raw);
@@ -48,14 +65,16 @@ fn a_patched_image_boots_from_what_the_pool_has_of_the_old_one() {
         return;
     }
     let cluster = Cluster::with(|spec| (spec.backend, spec.memory_bytes) = (Backend::Files, 512 << 20));
-    cluster.ok(&format!("image import golden {}", guest_file("disk.raw")));
-    let (old_checksum, old_bytes) = boot(&cluster, 0, "golden");
+    let root = unpack_guest(&cluster);
+    let old_checksum = import(&cluster, "golden", &root);
+    let (checksum, old_bytes) = boot(&cluster, 0, "golden");
+    assert_eq!(checksum, old_checksum);
     let is_saved = || row(&cluster, "golden")["boot_bytes"].as_u64().unwrap_or(0) as usize > old_bytes / 2;
     wait_until("the trace is saved", is_saved);
     let cold_bytes = total(&cluster, "blockpool_image_loaded_bytes_total");
 
-    let (patched, new_checksum) = patch_and_rebuild(&cluster);
-    cluster.ok(&format!("image import patched {patched}"));
+    patch(&root);
+    let new_checksum = import(&cluster, "patched", &root);
     let listed = row(&cluster, "patched");
     assert!(listed["boot_in_pool_percent"].as_u64() >= Some(80), "no trace, or a wrong one, was borrowed: {listed}");
 
