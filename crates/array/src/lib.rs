@@ -301,6 +301,11 @@ impl Array {
         backend!(self, close(names))
     }
 
+    /// The same for images and disks that may be about to be removed, and for the indexes of images.
+    pub async fn withdraw(&self, names: &[String]) -> Result<(), Error> {
+        backend!(self, withdraw(names))
+    }
+
     /// Whether any volume has this name.
     pub async fn has(&self, name: &str) -> Result<bool, Error> {
         backend!(self, has(name))

@@ -103,6 +103,10 @@ impl Handles {
             return Ok(handle.clone());
         }
         let handle = Arc::new(Handle::open(directory, volume)?);
+        // It is used seldom, and may be saved after its image has been withdrawn, when nothing would close it.
+        if volume.is_boot_trace() {
+            return Ok(handle);
+        }
         // Closing a file may wait for the server, so these are dropped after the lock is.
         let _closed = {
             let mut open = self.open();

@@ -15,7 +15,9 @@ pub use threads::{MOST_FILE_THREADS, Threads, Turn};
 pub use writer::serve_writes;
 
 use crate::{Access, Adoption, Change, Error, FenceConfig, Host, check_name};
-use blockpool_block::{ClusterId, SessionId, VisitId, Volume, VolumeId, VolumeName};
+use blockpool_block::{
+    ClusterId, METADATA_VOLUME, OWN_VOLUME_PREFIX, SessionId, VisitId, Volume, VolumeId, VolumeName,
+};
 use bytes::Bytes;
 use directory::{Directory, if_present};
 use handles::{Handle, Handles};
@@ -143,6 +145,12 @@ impl Files {
     pub fn release(&self, name: &str, id: VolumeId) -> Result<Option<String>, Error> {
         self.handles.close(|volume| volume.id == id);
         self.manage(name, |directory| Pin::new(directory, name, id).release())
+    }
+
+    pub fn withdraw(&self, names: &[String]) -> Result<(), Error> {
+        // An image's index is not named after the image, so all indexes are closed. Those in use open again.
+        self.handles.close(|volume| volume.name.starts_with(OWN_VOLUME_PREFIX) && *volume.name != *METADATA_VOLUME);
+        self.close(names)
     }
 
     pub fn close(&self, names: &[String]) -> Result<(), Error> {

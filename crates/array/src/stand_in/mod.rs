@@ -124,6 +124,10 @@ impl StandIn {
     }
 
     /// Requests that are under way keep their connection until they are answered.
+    pub async fn withdraw(&self, names: &[String]) -> Result<(), Error> {
+        self.close(names).await
+    }
+
     pub async fn close(&self, names: &[String]) -> Result<(), Error> {
         names.iter().for_each(|name| self.connections.close(name));
         Ok(())

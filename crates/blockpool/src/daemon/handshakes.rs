@@ -67,7 +67,7 @@ impl Handshakes {
             Question::Withdraw(exports) => {
                 let (array, volumes) = (self.array.clone(), exports.clone());
                 // Closing may wait for a hung array, and the answer must not.
-                tokio::spawn(async move { array.close(&volumes).await });
+                tokio::spawn(async move { array.withdraw(&volumes).await });
                 self.status(&exports).await
             }
             Question::Drain(disk) => {
