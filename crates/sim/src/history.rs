@@ -5,8 +5,8 @@
 //! Korach, 1997). That is exact where values are unique. Where they recur, a read that could have come from several
 //! writes teaches us nothing, so there is never a false alarm.
 
-use crate::content::{CELLS_PER_BLOCK, Cell, Value};
-use blockpool_block::{BlockAddr, Map, Set};
+use crate::content::{CELLS_PER_BLOCK, Cell, Value, cells_of};
+use blockpool_block::{Block, BlockAddr, Map, Set};
 use std::ops::RangeInclusive;
 
 /// Orders all that clients see. Finer than time, since much happens in one instant.
@@ -114,6 +114,12 @@ impl History {
         let mut versions = self.cells.get(&cell).into_iter().flatten();
         self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK))
             || versions.any(|version| version.value == value && version.effective_by >= sent)
+    }
+
+    /// Whether each cell of this content has been written to the block at some time.
+    pub fn has_had(&self, addr: BlockAddr, block: &Block) -> bool {
+        let has_had = |cell, versions: &Vec<Version>| versions.iter().any(|it| it.value == Value::of(block, cell));
+        cells_of(addr..addr + 1).all(|cell| self.cells.get(&cell).is_none_or(|versions| has_had(cell, versions)))
     }
 
     /// The latest moment at which the disk may have held all these values at once.

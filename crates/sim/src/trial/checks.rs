@@ -36,7 +36,6 @@ impl Trial {
 
     /// A host has just been told that the array can't read these blocks. That excuses the failure of the requests that
     /// are open now and need one of them. A clone that can't read its image has its own volume to fall back on.
-    /// Any block of a disk may lie at any place in its redo log.
     pub(super) fn excuse_readers(&mut self, volume: &VolumeName, blocks: &BlockRange) {
         for open in self.open.values_mut() {
             let disk = &self.disks[open.disk];
@@ -44,7 +43,9 @@ impl Trial {
             let source = image.map_or(&disk.volume, |image| &image.volume.name);
             open.may_fail |= source == volume && open.blocks_to_read().any(|addr| blocks.contains(&addr));
             let is_its_redo_log = image.is_none() && *volume == disk.redo_log.name;
-            open.may_fail |= is_its_redo_log && open.blocks_to_read().next().is_some();
+            let in_ring = || disk.ever_logged.iter().filter(|(place, _)| blocks.contains(place));
+            let lay_there = |addr| in_ring().any(|(_, block)| disk.history.has_had(addr, block));
+            open.may_fail |= is_its_redo_log && open.blocks_to_read().any(lay_there);
         }
     }
 
@@ -107,9 +108,13 @@ impl Trial {
     pub(super) fn check_array_change(&mut self, name: &VolumeName, blocks: BlockRange) -> Checked {
         self.check_write_is_not_late(name, &blocks)?;
         let now = self.next_moment();
+        if let Some(disk) = self.disks.iter_mut().find(|disk| disk.redo_log.name == *name) {
+            let written = blocks.map(|place| (place, self.cluster.array.volumes[name].read(place)));
+            disk.ever_logged.extend(written.filter(|(_, block)| !block.is_zero()));
+            return Ok(());
+        }
         let Some(disk) = self.disks.iter().find(|disk| disk.volume == *name) else {
-            let is_redo_log = self.disks.iter().any(|disk| disk.redo_log.name == *name);
-            return if is_redo_log || **name == *METADATA_VOLUME {
+            return if **name == *METADATA_VOLUME {
                 Ok(())
             } else {
                 Err(Symptom::WrongArray.because(format!("{name} was written")))

@@ -7,7 +7,7 @@ use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
-use blockpool_block::{BLOCK_BYTES, Block, DiskId, Image, ImageId, METADATA_VOLUME, Volume, VolumeName};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, METADATA_VOLUME, Volume, VolumeName};
 use blockpool_log::{CloneOrigin, Record, Revised, bitmap, redo};
 use std::ops::Range;
 use std::rc::Rc;
@@ -32,6 +32,8 @@ pub struct Disk {
     pub logged: Moment,
     pub remains: Option<Remains>,
     pub is_reopening: bool,
+    /// Each block that was ever written to the redo log, with its place there.
+    pub ever_logged: Vec<(BlockAddr, Block)>,
     /// Since when the record has asked for write-through, and since when its owner must have known.
     pub write_through_asked: Option<Moment>,
     pub write_through_known: Option<Moment>,
@@ -129,6 +131,7 @@ impl Disk {
             logged: 0,
             remains: None,
             is_reopening: false,
+            ever_logged: Vec::new(),
             write_through_asked: None,
             write_through_known: None,
             deletion: None,
