@@ -62,6 +62,8 @@ impl ArrayWatch {
         | ArrayOp::Write { volume, .. }
         | ArrayOp::Discard { volume, .. }
         | ArrayOp::Flush { volume, .. } = op
+            // No guest depends on a trace, and an image from an earlier version has none.
+            && !volume.is_boot_trace()
         {
             self.requests.insert(tag, (volume.name.clone(), now));
         }
@@ -163,6 +165,15 @@ mod tests {
                 assert!(time_to_notice(&hanging, Time::default() + STEP * steps) <= Duration::from_secs(11));
             }
         }
+    }
+
+    #[test]
+    fn a_missing_boot_trace_is_no_trouble() {
+        let (mut watch, now) = (ArrayWatch::new(true), Time::default());
+        let volume = Volume::boot_trace(blockpool_block::VolumeId(1));
+        watch.handle_request(now, 1, &ArrayOp::Read { volume, range: 0..1 });
+        watch.handle_answer(now, 1, Some(&Error::Gone("trace".into())));
+        assert_eq!(watch.health(now), ArrayHealth::default());
     }
 
     #[test]
