@@ -27,6 +27,7 @@ commits that it names, and later pages may overturn it. [docs/](../docs) says wh
 - [Reading a disk's own blocks from the array](own-blocks.md)
 - [Read-ahead on a cold pool](read-ahead.md)
 - [Prefetch along a learned boot order](boot-order.md)
+- [Boot traces, and two kinds of prefetch](boot-traces.md)
 
 ## Writes, and the array's time
 
