@@ -19,7 +19,8 @@ A trace that is still growing needs no extra mechanism, since the next stretch i
 
 The hot spot was real at first. With 120 hosts reading the same cold blocks, the busiest served 4,560 requests where the mean was 268,
 because each reader kept asking where it was. Now only a miss that jumps to an unrelated page counts towards an ask, and a reader
-doesn't ask for more once it has the trace's end.
+doesn't ask for more once it has the trace's end. That is enough for the model, which has one desktop on each host. With 33 on each,
+one run of `hot-blocks` on an overloaded machine still gave 4.0 times the mean, and I have not found out whether that is the keeper.
 
 ## Merging
 
