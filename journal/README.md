@@ -28,6 +28,7 @@ commits that it names, and later pages may overturn it. [docs/](../docs) says wh
 - [Read-ahead on a cold pool](read-ahead.md)
 - [Prefetch along a learned boot order](boot-order.md)
 - [Boot traces, and two kinds of prefetch](boot-traces.md)
+- [An index for each image](index.md)
 
 ## Writes, and the array's time
 
