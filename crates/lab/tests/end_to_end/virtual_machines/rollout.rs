@@ -6,20 +6,20 @@ use crate::indexes::{row, total};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::Backend;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use tempfile::TempDir;
 
 /// The guest's last step in booting: it reads all of its shell, and of an application.
 const CHECKSUM: &str = "cat /bin/sh /application | md5sum";
 /// The small guest alone reads 2 MiB, and a home may read a page or three before it learns that the pool has most.
 const APPLICATION_BYTES: usize = 32 << 20;
 
-/// Gives the folder into which the guest's files are unpacked.
-fn unpack_guest(cluster: &Cluster) -> PathBuf {
-    let root = cluster.path("root");
-    fs::create_dir(&root).unwrap();
-    tool("debugfs").args(["-R", &format!("rdump / {root}"), &guest_file("disk.raw")]).succeeds();
-    fs::write(format!("{root}/application"), random_bytes(0, APPLICATION_BYTES)).unwrap();
-    fs::canonicalize(root).unwrap()
+/// Not in the cluster's folder, whose search for logs would follow the guest's symbolic links.
+fn unpack_guest() -> TempDir {
+    let root = tempfile::tempdir().unwrap();
+    tool("debugfs").args(["-R", &format!("rdump / {}", root.path().display()), &guest_file("disk.raw")]).succeeds();
+    fs::write(root.path().join("application"), random_bytes(0, APPLICATION_BYTES)).unwrap();
+    root
 }
 
 /// Changes the shell and a 32nd of the application, and adds a file that moves the others.
@@ -65,7 +65,8 @@ fn a_patched_image_boots_from_what_the_pool_has_of_the_old_one() {
         return;
     }
     let cluster = Cluster::with(|spec| (spec.backend, spec.memory_bytes) = (Backend::Files, 512 << 20));
-    let root = unpack_guest(&cluster);
+    let files = unpack_guest();
+    let root = files.path().canonicalize().unwrap();
     let old_checksum = import(&cluster, "golden", &root);
     let (checksum, old_bytes) = boot(&cluster, 0, "golden");
     assert_eq!(checksum, old_checksum);
