@@ -53,6 +53,8 @@ pub struct Figures {
     pub array_busy: f64,
     /// Jain's index of the writers' shares: 1 if all are equal.
     pub fairness: f64,
+    /// What the slowest writer wrote, over an equal share of all the ops that the array can take.
+    pub least_share: f64,
     pub mean_write_seconds: f64,
     pub longest_write_seconds: f64,
     pub read_p99_ms: f64,
@@ -234,6 +236,7 @@ impl Run<'_> {
         let writers = self.disks[..self.burst.writers].iter().filter(|disk| self.is_spared(disk));
         let shares: Vec<f64> = writers.map(|disk| disk.writes_measured as f64).collect();
         let squares: f64 = shares.iter().map(|share| share * share).sum();
+        let equal_share = (self.burst.seconds * self.burst.array_iops) as f64 / 2.0 / self.burst.writers as f64;
         let seconds = |nanos: Nanos| nanos as f64 / SECOND as f64;
         self.read_times.sort();
         let statuses = self.cluster.machines.iter().filter_map(|machine| machine.status());
@@ -241,6 +244,7 @@ impl Run<'_> {
             oldest_dirty_seconds: statuses.map(|status| status.log.oldest_dirty.as_secs_f64()).fold(0.0, f64::max),
             array_busy: 2.0 * ops as f64 / (self.burst.seconds * self.burst.array_iops) as f64,
             fairness: shares.iter().sum::<f64>().powi(2) / (shares.len() as f64 * squares),
+            least_share: shares.iter().copied().fold(f64::INFINITY, f64::min) / equal_share,
             mean_write_seconds: seconds(self.write_times.iter().sum()) / self.write_times.len() as f64,
             longest_write_seconds: self.write_times.iter().max().map_or(f64::NAN, |time| seconds(*time)),
             read_p99_ms: self.read_times.get(self.read_times.len() * 99 / 100).map_or(f64::NAN, |t| 1e3 * seconds(*t)),

@@ -1,6 +1,7 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 //!
-//! The tests of equal shares give hosts little memory, so that every backlog is full before the half that is measured.
+//! A host whose backlog has room doesn't slow its writers, so shares can be equal only once every backlog is full. The
+//! tests of equal shares give hosts little memory to get there soon. Until then, no writer may get less than that share.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
@@ -15,6 +16,20 @@ fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_rea
         let figures = burst(options);
         assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
     }
+}
+
+#[test]
+fn while_backlogs_fill_no_writer_gets_less_than_an_equal_share_of_the_array() {
+    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+        let figures = burst(options);
+        assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0 && figures.read_p99_ms < 15.0, "{figures:?}");
+    }
+}
+
+#[test]
+fn while_backlogs_fill_that_holds_for_hosts_that_each_get_few_ops_too() {
+    let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
+    assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0, "{figures:?}");
 }
 
 #[test]

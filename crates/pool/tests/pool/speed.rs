@@ -175,6 +175,17 @@ fn on_an_idle_array_the_page_after_two_used_ones_is_read_while_that_pays() {
     assert!(apart.1 <= 2000 * 8, "{apart:?}");
 }
 
+/// Guessing those pages would halve the time, but read a whole page for each 16 KiB, which the budget doesn't pay for.
+#[test]
+fn pages_of_which_one_piece_is_used_cost_little_more_than_that_piece() {
+    for pages_apart in [1, 8] {
+        let mut cluster = Cluster::new(4, 1 << 17);
+        let order: Vec<_> = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128 + n % 3 * 32).collect();
+        cluster.boot(0, 1, &order);
+        assert!(cluster.bed.array.ops < 2000 * 3, "{} ops", cluster.bed.array.ops);
+    }
+}
+
 #[test]
 fn skewed_random_reads_cost_little_more_than_their_own_windows() {
     const WINDOWS: u64 = 1 << 16;

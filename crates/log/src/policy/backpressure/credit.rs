@@ -53,14 +53,15 @@ impl CreditAccounts {
         spent.saturating_add(grant as u64)
     }
 
-    /// Turns into debt as much of a copy as is needed to leave an eighth of the limit free for writers.
+    /// Turns into debt as much of a copy as is needed to leave a quarter of the limit free for writers. That must last
+    /// them until the whole copy is logged, since a batch frees nothing before its end (R14).
     fn settle(&mut self, held_bytes: usize, limit: usize, is_copy: bool) {
         let before = std::mem::replace(&mut self.held_bytes, held_bytes);
         if is_copy {
             self.debt.add(held_bytes.saturating_sub(before));
         }
         self.debt.repay_from(before.saturating_sub(held_bytes));
-        self.debt.limit_to((held_bytes + limit / 8).saturating_sub(limit));
+        self.debt.limit_to((held_bytes + limit / 4).saturating_sub(limit));
     }
 
     /// `holds_for` says whether any log is still charged to that owner.
