@@ -54,3 +54,11 @@ None of this has been run on 120 machines again.
 `blockpool-sim burst --hosts 120 --memory-mib 32 --seconds 120` has a mean write of 1.74 s and a longest of 2.25 s, in two seeds. A flatter
 curve for the throttle gave 2.20 and 2.30 s. Averaging the pace of destage over four times as long gave 2.15 s, and both together 2.13 and
 2.15 s. None reaches 2 s, and a longer average would be slower to follow a real change, so none was kept.
+
+## Room beside a copy, with the redo log
+
+A peer that held a copy beyond its limit kept an eighth of that limit for writers, and gave them half of whatever drained. With the redo
+log a copy leaves all at once, when its batch ends, so that eighth was all they got. In the test of 1,500 writes beside such a copy, 881
+were answered and the rest stood still for 2.8 s. Before the redo log the longest pause was 1.6 s. The peer now keeps a quarter, and all
+1,500 are answered while it still holds the copy. The reserve bounds that room as before, and single grants are no larger. A writer that
+uses up the quarter still waits for the whole batch.

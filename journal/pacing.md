@@ -65,3 +65,22 @@ buffers still filling slowly at the end of the 120 s; a longer burst has not bee
 
 Among *throttled* writers, far and noisy hosts get less. With the paths above, the simulator's index is 0.82 with 17 writers a
 host, and 0.36 with one. Delay alone can't tell such a host's noise from a queue.
+
+## What got worse with the redo log: shares are unequal until backlogs are full
+
+Two loads that used to give equal shares no longer do. Writes a second for each writer, in the last half of `blockpool-sim burst`:
+
+| Load | Hosts with the fewest writers | With the most | Equal share of the array | Jain's index |
+|---|---|---|---|---|
+| `--memory-mib 64 --seconds 40` | 100, all that is offered | 30 to 32 | 10 | 0.818 |
+| The same for 200 s | 12 | 8 | 10 | 0.975 |
+| `--hosts 120 --memory-mib 16 --writers 240 --seconds 80` | 111, all that is offered | 18 to 23 | 11 | 0.696 |
+| The same for 400 s | 12 to 13 | 8 to 22 | 11 | 0.979 |
+
+The cause is not the pacer. A backlog holds many times what the buffers did, and each host has its own, so a host with three times the
+writers fills it in a third of the time. Until the others have filled theirs, their writers aren't slowed at all. The index would rise if
+they were, or if hosts lent each other room for entries. The first helps nobody, and the second was not built.
+
+So the index is tested where backlogs are full, with less memory and the old limits of 0.9 and 0.95. The old loads are tested too, with
+their old limits on the array's use and on reads. There the slowest writer must get at least an equal share of the whole array, which
+is the most that equal shares could give it before. That test says nothing of how the surplus is divided.

@@ -131,3 +131,19 @@ and can score the guess without making it.
 
 It is done only while the array has no queue. With 40 Debian desktops of six images, the p99 went from 12.3 to 9.1 s at 20,000 ops a
 second, from 12.8 to 11.8 s at 8,000, and from 20.0 to 20.2 s at 2,667. It has not been timed on real processes.
+
+## What got worse without the three neighbours
+
+A guest that reads one piece of each of several pages in a row no longer gains anything. For 2,000 reads of 16 KiB on an idle array, one in
+each page of files of four pages:
+
+| | The pages lie together | They lie apart |
+|---|---|---|
+| Three neighbours (224451c) | 5.9 s, 27,848 ops | 11.2 s, 4,534 ops |
+| One budget | **11.2 s**, 2,170 ops | 11.2 s, 2,156 ops |
+
+A guess at the next page costs 128 blocks. Such a guest uses one window of it, which earns 128 back, so the budget lasts only if every guess
+is right, and the one past the end of each file never is. To pay for it, the budget would have to allow 14 ops for each read.
+
+The test that this load takes under 2/3 of the time is therefore gone, and nothing as strict about speed replaces it. The load remains,
+with the old limit on ops, which now holds for pages that lie together too. Where three pieces of each page are read, the limit is 4/5.
