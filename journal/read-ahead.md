@@ -132,18 +132,19 @@ and can score the guess without making it.
 It is done only while the array has no queue. With 40 Debian desktops of six images, the p99 went from 12.3 to 9.1 s at 20,000 ops a
 second, from 12.8 to 11.8 s at 8,000, and from 20.0 to 20.2 s at 2,667. It has not been timed on real processes.
 
-## What got worse without the three neighbours
+## Rows of pages under the one budget
 
-A guest that reads one piece of each of several pages in a row no longer gains anything. For 2,000 reads of 16 KiB on an idle array, one in
-each page of files of four pages:
+Taking out the three neighbours lost the guest that reads a little of each of several pages in a row. For 2,000 reads of 16 KiB on an idle
+array, one in each page of files of four pages:
 
 | | The pages lie together | They lie apart |
 |---|---|---|
 | Three neighbours (224451c) | 5.9 s, 27,848 ops | 11.2 s, 4,534 ops |
-| One budget | **11.2 s**, 2,170 ops | 11.2 s, 2,156 ops |
+| One budget, and the page after two used ones | 11.2 s, 2,170 ops | 11.2 s, 2,156 ops |
+| With more reward for a prompt hit (503e528) | 8.6 s, 20,000 ops | the same |
+| **Two pages beyond any page, for a reader that goes through rows** | 5.9 s, 23,904 ops | the same |
 
-A guess at the next page costs 128 blocks. Such a guest uses one window of it, which earns 128 back, so the budget lasts only if every guess
-is right, and the one past the end of each file never is. To pay for it, the budget would have to allow 14 ops for each read.
-
-The test that this load takes under 2/3 of the time is therefore gone, and nothing as strict about speed replaces it. The load remains,
-with the old limit on ops, which now holds for pages that lie together too. Where three pieces of each page are read, the limit is 4/5.
+First the budget ran dry. Once it paid, a lead of one page from the second page on still left three waits in four. Now a reader gets a lead
+of two from the first page on, if six in ten of its latest pages followed a used one. The recorded boots have about four in ten, so this
+does little for them, and does not bring back what the three neighbours gave them. Applied to streams too, the rule failed the test that
+unused guesses push nothing out, so it ends where a row has used a page's worth of blocks.

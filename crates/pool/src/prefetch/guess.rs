@@ -21,6 +21,11 @@ const NEAR_FACTOR: f64 = 2.0;
 const ONWARD_FACTOR: f64 = 32.0;
 /// Whole pages are brought to the reader's host up to one part in this many of that.
 const STREAM_SHARE: u32 = 4;
+/// A reader goes through rows of pages if this share of its latest pages came right after one that it had used.
+const ROW_SHARE: f64 = 0.6;
+const ROW_SAMPLE_PAGES: f64 = 32.0;
+/// For such a reader, this many pages are guessed beyond any page, even the first of a row.
+const ROW_LEAD_PAGES: u32 = 2;
 
 #[derive(Default)]
 struct Visit {
@@ -45,6 +50,8 @@ pub struct Guess {
 #[derive(Default)]
 pub struct Guesser {
     visits: VecDeque<Visit>,
+    /// The moving average that `ROW_SHARE` is a limit for.
+    row_share: f64,
 }
 
 impl Guesser {
@@ -73,6 +80,9 @@ impl Guesser {
         let run_blocks = previous.map_or(0, |visit| visit.run_blocks.saturating_add(visit.used.count_ones()));
         let is_latest = |number| self.visits.iter().take(PROMPT_PAGES).any(|visit| visit.page == number);
         let (is_prompt, has_moved_on) = (is_latest(page.number), is_latest(page.number.wrapping_sub(1)));
+        // From a page's worth of blocks on, a row is a stream, whose reach follows from its length.
+        let reads_rows = self.note_row(page, run_blocks > 0) && run_blocks < PAGE_BLOCKS;
+        let is_prompt = is_prompt || reads_rows && run_blocks > 0;
         let visit = self.visit(page.number);
         let entered = windows(read) & !windows(visit.used);
         let right = entered & visit.guessed;
@@ -97,13 +107,22 @@ impl Guesser {
         let mut guesses = Vec::from_iter(self.guess(budget, page, near & !received(page), far & !received(page)));
 
         let far_blocks = ((f64::from(run_blocks) * factor / ONWARD_FACTOR) as u32).min(lead_blocks);
-        let goes_on = has_moved_on && run_blocks > 0 && factor >= ONWARD_FACTOR;
-        for distance in 1..=(far_blocks / PAGE_BLOCKS).max(u32::from(goes_on)) {
+        let onward_pages = if reads_rows { ROW_LEAD_PAGES } else { u32::from(has_moved_on && run_blocks > 0) };
+        let least_pages = if factor >= ONWARD_FACTOR { onward_pages } else { 0 };
+        for distance in 1..=(far_blocks / PAGE_BLOCKS).max(least_pages) {
             let is_near = distance * PAGE_BLOCKS <= run_blocks / STREAM_SHARE;
             let next = PageId { number: page.number + u64::from(distance), ..page };
             guesses.extend(self.guess(budget, next, if is_near { !received(next) } else { 0 }, !received(next)));
         }
         guesses
+    }
+
+    /// Counts a page at its first use. Returns whether the reader goes through rows of pages.
+    fn note_row(&mut self, page: PageId, follows_used_page: bool) -> bool {
+        if self.find(page.number).is_none_or(|visit| visit.used == 0) {
+            self.row_share += (f64::from(u8::from(follows_used_page)) - self.row_share) / ROW_SAMPLE_PAGES;
+        }
+        self.row_share >= ROW_SHARE
     }
 
     /// What is new of a guess, if the budget covers it.

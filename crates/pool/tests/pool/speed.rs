@@ -171,19 +171,23 @@ fn on_an_idle_array_the_page_after_two_used_ones_is_read_while_that_pays() {
         (cluster.bed.now.since(began), cluster.bed.array.ops)
     };
     let (together, apart) = (boot(1), boot(8));
-    assert!(together.0 < apart.0 * 4 / 5, "{together:?} against {apart:?}");
+    assert!(together.0 < apart.0 * 2 / 3, "{together:?} against {apart:?}");
     assert!(apart.1 <= 2000 * 8, "{apart:?}");
 }
 
-/// Guessing those pages would halve the time, but read a whole page for each 16 KiB, which the budget doesn't pay for.
 #[test]
-fn pages_of_which_one_piece_is_used_cost_little_more_than_that_piece() {
-    for pages_apart in [1, 8] {
+fn on_an_idle_array_the_pages_beside_a_used_one_are_read_while_that_pays() {
+    let boot = |pages_apart: u64| {
         let mut cluster = Cluster::new(4, 1 << 17);
+        // Files of four pages, of each of which one piece is read.
         let order: Vec<_> = (0..2000).map(|n| (n / 4 * 64 + n % 4 * pages_apart) * 128 + n % 3 * 32).collect();
+        let began = cluster.bed.now;
         cluster.boot(0, 1, &order);
-        assert!(cluster.bed.array.ops < 2000 * 3, "{} ops", cluster.bed.array.ops);
-    }
+        (cluster.bed.now.since(began), cluster.bed.array.ops)
+    };
+    let (together, apart) = (boot(1), boot(8));
+    assert!(together.0 < apart.0 * 2 / 3, "{together:?} against {apart:?}");
+    assert!(apart.1 < 2000 * 3, "{apart:?}");
 }
 
 #[test]
