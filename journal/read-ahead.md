@@ -148,3 +148,6 @@ First the budget ran dry. Once it paid, a lead of one page from the second page 
 of two from the first page on, if six in ten of its latest pages followed a used one. The recorded boots have about four in ten, so this
 does little for them, and does not bring back what the three neighbours gave them. Applied to streams too, the rule failed the test that
 unused guesses push nothing out, so it ends where a row has used a page's worth of blocks.
+
+In the model, a storm of 100 desktops is the same in every figure with and without the rule. One Windows desktop `--as-recorded` on 120
+hosts waits 50.5 s for 108,617 ops, against 51.0 s for 106,024.
