@@ -269,6 +269,7 @@ impl Driver {
             }
             Event::Agent { tag, is_off } => self.tell_host(Input::Agent { tag, is_off }),
             Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, result.err().as_ref()),
+            Event::Withdraw(exports) => self.clients.close_abandoned(&exports),
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
             Event::Drain(disk, operator) => {
                 self.last_operator_tag += 1;

@@ -68,6 +68,7 @@ impl Handshakes {
                 let (array, volumes) = (self.array.clone(), exports.clone());
                 // Closing may wait for a hung array, and the answer must not.
                 tokio::spawn(async move { array.withdraw(&volumes).await });
+                self.mailbox.post(Event::Withdraw(exports.clone()));
                 self.status(&exports).await
             }
             Question::Drain(disk) => {

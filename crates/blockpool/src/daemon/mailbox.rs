@@ -36,6 +36,8 @@ pub enum Event {
         is_off: bool,
     },
     Probed(Probe, Result<(), blockpool_array::Error>),
+    /// The operator is about to remove these exports.
+    Withdraw(Vec<String>),
     Snapshot(oneshot::Sender<Snapshot>),
     Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
     Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),

@@ -187,6 +187,17 @@ impl Clients {
         self.connections.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
     }
 
+    /// Closes the connections to these exports whose clients have gone without a goodbye. One that is not being read, since
+    /// its writes wait for room, would otherwise keep its disk in use for as long as the array is full.
+    pub fn close_abandoned(&mut self, exports: &[String]) {
+        let is_abandoned = |connection: &Connection| {
+            let is_named = exports.iter().any(|export| **export == *connection.export);
+            is_named && connection.pause != Pause::Goodbye && connection.has_hung_up()
+        };
+        let abandoned: Vec<_> = self.connections.iter().filter(|(_, it)| is_abandoned(it)).map(|(id, _)| *id).collect();
+        abandoned.into_iter().for_each(|id| self.close(id));
+    }
+
     pub fn count_by_export(&self) -> BTreeMap<String, usize> {
         let mut counts = BTreeMap::new();
         self.connections.values().for_each(|connection| *counts.entry(connection.export.to_string()).or_default() += 1);

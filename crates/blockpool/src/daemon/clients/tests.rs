@@ -173,6 +173,19 @@ fn a_first_write_drops_the_disks_hung_up_connections() {
 }
 
 #[test]
+fn a_client_that_died_while_its_writes_waited_does_not_keep_its_disk_in_use() {
+    let mut bench = Bench::new();
+    let (mut dead, _alive) = (bench.connect(1), bench.connect(1));
+    (0..140).for_each(|_| ask(&mut dead, Command::Trim, 0, 4096));
+    bench.requests();
+    drop(dead);
+    bench.clients.close_abandoned(&["another".into()]);
+    assert_eq!(bench.clients.count_by_export()["vm"], 2);
+    bench.clients.close_abandoned(&["vm".into()]);
+    assert_eq!(bench.clients.count_by_export()["vm"], 1);
+}
+
+#[test]
 fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
     let mut bench = Bench::new();
     let (mut first, mut second) = (bench.connect(1), bench.connect(1));
