@@ -43,3 +43,8 @@ tried again at once. With a volume's failures answered 4 ms apart (66a7396) it i
 A stuck log counts towards the pressure on the buffers, so the host's other disks are destaged at once. In the benchmark one host
 made 8,102 array writes while an untroubled one made none, and over 1% of a guest's reads of its own blocks then went to the array.
 Measuring pressure against the room that stuck logs leave would soften that.
+
+## Later: trims as ranges
+
+The redo log made a trim one entry, and the pace and its cap went. `fio --rw=trim --bs=1g` over a new disk of 1 TiB on files then took
+0.18 s, and the drain 0.3 s (04d3c4e, one run). The isolation benchmark has not been run again.
