@@ -56,6 +56,25 @@ In `backlog-crash` with 4 hosts of 600 MiB and 4,000 ops a second, a dead host's
 - **A full array.** A disk that only overwrites used to need no new space. Now it can't be drained unless its batch fits.
 - **Write-through** takes four round trips to the array, not two.
 
+## Misses before late logging: tried, and taken out
+
+The suspicion above, that late logging holds up misses, was tested. While a host's cache is cold, 53d575a lets lateness and age count for at
+most 2 writers in the pacer, and not 48 and 9. Single runs with seed 5, side by side on one busy machine, in the dev profile:
+
+| p99 wait, s | 04d3c4e | misses first | 04d3c4e with `--index none` |
+|---|--:|--:|--:|
+| `storm-small` | 12.8 | 12.7 | not run |
+| `workday --spread 40s` | 41.7 | 41.8 | **9.0** |
+| its reads of the array, ops | 82,774 | 83,117 | 42,244 |
+
+It changed nothing there. In the full storm it gave 279 s against 328 s, but on machines whose array was 1.4 times faster. It also lets what a power
+cut would lose grow for as long as misses go on. So it went.
+
+**The suspicion was wrong for `workday`: the cause is the index.** No block of an image is served before its page's piece has been read, so a
+random read of a cold page costs two ops, and that is more than this array has. Skipping the piece while the array is full and the pool rarely has the image's
+content would avoid it, but would serve blocks unchecked, against R13. Reading 16 neighbouring pieces in the same op would keep the rule. Neither has been
+tried. Until then, `image adopt --no-index` is the way round it.
+
 ## How a new owner finds the entries
 
 A takeover has to learn where each unapplied block is without reading the blocks.

@@ -25,7 +25,6 @@ pub(crate) fn tick(shared: &mut Shared, disks: &Disks, scheduler: &Scheduler) {
         unlogged_intervals: oldest(Ages::oldest_unlogged).div_duration_f64(shared.array.timing.interval()),
         oldest_unapplied: oldest(Ages::oldest_unapplied),
         hosts: shared.hosts.count(),
-        is_cache_cold: shared.array.timing.is_cache_cold(),
     };
 
     let Shared { io, memory, backpressure, array, .. } = shared;

@@ -39,8 +39,6 @@ const LOGGING_WRITERS: f64 = 16.0;
 const LATENESS_POWER: i32 = 7;
 /// Beyond this, logging would make read misses wait too long.
 const MOST_LOGGING_WRITERS: f64 = 48.0;
-/// While the cache is cold, desktops wait for every miss, and nobody waits for data that is merely old or late.
-const MOST_TIMER_WRITERS_WHILE_COLD: f64 = 2.0;
 
 /// A pass takes about a second, within these bounds. Longer ones spend fewer ops on flushes, and free memory later.
 const PASS_EXTENTS: (usize, usize) = (48, 512);
@@ -66,16 +64,13 @@ pub(crate) struct DestageNeed {
     pub unlogged_intervals: f64,
     pub oldest_unapplied: Duration,
     pub hosts: usize,
-    pub is_cache_cold: bool,
 }
 
 impl DestageNeed {
     fn writers(&self) -> f64 {
         let by_age = self.oldest_unapplied.div_duration_f64(PATIENCE).powi(2).clamp(1.0, MOST_BACKLOG_WRITERS);
-        let by_lateness = self.unlogged_intervals.powi(LATENESS_POWER);
-        let most_by_timer = if self.is_cache_cold { MOST_TIMER_WRITERS_WHILE_COLD } else { f64::MAX };
-        let (by_age, by_lateness) = (by_age.min(most_by_timer), by_lateness.min(most_by_timer));
         let for_applying = if self.slowed_for_applying > 0 { self.slowed_for_applying as f64 } else { by_age };
+        let by_lateness = self.unlogged_intervals.powi(LATENESS_POWER);
         let for_logging = by_lateness.max(LOGGING_WRITERS * self.slowed_for_logging as f64).min(MOST_LOGGING_WRITERS);
         let writers = for_applying.max(for_logging);
         if self.is_awaited { writers.max(DRAIN_WRITERS) } else { writers }

@@ -121,10 +121,6 @@ impl DestageTiming {
         self.interval
     }
 
-    pub fn is_cache_cold(&self) -> bool {
-        self.misses_per_second >= COLD_MISSES_PER_SECOND
-    }
-
     pub fn note_miss(&mut self) {
         self.misses_per_second += 1.0;
     }
@@ -191,7 +187,7 @@ impl DestageTiming {
         let has_settled = disk.backlog.quiet >= QUIET && (is_burst || disk.clients == 0);
         // The pacer should learn the array's latency before there is a queue.
         let teaches_pacer = is_burst && pacer.idle.seconds().is_none();
-        (has_settled || teaches_pacer) && !self.is_cache_cold()
+        (has_settled || teaches_pacer) && self.misses_per_second < COLD_MISSES_PER_SECOND
     }
 }
 
