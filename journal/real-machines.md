@@ -69,6 +69,47 @@ What is left is 10,574 new pages for each image, at about 13 ms each. The array'
 No boldness within a page can help further. Only [guessing across pages](read-ahead.md#across-pages) can, which the scenarios' shuffle
 hides, or a boot order that outlives the hosts, which a cold run forbids.
 
+## The index halves a cold storm's pace
+
+With boot traces, the index and the redo log (`353de54`), the full cold storm's p99 was 328 s. `5d7203d` gives 172 s on the same machines.
+Twelve machines had shown a loss of only 4%, and 11% between an index and none. So a rehearsal can hide most of a cost.
+
+The loss is there in the first seconds, before any desktop has written much, with the array under a quarter busy. So I cut runs short, and counted the reads
+that desktops had finished 38 s in. One run each, with 120 hosts, on two sets of machines:
+
+| Build | Set A | Set B |
+|---|--:|--:|
+| `5d7203d` | 1.77 million | |
+| `353de54` (another seed) | 0.68 million | |
+| `2fcddea` with the rule of `53d575a` | | 0.94 million |
+| That, with no limit on a host's prefetches at the array (not a commit) | | 1.22 million |
+| With the limit, and `--index none` | 1.97 million | 1.94 million |
+
+Without the index, the first 180 s of the storm gave at least 179 s on set A. That run was stopped when 43 of its 60 machines had finished, so the
+true figure is higher. The index is most of the loss, then, but not all. I have not found which of the index's costs it is. A new page needs its
+piece as well as its blocks. My guess at why size matters: each home reads the index's upper levels for itself, and with 120 homes each has a tenth
+as many pages to spread that over.
+
+The rest of the tail, in the run of `353de54`:
+
+| | |
+|---|---|
+| The images were loaded after | about 400 s |
+| The array's machine took | 270 to 310 MB/s of writes from 150 s on, nearly all of it logging, at a quarter to a third of the array's ops |
+| A round trip to it from an idle machine | median 3 ms, p90 25 ms; 1.6 and 2 ms to a host |
+| Reads of the array, a second | about 3,000 until 140 s, and about 1,300 from 180 s on |
+| Homes passed by as slow | 14,000 times. An image's block was read 1.32 times, probably for that reason |
+
+With the rule that put misses before late logging, reads held at 2,600 a second, and the p99 was 279 s. But that was on set B, whose array is
+easier to reach, and with other changes to the index, so it doesn't show that the rule helps.
+
+## Jitter makes every peer look slow
+
+With no fault, disks changed their peers 7,717 times in the full storm and 6,053 times in `rush`. In the hosts' logs the reason is `TooSlow` for
+98% and 77% of them. One host's disks went round the same three peers, twice within 4 s. Each change copies a log, so the links for logs carried 456 GiB
+for 323 GiB written, and 541 GiB in `rush`. `5d7203d` doesn't judge speed, and made 9 changes where the new code made about 650. Nothing was lost, but the rule
+is too eager for machines that stand still for tens of milliseconds now and then. It is not fixed.
+
 ## Seen and not followed up
 
 - With the fleet powering on in 4 s, the array is 40% busy for 7 s while every buffer is full. Destage has backed off for the
@@ -88,3 +129,9 @@ hides, or a boot order that outlives the hosts, which a cold run forbids.
 - I suspected the machines' congestion control, BBR, of pacing a page out over links that are mostly idle. With CUBIC, and no slow
   start after idleness, the twelve machines gave 31.4 and 30.6 s, against 30.7 to 31.2 s. Polling made no difference
   there either: 30.4 s without it, in one run.
+- When the cold storm doubled, I first blamed the pacer for taking jitter for a queue. The queue was real, in the network. I then blamed logging
+  for filling it, and a change to the pacer was built on that. Only `5d7203d` on the same machines showed that most of the loss came before any
+  writes. The old build should have run first.
+- An earlier trial, a merge of unfinished branches that is not a commit, gave 40.1 s cold and 9.0 s after a restart on the twelve machines. I took
+  the 40 s for a loss of 30% against this page's 31 s, until `5d7203d` gave 37 to 42 s there.
+- I planned the runs by the old drain. With each write crossing a narrow path twice, none of the large runs could drain in the time that I had the machines.
