@@ -62,3 +62,9 @@ always has one, so an ordinary fence failed its test. It now gives its writes 20
 
 **Not tested.** The systemd unit under systemd. A killed writer that has a thread stuck in a block device, which the daemon is meant
 to notice by the state of its first thread.
+
+## A session of a writer that was ending
+
+`a_session_whose_files_are_gone_is_given_up` failed once in CI with a broken pipe. A writer that finds its files gone closes every session and
+ends, but its refusal didn't say so, and the daemon looks for a dead writer only every 100 ms. In between it could open its next session on that
+same writer. That cost one failed request and no data. The refusal now says whether the writer is finishing.

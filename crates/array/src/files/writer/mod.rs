@@ -130,7 +130,13 @@ impl Writer {
         self.channels.give_back(channel, file);
         match reply {
             Reply::Done => Some(Ok(())),
-            Reply::Closed => None,
+            Reply::Closed { is_finishing } => {
+                // The caller opens its next session at once, which must not be another of this writer's.
+                if is_finishing {
+                    self.finish();
+                }
+                None
+            }
             Reply::Failed { errno, text } => {
                 Some(Err(errno.map_or_else(|| io::Error::other(text), io::Error::from_raw_os_error)))
             }

@@ -71,7 +71,9 @@ fn serve_channel(mut channel: &UnixStream, volume: &DirectFile, writes: &Writes)
 }
 
 fn carry_out(request: &Request, bytes: &[u8], volume: &DirectFile, writes: &Writes) -> Reply {
-    let Some(_permit) = writes.permit(request.session, request.volume) else { return Reply::Closed };
+    let Some(_permit) = writes.permit(request.session, request.volume) else {
+        return Reply::Closed { is_finishing: writes.are_all_closed() };
+    };
     let result = match request.action {
         Action::Write { offset, .. } => volume.write(offset, bytes),
         Action::Discard { offset, length } => volume.discard(offset, length),

@@ -51,7 +51,10 @@ pub enum Reply {
     /// Also the first message on a channel, which says that it is being served.
     Done,
     /// Nothing was written.
-    Closed,
+    Closed {
+        /// Every session is closed, so the process is about to end.
+        is_finishing: bool,
+    },
     Failed {
         errno: Option<i32>,
         text: String,
