@@ -68,3 +68,6 @@ to notice by the state of its first thread.
 `a_session_whose_files_are_gone_is_given_up` failed once in CI with a broken pipe. A writer that finds its files gone closes every session and
 ends, but its refusal didn't say so, and the daemon looks for a dead writer only every 100 ms. In between it could open its next session on that
 same writer. That cost one failed request and no data. The refusal now says whether the writer is finishing.
+
+Running that test 400 times then showed a second race, in 18 of them: the writer ended while a request was on its way, and the daemon took that for
+a write that might still land. Such a writer now goes on refusing until the daemon lets it go. A second request in that very moment can still be lost.

@@ -24,12 +24,15 @@ pub fn serve_writes() -> io::Result<()> {
 
     let writes = Arc::new(Writes::default());
     let (shared, answering_thread) = (writes.clone(), thread::current());
-    thread::Builder::new().spawn(move || {
+    let serving = thread::Builder::new().spawn(move || {
         take_channels(&control, &shared);
         shared.close_below(ALL_SESSIONS);
         answering_thread.unpark();
     })?;
-    answer_until_all_is_fenced(Answering::new(root.marks(writer), mount_point), &writes)
+    let answered = answer_until_all_is_fenced(Answering::new(root.marks(writer), mount_point), &writes);
+    // With no mark to show that all is over, the daemon would take a request that is left unanswered for a write that
+    // may still land. So requests are refused until the daemon has heard of it.
+    answered.inspect_err(|_| _ = serving.join())
 }
 
 fn answer_until_all_is_fenced(mut answering: Answering, writes: &Writes) -> io::Result<()> {
