@@ -7,6 +7,7 @@ fn main() -> std::io::Result<()> {
         ("nbd_server", samples::nbd_server()),
         ("nbd_client", samples::nbd_client()),
         ("index", samples::index()),
+        ("manifest", samples::manifest()),
         ("bitmap", samples::bitmap()),
         ("boot_trace", samples::boot_trace()),
     ];

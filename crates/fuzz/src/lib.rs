@@ -11,6 +11,7 @@ pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
 pub use redo::redo_log;
 
+use blockpool_array::manifests::Manifest;
 use blockpool_block::DiskId;
 use blockpool_log::bitmap;
 use blockpool_pool::boot_trace;
@@ -44,6 +45,16 @@ pub fn boot_trace(input: &[u8]) {
     for boots in [input, &checksummed].into_iter().filter_map(|slot| boot_trace::decode(image, slot).ok()) {
         assert!(boot_trace::merge(&boots).iter().all(|step| !step.range().is_empty()));
         assert_eq!(boot_trace::decode(image, &boot_trace::encode(image, 1, &boots)), Ok(boots));
+    }
+}
+
+/// The input is tried as a manifest, and as its first line under a true checksum.
+pub fn manifest(input: &[u8]) {
+    let volume = blockpool_block::VolumeId(1);
+    let checksummed = [input, format!("\n{}\n", blake3::hash(input)).as_bytes()].concat();
+    for manifest in [input, &checksummed].into_iter().filter_map(|bytes| Manifest::decode(volume, bytes).ok()) {
+        assert!(!manifest.volume().name.contains('/'), "a name leads out of the folder");
+        assert_eq!(Manifest::decode(volume, &manifest.encode()), Ok(manifest));
     }
 }
 

@@ -1,5 +1,7 @@
 //! Well-formed inputs, for mutation to start from.
 
+use blockpool_array::manifests::{DiskManifest, Manifest, Origin};
+use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Volume, VolumeId};
 use blockpool_nbd::{Command, ReplyStyle, Request};
 
 fn option(code: u32, data: &[u8]) -> Vec<u8> {
@@ -52,4 +54,20 @@ pub fn index() -> Vec<Vec<u8>> {
     sizes_and_modes
         .flat_map(|start| (0..5).map(move |kind| [&start[..], &[kind, kind, 1, 7, 3, 2, 0, 9]].concat()))
         .collect()
+}
+
+/// The first lines of an image's manifest and of a clone's.
+pub fn manifest() -> Vec<Vec<u8>> {
+    let volume = |name: &str| Volume::new(name, VolumeId(1), 1 << 30);
+    let image = Image { id: ImageId(2), volume: volume("base.1"), index: Some(Fingerprint([7; 32])) };
+    let disk = DiskManifest {
+        id: DiskId(3),
+        volume: volume("vm.1"),
+        redo_log: volume("_redo.vm.1.0000000000000001.0000000000000001"),
+        origin: Some(Origin { image: image.id, volume: image.volume.clone(), bitmap_slot: 4 }),
+        write_through: false,
+        durable_flush: true,
+    };
+    let first_line = |manifest: Manifest| manifest.encode().into_iter().take_while(|byte| *byte != b'\n').collect();
+    [Manifest::Image(image), Manifest::Disk(disk)].map(first_line).into()
 }

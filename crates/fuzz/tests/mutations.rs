@@ -89,6 +89,11 @@ fn boot_trace() {
 }
 
 #[test]
+fn manifest() {
+    fuzz(blockpool_fuzz::manifest, &samples::manifest(), 50_000, 1 << 20);
+}
+
+#[test]
 fn index() {
     fuzz(blockpool_fuzz::index, &samples::index(), 10_000, 8 << 20);
 }

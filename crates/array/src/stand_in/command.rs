@@ -1,6 +1,7 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
 use crate::Error;
+use crate::manifests::ManifestName;
 use blockpool_block::{SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,14 @@ pub enum Command {
         offset: u64,
     },
     FenceAll,
+    /// Gives `Added`.
+    AddManifest {
+        name: ManifestName,
+        content: Vec<u8>,
+    },
+    /// Gives `Manifest`.
+    ReadManifest(ManifestName),
+    RemoveManifest(ManifestName),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +61,8 @@ pub enum Reply {
     Marker(Option<Vec<u8>>),
     Adopted { size_bytes: u64, others: Vec<VolumeId> },
     Data(Option<Range<u64>>),
+    Added(bool),
+    Manifest(Option<Vec<u8>>),
 }
 
 pub type Answer = Result<Reply, Error>;

@@ -3,6 +3,7 @@
 pub mod command;
 mod connections;
 
+use crate::manifests::ManifestName;
 use crate::{Access, Adoption, Change, Error, marker, until_reachable, within};
 use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
@@ -142,6 +143,29 @@ impl StandIn {
 
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         self.find().await?.list().await.map_err(unreachable)
+    }
+
+    pub async fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {
+        match self.command(Command::AddManifest { name, content }).await? {
+            Reply::Added(is_added) => Ok(is_added),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn read_manifest(&self, name: ManifestName) -> Result<Option<Vec<u8>>, Error> {
+        match self.command(Command::ReadManifest(name)).await? {
+            Reply::Manifest(content) => Ok(content),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn remove_manifest(&self, name: ManifestName) -> Result<(), Error> {
+        self.command(Command::RemoveManifest(name)).await.map(drop)
+    }
+
+    /// The stand-in never loses a change to its names.
+    pub async fn flush_names(&self) -> Result<(), Error> {
+        self.probe().await
     }
 
     /// A volume is gone only if this is the array that had it.

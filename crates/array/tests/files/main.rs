@@ -1,6 +1,7 @@
 //! The back end for files. Several `Array`s on one folder stand for several hosts.
 
 mod identity;
+mod manifests;
 mod sessions;
 
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host};

@@ -160,6 +160,7 @@ impl Operator {
     /// Touches only the claim's own volumes and slot, so it does no harm however late it comes (R19).
     /// Gives the name of a released volume that could not keep its own.
     pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<Option<String>> {
+        blockpool_array::manifests::retire(&self.array, claim.volume).await?;
         if let Some(id) = claim.redo_log {
             self.remove_redo_log(&RedoLogName { disk: name.clone(), volume: claim.volume, id }).await?;
         }

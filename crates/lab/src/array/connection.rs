@@ -51,7 +51,7 @@ impl Exports for Visitor {
     type Export = Arc<Shared>;
 
     async fn list(&mut self) -> Result<Vec<String>, String> {
-        Ok(self.array.volumes.names())
+        Ok([self.array.volumes.names(), self.array.volumes.manifest_names()].concat())
     }
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Arc<Shared>), String> {
@@ -79,8 +79,8 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, ReadMarker, Release,
-            WriteMarker,
+            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, ReadManifest,
+            ReadMarker, Release, RemoveManifest, WriteMarker,
         };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -103,6 +103,9 @@ impl Visitor {
             Adopt { name, id } => {
                 return volumes.adopt(&name, id).map(|(size_bytes, others)| Reply::Adopted { size_bytes, others });
             }
+            AddManifest { name, content } => return volumes.add_manifest(name, content).map(Reply::Added),
+            ReadManifest(name) => return Ok(Reply::Manifest(volumes.read_manifest(name))),
+            RemoveManifest(name) => volumes.remove_manifest(name)?,
             Delete(id) => volumes.delete(id)?,
             Release(id) => volumes.release(id)?,
             NextData { volume, offset } => {

@@ -1,9 +1,10 @@
 //! All volumes. In the folder, each is a symbolic link from its name to its top layer's file, and each identity
-//! is one to a volume's name.
+//! is one to a volume's name. A manifest is a plain file.
 
 use super::Options;
 use super::layer::{Base, Header, Layer};
 use super::volume::Volume;
+use blockpool_array::manifests::ManifestName;
 use blockpool_array::{Error, check_name, command};
 use blockpool_block::VolumeId;
 use std::collections::{BTreeMap, HashMap};
@@ -42,6 +43,7 @@ pub struct Volumes {
 struct Catalog {
     by_name: BTreeMap<String, Arc<Shared>>,
     identities: HashMap<VolumeId, String>,
+    manifests: BTreeMap<ManifestName, Vec<u8>>,
 }
 
 impl Shelf {
@@ -107,7 +109,12 @@ impl Volumes {
                 _left_by_a_crash => fs::remove_file(path)?,
             }
         }
-        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities }) })
+        let manifest = |path: &PathBuf| {
+            let name = ManifestName::parse(path.file_name()?.to_str()?)?;
+            Some(fs::read(path).map(|content| (name, content)))
+        };
+        let manifests = paths.iter().filter_map(manifest).collect::<io::Result<_>>()?;
+        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities, manifests }) })
     }
 
     pub fn read_marker(&self) -> Result<Option<Vec<u8>>, Error> {
@@ -124,6 +131,34 @@ impl Volumes {
         }
         let draft = self.shelf.dir.join(format!("{MARKER}.new"));
         fs::write(&draft, content).and_then(|()| fs::rename(draft, self.shelf.dir.join(MARKER))).map_err(failed)
+    }
+
+    /// False if the name is taken. The first manifest of an identity that has no volume is refused.
+    pub fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {
+        let mut catalog = self.catalog();
+        if catalog.manifests.contains_key(&name) {
+            return Ok(false);
+        } else if name.number == 0 && !catalog.identities.contains_key(&name.volume) {
+            return Err(Error::Gone(name.volume.to_string()));
+        }
+        let (draft, path) = (self.shelf.dir.join(".manifest.new"), self.shelf.dir.join(name.to_string()));
+        fs::write(&draft, &content).and_then(|()| fs::rename(draft, path)).map_err(failed)?;
+        catalog.manifests.insert(name, content);
+        Ok(true)
+    }
+
+    pub fn read_manifest(&self, name: ManifestName) -> Option<Vec<u8>> {
+        self.catalog().manifests.get(&name).cloned()
+    }
+
+    pub fn remove_manifest(&self, name: ManifestName) -> Result<(), Error> {
+        let mut catalog = self.catalog();
+        let remove = |_| fs::remove_file(self.shelf.dir.join(name.to_string())).map_err(failed);
+        catalog.manifests.remove(&name).map_or(Ok(()), remove)
+    }
+
+    pub fn manifest_names(&self) -> Vec<String> {
+        self.catalog().manifests.keys().map(ManifestName::to_string).collect()
     }
 
     pub fn names(&self) -> Vec<String> {

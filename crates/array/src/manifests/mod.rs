@@ -1,0 +1,101 @@
+//! The manifests, by which the array describes its own images and disks.
+//!
+//! The manifests of one volume identity are numbered from 0. Each appears whole, is created exclusively and is never
+//! rewritten, so of two commands that build on the same manifest only one succeeds. They count only while number 0 is
+//! there. Retiring them is therefore one removal, which needs no room and which no later number can undo.
+
+mod format;
+
+pub use format::{DiskManifest, MAX_MANIFEST_BYTES, Manifest, ManifestName, Origin, Unreadable};
+
+use crate::{Array, Error};
+use blockpool_block::VolumeId;
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+const READS_IN_FLIGHT: usize = 128;
+
+/// The newest manifest of an identity that is not retired. An older one never stands in for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Newest {
+    pub name: ManifestName,
+    pub content: Result<Manifest, Unreadable>,
+}
+
+impl Newest {
+    fn decode(name: ManifestName, bytes: &[u8]) -> Newest {
+        Newest { name, content: Manifest::decode(name.volume, bytes) }
+    }
+}
+
+/// Flushed once it returns. False if another manifest has this name, which is then left as it is.
+///
+/// Number 0 can be written only while its volume has the identity. A command that was paused therefore can't describe
+/// a volume that has been deleted or released since.
+pub async fn write(array: &Array, name: ManifestName, manifest: &Manifest) -> Result<bool, Error> {
+    let bytes = manifest.encode();
+    // NFS may report a link as existing when it has only repeated the request that made it.
+    Ok(array.add_manifest(name, bytes.clone()).await? || array.read_manifest(name).await? == Some(bytes))
+}
+
+/// None if the identity has no manifest, or is retired.
+pub async fn newest(array: &Array, volume: VolumeId) -> Result<Option<Newest>, Error> {
+    let (mut name, mut newest) = (ManifestName::first(volume), None);
+    while let Some(bytes) = array.read_manifest(name).await? {
+        newest = Some(Newest::decode(name, &bytes));
+        name = name.next();
+    }
+    Ok(newest)
+}
+
+/// The newest manifest of every identity that is not retired, in the order of the identities. The folder is flushed
+/// after it is listed, so a power cut can't undo what an interrupted command was seen to have added or retired.
+pub async fn all(array: &Array) -> Result<Vec<Newest>, Error> {
+    let names = array.list_all().await?;
+    array.flush_names().await?;
+    let read = async |name: ManifestName| match array.read_manifest(name).await? {
+        Some(bytes) => Ok(Some(Newest::decode(name, &bytes))),
+        None => newest(array, name.volume).await,
+    };
+    let reads: Vec<_> = newest_names(&names).into_iter().map(read).collect();
+    let found: Vec<Option<Newest>> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// Like [`all`], for a snapshot of the array's folder. It needs no hidden names, and changes nothing.
+pub fn all_in(folder: &Path) -> io::Result<Vec<Newest>> {
+    let names = std::fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let read = |name: ManifestName| Ok(Newest::decode(name, &read_file(&folder.join(name.to_string()))?));
+    newest_names(&names.collect::<io::Result<Vec<_>>>()?).into_iter().map(read).collect()
+}
+
+/// Ends the identity's manifests for good, and flushes that even if an earlier attempt has removed them.
+pub async fn retire(array: &Array, volume: VolumeId) -> Result<(), Error> {
+    let first = ManifestName::first(volume);
+    array.remove_manifest(first).await?;
+    array.flush_names().await?;
+    let mut last = first;
+    while array.read_manifest(last.next()).await?.is_some() {
+        last = last.next();
+    }
+    // The newest goes first, so that a repeat after an interruption finds the rest.
+    for number in (1..=last.number).rev() {
+        array.remove_manifest(ManifestName { volume, number }).await?;
+    }
+    Ok(())
+}
+
+pub(crate) fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(MAX_MANIFEST_BYTES);
+    File::open(path)?.take(MAX_MANIFEST_BYTES as u64).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn newest_names(files: &[String]) -> Vec<ManifestName> {
+    let names: BTreeSet<ManifestName> = files.iter().filter_map(|name| ManifestName::parse(name)).collect();
+    let live = names.iter().filter(|name| names.contains(&ManifestName::first(name.volume)));
+    live.map(|name| (name.volume, *name)).collect::<BTreeMap<_, _>>().into_values().collect()
+}
