@@ -269,7 +269,7 @@ pub enum DiskCommand {
     },
     /// Serve a waiting disk again, without the writes that were lost
     ///
-    /// For when more than N hosts have crashed, or etcd was restored from a backup. The disk comes back as it
+    /// For when more than N hosts have crashed, or after `blockpool recover`. The disk comes back as it
     /// was at its last logged moment, as a physical one does after a power cut. If its redo log is damaged or gone,
     /// the command says so and starts a new one. Only then may the disk hold a mix of older and newer blocks.
     Reopen {

@@ -110,7 +110,7 @@ impl Operator {
                 && !record.is_lost_without(host.id, is_copy)
         };
         let left: Vec<&Record> =
-            records.iter().map(|stored| &stored.revised.record).filter(|record| record.relies_on(host.id)).collect();
+            records.iter().map(|stored| &stored.record).filter(|record| record.relies_on(host.id)).collect();
         let names: Vec<&str> = left.iter().map(|record| &*record.volume.name).collect();
         ensure!(
             left.is_empty() || !left.iter().all(needs_only_a_reboot),
@@ -130,7 +130,7 @@ impl Operator {
     }
 
     async fn host(&self, name: &str) -> Result<HostEntry> {
-        let entry = self.etcd.hosts().await?.into_iter().map(|host| host.entry).find(|entry| entry.name == name);
+        let entry = self.etcd.hosts().await?.into_iter().find(|entry| entry.name == name);
         entry.with_context(|| format!("there is no host named {name:?}; see `blockpool status`"))
     }
 

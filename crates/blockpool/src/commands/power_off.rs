@@ -16,7 +16,7 @@ impl Operator {
     pub(super) async fn power_off_advice<'a>(&self, survey: &'a Survey) -> Result<PowerOffAdvice<'a>> {
         let all_answer = survey.hosts.values().all(|entry| survey.has_answered(entry.id));
         let stored = if all_answer { Vec::new() } else { self.etcd.records().await? };
-        let records = stored.into_iter().map(|stored| stored.revised.record).collect();
+        let records = stored.into_iter().map(|stored| stored.record).collect();
         Ok(PowerOffAdvice { survey, records, orders: self.etcd.orders().await? })
     }
 }

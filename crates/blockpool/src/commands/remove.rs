@@ -60,7 +60,7 @@ impl Operator {
             Named::Image(image) => image.volume.id,
             Named::Claimed(claim) => claim.volume,
             Named::Disk(id) => {
-                self.etcd.record(*id).await?.context("etcd has the name but not the record")?.revised.record.volume.id
+                self.etcd.record(*id).await?.context("etcd has the name but not the record")?.record.volume.id
             }
         })
     }
@@ -100,8 +100,7 @@ impl Operator {
     async fn claim_drained_disk(&self, id: DiskId) -> Result<Option<Claimed>> {
         let mut drained_at = None;
         loop {
-            let Some(stored) = self.etcd.record(id).await? else { bail!("etcd has the name but not the record") };
-            let disk = stored.trusted()?;
+            let Some(disk) = self.etcd.record(id).await? else { bail!("etcd has the name but not the record") };
             let name = disk.record.volume.name.clone();
             self.ensure_no_clients(Kind::Disk, &name).await?;
             if disk.record.deleted {
@@ -109,7 +108,7 @@ impl Operator {
             } else if disk.record.is_clean() {
                 return self.retire(&disk, false, &*self.contacts.members().await?).await;
             }
-            self.drain_disk(*disk).await?;
+            self.drain_disk(disk).await?;
             let waited = drained_at.get_or_insert_with(Instant::now).elapsed();
             ensure!(
                 waited < CLEAN_WITHIN,
@@ -140,7 +139,7 @@ impl Operator {
     }
 
     /// Removes what a claim stands for, and frees the name. A disk may have a redo log among those `listed` that its
-    /// record didn't name, if a reopen was interrupted or came after the backup that the record is from.
+    /// record didn't name, if a reopen was interrupted.
     pub(super) async fn clear(&self, claimed: &Claimed, listed: &[RedoLogName]) -> Result<()> {
         ensure!(self.etcd.still_holds(claimed).await?, "another command has taken {} over", claimed.name);
         if let Some(named) = claimed.claim.redo_log {

@@ -4,8 +4,9 @@
 //! interrupted leaves a claim, and never an export that is half made.
 
 use super::client::{decode, delete, encode, get, get_all, put, unchanged};
+use super::records::decode_record;
 use super::registry::unix_seconds;
-use super::{Etcd, EtcdError, StoredRecord, keys};
+use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
 use blockpool_host::Export;
 use blockpool_log::{Record, Revised};
@@ -25,8 +26,6 @@ pub enum Named {
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
-    /// The identity of the etcd in which it was placed.
-    placed_in: u64,
     /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
     pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
@@ -39,7 +38,7 @@ pub struct Claim {
 
 impl Claim {
     fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), placed_in: 0, volume, delete_volume, redo_log: None, slot }
+        Claim { token: rand::random(), volume, delete_volume, redo_log: None, slot }
     }
 
     fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
@@ -112,18 +111,18 @@ impl Etcd {
             Some(Named::Image(image)) => return Ok(Some(Export::Image(image))),
             Some(Named::Disk(id)) => id,
         };
-        let stored = match outcome.first(1).map(|stored| self.decode_record(stored)).transpose()? {
-            Some(stored) if stored.revised.record.id == id => Some(stored),
+        let stored = match outcome.first(1).map(decode_record).transpose()? {
+            Some(stored) if stored.record.id == id => Some(stored),
             _another_name_with_this_hash => self.record(id).await?,
         };
-        let live = stored.filter(|stored| !stored.revised.record.deleted);
-        Ok(live.map(StoredRecord::trusted).transpose()?.map(Export::Disk))
+        let live = stored.filter(|stored| !stored.record.deleted);
+        Ok(live.map(Box::new).map(Export::Disk))
     }
 
     /// Whether a disk of this name has been deleted or released lately, so that its tombstone is still there.
     pub async fn has_tombstone(&self, name: &str) -> Result<bool, EtcdError> {
         let stored = self.list(&keys::records_named(name)).await?;
-        let mut records = stored.iter().flat_map(|stored| self.decode_record(stored)).map(|it| it.revised.record);
+        let mut records = stored.iter().flat_map(decode_record).map(|it| it.record);
         Ok(records.any(|record| record.deleted && *record.volume.name == *name))
     }
 
@@ -133,12 +132,12 @@ impl Etcd {
     }
 
     pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
-        self.read(vec![get(&keys::name(name))]).await?.first(0).map(|stored| self.decode_name(stored)).transpose()
+        self.read(vec![get(&keys::name(name))]).await?.first(0).map(decode_name).transpose()
     }
 
     /// In alphabetical order.
     pub async fn names(&self) -> Result<Vec<Name>, EtcdError> {
-        self.list(keys::NAMES).await?.iter().map(|stored| self.decode_name(stored)).collect()
+        self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
     pub async fn slots(&self) -> Result<Slots, EtcdError> {
@@ -188,7 +187,7 @@ impl Etcd {
     /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
     pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let key = keys::record(disk.record.id);
-        let tombstone = put(&key, self.stamp(disk.record.tombstone()));
+        let tombstone = put(&key, encode(&disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let slot = disk.record.origin.as_ref().map(|origin| origin.bitmap_slot);
         let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
@@ -211,7 +210,7 @@ impl Etcd {
     pub async fn publish_disk(&self, claimed: &Claimed, record: &Record) -> Result<bool, EtcdError> {
         let key = keys::record(record.id);
         let when = vec![claimed.is_held(), unchanged(&key, 0)];
-        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, self.stamp(record))]).await
+        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, encode(record))]).await
     }
 
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
@@ -232,7 +231,6 @@ impl Etcd {
         when: Vec<Compare>,
         also: Vec<TxnOp>,
     ) -> Result<Option<Claimed>, EtcdError> {
-        let claim = Claim { placed_in: self.identity_number(), ..claim };
         let claimed = self.set_name(name, Named::Claimed(claim.clone()), when, also).await?;
         Ok(claimed.then(|| Claimed { name: name.into(), claim }))
     }
@@ -250,16 +248,9 @@ impl Etcd {
         let outcome = self.txn(when, also, vec![get(&key)]).await?;
         Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
     }
+}
 
-    fn decode_name(&self, stored: &KeyValue) -> Result<Name, EtcdError> {
-        let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
-        let mut named = decode(stored)?;
-        // A claim from a backup condemns nothing: its command may have finished, and the volume be a disk's by now.
-        if let Named::Claimed(claim) = &mut named
-            && claim.placed_in != self.identity_number()
-        {
-            (claim.delete_volume, claim.redo_log) = (false, None);
-        }
-        Ok(Name { name, named, revision: stored.mod_revision() })
-    }
+fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
+    let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
+    Ok(Name { name, named: decode(stored)?, revision: stored.mod_revision() })
 }

@@ -5,10 +5,14 @@ pub enum EtcdError {
     /// A change may have applied, or may still (R5).
     #[error("etcd doesn't answer ({0}); check that it runs, and the [etcd] and [tls] sections of the configuration")]
     Unreachable(String),
-    #[error("etcd was restored from a backup after this process started; see docs/restoring-etcd.md")]
+    #[error(
+        "etcd was restored from a backup, so its records can't be trusted; empty it and run `blockpool recover`, as \
+         docs/recovery.md says"
+    )]
     Restored,
-    #[error("disk {0} is waiting, because etcd was restored from a backup; see docs/restoring-etcd.md")]
-    RecordFromBackup(String),
+    /// The etcd that answers now may be a sound one, so this must not advise emptying it.
+    #[error("etcd was emptied or replaced after this process started; see `blockpool status`")]
+    Replaced,
     #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
     Malformed { key: String, why: String },
     #[error("etcd holds the records of blockpool 0.1.0; see \"Upgrading from 0.1.0\" in docs/operations.md")]
@@ -22,7 +26,7 @@ pub enum EtcdError {
 impl EtcdError {
     /// Whether etcd is to be treated as down, which disks in use outlive.
     pub fn is_transient(&self) -> bool {
-        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored)
+        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored | EtcdError::Replaced)
     }
 }
 

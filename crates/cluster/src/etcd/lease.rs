@@ -1,6 +1,6 @@
 //! Keeps one host's entry among the members, and puts it back whenever it has expired.
 
-use super::client::{Stamped, decode, encode, get, put, unchanged};
+use super::client::{decode, encode, get, put, unchanged};
 use super::endpoints::ONE_ROUND;
 use super::{Etcd, EtcdError, HostEntry, LiveHost, keys};
 use etcd_client::{Client, Compare, CompareOp, LeaseKeepAliveStream, LeaseKeeper, PutOptions, TxnOp};
@@ -98,10 +98,10 @@ impl Lease {
     async fn announce(&mut self, lease: i64) -> Result<(), EtcdError> {
         let live = self.entry.borrow_and_update().clone();
         let (host_key, key) = (keys::host(live.member.id.host), keys::member(live.member.id.host));
-        let value = self.etcd.stamp(&live);
+        let value = encode(&live);
         let outcome = self.etcd.read(vec![get(&host_key), get(&key)]).await?;
         let stored = outcome.first(0).ok_or(EtcdError::Superseded)?;
-        let entry = decode::<Stamped<HostEntry>>(stored)?.inner;
+        let entry: HostEntry = decode(stored)?;
         if entry.id != live.member.id {
             return Err(EtcdError::Superseded);
         }
@@ -113,7 +113,7 @@ impl Lease {
         let mut then = vec![join];
         // The operator took it for gone when it was only paused or cut off.
         if entry.retired {
-            then.push(put(&host_key, self.etcd.stamp(HostEntry { retired: false, ..entry.clone() })));
+            then.push(put(&host_key, encode(&HostEntry { retired: false, ..entry.clone() })));
         }
         let when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
         let outcome = self.etcd.txn(when, then, vec![get(keys::REPLICAS)]).await?;

@@ -1,7 +1,7 @@
 //! Who is probably alive in a host's cell. Leases and watches are hints, so the cell is read whole now and then.
 
 use super::cells::Merger;
-use super::client::{Stamped, decode, get};
+use super::client::{decode, get};
 use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
@@ -75,18 +75,17 @@ impl Etcd {
 
     /// Of all cells.
     pub async fn members(&self) -> Result<Vec<LiveHost>, EtcdError> {
-        Ok(self.list(keys::MEMBERS).await?.iter().filter_map(|stored| self.decode_member(stored)).collect())
+        Ok(self.list(keys::MEMBERS).await?.iter().filter_map(decode_member).collect())
     }
 
     pub(super) async fn is_member(&self, host: Incarnation) -> Result<bool, EtcdError> {
         let outcome = self.read(vec![get(&keys::member(host.host))]).await?;
-        Ok(outcome.first(0).and_then(|stored| self.decode_member(stored)).is_some_and(|live| live.member.id == host))
+        Ok(outcome.first(0).and_then(decode_member).is_some_and(|live| live.member.id == host))
     }
+}
 
-    pub(super) fn decode_member(&self, stored: &KeyValue) -> Option<LiveHost> {
-        let stamped: Stamped<LiveHost> = decode(stored).inspect_err(|error| tracing::warn!("{error}")).ok()?;
-        (!self.is_from_backup(&stamped)).then_some(stamped.inner)
-    }
+pub(super) fn decode_member(stored: &KeyValue) -> Option<LiveHost> {
+    decode(stored).inspect_err(|error| tracing::warn!("{error}")).ok()
 }
 
 impl Membership {
@@ -194,7 +193,7 @@ impl Watcher {
     }
 
     fn apply(&mut self, event: EventType, stored: &KeyValue) {
-        match (event == EventType::Put).then(|| self.etcd.decode_member(stored)).flatten() {
+        match (event == EventType::Put).then(|| decode_member(stored)).flatten() {
             Some(live) => self.listed.insert(stored.key().to_vec(), live),
             None => self.listed.remove(stored.key()),
         };

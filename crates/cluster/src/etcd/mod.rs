@@ -17,5 +17,4 @@ pub use catalog::{Claim, Claimed, Name, Named, Slots};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};
-pub use records::StoredRecord;
-pub use registry::{HostEntry, Registered};
+pub use registry::HostEntry;

@@ -1,6 +1,6 @@
 //! Every host that ever joined, with its latest incarnation, and the N that they agree on.
 
-use super::client::{Stamped, decode, delete, encode, get, put, unchanged};
+use super::client::{decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{HostId, Incarnation};
 use etcd_client::KeyValue;
@@ -17,13 +17,6 @@ pub struct HostEntry {
     pub replicas: usize,
     /// The operator has said that it is gone for good. Records may still name it.
     pub retired: bool,
-}
-
-#[derive(Clone, Debug)]
-pub struct Registered {
-    pub entry: HostEntry,
-    /// It has not started since etcd was restored.
-    pub from_backup: bool,
 }
 
 impl Etcd {
@@ -52,17 +45,17 @@ impl Etcd {
         let key = keys::host(host);
         loop {
             let outcome = self.read(vec![get(&key)]).await?;
-            let before = outcome.first(0).map(decode::<Stamped<HostEntry>>).transpose()?;
+            let before = outcome.first(0).map(decode::<HostEntry>).transpose()?;
             if let Some(before) = &before {
-                may_replace(&before.inner).await?;
+                may_replace(before).await?;
             }
             self.agree_on_replicas(host, replicas).await?;
-            // The clock keeps runs rising even if etcd was restored and has forgotten some.
-            let run = before.map_or(0, |before| before.inner.id.run + 1).max(unix_seconds());
+            // The clock keeps runs rising even if etcd was lost and has forgotten some.
+            let run = before.map_or(0, |before| before.id.run + 1).max(unix_seconds());
             let id = Incarnation { host, run };
             let entry = HostEntry { id, name: name.into(), domain: domain.into(), address, replicas, retired: false };
             let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
-            if self.txn(when, vec![put(&key, self.stamp(entry)), delete(&keys::member(host))], vec![]).await?.held {
+            if self.txn(when, vec![put(&key, encode(&entry)), delete(&keys::member(host))], vec![]).await?.held {
                 return Ok(id);
             }
         }
@@ -70,15 +63,11 @@ impl Etcd {
 
     pub async fn host(&self, host: HostId) -> Result<Option<HostEntry>, EtcdError> {
         let outcome = self.read(vec![get(&keys::host(host))]).await?;
-        outcome.first(0).map(|stored| Ok(decode::<Stamped<HostEntry>>(stored)?.inner)).transpose()
+        outcome.first(0).map(decode).transpose()
     }
 
-    pub async fn hosts(&self) -> Result<Vec<Registered>, EtcdError> {
-        let registered = |stamped: Stamped<HostEntry>| Registered {
-            from_backup: self.is_from_backup(&stamped),
-            entry: stamped.inner,
-        };
-        self.list(keys::HOSTS).await?.iter().map(|stored| decode(stored).map(registered)).collect()
+    pub async fn hosts(&self) -> Result<Vec<HostEntry>, EtcdError> {
+        self.list(keys::HOSTS).await?.iter().map(decode).collect()
     }
 
     /// Whether it had not started again since this entry was read.
@@ -86,10 +75,10 @@ impl Etcd {
         let key = keys::host(entry.id.host);
         let outcome = self.read(vec![get(&key)]).await?;
         let Some(stored) = outcome.first(0) else { return Ok(false) };
-        let mut stamped: Stamped<HostEntry> = decode(stored)?;
-        stamped.inner.retired = true;
-        let (when, retire) = (unchanged(&key, stored.mod_revision()), put(&key, encode(&stamped)));
-        Ok(stamped.inner.id == entry.id && self.txn(vec![when], vec![retire], vec![]).await?.held)
+        let mut now: HostEntry = decode(stored)?;
+        now.retired = true;
+        let (when, retire) = (unchanged(&key, stored.mod_revision()), put(&key, encode(&now)));
+        Ok(now.id == entry.id && self.txn(vec![when], vec![retire], vec![]).await?.held)
     }
 
     /// N, once a host has registered.

@@ -58,7 +58,7 @@ fn a_host_under_a_power_off_order_is_no_copy_although_it_answers() {
     for name in ["host-0", &peer] {
         runtime.block_on(async {
             let etcd = cluster.connect_etcd().await;
-            let host = etcd.hosts().await.unwrap().into_iter().find(|host| host.entry.name == name).unwrap().entry.id;
+            let host = etcd.hosts().await.unwrap().into_iter().find(|host| host.name == name).unwrap().id;
             let order = PowerOffOrder { host: host.host, issuers: Vec::new(), failed_at: Some(Revision(1)) };
             etcd.swap_orders(etcd.orders().await.unwrap().revision, &[order], None).await.unwrap();
         });

@@ -45,7 +45,7 @@ fn misused_nbd_certificate(cluster: &Cluster) -> PathBuf {
 #[tokio::test]
 async fn a_host_answers_only_its_own_cluster_and_links_only_with_hosts() {
     let cluster = Cluster::start();
-    let target = cluster.connect_etcd().await.hosts().await.unwrap().remove(0).entry;
+    let target = cluster.connect_etcd().await.hosts().await.unwrap().remove(0);
     let admitted = async |dir: PathBuf| {
         let credentials = Credentials::load(&dir).unwrap();
         let status = async { HostClient::connect(target.address, &credentials).await?.status().await };
