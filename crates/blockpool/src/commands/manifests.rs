@@ -34,7 +34,7 @@ pub(super) async fn update_manifest(
     loop {
         // The manifest is read before the record, so whoever writes a later number has read a later record.
         let name = next_name(array, disk.volume.id).await?;
-        let record = etcd.record(disk.id).await?.map(|stored| stored.revised.record);
+        let record = etcd.record(disk.id).await?.map(|stored| stored.record);
         let mut record = record
             .filter(|record| !record.deleted)
             .with_context(|| format!("disk {} has been deleted", disk.volume))?;
