@@ -25,6 +25,11 @@ impl RedoLogName {
         let parsed = RedoLogName { disk: fields.next()?.into(), volume, id };
         (parsed.to_string() == name).then_some(parsed)
     }
+
+    /// Its name once it has been given up. The disk's name is cut short enough for this to be a volume's name.
+    pub(crate) fn aside(&self) -> String {
+        format!("damaged-redo.{:.160}.{}", self.disk, self.id)
+    }
 }
 
 impl fmt::Display for RedoLogName {

@@ -40,6 +40,8 @@ pub enum Input {
     },
     /// The members of this host's cell, whenever they change. While etcd is unreachable, the last list stands.
     Members(CellMembers),
+    /// The array has been mounted anew. This comes before any result from the new mount.
+    Remounted,
     Array {
         tag: u64,
         result: ArrayResult,

@@ -16,6 +16,6 @@ pub mod scale;
 mod trial;
 
 pub use trial::{
-    DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, Failure, Findings, IDENTITY_SEEDS, INDEX_SEEDS, Outcome,
-    POWER_CUT_SEEDS, SeedDigest, Symptom, Violation, digests, run, run_tampered, search,
+    DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, Failure, Findings, GOING_BACK_SEEDS, IDENTITY_SEEDS,
+    INDEX_SEEDS, Outcome, POWER_CUT_SEEDS, SeedDigest, Symptom, Violation, digests, run, run_tampered, search,
 };

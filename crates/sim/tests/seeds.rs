@@ -45,7 +45,7 @@ fn a_fleet_boots_and_drains_while_hosts_fail() {
 #[test]
 fn every_planted_bug_is_found() {
     use blockpool_block::planted::BUGS;
-    for rule in (1..=20).chain([22]) {
+    for rule in (1..=20).chain([22, 25]) {
         assert!(BUGS.iter().any(|(broken, _)| *broken == rule), "no bug is planted against R{rule}");
     }
     for &(rule, bug) in BUGS {

@@ -4,7 +4,7 @@ pub mod command;
 mod connections;
 
 use crate::manifests::ManifestName;
-use crate::{Access, Adoption, Change, Error, marker, until_reachable, within};
+use crate::{Access, Adoption, Change, Error, RedoLogName, marker, until_reachable, within};
 use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
@@ -100,6 +100,29 @@ impl StandIn {
 
     pub async fn create(&self, volume: &Volume) -> Result<(), Error> {
         self.command(Command::Create(volume.clone())).await.map(drop)
+    }
+
+    /// The first bytes are written last, once the rest are flushed.
+    pub async fn create_holding(&self, volume: &Volume, content: &[(u64, Bytes)]) -> Result<(), Error> {
+        self.create(volume).await?;
+        for (offset, bytes) in content.iter().rev().cloned() {
+            self.change(volume, None, Change::Write { offset, bytes }).await?;
+            self.change(volume, None, Change::Flush).await?;
+        }
+        self.close(&[volume.to_string()]).await
+    }
+
+    /// The stand-in can't rename a volume, so a clone takes its place.
+    pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
+        let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
+        let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
+        match self.clone_volume(&aside, &from).await {
+            Err(Error::Gone(_)) => return Ok(Vec::new()),
+            Err(Error::Exists(_)) => {}
+            cloned => cloned?,
+        }
+        self.release(&aside.name, aside.id).await?;
+        self.delete(&from.name, from.id).await.map(|()| vec![redo_log.aside()])
     }
 
     pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {

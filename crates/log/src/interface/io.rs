@@ -21,6 +21,7 @@ pub(crate) enum Caller {
     Takeover(DiskId),
     Fence { disk: DiskId, host: HostId },
     Read(DiskId),
+    Continuity(DiskId),
     Destage(DestageOp),
 }
 

@@ -29,6 +29,9 @@ impl Trial {
         if self.plan.is_attended && !self.cluster.etcd.orders().list.is_empty() && self.cluster.dice.percent(3) {
             self.cluster.end_stranded_orders();
         }
+        if self.going_back.is_under_way() && self.cluster.dice.percent(20) {
+            self.attend_to_refusal();
+        }
         for disk in 0..self.disks.len() {
             self.finish_reopening(disk);
             if self.cluster.dice.percent(15) {
@@ -63,6 +66,11 @@ impl Trial {
             return Some("a host has not left");
         }
         match self.phase {
+            _ if self.going_back.is_under_way() => {
+                self.close_all(0);
+                self.settle_copy();
+                Some("a copy of the array is neither refused nor drained")
+            }
             Phase::Settle if self.cluster.has_needless_order() => Some("a power-off order stands"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")

@@ -35,6 +35,8 @@ pub enum Fault {
     KillRack,
     /// Every host crashes at once.
     PowerCut,
+    /// The array is copied, or if there is a copy, that takes its place.
+    GoBack,
     Migrate,
     RestartGuest,
     StopGuest,
@@ -138,6 +140,7 @@ impl Trial {
             TrapIssuer => cluster.set_trap_for_power_off(),
             KillRack => self.kill_rack(victim),
             PowerCut => self.after(0, Step::CutPower { downtime: span }),
+            GoBack => self.go_back(),
             Migrate => self.begin_migration(disk),
             RestartGuest => self.restart_guest(disk),
             StopGuest => {

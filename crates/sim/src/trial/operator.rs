@@ -2,9 +2,10 @@
 
 use super::{Checked, Symptom, Trial};
 use crate::history::Moment;
-use blockpool_block::Incarnation;
+use blockpool_block::{Incarnation, planted};
 use blockpool_host::Input;
-use blockpool_log::DrainError;
+use blockpool_log::redo::Chain;
+use blockpool_log::{DrainError, Record};
 
 pub struct OpenDrain {
     pub disk: usize,
@@ -15,8 +16,10 @@ impl Trial {
     /// Asks the owner, or any host if there is none.
     pub(super) fn drain(&mut self, disk: usize) {
         let is_out_of_date = self.cluster.now < self.plan.faults_end && self.cluster.dice.percent(25);
+        let is_disowned = self.going_back.is_under_way() && self.disown_unless_array_agrees(disk);
         let state = &self.disks[disk];
-        let revised = if is_out_of_date { state.earlier_record.clone() } else { self.cluster.etcd.get(state.id) };
+        let revised =
+            if is_out_of_date && !is_disowned { state.earlier_record.clone() } else { self.cluster.etcd.get(state.id) };
         let owner = revised.record.owner.filter(|owner| self.cluster.is_alive(*owner));
         let any = self.any_machine().and_then(|machine| self.cluster.machines[machine].incarnation());
         if let Some(host) = owner.or(any) {
@@ -24,6 +27,19 @@ impl Trial {
             self.drains.insert(tag, OpenDrain { disk, host });
             self.cluster.tell(host, Input::Drain { tag, disk: revised });
         }
+    }
+
+    /// Like the command, a drain believes a clean record only if the chain is empty and reaches the mark (R25).
+    fn disown_unless_array_agrees(&mut self, disk: usize) -> bool {
+        let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
+        let agrees = |chain: Chain| chain.ring.is_empty() && chain.ring.end().version >= record.logged;
+        let is_trusted = !record.is_clean() || record.deleted || planted!(CleanRecordTrusted);
+        if is_trusted || self.flushed_chain(disk).is_ok_and(agrees) {
+            return false;
+        }
+        record.disown();
+        self.cluster.etcd.put(record);
+        true
     }
 
     pub(super) fn handle_drained(&mut self, asked: Moment, result: Result<(), DrainError>) -> Checked {
@@ -36,7 +52,9 @@ impl Trial {
                 if state.write_through_asked.is_some_and(|since| since < asked) {
                     state.write_through_known.get_or_insert(now);
                 }
-                self.check_drained(disk, asked)
+                self.check_drained(disk, asked)?;
+                self.keep_copy_if_drained(asked);
+                Ok(())
             }
             Err(DrainError::OwnedBy(_)) => Ok(()),
             Err(DrainError::Deleted) if self.disks[disk].deleted.is_some() => self.check_drained(disk, asked),
@@ -61,8 +79,15 @@ impl Trial {
         if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
             return;
         }
-        let remains = self.disks[disk].remains.take().filter(|remains| remains.writer == record.writer);
+        self.disks[disk].remains.take_if(|remains| remains.writer != record.writer);
         record.accept_data_loss();
+        self.accept_loss(disk, record);
+    }
+
+    /// Stores a record that has given up its segments.
+    pub(super) fn accept_loss(&mut self, disk: usize, record: Record) {
+        let remains = self.disks[disk].remains.take();
+        self.going_back.loss_accepted();
         self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
         self.cluster.etcd.put(record);
         let (now, state) = (self.next_moment(), &mut self.disks[disk]);

@@ -10,6 +10,8 @@ use blockpool_log::FenceAgent;
 
 /// The seeds in which images have indexes, and either those or the images' volumes are damaged (R13).
 pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
+/// The seeds in which the array or a redo log is set back to an earlier copy (R25).
+pub const GOING_BACK_SEEDS: std::ops::Range<u64> = 1 << 28..1 << 29;
 /// The seeds in which the whole site loses power, and guests flush (R14 to R18).
 pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
@@ -123,6 +125,15 @@ impl Plan {
         let (flush_percent, has_durable_flush) = (dice.pick(&[0, 30, 80]), dice.percent(70));
         let plan = Plan { loses_too_many: true, flush_percent, has_durable_flush, ..self };
         if dice.percent(85) { plan } else { plan.calm() }
+    }
+
+    /// In some seeds every host is lost as well, so that only the record knows how far the disk had got.
+    pub fn going_back(self, dice: &mut Dice) -> Plan {
+        let mut plan = if dice.percent(40) { self.with_power_cuts(dice) } else { self };
+        plan.faults.retain(|fault| *fault != Fault::WriteThrough);
+        let share = plan.faults.len().div_ceil(6);
+        plan.faults.extend([Fault::GoBack, Fault::GoBack, Fault::Drain, Fault::StopGuest].repeat(share));
+        Plan { disks: 1, is_calm: false, ..plan }
     }
 
     /// Only the hosts' own timer logs anything.

@@ -15,8 +15,16 @@ enum State {
     Forgetting(SessionId),
 }
 
+/// Counts the moments at which a host's array may have been exchanged for an earlier copy (R25).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Attachment {
+    pub mounts: u64,
+    pub sessions: u64,
+}
+
 pub(crate) struct Session {
     me: Incarnation,
+    attachment: Attachment,
     state: State,
     /// A call to etcd or the array is under way.
     calling: bool,
@@ -47,6 +55,7 @@ impl Session {
         let (in_flight, unknown, written, lingering) = Default::default();
         Session {
             me,
+            attachment: Attachment::default(),
             state: State::None,
             calling: false,
             resting: false,
@@ -61,6 +70,14 @@ impl Session {
     /// Open and recorded. A disk must still confirm its ownership before it writes through it.
     pub fn usable(&self) -> Option<SessionId> {
         if let State::Usable(session) = self.state { Some(session) } else { None }
+    }
+
+    pub fn attachment(&self) -> Attachment {
+        self.attachment
+    }
+
+    pub fn handle_remount(&mut self) {
+        self.attachment.mounts += 1;
     }
 
     /// Whether none of this host's writes to the disk can still land.
@@ -169,6 +186,7 @@ impl Session {
         match (self.state, result) {
             (State::None, Ok(ArrayReply::Session(session))) => {
                 self.state = State::Recording(session);
+                self.attachment.sessions += 1;
                 if planted!(SessionNotRecorded) {
                     self.state = State::Usable(session);
                 }

@@ -41,7 +41,7 @@ impl Drains {
     }
 
     /// Answers those that are done, or that another host must do.
-    pub fn step(&mut self, io: &mut Io, hosts: &Hosts, view: &RecordView, ownership: &Ownership, clients: usize) {
+    pub fn step(&mut self, io: &mut Io, hosts: &Hosts, view: &mut RecordView, ownership: &Ownership, clients: usize) {
         self.0.retain_mut(|drain| {
             let Some(result) = drain.result(io.me(), hosts, view, ownership, clients) else { return true };
             io.output(Output::Drained { tag: drain.tag, result });
@@ -56,7 +56,7 @@ impl Drain {
         &mut self,
         me: Incarnation,
         hosts: &Hosts,
-        view: &RecordView,
+        view: &mut RecordView,
         ownership: &Ownership,
         clients: usize,
     ) -> Option<Result<(), DrainError>> {
@@ -77,7 +77,15 @@ impl Drain {
                 let through = *self.through.get_or_insert(owner.contents().committed());
                 // An unused disk's record is made clean too, so that every host may be switched off afterwards.
                 let waits_for_clean_record = clients == 0 && !owner.has_uncommitted();
-                (owner.contents().has_applied(through) && !waits_for_clean_record).then_some(Ok(()))
+                if !owner.contents().has_applied(through) || waits_for_clean_record {
+                    return None;
+                }
+                // The record must have the mark (R25), which any swap records.
+                let is_recorded = record.logged >= through.min(owner.logged_mark()) || planted!(DrainRecordsNoMark);
+                if !is_recorded && view.is_settled() {
+                    view.propose(|_| ());
+                }
+                is_recorded.then_some(Ok(()))
             }
             Ownership::None => {
                 let is_reachable = |owner: &Incarnation| *owner != me && hosts.liveness(*owner) == Liveness::Listed;

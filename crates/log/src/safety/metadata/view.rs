@@ -2,7 +2,7 @@
 
 use super::record::{Record, Revised};
 use crate::interface::etcd::{EtcdOp, NewLog};
-use crate::interface::ids::Epoch;
+use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
 use crate::safety::power_off::orders::PowerOffOrders;
@@ -25,6 +25,8 @@ pub(crate) struct RecordView {
     retry_at: Time,
     /// The epoch that etcd showed after this session had been recorded (R12).
     confirmed: Option<(SessionId, Epoch)>,
+    /// This host's logged mark as the owner of that epoch. Every proposal in that epoch records it (R25).
+    logged: Option<(Epoch, Version)>,
 }
 
 struct Call {
@@ -35,7 +37,17 @@ struct Call {
 impl RecordView {
     pub fn new(known: Revised) -> RecordView {
         let (wanted, begun, answered, retry_at) = Default::default();
-        RecordView { known, proposal: None, wanted, begun, answered, call: None, retry_at, confirmed: None }
+        RecordView {
+            known,
+            proposal: None,
+            wanted,
+            begun,
+            answered,
+            call: None,
+            retry_at,
+            confirmed: None,
+            logged: None,
+        }
     }
 
     pub fn known(&self) -> &Revised {
@@ -61,7 +73,16 @@ impl RecordView {
 
     pub fn propose(&mut self, change: impl FnOnce(&mut Record)) {
         assert!(self.is_settled(), "one proposal at a time");
-        change(self.proposal.insert(self.known.record.clone()));
+        let record = self.proposal.insert(self.known.record.clone());
+        if let Some((_, logged)) = self.logged.filter(|(epoch, _)| *epoch == record.epoch) {
+            record.logged = record.logged.max(logged);
+        }
+        change(record);
+    }
+
+    /// Call as the owner, before anything that may propose.
+    pub fn set_logged_mark(&mut self, logged: Version) {
+        self.logged = Some((self.known.record.epoch, logged));
     }
 
     /// Has the record read afresh. `has_read` says when that is done.

@@ -8,6 +8,7 @@ pub type Position = u64;
 
 /// Far enough apart not to share a page of the array's, and near enough for one read.
 pub(super) const NOTE_SLOTS: [BlockAddr; 2] = [0, 8];
+pub(super) const NOTES: BlockRange = NOTE_SLOTS[0]..NOTE_SLOTS[1] + 1;
 const RING_START: BlockAddr = 16;
 
 /// One header has room to list the rest of a stripe this long.
@@ -76,6 +77,10 @@ impl Layout {
         let lap_end = (positions.start + 1).next_multiple_of(self.ring_blocks).min(positions.end);
         let pieces = [positions.start..lap_end, lap_end..positions.end].into_iter().filter(|piece| !piece.is_empty());
         pieces.map(move |piece| self.address(piece.start)..self.address(piece.end - 1) + 1)
+    }
+
+    pub(super) fn stripe_start(self, position: Position) -> Position {
+        position - position % self.stripe_blocks
     }
 
     pub(super) fn stripe_end(self, position: Position) -> Position {

@@ -12,6 +12,7 @@ pub(crate) struct VolumeFlush {
     call: Option<(u64, SessionId)>,
     backoff: Duration,
     retry_at: Time,
+    has_failed: bool,
     is_done: bool,
 }
 
@@ -26,6 +27,11 @@ impl VolumeFlush {
         self.is_done
     }
 
+    /// Whether a flush has failed since the last call.
+    pub fn take_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_failed)
+    }
+
     pub fn handle_array(&mut self, now: Time, own: &mut Session, tag: u64, result: &ArrayResult) {
         let Some((_, session)) = self.call.take_if(|(call, _)| *call == tag) else { return };
         let Err(error) = result else {
@@ -37,6 +43,7 @@ impl VolumeFlush {
         if *error == ArrayError::Fenced {
             own.give_up(session);
         }
+        self.has_failed = true;
         self.backoff = backoff(self.backoff);
         self.retry_at = now + self.backoff;
     }
