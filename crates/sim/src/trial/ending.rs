@@ -119,6 +119,11 @@ impl Trial {
                 disks.clone().try_for_each(|disk| self.check_drained(disk, now))?;
                 self.cluster.weather.stragglers = 0;
                 self.cluster.release_stragglers();
+                // Only the clean record then knows how far the disk had got.
+                if self.going_back.has_copy() && self.cluster.etcd.possible_records().all(|record| record.is_clean()) {
+                    self.restart_site();
+                    self.go_back();
+                }
                 Phase::Drain
             }
             Phase::Drain => {
