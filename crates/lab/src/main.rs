@@ -23,6 +23,8 @@ enum Command {
     MountFault(cluster::cli::MountFault),
     /// End the mounts' faults
     MountHeal(cluster::cli::MountHeal),
+    /// Make the mounts' server lose what wasn't flushed
+    MountPowerCut(cluster::cli::MountPowerCut),
     /// Kill every process of a host, and return when they are gone
     PowerOff(cluster::cli::PowerOff),
     /// End every process of a lab
@@ -57,6 +59,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart(restart) => restart.run(),
         Command::MountFault(fault) => fault.run(),
         Command::MountHeal(heal) => heal.run(),
+        Command::MountPowerCut(cut) => cut.run(),
         Command::PowerOff(power_off) => power_off.run(),
         Command::Down(down) => down.run(),
         Command::Torture(torture) => torture.run(),

@@ -1,10 +1,11 @@
 //! The lab's mount does what the file back end and the tests of its faults rely on. Needs root.
 
 use blockpool_lab::abilities::Ability;
-use blockpool_lab::array::{Control, MountFault, Scope};
+use blockpool_lab::array::{Control, Loss, Lost, MountFault, Scope};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
 use blockpool_lab::content::Image;
 use rustix::fs::{AtFlags, FallocateFlags, SeekFrom, StatxFlags};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -21,8 +22,12 @@ struct Mounted {
 }
 
 fn mounted(latency: Duration) -> Mounted {
+    mounted_with(latency, "--store-patterns")
+}
+
+fn mounted_with(latency: Duration, array_option: &str) -> Mounted {
     let dir = tempfile::tempdir().unwrap();
-    let array = ArraySpec { latency, extra_args: vec!["--store-patterns".to_owned()], ..ArraySpec::default() };
+    let array = ArraySpec { latency, extra_args: vec![array_option.to_owned()], ..ArraySpec::default() };
     let lab = Lab::up(dir.path(), &LabSpec { hosts: 2, backend: Backend::Mount, array, ..LabSpec::default() }).unwrap();
     // Only the test is to use the mounts.
     (0..2).for_each(|host| lab.kill(Node::Host(host)).unwrap());
@@ -209,4 +214,109 @@ fn a_killed_process_ends_while_its_write_hangs_and_the_write_lands_only_if_so_or
             assert_eq!((written(), fs::read(&stored).unwrap()), (before, vec![9; 4096]));
         }
     }
+}
+
+/// Every name under the folder, with a file's content.
+fn tree(folder: &Path) -> BTreeMap<String, Option<Vec<u8>>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        if entry.path().is_dir() {
+            found.extend(tree(&entry.path()).into_iter().map(|(inner, content)| (format!("{name}/{inner}"), content)));
+        }
+        found.insert(name, fs::read(entry.path()).ok());
+    }
+    found
+}
+
+fn flush(path: &Path) {
+    File::open(path).unwrap().sync_all().unwrap();
+}
+
+/// A flushed folder `test` on a mount that can lose power, with flushed files of two blocks of ones.
+fn volatile_with(files: &[&str]) -> Mounted {
+    let mounted = mounted_with(Duration::ZERO, "--volatile-cache");
+    let folder = mounted.first.join("test");
+    fs::create_dir(&folder).unwrap();
+    for name in files {
+        fs::write(folder.join(name), [1; 8192]).unwrap();
+        flush(&folder.join(name));
+    }
+    [&folder, &mounted.first].into_iter().for_each(|folder| flush(folder));
+    mounted.lab.cut_mounts_power(Loss::default()).unwrap();
+    mounted
+}
+
+#[test]
+fn a_power_cut_undoes_every_change_that_was_not_flushed() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, .. } = &volatile_with(&["written", "punched", "cut", "removed", "moved", "replaced"]);
+    let at = |name: &str| first.join("test").join(name);
+    fs::create_dir(at("folder")).unwrap();
+    fs::hard_link(at("removed"), at("folder/link")).unwrap();
+    ["folder", "."].into_iter().for_each(|folder| flush(&at(folder)));
+    let before = tree(&at("."));
+
+    let written = open_direct(&at("written"));
+    written.write_all_at(&[2; 8192], 4096).unwrap();
+    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    rustix::fs::fallocate(open_direct(&at("punched")), hole, 0, 4096).unwrap();
+    open_direct(&at("cut")).set_len(100).unwrap();
+    fs::write(at("removed"), "short").unwrap();
+    fs::remove_file(at("removed")).unwrap();
+    fs::remove_dir_all(at("folder")).unwrap();
+    fs::rename(at("moved"), at("replaced")).unwrap();
+    // Flushing a file doesn't flush its name, nor flushing a folder the folder's own.
+    fs::create_dir(at("new")).unwrap();
+    fs::hard_link(at("cut"), at("new/link")).unwrap();
+    fs::write(at("created"), "x").unwrap();
+    ["new", "created"].into_iter().for_each(|name| flush(&at(name)));
+
+    lab.cut_mounts_power(Loss::default()).unwrap();
+    assert_eq!(errno(written.sync_all()), Some(libc::ESTALE));
+    assert!(tree(&at(".")) == before);
+    assert_eq!(at("removed").metadata().unwrap().ino(), at("folder/link").metadata().unwrap().ino());
+}
+
+#[test]
+fn a_power_cut_keeps_what_was_flushed_and_can_spare_other_mounts() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, second, .. } = &volatile_with(&["flushed", "moved", "other"]);
+    let at = |name: &str| first.join("test").join(name);
+    fs::write(at("flushed"), "new").unwrap();
+    fs::create_dir(at("aside")).unwrap();
+    fs::rename(at("moved"), at("aside/moved")).unwrap();
+    flush(&second.join("test/flushed"));
+    flush(&at("aside"));
+    let (flushed, other) = (tree(&at(".")), open_direct(&second.join("test/other")));
+    other.write_all_at(&[2; 4096], 0).unwrap();
+
+    assert_eq!(lab.cut_mounts_power(Loss { mount: Some("host-0".into()), seed: None }).unwrap(), Lost::default());
+    other.write_all_at(&[2; 4096], 4096).unwrap();
+    assert_eq!(fs::read(at("other")).unwrap(), [2; 8192]);
+    assert_eq!(lab.cut_mounts_power(Loss::default()).unwrap(), Lost { written_blocks: 2, ..Lost::default() });
+    assert!(tree(&at(".")) == flushed);
+}
+
+#[test]
+fn a_seed_picks_the_part_that_a_power_cut_loses() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, .. } = &volatile_with(&["volume"]);
+    let path = first.join("test/volume");
+    let kept_blocks = |seed| {
+        fs::write(&path, [1; 64 * 4096]).unwrap();
+        flush(&path);
+        open_direct(&path).write_all_at(&[2; 64 * 4096], 0).unwrap();
+        lab.cut_mounts_power(Loss { mount: None, seed: Some(seed) }).unwrap();
+        Vec::from_iter(fs::read(&path).unwrap().chunks(4096).map(|block| block == [2; 4096]))
+    };
+    let kept = kept_blocks(1);
+    assert!(kept.contains(&true) && kept.contains(&false));
+    assert!(kept == kept_blocks(1) && kept != kept_blocks(2));
 }

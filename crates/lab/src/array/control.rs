@@ -4,7 +4,7 @@ use super::layer::Base;
 use super::mount::Mounts;
 use super::volume::Volume;
 use super::volumes::failed;
-use super::{Array, Counters, MountFault, Scope};
+use super::{Array, Counters, Loss, Lost, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
 use blockpool_array::Error;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
@@ -49,6 +50,8 @@ pub(super) enum Instruction {
     BreakMount(MountFault, Scope),
     HealMounts(Option<String>),
     MakeThin(String),
+    CutMountsPower(Loss),
+    SuperviseMount(String, PathBuf),
 }
 
 /// A block's content.
@@ -92,6 +95,14 @@ impl Control {
 
     pub async fn heal_mounts(&self, mount: Option<&str>) -> anyhow::Result<()> {
         self.instruct(Instruction::HealMounts(mount.map(str::to_owned))).await
+    }
+
+    pub async fn cut_mounts_power(&self, loss: Loss) -> anyhow::Result<Lost> {
+        self.instruct(Instruction::CutMountsPower(loss)).await
+    }
+
+    pub async fn supervise_mount(&self, mount: &str, socket: &Path) -> anyhow::Result<()> {
+        self.instruct(Instruction::SuperviseMount(mount.into(), socket.into())).await
     }
 
     pub async fn counters(&self) -> anyhow::Result<Counters> {
@@ -165,6 +176,11 @@ impl Array {
             }
             Instruction::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
             Instruction::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
+            Instruction::CutMountsPower(loss) => encode(&self.with_mounts(|mounts| mounts.cut_power(&loss))),
+            Instruction::SuperviseMount(mount, socket) => encode(&self.with_mounts(|mounts| {
+                mounts.supervise(mount, socket);
+                Ok(())
+            })),
             Instruction::MakeThin(file) => encode(&self.make_thin(&file)),
             Instruction::Counters => encode(&Ok::<_, Error>(self.counters())),
             Instruction::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
@@ -186,7 +202,7 @@ impl Array {
         self.export(name)
     }
 
-    fn with_mounts(&self, action: impl FnOnce(&Mounts) -> std::io::Result<()>) -> Result<(), Error> {
+    fn with_mounts<T>(&self, action: impl FnOnce(&Mounts) -> std::io::Result<T>) -> Result<T, Error> {
         let mounts = self.mounts.as_ref().ok_or(Error::Failed("this array has no mounts".into()))?;
         action(mounts).map_err(|error| Error::Failed(error.to_string()))
     }

@@ -16,7 +16,7 @@ mod volumes;
 
 pub use control::{Control, Written};
 pub use counters::{Count, Counters};
-pub use mount::{MountFault, Scope, unmount};
+pub use mount::{Loss, Lost, MountFault, Scope, unmount};
 
 use anyhow::{Context, ensure};
 use budget::Budget;
@@ -58,7 +58,7 @@ pub struct Options {
     /// How many ops of the budget each op of a write uses
     #[arg(long, default_value_t = 1.0)]
     pub write_cost: f64,
-    /// Lose most unflushed writes when the process ends
+    /// Lose most unflushed writes when the process ends; with --export, keep track of them for `mount-power-cut`
     #[arg(long)]
     pub volatile_cache: bool,
     /// Store a block of the lab's generated content as its pattern, after checking all its bytes
@@ -100,7 +100,7 @@ impl Options {
         ensure!(self.bandwidth != Some(ByteSize(0)), "--bandwidth must be more than 0");
         let volumes = Volumes::load(self).with_context(|| format!("can't use {}", self.dir.display()))?;
         let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
-        let export = |folder| Mounts::new(folder, &self.mount_points, budget.clone(), meter.clone());
+        let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
         let array = Arc::new(Array { volumes, sessions, budget, meter, mounts });
         if let Some(mounts) = &array.mounts {

@@ -1,7 +1,7 @@
-//! `blockpool-lab up`, `restart`, `power-off`, `mount-fault`, `mount-heal` and `down`.
+//! `blockpool-lab up`, `restart`, `power-off`, `mount-fault`, `mount-heal`, `mount-power-cut` and `down`.
 
 use super::{ArraySpec, Backend, Lab, LabSpec};
-use crate::array::{self, Scope};
+use crate::array::{self, Loss, Lost, Scope};
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::path::PathBuf;
@@ -160,6 +160,27 @@ pub struct MountHeal {
 impl MountHeal {
     pub fn run(self) -> Result<()> {
         Lab::open(&self.dir)?.heal_mounts(self.host.as_deref())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MountPowerCut {
+    /// The lab's folder
+    dir: PathBuf,
+    /// Only what came through this host's mount, such as host-0, or the operator's [default: all]
+    #[arg(long)]
+    host: Option<String>,
+    /// Lose only a part, drawn from this seed [default: all that wasn't flushed]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl MountPowerCut {
+    pub fn run(self) -> Result<()> {
+        let Lost { written_blocks, freed_blocks, sizes, names } =
+            Lab::open(&self.dir)?.cut_mounts_power(Loss { mount: self.host, seed: self.seed })?;
+        println!("undone: {written_blocks} blocks written, {freed_blocks} freed, {sizes} sizes and {names} names");
+        Ok(())
     }
 }
 

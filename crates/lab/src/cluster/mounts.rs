@@ -2,9 +2,9 @@
 
 use super::layout::Layout;
 use super::{Backend, Lab, Node};
-use crate::array::{Control, MountFault, Scope};
+use crate::array::{Control, Loss, Lost, MountFault, Scope};
 use anyhow::{Result, ensure};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The name of the mount that the operator's commands use. The others are named as their hosts.
 pub const OPERATORS_MOUNT: &str = "operator";
@@ -40,7 +40,18 @@ impl Lab {
         self.control_mounts(async |array| array.heal_mounts(mount).await)
     }
 
-    fn control_mounts(&self, order: impl AsyncFnOnce(Control) -> Result<()> + Send) -> Result<()> {
+    /// The file server loses what wasn't flushed, and is back at once. The array must have `--volatile-cache`.
+    pub fn cut_mounts_power(&self, loss: Loss) -> Result<Lost> {
+        self.control_mounts(async |array| array.cut_mounts_power(loss).await)
+    }
+
+    /// Before each change or flush, the mount connects to `socket` and describes it in one line. It goes ahead once it
+    /// gets a byte, and fails with `EIO` if the connection is closed instead.
+    pub fn supervise_mount(&self, mount: &str, socket: &Path) -> Result<()> {
+        self.control_mounts(async |array| array.supervise_mount(mount, socket).await)
+    }
+
+    fn control_mounts<T: Send>(&self, order: impl AsyncFnOnce(Control) -> Result<T> + Send) -> Result<T> {
         ensure!(self.spec().backend == Backend::Mount, "this needs a lab that was started with --backend mount");
         let address = self.layout.address(Node::Array);
         let run = || {

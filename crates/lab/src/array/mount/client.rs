@@ -3,6 +3,9 @@
 
 use super::file::OpenFile;
 use super::inodes::{Inode, Inodes};
+use super::names::Name;
+use super::supervisor::{self, Change};
+use super::unflushed::{Edit, Unflushed};
 use super::{MountFault, Server};
 use crate::array::budget::Work;
 use crate::content::Image;
@@ -10,14 +13,14 @@ use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use slab::Slab;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 /// How often a hung request looks whether its process has been killed.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Client {
-    name: String,
+    name: Arc<str>,
     server: Arc<Server>,
     pub inodes: Inodes,
     files: Mutex<Slab<Arc<OpenFile>>>,
@@ -32,19 +35,13 @@ pub(super) struct Call {
     /// The file or folder that it is addressed to.
     pub inode: Arc<Inode>,
     pub work: Work,
+    pub change: Option<Change>,
 }
 
 impl Client {
     pub fn new(name: &str, server: Arc<Server>) -> io::Result<Client> {
         let (inodes, is_severed) = (Inodes::new(&server.folder)?, AtomicBool::new(false));
-        Ok(Client {
-            name: name.to_owned(),
-            server,
-            inodes,
-            files: Mutex::default(),
-            is_severed,
-            kernel: OnceLock::new(),
-        })
+        Ok(Client { name: name.into(), server, inodes, files: Mutex::default(), is_severed, kernel: OnceLock::new() })
     }
 
     /// Makes every request fail from now on.
@@ -84,10 +81,64 @@ impl Client {
                 }
                 client.server.faults.change(LOOK_EVERY).await;
             }
+            let leave = client.ask_supervisor(call.change.as_ref(), &call.inode).await;
             client.server.meter.count(call.work);
-            let outcome = client.check(&call).and_then(|()| perform(&client, &call.inode));
+            let outcome = leave.and_then(|()| {
+                let _powered = client.server.power.read().expect("not poisoned");
+                client.check(&call).and_then(|()| perform(&client, &call.inode))
+            });
             answer.into_iter().zip([outcome]).for_each(|(answer, outcome)| answer(outcome));
         });
+    }
+
+    /// Costs no op and meets no fault, since a client of NFS sends nothing for it.
+    pub fn flush_folder(self: &Arc<Self>, folder: Arc<Inode>, answer: impl FnOnce(Result<(), Errno>) + Send + 'static) {
+        let client = self.clone();
+        self.server.runtime.spawn(async move {
+            let leave = client.ask_supervisor(Some(&Change { verb: "flush", name: None }), &folder).await;
+            answer(leave.and_then(|()| match client.unflushed() {
+                Some(_) if client.is_severed.load(Ordering::Relaxed) => Err(Errno::ESTALE),
+                unflushed => {
+                    unflushed.into_iter().for_each(|mut unflushed| unflushed.flush_folder(&folder));
+                    Ok(())
+                }
+            }));
+        });
+    }
+
+    /// Takes the flush's time, but syncs nothing to this machine's disk.
+    pub fn flush_file(&self, file: &OpenFile) -> io::Result<()> {
+        self.unflushed().into_iter().for_each(|mut unflushed| unflushed.flush_file(&file.inode));
+        file.flush_generated()
+    }
+
+    /// Runs `make`, which edits the file, so that a power cut can undo it. Generated content has a cache of its own.
+    pub fn edit<T>(&self, file: &Inode, edit: Edit, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let is_generated = || self.server.generated.read().expect("not poisoned").contains_key(&file.number);
+        match self.unflushed().filter(|_| !is_generated()) {
+            Some(mut unflushed) => unflushed.edit(&self.name, file, edit, make),
+            None => make(),
+        }
+    }
+
+    /// Runs `make`, which changes what these names lead to, so that a power cut can undo it.
+    pub fn change_names(&self, names: &[&Name], make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        match self.unflushed() {
+            Some(mut unflushed) => unflushed.change_names(&self.name, names, make),
+            None => make(),
+        }
+    }
+
+    fn unflushed(&self) -> Option<MutexGuard<'_, Unflushed>> {
+        self.server.unflushed.as_ref().map(|unflushed| unflushed.lock().expect("not poisoned"))
+    }
+
+    async fn ask_supervisor(&self, change: Option<&Change>, inode: &Inode) -> Result<(), Errno> {
+        let Some(change) = change else { return Ok(()) };
+        let Some(socket) = self.server.supervisors.read().expect("not poisoned").get(&*self.name).cloned() else {
+            return Ok(());
+        };
+        supervisor::ask(&socket, change, inode, &self.server.folder).await
     }
 
     /// Runs `then` after a pause, without holding up other requests.

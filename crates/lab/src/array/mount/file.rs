@@ -70,6 +70,10 @@ impl OpenFile {
         }
     }
 
+    pub fn flush_generated(&self) -> io::Result<()> {
+        self.generated.as_ref().map_or(Ok(()), |volume| volume.change(|volume| volume.flush()))
+    }
+
     /// Whether a write here would fill a hole or lengthen the file. A thin clone always needs space.
     pub fn needs_space(&self, offset: u64, length: u64) -> bool {
         rustix::fs::seek(&self.file, SeekFrom::Hole(offset)).map_or(true, |hole| hole < offset + length)

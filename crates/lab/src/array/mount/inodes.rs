@@ -4,7 +4,7 @@ use super::name_cache::NameCache;
 use fuser::{Errno, FileAttr, INodeNo};
 use rustix::fs::OFlags;
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -45,6 +45,10 @@ impl Inode {
     /// Leads to the file whatever has happened to its names.
     pub fn path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
+    }
+
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        self.file.metadata()
     }
 
     pub fn link_target(&self) -> io::Result<Vec<u8>> {

@@ -1,9 +1,10 @@
 //! The array as a file server: one folder, mounted with FUSE once for each host, as slow as the stand-in array and on
 //! the same budget.
 //!
-//! Each mount (`client`) costs and caches what a client of NFS would, and can be made to misbehave (`faults`). The
-//! files are ordinary ones in the exported folder, except for the lab's generated images and their clones: there the
-//! file only holds the name and the size, and the content is in a volume of the stand-in array (`file`).
+//! Each mount (`client`) costs and caches what a client of NFS would, and can be made to misbehave (`faults`), to
+//! lose what wasn't flushed (`unflushed`), or to ask a test about each change (`supervisor`). The files are ordinary
+//! ones in the exported folder, except for the lab's generated images and their clones: there the file only holds the
+//! name and the size, and the content is in a volume of the stand-in array (`file`).
 
 mod client;
 mod faults;
@@ -12,9 +13,13 @@ mod inodes;
 mod name_cache;
 mod names;
 mod protocol;
+mod supervisor;
+mod unflushed;
 
 pub use faults::{MountFault, Scope};
+pub use unflushed::{Loss, Lost};
 
+use super::Options;
 use super::budget::Budget;
 use super::counters::Meter;
 use super::volumes::Shared;
@@ -29,6 +34,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
+use unflushed::Unflushed;
 
 /// The exported folder and its mounts.
 pub(super) struct Mounts {
@@ -44,6 +50,12 @@ struct Server {
     faults: Faults,
     /// By inode number. The file is kept open, so that its number is never given to another.
     generated: RwLock<HashMap<u64, (File, Arc<Shared>)>>,
+    /// Absent unless the array has a volatile cache.
+    unflushed: Option<Mutex<Unflushed>>,
+    /// Held for reading while a request takes effect, so that none straddles a power cut.
+    power: RwLock<()>,
+    /// The socket to ask about each change, by the name of the mount.
+    supervisors: RwLock<HashMap<String, PathBuf>>,
     runtime: tokio::runtime::Handle,
 }
 
@@ -57,14 +69,16 @@ struct MountPoint {
 
 impl Mounts {
     /// Mounts nothing until [`Mounts::heal`].
-    pub fn new(folder: &Path, paths: &[PathBuf], budget: Arc<Budget>, meter: Arc<Meter>) -> io::Result<Mounts> {
+    pub fn new(folder: &Path, options: &Options, budget: Arc<Budget>, meter: Arc<Meter>) -> io::Result<Mounts> {
         let (folder, runtime) = (folder.canonicalize()?, tokio::runtime::Handle::current());
-        let server = Server { folder, budget, meter, faults: Faults::default(), generated: RwLock::default(), runtime };
+        let (faults, generated, power, supervisors) = Default::default();
+        let unflushed = options.volatile_cache.then(Mutex::default);
+        let server = Server { folder, budget, meter, faults, generated, unflushed, power, supervisors, runtime };
         let point = |path: &PathBuf| {
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
             MountPoint { name, path: path.clone(), client: None }
         };
-        Ok(Mounts { server: Arc::new(server), points: Mutex::new(paths.iter().map(point).collect()) })
+        Ok(Mounts { server: Arc::new(server), points: Mutex::new(options.mount_points.iter().map(point).collect()) })
     }
 
     /// From now on the file of this name has the content of `volume`. It is made if it is missing.
@@ -102,16 +116,51 @@ impl Mounts {
         Ok(())
     }
 
+    /// Undoes unflushed changes. Whatever was open through the mounts that `loss` means is stale afterwards, so no
+    /// later flush can vouch for a write that is lost. Faults stay in force, and a bare mount point stays bare.
+    pub fn cut_power(&self, loss: &Loss) -> io::Result<Lost> {
+        let unflushed = self.server.unflushed.as_ref().ok_or_else(|| {
+            io::Error::other("this array keeps every write; start its lab with --array-option=--volatile-cache")
+        })?;
+        let mut points = self.points.lock().expect("not poisoned");
+        let is_meant = |name: &str| loss.mount.as_deref().is_none_or(|meant| meant == name);
+        if !points.iter().any(|point| is_meant(&point.name)) {
+            return Err(io::Error::other("there is no mount of that name"));
+        }
+        let lost = {
+            let _no_requests = self.server.power.write().expect("not poisoned");
+            points.iter().filter(|point| is_meant(&point.name)).flat_map(|it| &it.client).for_each(|it| it.sever());
+            unflushed.lock().expect("not poisoned").lose(loss)?
+        };
+        for point in points.iter_mut().filter(|point| is_meant(&point.name) && point.client.is_some()) {
+            point.attach(&self.server)?;
+        }
+        Ok(lost)
+    }
+
+    /// From now on each change through this mount waits for the word of whoever listens on `socket`.
+    pub fn supervise(&self, mount: String, socket: PathBuf) {
+        self.server.supervisors.write().expect("not poisoned").insert(mount, socket);
+    }
+
     /// Ends the faults that were injected for this mount alone, or all faults, and mounts what is missing.
     pub fn heal(&self, mount: Option<&str>) -> io::Result<()> {
         self.server.faults.clear(mount);
         let mut points = self.points.lock().expect("not poisoned");
         let is_meant = |point: &MountPoint| mount.is_none_or(|name| name == point.name);
         for point in points.iter_mut().filter(|point| is_meant(point) && point.client.is_none()) {
-            let client = Arc::new(Client::new(&point.name, self.server.clone())?);
-            attach(&client, &point.path)?;
-            point.client = Some(client);
+            point.attach(&self.server)?;
         }
+        Ok(())
+    }
+}
+
+impl MountPoint {
+    /// Mounts a new client, in the place of any that is there.
+    fn attach(&mut self, server: &Arc<Server>) -> io::Result<()> {
+        let client = Arc::new(Client::new(&self.name, server.clone())?);
+        attach(&client, &self.path)?;
+        self.client = Some(client);
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use super::client::Client;
 use super::inodes::Inode;
+use super::unflushed::Edit;
 use fuser::{Errno, FileAttr, SetAttr, TimeOrNow};
 use rustix::fs::{AtFlags, CWD, RenameFlags};
 use std::ffi::OsString;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 /// A name in a folder, which need not exist.
+#[derive(Clone)]
 pub(super) struct Name {
     pub folder: Arc<Inode>,
     pub name: OsString,
@@ -20,7 +22,7 @@ pub(super) struct Name {
 
 impl Name {
     /// In the exported folder.
-    fn path(&self) -> PathBuf {
+    pub fn path(&self) -> PathBuf {
         self.folder.path().join(&self.name)
     }
 
@@ -60,18 +62,20 @@ impl Client {
     pub fn add(&self, name: &Name, make: impl FnOnce(&Path) -> io::Result<()>) -> Result<FileAttr, Errno> {
         if name.path().symlink_metadata().is_err() {
             self.check_space(None)?;
+            self.change_names(&[name], || make(&name.path()))?;
+        } else {
+            make(&name.path())?;
         }
-        make(&name.path())?;
         self.look_up(name)
     }
 
     pub fn unlink(&self, name: &Name) -> Result<(), Errno> {
         self.inodes.note_removal(&name.path());
-        Ok(fs::remove_file(name.forget())?)
+        Ok(self.change_names(&[name], || fs::remove_file(name.forget()))?)
     }
 
     pub fn remove_folder(&self, name: &Name) -> Result<(), Errno> {
-        Ok(fs::remove_dir(name.forget())?)
+        Ok(self.change_names(&[name], || fs::remove_dir(name.forget()))?)
     }
 
     /// NFS can only rename in the plain way, which replaces the target.
@@ -80,7 +84,7 @@ impl Client {
             return Err(Errno::EINVAL);
         }
         self.inodes.note_removal(&to.path());
-        Ok(fs::rename(from.forget(), to.forget())?)
+        Ok(self.change_names(&[from, to], || fs::rename(from.forget(), to.forget()))?)
     }
 
     pub fn set_attributes(&self, inode: &Inode, changes: &SetAttr) -> Result<FileAttr, Errno> {
@@ -92,7 +96,7 @@ impl Client {
             std::os::unix::fs::chown(&path, changes.uid, changes.gid)?;
         }
         if let Some(size) = changes.size {
-            File::options().write(true).open(&path)?.set_len(size)?;
+            self.edit(inode, Edit::Free(size..u64::MAX), || File::options().write(true).open(&path)?.set_len(size))?;
         }
         if let Some(time) = changes.mtime {
             let time = if let TimeOrNow::SpecificTime(time) = time { time } else { SystemTime::now() };

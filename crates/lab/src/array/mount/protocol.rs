@@ -4,6 +4,8 @@ use super::client::{Call, Client, is_killed};
 use super::file::{Entry, OpenFile, RangeLock};
 use super::inodes::Inode;
 use super::names::{self, Name};
+use super::supervisor::Change;
+use super::unflushed::Edit;
 use crate::array::budget::Work;
 use blockpool_nbd::Command;
 use fuser::*;
@@ -50,27 +52,43 @@ impl Protocol {
         &self,
         request: &Request,
         id: INodeNo,
+        change: Option<Change>,
         perform: impl FnOnce(&Client, &Inode) -> Result<T, Errno> + Send + 'static,
         answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
     ) {
         match self.0.inodes.get(id) {
-            Ok(inode) => self.0.submit(Call { thread: request.pid(), inode, work: Work::OTHER }, perform, answer),
+            Ok(inode) => {
+                self.0.submit(Call { thread: request.pid(), inode, work: Work::OTHER, change }, perform, answer)
+            }
             Err(errno) => answer(Err(errno)),
         }
     }
 
-    /// One op about a name in a folder.
+    /// One op about a name in a folder. It has a `verb` if it changes that name.
     fn ask_about<T>(
         &self,
         request: &Request,
+        verb: Option<&'static str>,
         (folder, name): (INodeNo, &OsStr),
         perform: impl FnOnce(&Client, &Name) -> Result<T, Errno> + Send + 'static,
         answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
     ) {
+        let change = verb.map(|verb| Change { verb, name: Some(name.to_owned()) });
         match self.name(folder, name) {
-            Ok(name) => self.ask(request, folder, move |client, _| perform(client, &name), answer),
+            Ok(name) => self.ask(request, folder, change, move |client, _| perform(client, &name), answer),
             Err(errno) => answer(Err(errno)),
         }
+    }
+
+    fn add(
+        &self,
+        request: &Request,
+        verb: &'static str,
+        name: (INodeNo, &OsStr),
+        make: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+        reply: ReplyEntry,
+    ) {
+        self.ask_about(request, Some(verb), name, move |client, name| client.add(name, make), send_entry(reply));
     }
 
     fn name(&self, folder: INodeNo, name: &OsStr) -> Result<Name, Errno> {
@@ -85,9 +103,16 @@ impl Protocol {
         perform: impl FnOnce(&Client, &OpenFile) -> Result<T, Errno> + Send + 'static,
         answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
     ) {
+        let verb = match work.command {
+            Command::Write => Some("write"),
+            Command::Trim => Some("fallocate"),
+            Command::Flush => Some("flush"),
+            _ => None,
+        };
         match self.0.file(handle) {
             Ok(file) => {
-                let call = Call { thread: request.pid(), inode: file.inode.clone(), work };
+                let change = verb.map(|verb| Change { verb, name: None });
+                let call = Call { thread: request.pid(), inode: file.inode.clone(), work, change };
                 self.0.submit(call, move |client, _| perform(client, &file), answer);
             }
             Err(errno) => answer(Err(errno)),
@@ -124,7 +149,7 @@ fn lock<F>(client: Arc<Client>, file: Arc<OpenFile>, thread: u32, waits: bool, t
 where
     F: Fn(&OpenFile) -> io::Result<()> + Copy + Send + 'static,
 {
-    let (call, locked) = (Call { thread, inode: file.inode.clone(), work: Work::OTHER }, file.clone());
+    let (call, locked) = (Call { thread, inode: file.inode.clone(), work: Work::OTHER, change: None }, file.clone());
     let answer = {
         let client = client.clone();
         move |outcome| match outcome {
@@ -151,7 +176,7 @@ impl Filesystem for Protocol {
         match self.0.recall(&or_refuse!(reply, self.name(folder, name))) {
             // The server hasn't vouched for these attributes, so a `stat` must still ask.
             Some(attributes) => reply.entry(&NOT_KEPT, &attributes, Generation(0)),
-            None => self.ask_about(request, (folder, name), Client::look_up, send_entry(reply)),
+            None => self.ask_about(request, None, (folder, name), Client::look_up, send_entry(reply)),
         }
     }
 
@@ -165,13 +190,14 @@ impl Filesystem for Protocol {
         if inode.take_attributes_of_open() {
             answer(self.0.inodes.attributes(&inode));
         } else {
-            self.ask(request, id, Client::get_attributes, answer);
+            self.ask(request, id, None, Client::get_attributes, answer);
         }
     }
 
     fn setattr(&self, request: &Request, id: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
         let answer = answer!(reply, |attributes| reply.attr(&STAT_KEPT, &attributes));
-        self.ask(request, id, move |client, inode| client.set_attributes(inode, &changes), answer);
+        let change = Change { verb: if changes.size.is_some() { "truncate" } else { "setattr" }, name: None };
+        self.ask(request, id, Some(change), move |client, inode| client.set_attributes(inode, &changes), answer);
     }
 
     /// A link never changes, so a client keeps it with the name.
@@ -185,7 +211,7 @@ impl Filesystem for Protocol {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let make = move |path: &Path| DirBuilder::new().mode(mode.bits().into()).create(path);
-        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
+        self.add(request, "mkdir", (folder, name), make, reply);
     }
 
     fn symlink(
@@ -194,21 +220,21 @@ impl Filesystem for Protocol {
     ) {
         let target = target.to_owned();
         let make = move |path: &Path| std::os::unix::fs::symlink(target, path);
-        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
+        self.add(request, "symlink", (folder, name), make, reply);
     }
 
     fn link(&self, request: &Request, id: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let inode = or_refuse!(reply, self.0.inodes.get(id));
         let make = move |path: &Path| names::link(&inode, path);
-        self.ask_about(request, (folder, name), move |client, name| client.add(name, make), send_entry(reply));
+        self.add(request, "link", (folder, name), make, reply);
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.ask_about(request, (folder, name), Client::unlink, send_nothing(reply));
+        self.ask_about(request, Some("unlink"), (folder, name), Client::unlink, send_nothing(reply));
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.ask_about(request, (folder, name), Client::remove_folder, send_nothing(reply));
+        self.ask_about(request, Some("rmdir"), (folder, name), Client::remove_folder, send_nothing(reply));
     }
 
     fn rename(
@@ -218,7 +244,7 @@ impl Filesystem for Protocol {
         let new_name = or_refuse!(reply, self.name(new_folder, new_name));
         let flags = rustix::fs::RenameFlags::from_bits_retain(flags.bits());
         let rename = move |client: &Client, name: &Name| client.rename(name, &new_name, flags);
-        self.ask_about(request, (folder, name), rename, send_nothing(reply));
+        self.ask_about(request, Some("rename"), (folder, name), rename, send_nothing(reply));
     }
 
     fn create(
@@ -229,7 +255,7 @@ impl Filesystem for Protocol {
             let attributes = client.add(name, |path| names::create(path, mode.bits().into(), flags.0))?;
             Ok((attributes, client.open(client.inodes.get(attributes.ino)?, flags.0)?))
         };
-        self.ask_about(request, (folder, name), create, answer!(reply, |(attributes, handle)| {
+        self.ask_about(request, Some("create"), (folder, name), create, answer!(reply, |(attributes, handle)| {
             reply.created_with_ttls(&STAT_KEPT, &NOT_KEPT, &attributes, Generation(0), handle, open_flags(flags))
         }));
     }
@@ -240,7 +266,7 @@ impl Filesystem for Protocol {
             client.refresh_attributes(id, inode);
             client.open(client.inodes.get(id)?, flags.0)
         };
-        self.ask(request, id, open, answer);
+        self.ask(request, id, None, open, answer);
     }
 
     fn opendir(&self, request: &Request, id: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -249,7 +275,7 @@ impl Filesystem for Protocol {
             client.get_attributes(folder)?;
             client.open(client.inodes.get(id)?, libc::O_RDONLY)
         };
-        self.ask(request, id, open, answer);
+        self.ask(request, id, None, open, answer);
     }
 
     fn release(
@@ -287,7 +313,10 @@ impl Filesystem for Protocol {
         let (length, bytes) = (bytes.len() as u32, bytes.to_vec());
         let write = move |client: &Client, file: &OpenFile| match client.check_space(Some(id.0)) {
             Err(full) if file.needs_space(offset, length.into()) => Err(full),
-            _ => Ok(file.write(offset, &bytes)?),
+            _ => {
+                let edit = Edit::Write(offset..offset + u64::from(length));
+                Ok(client.edit(&file.inode, edit, || file.write(offset, &bytes))?)
+            }
         };
         let work = Work { command: Command::Write, length };
         self.ask_of_file(request, handle, work, write, answer!(reply, |()| reply.written(length)));
@@ -302,20 +331,18 @@ impl Filesystem for Protocol {
             if !mode.contains(rustix::fs::FallocateFlags::PUNCH_HOLE) {
                 client.check_space(Some(id.0))?;
             }
-            Ok(file.allocate(mode, offset, length)?)
+            Ok(client.edit(&file.inode, Edit::Free(offset..offset + length), || file.allocate(mode, offset, length))?)
         };
         self.ask_of_file(request, handle, Work { command: Command::Trim, length: 0 }, allocate, send_nothing(reply));
     }
 
-    /// As on the stand-in array, this takes its time but syncs nothing to this machine's disk.
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
         let work = Work { command: Command::Flush, length: 0 };
-        self.ask_of_file(request, handle, work, |_, _| Ok(()), send_nothing(reply));
+        self.ask_of_file(request, handle, work, |client, file| Ok(client.flush_file(file)?), send_nothing(reply));
     }
 
-    /// On NFS a change to a folder is durable when it returns.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    fn fsyncdir(&self, _: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.0.flush_folder(or_refuse!(reply, self.0.inodes.get(id)), send_nothing(reply));
     }
 
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
@@ -337,7 +364,7 @@ impl Filesystem for Protocol {
             let space = rustix::fs::statvfs(inode.path()).map_err(io::Error::from)?;
             Ok((client.check_space(None).map_or(0, |()| space.f_bavail), space))
         };
-        self.ask(request, id, measure, answer!(reply, |(free, space)| {
+        self.ask(request, id, None, measure, answer!(reply, |(free, space)| {
             let rustix::fs::StatVfs { f_blocks, f_files, f_ffree, f_bsize, f_namemax, f_frsize, .. } = space;
             reply.statfs(f_blocks, free, free, f_files, f_ffree, f_bsize as u32, f_namemax as u32, f_frsize as u32)
         }));

@@ -11,7 +11,8 @@ use super::line::lock;
 use super::power::Silence;
 use super::rig::Rig;
 use super::{Draw, Plan};
-use crate::cluster::Node;
+use crate::array::Loss;
+use crate::cluster::{Backend, Node};
 use anyhow::{Result, ensure};
 use blockpool_block::Random;
 use serde_json::{Value, json};
@@ -60,7 +61,16 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
 
     let (nodes, cut_at) = (rig.lab.nodes(), rig.recorder.now());
     rig.power.silence(&nodes, Silence::Both);
-    nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
+    // The file server must outlive the others by a moment, since it undoes its own unflushed changes.
+    let has_file_server = rig.lab.spec().backend == Backend::Mount;
+    let ends_at_once = |node: &&Node| !(has_file_server && **node == Node::Array);
+    nodes.iter().filter(ends_at_once).for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
+    if has_file_server {
+        // Drawing from a copy leaves each seed's later faults the same on every back end.
+        let seed = random.clone().next_u64();
+        let lost = rig.lab.cut_mounts_power(Loss { mount: None, seed: (weather == Weather::Rough).then_some(seed) })?;
+        rig.recorder.note(format!("the file server: {lost:?}"));
+    }
     for task in tasks {
         task.abort();
         _ = rig.runtime.block_on(task);
