@@ -144,7 +144,7 @@ async fn clones_match_a_model_through_any_requests_and_restarts() {
         for round in 1..30 {
             let (from, content) = models[random.below(models.len() as u64) as usize].clone();
             let clone = volume(&round.to_string(), SIZE);
-            array.clone_volume(&clone, &from).await.unwrap();
+            array.create_unnamed(&clone, Some(&from)).await.unwrap();
             models.push((clone, content));
             if models.len() > 3 {
                 let (old, _) = models.remove(random.below(4) as usize);

@@ -31,10 +31,13 @@ impl Newest {
     }
 }
 
+/// Allows manifest 0 to be written, until the identity is retired. Call this before asking etcd whether the identity is
+/// still wanted. A command that is then paused can't describe a volume that has been deleted or released since.
+pub async fn prepare_first(array: &Array, volume: VolumeId) -> Result<ManifestName, Error> {
+    array.prepare_manifest(volume).await.map(|()| ManifestName::first(volume))
+}
+
 /// Flushed once it returns. False if another manifest has this name, which is then left as it is.
-///
-/// Number 0 can be written only while its volume has the identity. A command that was paused therefore can't describe
-/// a volume that has been deleted or released since.
 pub async fn write(array: &Array, name: ManifestName, manifest: &Manifest) -> Result<bool, Error> {
     let bytes = manifest.encode();
     // NFS may report a link as existing when it has only repeated the request that made it.
@@ -54,14 +57,22 @@ pub async fn newest(array: &Array, volume: VolumeId) -> Result<Option<Newest>, E
 /// The newest manifest of every identity that is not retired, in the order of the identities. The folder is flushed
 /// after it is listed, so a power cut can't undo what an interrupted command was seen to have added or retired.
 pub async fn all(array: &Array) -> Result<Vec<Newest>, Error> {
-    let names = array.list_all().await?;
+    let names = list(array).await?;
     array.flush_names().await?;
-    let read = async |name: ManifestName| match array.read_manifest(name).await? {
-        Some(bytes) => Ok(Some(Newest::decode(name, &bytes))),
-        None => newest(array, name.volume).await,
-    };
-    let reads: Vec<_> = newest_names(&names).into_iter().map(read).collect();
-    let found: Vec<Option<Newest>> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect().await?;
+    read(array, names).await
+}
+
+/// The name of the newest manifest of every identity that is not retired.
+pub async fn list(array: &Array) -> Result<Vec<ManifestName>, Error> {
+    Ok(newest_names(&array.list_all().await?))
+}
+
+/// Reads manifests that [`list`] has named, and leaves out those that have been retired since.
+pub async fn read(array: &Array, names: Vec<ManifestName>) -> Result<Vec<Newest>, Error> {
+    let read =
+        async |name: ManifestName| Ok(array.read_manifest(name).await?.map(|bytes| Newest::decode(name, &bytes)));
+    let reads: Vec<_> = names.into_iter().map(read).collect();
+    let found: Vec<Option<Newest>> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect::<Vec<_>>().await?;
     Ok(found.into_iter().flatten().collect())
 }
 

@@ -44,6 +44,8 @@ pub enum Command {
         offset: u64,
     },
     FenceAll,
+    /// Allows the first manifest to be added, until that is removed.
+    PrepareManifest(VolumeId),
     /// Gives `Added`.
     AddManifest {
         name: ManifestName,

@@ -116,7 +116,7 @@ impl StandIn {
     pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
         let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
         let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
-        match self.clone_volume(&aside, &from).await {
+        match self.create_unnamed(&aside, Some(from.clone())).await {
             Err(Error::Gone(_)) => return Ok(Vec::new()),
             Err(Error::Exists(_)) => {}
             cloned => cloned?,
@@ -125,8 +125,18 @@ impl StandIn {
         self.delete(&from.name, from.id).await.map(|()| vec![redo_log.aside()])
     }
 
-    pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
-        self.command(Command::Clone { volume: volume.clone(), from: from.clone() }).await.map(drop)
+    /// The stand-in gives the name at once.
+    pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
+        let Some(from) = from else { return self.create(volume).await };
+        self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)
+    }
+
+    pub async fn give_name(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
+    }
+
+    pub async fn leads_nowhere(&self, _: &str) -> Result<bool, Error> {
+        Ok(false)
     }
 
     /// Every volume of the stand-in is writable.
@@ -166,6 +176,10 @@ impl StandIn {
 
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         self.find().await?.list().await.map_err(unreachable)
+    }
+
+    pub async fn prepare_manifest(&self, volume: VolumeId) -> Result<(), Error> {
+        self.command(Command::PrepareManifest(volume)).await.map(drop)
     }
 
     pub async fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {

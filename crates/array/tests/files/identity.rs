@@ -215,7 +215,9 @@ async fn a_volume_that_has_grown_is_used_and_cloned_at_its_recorded_size() {
     File::options().write(true).open(site.file()).unwrap().set_len(2 * SIZE).unwrap();
     array.sync(&disk).await.unwrap();
     assert!(array.read(&disk, SIZE, 4096).await.is_err());
-    array.clone_volume(&Volume::new("clone", VolumeId(2), SIZE), &disk).await.unwrap();
+    let clone = Volume::new("clone", VolumeId(2), SIZE);
+    array.create_unnamed(&clone, Some(&disk)).await.unwrap();
+    array.give_name(&clone).await.unwrap();
     assert_eq!(site.mount.join("clone").metadata().unwrap().len(), SIZE);
 }
 
@@ -244,4 +246,21 @@ async fn of_two_racing_adoptions_of_one_file_at_least_one_sees_the_other() {
         let seen = [adopted.0.unwrap().others, adopted.1.unwrap().others].concat();
         assert!(!seen.is_empty() && seen.iter().all(|id| ids.contains(id)), "round {round}: {seen:?}");
     }
+}
+
+#[tokio::test]
+async fn a_delete_that_is_repeated_removes_a_name_that_came_as_it_was_interrupted() {
+    let folder = super::folder();
+    let (array, path) = (super::host(&folder, "a", None), |name: &str| folder.path().join(name));
+    let disk = Volume::new("disk", VolumeId(1), 4096);
+    array.create_unnamed(&disk, None).await.unwrap();
+    std::fs::hard_link(blockpool_array::identity_link(folder.path(), disk.id), path("on-its-way")).unwrap();
+    // The delete fails at this folder, just after it has removed the pin.
+    let obstacle = path(&format!(".blockpool/devices/{}", disk.id));
+    std::fs::create_dir(&obstacle).unwrap();
+    array.delete("disk", disk.id).await.unwrap_err();
+    std::fs::remove_dir(obstacle).unwrap();
+    std::fs::rename(path("on-its-way"), path("disk")).unwrap();
+    array.delete("disk", disk.id).await.unwrap();
+    assert!(!path("disk").exists());
 }

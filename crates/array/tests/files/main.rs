@@ -64,7 +64,8 @@ async fn volumes_are_plain_files_of_any_size() {
     let disk = create_disk(&array, 3 * 4096 + 100).await;
     array.write(session, &disk, 0, bytes(4 * 4096, 1)).await.unwrap();
     let copy = Volume::new("copy", VolumeId(2), disk.size_bytes);
-    array.clone_volume(&copy, &disk).await.unwrap();
+    array.create_unnamed(&copy, Some(&disk)).await.unwrap();
+    array.give_name(&copy).await.unwrap();
     array.discard(session, &disk, 2 * 4096, 2 * 4096).await.unwrap();
     array.flush(session, &disk).await.unwrap();
     assert!(std::fs::read(folder.path().join("disk")).unwrap() == [bytes(8192, 1), bytes(4196, 0)].concat());

@@ -32,6 +32,7 @@ async fn of_two_changes_to_one_manifest_only_the_first_is_written() {
     let folder = folder();
     let array = host(&folder, "a", None);
     let disk = create_disk(&array, 4096).await;
+    manifests::prepare_first(&array, disk.id).await.unwrap();
     let (on, off) = (manifest(&disk, true), manifest(&disk, false));
     assert_eq!(manifests::write(&array, FIRST, &off).await, Ok(true));
     assert_eq!(manifests::write(&array, FIRST.next(), &on).await, Ok(true));
@@ -45,13 +46,13 @@ async fn no_late_write_undoes_a_retirement() {
     let folder = folder();
     let array = host(&folder, "a", None);
     let disk = create_disk(&array, 4096).await;
+    manifests::prepare_first(&array, disk.id).await.unwrap();
     let manifest = manifest(&disk, false);
     for name in [FIRST, FIRST.next()] {
         manifests::write(&array, name, &manifest).await.unwrap();
     }
     manifests::retire(&array, disk.id).await.unwrap();
     assert!(!folder.path().join(FIRST.next().to_string()).exists());
-    array.release(&disk.name, disk.id).await.unwrap();
     assert!(manifests::write(&array, FIRST, &manifest).await.is_err());
     manifests::write(&array, FIRST.next(), &manifest).await.unwrap();
     assert_eq!(newest(&array, &folder).await, None);
@@ -62,6 +63,7 @@ async fn an_older_manifest_never_stands_in_for_a_damaged_one() {
     let folder = folder();
     let array = host(&folder, "a", None);
     let disk = create_disk(&array, 4096).await;
+    manifests::prepare_first(&array, disk.id).await.unwrap();
     manifests::write(&array, FIRST, &manifest(&disk, false)).await.unwrap();
     std::fs::write(folder.path().join(FIRST.next().to_string()), "").unwrap();
     assert!(matches!(newest(&array, &folder).await.unwrap().content, Err(Unreadable::Damaged(_))));

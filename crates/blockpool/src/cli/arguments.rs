@@ -143,6 +143,9 @@ pub enum ImageCommand {
         /// Don't read the volume now. The image has no index until `blockpool image index` is run
         #[arg(long)]
         no_index: bool,
+        /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
+        #[arg(long)]
+        volume_only: bool,
     },
     /// Give an image an index, or repair the one that it has
     ///
@@ -207,23 +210,42 @@ pub enum DiskCommand {
     ///
     /// Stop whatever uses the volume first. From then on, write to it only through blockpool.
     ///
-    /// A volume that was a disk of a cluster whose etcd is lost may have writes that are only in its redo log. It is
-    /// refused until you say what becomes of those.
+    /// A volume that has a manifest, or writes in a redo log, is refused: see `blockpool recover` and `disk restore`.
     Adopt {
         /// The volume's name
         name: String,
         /// Read the volume and this image, and serve from the image what is the same in both
         #[arg(long, value_name = "IMAGE")]
         scan_against: Option<String>,
-        /// Write what its redo log holds to the volume first, which gives the disk as it was at its last logged moment
+        /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
         #[arg(long)]
-        apply_redo_log: bool,
-        /// Remove its redo log unread. The volume may then be a mix of older and newer blocks
-        #[arg(long, conflicts_with = "apply_redo_log")]
-        discard_redo_log: bool,
+        volume_only: bool,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
+    },
+    /// Make a disk from a snapshot of the array's folder
+    ///
+    /// The disk is as after a power cut at the snapshot's instant, and has the settings that it had then. If its image
+    /// is gone, that is restored too. The snapshot is only read, and a name that is in use is refused.
+    Restore {
+        /// The disk's name in the snapshot
+        name: String,
+        /// The snapshot's folder
+        #[arg(long, value_name = "FOLDER")]
+        from: PathBuf,
+        /// Give the new disk another name
+        #[arg(long = "as", value_name = "NEW")]
+        new_name: Option<String>,
+        /// The snapshot of a volume that is not a file in the folder, such as a LUN. It must be of the same instant
+        #[arg(long, value_name = "PATH")]
+        volume: Option<PathBuf>,
+        /// The identity of the disk's volume, if the snapshot describes several disks of that name
+        #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
+        identity: Option<u64>,
+        /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks
+        #[arg(long)]
+        volume_only: bool,
     },
     /// List the disks
     ///
@@ -235,8 +257,8 @@ pub enum DiskCommand {
     },
     /// Delete disks and their volumes; refused for one that has clients
     ///
-    /// Writes that have not reached the array are discarded. After an interruption, run the same command again. This
-    /// also clears a name that another interrupted command has left half made.
+    /// Writes that have not reached the array are discarded. After an interruption, run the same command again. For a
+    /// name that is half adopted or half released, it frees the name and keeps the volume.
     Delete {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]

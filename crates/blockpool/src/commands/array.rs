@@ -1,8 +1,8 @@
 //! Giving the array to this cluster (R19).
 
-use super::Operator;
+use super::{Operator, notice};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::{Access, Array, ArrayConfig, Error};
+use blockpool_array::{Access, Adoption, Array, ArrayConfig, Error};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 
 impl Operator {
@@ -53,14 +53,24 @@ async fn ensure_metadata(array: &Array) -> Result<(), Error> {
     }
 }
 
-/// Makes one of blockpool's own volumes, in the place of whatever has its identity or its name.
+/// Makes one of blockpool's own volumes, in the place of whatever has its identity. Another file that has its name is
+/// moved aside (R26).
 pub(super) async fn make_anew(array: &Array, volume: &Volume) -> Result<(), Error> {
     array.delete(&volume.name, volume.id).await?;
     // Nothing says that its content is current.
     if array.has(&volume.name).await? {
-        let stranger = VolumeId(rand::random());
-        array.adopt(&volume.name, stranger, Access::ReadOnly).await?;
-        array.delete(&volume.name, stranger).await?;
+        let Adoption { volume: stranger, others } =
+            array.adopt(&volume.name, VolumeId(rand::random()), Access::ReadOnly).await?;
+        // Another command has just made it.
+        if others.contains(&volume.id) {
+            return array.release(&stranger.name, stranger.id).await.map(drop);
+        }
+        let aside = Volume::new(format!("{volume}.{}", stranger.id), VolumeId(rand::random()), stranger.size_bytes);
+        array.create_unnamed(&aside, Some(&stranger)).await?;
+        array.give_name(&aside).await?;
+        array.release(&aside.name, aside.id).await?;
+        notice(&format!("a file that had the name {volume} is kept as {aside}"));
+        array.delete(&stranger.name, stranger.id).await?;
     }
     array.create(volume).await
 }

@@ -1,6 +1,7 @@
 //! Images' trace volumes, as the operator's commands see them. Hosts fill them by themselves.
 
 use super::Operator;
+use super::array::make_anew;
 use anyhow::Result;
 use blockpool_array::Error;
 use blockpool_block::{BLOCK_BYTES, Volume, VolumeId};
@@ -10,16 +11,10 @@ impl Operator {
     /// Does nothing if the image has one.
     pub(super) async fn create_trace_volume(&self, image: VolumeId) -> Result<()> {
         let volume = Volume::boot_trace(image);
-        if !self.array.has(&volume.name).await? {
-            self.array.create(&volume).await?;
+        if self.array.sync(&volume).await.is_err() {
+            make_anew(&self.array, &volume).await?;
         }
         Ok(())
-    }
-
-    /// Does nothing if there is none.
-    pub(super) async fn delete_trace_volume(&self, image: VolumeId) -> Result<()> {
-        let volume = Volume::boot_trace(image);
-        Ok(self.array.delete(&volume.name, volume.id).await?)
     }
 
     /// The boots of the newest save that is whole. [`boot_trace::merge`] makes them one trace.

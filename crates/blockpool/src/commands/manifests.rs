@@ -50,7 +50,7 @@ pub(super) async fn update_manifest(
 /// A damaged manifest is superseded like any other, since etcd has all that it said.
 pub(super) async fn next_name(array: &Array, volume: VolumeId) -> Result<ManifestName> {
     match manifests::newest(array, volume).await? {
-        None => Ok(ManifestName::first(volume)),
+        None => Ok(manifests::prepare_first(array, volume).await?),
         Some(Newest { name, content: Err(newer @ Unreadable::UnknownFormat(_)) }) => bail!("{name} {newer}"),
         Some(newest) => Ok(newest.name.next()),
     }

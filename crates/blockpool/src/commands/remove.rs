@@ -1,10 +1,9 @@
 //! Removing an image, and releasing a disk: take the name away first, then clear up on the array, then free the name.
 
-use super::create::{SLOT_BYTES, slot_offset};
-use super::{Operator, Overlays};
+use super::claims::busy;
+use super::{Operator, Overlays, notice};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::RedoLogName;
-use blockpool_block::{DiskId, Image, Volume, VolumeId};
+use blockpool_block::{DiskId, Image, VolumeId};
 use blockpool_cluster::etcd::{Claimed, Name, Named};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -41,6 +40,11 @@ impl Operator {
     /// Drains the disk, and leaves its volume. Refused while it has clients.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
         self.ensure_array_is_there().await?;
+        if self.etcd.name(name).await?.is_none() && self.etcd.has_tombstone(name).await? && self.array.has(name).await?
+        {
+            notice(&format!("{name} has been released already"));
+            return Ok(());
+        }
         self.remove(Kind::Disk, self.existing(name).await?, Removal::Release).await
     }
 
@@ -49,9 +53,22 @@ impl Operator {
         Ok(self.array.probe().await?)
     }
 
+    /// A delete must tell whether the name still leads to the volume, and a LUN that this machine can't see may well exist.
+    pub(super) async fn ensure_in_sight(&self, name: &str) -> Result<()> {
+        ensure!(
+            !self.array.leads_nowhere(name).await?,
+            "{name} is a link to something that this machine can't see, so nothing is deleted; use a machine that can, \
+             or if it is gone for good, remove the link on the array first"
+        );
+        Ok(())
+    }
+
     async fn existing(&self, name: &str) -> Result<Name> {
         self.etcd.name(name).await?.with_context(|| {
-            format!("there is no image or disk named {name:?}; see `blockpool image list` and `blockpool disk list`")
+            format!(
+                "there is no image or disk named {name:?}; if you are repeating an interrupted command, that has \
+                 finished; else see `blockpool image list` and `blockpool disk list`"
+            )
         })
     }
 
@@ -69,29 +86,30 @@ impl Operator {
     async fn remove(&self, kind: Kind, mut found: Name, removal: Removal) -> Result<()> {
         let (name, volume) = (&found.name.clone(), self.volume_of(&found).await?);
         let delete_volume = removal == Removal::Delete;
+        let keeps_volume = matches!(&found.named, Named::Claimed(left) if !left.delete_volume);
         loop {
             let claimed = match (&found.named, kind) {
                 (Named::Disk(_), Kind::Image) => bail!("{name} is a disk, not an image"),
                 (Named::Image(_), Kind::Disk) => bail!("{name} is an image, not a disk"),
                 (Named::Disk(id), _) => self.claim_drained_disk(*id).await?,
                 (Named::Image(image), _) => self.claim_image(&found, image, delete_volume).await?,
-                (Named::Claimed(left), _) if left.delete_volume && !delete_volume => {
-                    bail!(
-                        "{name} is half made or half deleted, so it can't be released; run `blockpool disk delete {name}`"
-                    )
-                }
+                (Named::Claimed(left), _) if left.delete_volume && !delete_volume => return Err(busy(name, left)),
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
-                    self.ensure_no_clients(kind, name).await?;
+                    self.ensure_no_clients(if left.removes_image() { Kind::Image } else { kind }, name).await?;
                     self.etcd.reclaim(&found, left).await?
                 }
             };
             if let Some(claimed) = claimed {
-                self.clear(&claimed, &self.array.list_redo_logs().await?).await?;
+                self.claims().clear(&claimed).await?;
+                if delete_volume && !claimed.claim.delete_volume {
+                    notice(&volume_is_kept(name));
+                }
                 return self.prune_tombstones().await;
             }
             found = self.existing(name).await?;
             ensure!(self.volume_of(&found).await? == volume, "another command has replaced {name} meanwhile");
+            ensure!(!keeps_volume || matches!(found.named, Named::Claimed(_)), adopted_meanwhile(name));
         }
     }
 
@@ -105,7 +123,7 @@ impl Operator {
             self.ensure_no_clients(Kind::Disk, &name).await?;
             if disk.record.deleted {
                 return Ok(None);
-            } else if disk.record.is_clean() {
+            } else if self.is_drained(&disk.record).await? {
                 return self.retire(&disk, false, &*self.contacts.members().await?).await;
             }
             self.drain_disk(disk).await?;
@@ -125,6 +143,9 @@ impl Operator {
             0 => {}
             clones => bail!("image {} is in use by {clones} clones; delete or release them first", name.name),
         }
+        if delete_volume {
+            self.ensure_in_sight(&name.name).await?;
+        }
         self.ensure_no_clients(Kind::Image, &name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume, &slots).await? else { return Ok(None) };
         if let Err(in_use) = self.ensure_no_clients(Kind::Image, &name.name).await {
@@ -137,45 +158,12 @@ impl Operator {
     pub(super) async fn prune_tombstones(&self) -> Result<()> {
         Ok(self.etcd.prune_tombstones(KEEP_TOMBSTONES).await?)
     }
+}
 
-    /// Removes what a claim stands for, and frees the name. A disk may have a redo log among those `listed` that its
-    /// record didn't name, if a reopen was interrupted.
-    pub(super) async fn clear(&self, claimed: &Claimed, listed: &[RedoLogName]) -> Result<()> {
-        ensure!(self.etcd.still_holds(claimed).await?, "another command has taken {} over", claimed.name);
-        if let Some(named) = claimed.claim.redo_log {
-            for stray in listed.iter().filter(|name| name.volume == claimed.claim.volume && name.id != named) {
-                self.remove_redo_log(stray).await?;
-            }
-        }
-        let kept_as = self.clear_on_array(claimed).await?;
-        self.etcd.free(claimed).await?;
-        if let Some(kept_as) = kept_as {
-            let name = &claimed.name;
-            bail!("{name} is released, but another file has taken its name; its content is in {kept_as} on the array");
-        }
-        Ok(())
-    }
+pub(super) fn volume_is_kept(name: &str) -> String {
+    format!("{name} was half adopted or half released, so its name is free again and its volume is kept")
+}
 
-    /// Touches only the claim's own volumes and slot, so it does no harm however late it comes (R19).
-    /// Gives the name of a released volume that could not keep its own.
-    pub(super) async fn clear_on_array(&self, Claimed { name, claim }: &Claimed) -> Result<Option<String>> {
-        blockpool_array::manifests::retire(&self.array, claim.volume).await?;
-        if let Some(id) = claim.redo_log {
-            self.remove_redo_log(&RedoLogName { disk: name.clone(), volume: claim.volume, id }).await?;
-        }
-        // A claim doesn't say whether it is an image's, but one with a slot is a clone's.
-        if claim.slot.is_none() {
-            self.delete_index(claim.volume).await?;
-            self.delete_trace_volume(claim.volume).await?;
-        }
-        let kept_as = match claim.delete_volume {
-            true => self.array.delete(name, claim.volume).await.map(|()| None)?,
-            false => self.array.release(name, claim.volume).await?,
-        };
-        // This only gives space back: the bitmap names a disk that no record will lead to again.
-        if let Some(slot) = claim.slot {
-            _ = self.array.erase(&Volume::metadata(), slot_offset(slot), SLOT_BYTES).await;
-        }
-        Ok(kept_as)
-    }
+pub(super) fn adopted_meanwhile(name: &str) -> String {
+    format!("the adoption of {name} has finished meanwhile, so nothing is removed")
 }

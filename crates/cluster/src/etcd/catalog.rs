@@ -26,6 +26,10 @@ pub enum Named {
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
+    /// The command line that finishes the work, with `NAME` for the name.
+    pub command: String,
+    /// The size of the image or disk that is being removed. None for one that is being made.
+    pub published_bytes: Option<u64>,
     /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
     pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
@@ -37,12 +41,26 @@ pub struct Claim {
 }
 
 impl Claim {
-    fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), volume, delete_volume, redo_log: None, slot }
+    /// For a command that makes a new volume.
+    pub fn to_make(command: String) -> Claim {
+        Claim { delete_volume: true, ..Claim::to_adopt(command) }
     }
 
-    fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { redo_log: Some(VolumeId(rand::random())), ..Claim::new(VolumeId(rand::random()), delete_volume, slot) }
+    /// For a command that gives a new identity to a volume that exists.
+    pub fn to_adopt(command: String) -> Claim {
+        let (token, volume, redo_log) = (rand::random(), VolumeId(rand::random()), Some(VolumeId(rand::random())));
+        Claim { token, command, published_bytes: None, volume, delete_volume: false, redo_log, slot: None }
+    }
+
+    /// Only an image has no redo log.
+    pub fn removes_image(&self) -> bool {
+        self.redo_log.is_none()
+    }
+
+    fn to_remove(kind: &str, volume: &Volume, delete_volume: bool) -> Claim {
+        let command = format!("{kind} {} NAME", if delete_volume { "delete" } else { "release" });
+        let (token, published_bytes) = (rand::random(), Some(volume.size_bytes));
+        Claim { token, command, published_bytes, volume: volume.id, delete_volume, redo_log: None, slot: None }
     }
 }
 
@@ -146,9 +164,8 @@ impl Etcd {
     }
 
     /// Gives `None` if the name is taken.
-    pub async fn claim(&self, name: &str, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
-        self.claim_when(name, Claim::for_new_volume(delete_volume, None), vec![unchanged(&keys::name(name), 0)], vec![])
-            .await
+    pub async fn claim(&self, name: &str, claim: &Claim) -> Result<Option<Claimed>, EtcdError> {
+        self.claim_when(name, claim.clone(), vec![unchanged(&keys::name(name), 0)], vec![]).await
     }
 
     /// Claims a slot too, which keeps the image from being deleted. Gives `None` if the name or the slot is taken, or
@@ -156,13 +173,13 @@ impl Etcd {
     pub async fn claim_with_slot(
         &self,
         name: &str,
-        delete_volume: bool,
+        claim: &Claim,
         slot: u32,
         image: &Image,
     ) -> Result<Option<Claimed>, EtcdError> {
         let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), is_published(image)];
         let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
-        self.claim_when(name, Claim::for_new_volume(delete_volume, Some(slot)), when, vec![take_slot]).await
+        self.claim_when(name, Claim { slot: Some(slot), ..claim.clone() }, when, vec![take_slot]).await
     }
 
     /// Takes an image's name. Gives `None` if that has changed since it was read, or a slot has been claimed.
@@ -173,7 +190,7 @@ impl Etcd {
         slots: &Slots,
     ) -> Result<Option<Claimed>, EtcdError> {
         let Named::Image(image) = &name.named else { return Ok(None) };
-        let claim = Claim::new(image.volume.id, delete_volume, None);
+        let claim = Claim::to_remove("image", &image.volume, delete_volume);
         let no_new_slot = Compare::mod_revision(keys::SLOTS, CompareOp::Less, slots.revision + 1).with_prefix();
         self.claim_when(&name.name, claim, vec![name.is_unchanged(), no_new_slot], vec![]).await
     }
@@ -191,7 +208,7 @@ impl Etcd {
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let slot = disk.record.origin.as_ref().map(|origin| origin.bitmap_slot);
         let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
-        let claim = Claim { redo_log, ..Claim::new(disk.record.volume.id, delete_volume, slot) };
+        let claim = Claim { redo_log, slot, ..Claim::to_remove("disk", &disk.record.volume, delete_volume) };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }

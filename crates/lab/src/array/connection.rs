@@ -79,8 +79,8 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, ReadManifest,
-            ReadMarker, Release, RemoveManifest, WriteMarker,
+            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, PrepareManifest,
+            ReadManifest, ReadMarker, Release, RemoveManifest, WriteMarker,
         };
         let Array { volumes, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -103,6 +103,7 @@ impl Visitor {
             Adopt { name, id } => {
                 return volumes.adopt(&name, id).map(|(size_bytes, others)| Reply::Adopted { size_bytes, others });
             }
+            PrepareManifest(id) => volumes.prepare_manifest(id),
             AddManifest { name, content } => return volumes.add_manifest(name, content).map(Reply::Added),
             ReadManifest(name) => return Ok(Reply::Manifest(volumes.read_manifest(name))),
             RemoveManifest(name) => volumes.remove_manifest(name)?,

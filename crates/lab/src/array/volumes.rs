@@ -7,7 +7,7 @@ use super::volume::Volume;
 use blockpool_array::manifests::ManifestName;
 use blockpool_array::{Error, check_name, command};
 use blockpool_block::VolumeId;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -44,6 +44,8 @@ struct Catalog {
     by_name: BTreeMap<String, Arc<Shared>>,
     identities: HashMap<VolumeId, String>,
     manifests: BTreeMap<ManifestName, Vec<u8>>,
+    /// The identities whose first manifest may be added.
+    prepared: HashSet<VolumeId>,
 }
 
 impl Shelf {
@@ -114,7 +116,7 @@ impl Volumes {
             Some(fs::read(path).map(|content| (name, content)))
         };
         let manifests = paths.iter().filter_map(manifest).collect::<io::Result<_>>()?;
-        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities, manifests }) })
+        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities, manifests, prepared: HashSet::new() }) })
     }
 
     pub fn read_marker(&self) -> Result<Option<Vec<u8>>, Error> {
@@ -133,12 +135,16 @@ impl Volumes {
         fs::write(&draft, content).and_then(|()| fs::rename(draft, self.shelf.dir.join(MARKER))).map_err(failed)
     }
 
-    /// False if the name is taken. The first manifest of an identity that has no volume is refused.
+    pub fn prepare_manifest(&self, id: VolumeId) {
+        self.catalog().prepared.insert(id);
+    }
+
+    /// False if the name is taken.
     pub fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {
         let mut catalog = self.catalog();
         if catalog.manifests.contains_key(&name) {
             return Ok(false);
-        } else if name.number == 0 && !catalog.identities.contains_key(&name.volume) {
+        } else if name.number == 0 && !catalog.prepared.remove(&name.volume) {
             return Err(Error::Gone(name.volume.to_string()));
         }
         let (draft, path) = (self.shelf.dir.join(".manifest.new"), self.shelf.dir.join(name.to_string()));
@@ -153,6 +159,9 @@ impl Volumes {
 
     pub fn remove_manifest(&self, name: ManifestName) -> Result<(), Error> {
         let mut catalog = self.catalog();
+        if name.number == 0 {
+            catalog.prepared.remove(&name.volume);
+        }
         let remove = |_| fs::remove_file(self.shelf.dir.join(name.to_string())).map_err(failed);
         catalog.manifests.remove(&name).map_or(Ok(()), remove)
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blockpool::commands::{Content, Operator};
+use blockpool::commands::{Companions, Content, Operator};
 use blockpool::config::Config;
 use blockpool_array::{ArrayConfig, RedoLogName};
 use futures::{StreamExt, TryStreamExt};
@@ -102,9 +102,12 @@ impl Volumes {
         let name = image_name(image.index);
         match &self.admin {
             Admin::Nobody => Ok(()),
-            Admin::Library(operator) => {
-                self.runtime.block_on(operator.adopt_image(&name, Content::AsItIs, indexing(setup, image)))
-            }
+            Admin::Library(operator) => self.runtime.block_on(operator.adopt_image(
+                &name,
+                Content::AsItIs,
+                indexing(setup, image),
+                Companions::Respect,
+            )),
             // Another build would have to read all of the image for an index, if it knows of them at all.
             Admin::Commands(lab) => {
                 let knows_indexes = lab.run(&["image", "adopt", "--help"])?.contains("--no-index");

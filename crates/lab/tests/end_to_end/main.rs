@@ -31,6 +31,7 @@ mod power_cuts;
 mod power_off;
 mod records;
 mod redo_logs;
+mod repeating;
 mod restoring_etcd;
 mod security;
 mod starting;

@@ -2,6 +2,7 @@
 
 mod array_alone;
 mod damage;
+mod restoring;
 mod space;
 
 use crate::harness::{Cluster, MIB, nbd, random_bytes};

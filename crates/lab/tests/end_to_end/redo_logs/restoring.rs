@@ -1,0 +1,296 @@
+//! `disk restore`, and what `disk adopt` does with the files of a disk that this cluster doesn't know (R26).
+
+use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+/// Leaves `content` in the disk's redo log, and not in its volume.
+fn log(cluster: &Cluster, disk: &str, content: &[u8]) -> RedoFile {
+    let redo_log = RedoFile::of(cluster, disk);
+    redo_log.write(&redo_log.next_batch(content));
+    redo_log
+}
+
+/// Copies only the visible files, as `cp FOLDER/* SNAPSHOT` does.
+fn snapshot(cluster: &Cluster) -> String {
+    let snapshot = cluster.path("snapshot");
+    fs::create_dir(&snapshot).unwrap();
+    let files = names_in(cluster, ".").into_iter().filter(|name| !name.starts_with('.'));
+    tool("cp").current_dir(cluster.volumes_dir()).arg("-P").args(files).arg(&snapshot).succeeds();
+    snapshot
+}
+
+fn start_new_cluster(cluster: &Cluster) {
+    cluster.kill_all_hosts().unwrap();
+    cluster.lose_etcd();
+    cluster.ok("array init --take-over");
+    cluster.start_all_hosts().unwrap();
+}
+
+fn identity_of(cluster: &Cluster, disk: &str) -> String {
+    cluster.disk(disk)["redo_log"].as_str().unwrap().rsplit('.').nth(1).unwrap().to_owned()
+}
+
+fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
+    cluster.connect(0, disk).write(0, content);
+    cluster.ok(&format!("drain {disk}"));
+}
+
+#[track_caller]
+fn assert_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
+    assert_same(disk, &cluster.content(&cluster.uri(1, disk)), expected);
+    cluster.ok(&format!("drain {disk}"));
+    assert_same(disk, &fs::read(cluster.volumes_dir().join(disk)).unwrap(), expected);
+}
+
+fn in_snapshot(snapshot: &str, file: &Path) -> PathBuf {
+    Path::new(snapshot).join(file.file_name().unwrap())
+}
+
+#[test]
+fn a_disk_is_restored_with_its_logged_writes_its_settings_and_its_image_and_no_other_disk_changes() {
+    let cluster = on_files();
+    // The last block is partial, and much of the image is zeros.
+    let mut then = [random_bytes(1, 2 * MIB), vec![0; 30 * MIB], vec![9; 512]].concat();
+    cluster.import("golden", &then);
+    cluster.ok("disk clone vm1 vm1.data --from golden");
+    cluster.ok("disk durable-flush vm1 on");
+    let mut neighbour = then.clone();
+    then[..MIB].copy_from_slice(&random_bytes(2, MIB));
+    then[65536..2 * 65536].fill(0);
+    log(&cluster, "vm1", &then[..MIB]);
+    log(&cluster, "vm1.data", &[1; 8192]);
+    let snapshot = snapshot(&cluster);
+    let listing = || tool("ls").args(["-lA", "--full-time", &snapshot]).succeeds();
+    let (before, mut now) = (listing(), then.clone());
+    for (disk, content) in [("vm1", &mut now), ("vm1.data", &mut neighbour)] {
+        content[..16384].fill(2);
+        write_and_drain(&cluster, disk, &content[..16384]);
+    }
+
+    assert!(cluster.fails(&format!("disk restore vm1 --from {snapshot}")).contains("already exists"));
+    assert!(cluster.fails(&format!("disk restore vm2 --from {snapshot}")).contains("no manifest"));
+    cluster.ok(&format!("disk restore vm1 --from {snapshot} --as old"));
+    assert_holds(&cluster, "vm1", &now);
+    cluster.ok("disk delete vm1");
+    cluster.ok(&format!("disk restore vm1 --from {snapshot}"));
+    for disk in ["old", "vm1"] {
+        assert!(fs::metadata(cluster.volumes_dir().join(disk)).unwrap().blocks() * 512 < 3 * MIB as u64);
+        assert_holds(&cluster, disk, &then);
+        assert_eq!(cluster.disk(disk)["durable_flush"], true);
+        assert_eq!(cluster.disk(disk)["write_through"], false);
+    }
+    assert!(cluster.ok("image list --json").contains("\"clones\":3"));
+    assert_holds(&cluster, "vm1.data", &neighbour);
+    assert_eq!(listing(), before);
+}
+
+#[test]
+fn a_damaged_redo_log_is_never_applied_and_the_volume_alone_must_be_asked_for() {
+    let cluster = on_files();
+    let disks = ["rotten", "unreadable", "missing"];
+    let [rotten, unreadable, missing] = disks.map(|disk| {
+        cluster.ok(&format!("disk create {disk} --size 1MiB"));
+        fs::File::options()
+            .write(true)
+            .open(cluster.volumes_dir().join(disk))
+            .unwrap()
+            .write_all_at(&[5; MIB], 0)
+            .unwrap();
+        log(&cluster, disk, &random_bytes(1, MIB)).path
+    });
+    let snapshot = snapshot(&cluster);
+    cluster.ok("disk delete rotten unreadable missing");
+    let rotten = RedoFile::at(in_snapshot(&snapshot, &rotten));
+    // A note vouches for the batch, so following the chain reads only its headers.
+    let chain = rotten.chain();
+    let note = chain.ring.next_note(Default::default()).encode();
+    rotten.file.write_all_at(&note[..], chain.ring.next_note_address() * BLOCK).unwrap();
+    let (_, place) = chain.unapplied.get(5).unwrap();
+    rotten.file.write_all_at(b"rot", rotten.layout.address(place.position) * BLOCK).unwrap();
+    RedoFile::at(in_snapshot(&snapshot, &unreadable)).overwrite_notes();
+    fs::remove_file(in_snapshot(&snapshot, &missing)).unwrap();
+
+    for (disk, reason) in disks.into_iter().zip(["not what was logged", "no readable note", "can't read"]) {
+        let before = names_in(&cluster, ".").len();
+        let refusal = cluster.fails(&format!("disk restore {disk} --from {snapshot}"));
+        assert!(refusal.contains(reason) && refusal.contains("--volume-only"), "{refusal}");
+        assert_eq!(names_in(&cluster, ".").len(), before);
+        cluster.ok(&format!("disk restore {disk} --from {snapshot} --volume-only"));
+        assert_holds(&cluster, disk, &[5; MIB]);
+    }
+}
+
+#[test]
+fn an_image_that_is_gone_is_restored_with_its_clone_or_the_clone_is_refused() {
+    let cluster = on_files();
+    let content = random_bytes(1, MIB);
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm --from golden");
+    let snapshot = snapshot(&cluster);
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+
+    let (image, hidden) = (format!("{snapshot}/golden"), cluster.path("hidden"));
+    fs::rename(&image, &hidden).unwrap();
+    assert!(cluster.fails(&format!("disk restore vm --from {snapshot}")).contains("image golden is gone"));
+    fs::rename(&hidden, &image).unwrap();
+    cluster.ok(&format!("disk restore vm --from {snapshot}"));
+    assert_same("the image", &cluster.content(&cluster.uri(0, "golden")), &content);
+    assert_holds(&cluster, "vm", &content);
+
+    // Another image has the name now, and none of its blocks may show.
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+    cluster.import("golden", &random_bytes(2, MIB));
+    cluster.ok(&format!("disk restore vm --from {snapshot}"));
+    assert_holds(&cluster, "vm", &content);
+}
+
+#[test]
+fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
+    let cluster = on_files();
+    cluster.ok("disk create vm1 --size 1MiB");
+    log(&cluster, "vm1", &[0xaa; MIB]);
+    start_new_cluster(&cluster);
+    fs::remove_file(cluster.volumes_dir().join("vm1")).unwrap();
+    cluster.ok("disk create vm1 --size 1MiB");
+    write_and_drain(&cluster, "vm1", &[0xbb; MIB]);
+    let (flat, whole, identity) = (snapshot(&cluster), cluster.path("whole"), identity_of(&cluster, "vm1"));
+    tool("cp").arg("-a").arg(cluster.volumes_dir()).arg(&whole).succeeds();
+    cluster.ok("disk delete vm1");
+
+    assert!(cluster.fails(&format!("disk restore vm1 --from {flat}")).contains(&identity));
+    cluster.ok(&format!("disk restore vm1 --from {flat} --identity {identity}"));
+    cluster.ok(&format!("disk restore vm1 --from {whole} --as second"));
+    ["vm1", "second"].iter().for_each(|disk| assert_holds(&cluster, disk, &[0xbb; MIB]));
+
+    // A damaged manifest doesn't leave the earlier disk as the only one.
+    fs::write(format!("{flat}/_manifest.{identity}.0"), "").unwrap();
+    assert!(cluster.fails(&format!("disk restore vm1 --from {flat} --as third")).contains("several"));
+    let refusal = cluster.fails(&format!("disk restore vm1 --from {flat} --as third --identity {identity}"));
+    assert!(refusal.contains("damaged"), "{refusal}");
+}
+
+#[test]
+fn a_link_in_a_snapshot_is_not_taken_for_the_volume_as_it_was() {
+    let cluster = on_files();
+    let (lun, mut then) = (cluster.file("lun", &[1; MIB]), vec![1; MIB]);
+    symlink(&lun, cluster.volumes_dir().join("vm")).unwrap();
+    cluster.ok("disk adopt vm");
+    then[..8192].fill(2);
+    log(&cluster, "vm", &then[..8192]);
+    let (snapshot, luns_snapshot) = (snapshot(&cluster), cluster.file("lun-then", &[1; MIB]));
+    write_and_drain(&cluster, "vm", &[3; MIB]);
+
+    assert!(cluster.fails(&format!("disk restore vm --from {snapshot} --as old")).contains("--volume"));
+    cluster.ok(&format!("disk restore vm --from {snapshot} --as old --volume {luns_snapshot}"));
+    assert_holds(&cluster, "old", &then);
+    assert_holds(&cluster, "vm", &[3; MIB]);
+}
+
+#[test]
+fn adoption_refuses_a_volume_that_a_manifest_or_a_redo_log_claims_and_never_applies_or_removes_one() {
+    let cluster = on_files();
+    let (folder, image, logged) = (cluster.volumes_dir(), random_bytes(1, MIB), random_bytes(2, MIB));
+    cluster.import("golden", &image);
+    cluster.ok("disk clone idle renamed copied bare unreadable --from golden");
+    let logs = ["renamed", "copied", "bare", "unreadable"].map(|disk| log(&cluster, disk, &logged));
+    logs[3].overwrite_notes();
+    for disk in ["bare", "unreadable"] {
+        fs::remove_file(folder.join(format!("_manifest.{}.0", identity_of(&cluster, disk)))).unwrap();
+    }
+    fs::remove_file(folder.join(format!("_manifest.{}.0", identity_of(&cluster, "copied")))).unwrap();
+    start_new_cluster(&cluster);
+    fs::rename(folder.join("renamed"), folder.join("new-name")).unwrap();
+    // As when both are put back from a snapshot, file by file.
+    for path in [&folder.join("copied"), &logs[1].path] {
+        tool("cp").arg(path).arg(folder.join("copy")).succeeds();
+        fs::rename(folder.join("copy"), path).unwrap();
+    }
+
+    let before = names_in(&cluster, ".").len();
+    let disks = ["idle", "new-name", "copied", "bare", "unreadable"];
+    for command in disks.map(|disk| format!("disk adopt {disk}")).into_iter().chain(["image adopt golden".into()]) {
+        let refusal = cluster.fails(&command);
+        assert!(
+            ["blockpool recover", "disk restore", "--volume-only"].iter().all(|it| refusal.contains(it)),
+            "{refusal}"
+        );
+    }
+    assert_eq!(names_in(&cluster, ".").len(), before);
+    cluster.ok("image adopt golden --volume-only");
+    for disk in disks {
+        cluster.ok(&format!("disk adopt {disk} --volume-only"));
+        assert_holds(&cluster, disk, &image);
+    }
+    cluster.ok("disk delete idle new-name copied bare unreadable");
+    cluster.ok("image delete golden");
+    assert!(!names_in(&cluster, ".").iter().any(|name| name.starts_with("_manifest.")));
+    for redo_log in &logs[..3] {
+        let id = redo_log.path.extension().unwrap().to_str().unwrap();
+        let kept = names_in(&cluster, ".").into_iter().find(|name| name.ends_with(id)).expect("it should be kept");
+        assert!(!RedoFile::at(folder.join(kept)).chain().ring.is_empty());
+    }
+}
+
+#[test]
+fn adopting_a_disk_leaves_the_redo_log_of_a_copy_beside_it_alone() {
+    let cluster = on_files();
+    cluster.ok("disk create vm1 --size 1MiB");
+    let (folder, original) = (cluster.volumes_dir(), log(&cluster, "vm1", &[0x11; MIB]).path);
+    let snapshot = snapshot(&cluster);
+    write_and_drain(&cluster, "vm1", &[0x22; MIB]);
+    start_new_cluster(&cluster);
+    let copy = original.file_name().unwrap().to_str().unwrap().replace(".vm1.", ".vm1-old.");
+    fs::copy(format!("{snapshot}/vm1"), folder.join("vm1-old")).unwrap();
+    tool("cp").arg(in_snapshot(&snapshot, &original)).arg(folder.join(&copy)).succeeds();
+
+    cluster.ok("disk adopt vm1 --volume-only");
+    assert_holds(&cluster, "vm1", &[0x22; MIB]);
+    assert!(redo_logs(&cluster).contains(&copy));
+    assert!(cluster.fails("disk adopt vm1-old").contains("disk restore"));
+    cluster.ok(&format!("disk restore vm1 --from {snapshot} --as restored"));
+    assert_holds(&cluster, "restored", &[0x11; MIB]);
+}
+
+#[tokio::test]
+async fn a_release_reads_the_chain_whatever_the_record_says() {
+    let cluster = on_files();
+    let (folder, content) = (cluster.volumes_dir(), random_bytes(1, MIB));
+    // A clean record beside a chain is what etcd and a snapshot of the array make together.
+    cluster.ok("disk create vm --size 1MiB");
+    log(&cluster, "vm", &content);
+    cluster.ok("disk release vm");
+    assert_same("the released volume", &fs::read(folder.join("vm")).unwrap(), &content);
+    assert!(cluster.ok("disk release vm").contains("released already"));
+
+    // The same, after a release has been killed just after its swap.
+    cluster.ok("disk create half --size 1MiB");
+    log(&cluster, "half", &content);
+    let etcd = cluster.connect_etcd().await;
+    let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("half").await.unwrap() else { panic!("it is gone") };
+    etcd.claim_disk(&disk, false).await.unwrap().unwrap();
+    let said = cluster.ok("disk release half");
+    assert!(!RedoFile::at(folder.join(said.split_whitespace().last().unwrap())).chain().ring.is_empty(), "{said}");
+}
+
+#[test]
+fn a_machine_that_cannot_see_a_lun_deletes_neither_its_link_nor_its_redo_log() {
+    let cluster = on_files();
+    let (lun, path, link) = (cluster.file("lun", &[0; MIB]), cluster.path("wwn-1"), cluster.volumes_dir().join("vm"));
+    symlink(&lun, &path).and_then(|()| symlink(&path, &link)).unwrap();
+    cluster.ok("disk adopt vm");
+    log(&cluster, "vm", &[7; MIB]);
+    fs::remove_file(&path).unwrap();
+    assert!(cluster.fails("disk delete vm").contains("can't see"));
+    symlink(&lun, &path).unwrap();
+    assert_holds(&cluster, "vm", &[7; MIB]);
+
+    // Only the operator can say that it is gone for good.
+    fs::remove_file(&path).and_then(|()| fs::remove_file(&link)).unwrap();
+    cluster.ok("disk delete vm");
+    assert_eq!(redo_logs(&cluster), [""; 0]);
+}
