@@ -2,6 +2,7 @@
 
 mod array_alone;
 mod damage;
+mod going_back;
 mod restoring;
 mod space;
 

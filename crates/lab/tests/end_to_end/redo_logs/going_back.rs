@@ -1,0 +1,126 @@
+//! An old copy of a redo log, or of the whole array, is refused until the operator accepts it (R25).
+
+use super::{RedoFile, on_files};
+use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
+use std::fs;
+use std::path::Path;
+
+const ENDS_EARLY: &str = "the redo log ends before writes that are known to have been logged";
+const SMALL: usize = 128 << 10;
+
+fn copy(from: &Path, to: &Path) {
+    tool("cp").arg("-aT").arg(from).arg(to).succeeds();
+}
+
+/// Puts the folder `incoming` in the array's place, and keeps the array's as `outgoing`.
+fn exchange(cluster: &Cluster, incoming: &str, outgoing: &str) {
+    fs::rename(cluster.volumes_dir(), cluster.path(outgoing)).unwrap();
+    fs::rename(cluster.path(incoming), cluster.volumes_dir()).unwrap();
+}
+
+fn copy_array(cluster: &Cluster) {
+    copy(&cluster.volumes_dir(), cluster.path("copy").as_ref());
+}
+
+fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
+    cluster.connect(0, disk).write(0, content);
+    wait_until("the disk is clean", || cluster.ok("drain").is_empty() && cluster.disk(disk)["state"] == "clean");
+}
+
+/// Leaves a few blocks in the redo log and not on the volume, for as long as the client stays.
+fn log_without_applying(cluster: &Cluster, content: &[u8]) -> nbd::Client {
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.ok("disk durable-flush vm on");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, content);
+    client.flush();
+    client
+}
+
+fn volume(cluster: &Cluster) -> Vec<u8> {
+    fs::read(cluster.volumes_dir().join("vm")).unwrap()
+}
+
+#[test]
+fn an_old_redo_log_is_never_replayed_over_a_drained_disk() {
+    let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, SMALL)));
+    let client = log_without_applying(&cluster, &old);
+    let redo_log = RedoFile::of(&cluster, "vm").path;
+    copy(&redo_log, cluster.path("old").as_ref());
+    drop(client);
+    write_and_drain(&cluster, "vm", &new);
+    copy(&redo_log, cluster.path("right").as_ref());
+    cluster.kill_all_hosts().unwrap();
+    copy(cluster.path("old").as_ref(), &redo_log);
+    cluster.start_all_hosts().unwrap();
+
+    assert!(cluster.fails("drain").contains(ENDS_EARLY));
+    assert!(cluster.fails("disk release vm").contains(ENDS_EARLY));
+    assert_same("the volume", &volume(&cluster)[..SMALL], &new);
+    copy(cluster.path("right").as_ref(), &redo_log);
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &new);
+}
+
+#[test]
+fn a_copy_that_is_mounted_under_a_running_owner_is_not_read() {
+    let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, MIB)));
+    for disk in ["vm", "unchanged"] {
+        cluster.ok(&format!("disk create {disk} --size 1MiB"));
+        write_and_drain(&cluster, disk, &old);
+    }
+    copy_array(&cluster);
+    write_and_drain(&cluster, "vm", &new);
+    // Its next owner has nothing in memory. The copy keeps up with the daemons' visits, as a lagging replica would.
+    cluster.kill_all_hosts().unwrap();
+    cluster.start_all_hosts().unwrap();
+    let visits = ".blockpool/visits";
+    copy(&cluster.volumes_dir().join(visits), &Path::new(&cluster.path("copy")).join(visits));
+    let mut client = cluster.connect(1, "vm");
+    assert_same("the first block", &client.read(0, 4096), &new[..4096]);
+
+    exchange(&cluster, "copy", "real");
+    cluster.wait_for_state("vm", "waiting");
+    std::thread::scope(|threads| {
+        let read = threads.spawn(|| client.read(0, MIB));
+        assert!(cluster.fails("drain vm").contains(ENDS_EARLY));
+        assert_same("the other disk", &cluster.connect(1, "unchanged").read(0, MIB), &old);
+        assert!(!read.is_finished());
+        exchange(&cluster, "real", "copy");
+        assert_same("the disk", &read.join().unwrap(), &new);
+    });
+}
+
+#[test]
+fn after_a_power_cut_a_copy_from_before_the_last_drain_takes_a_reopen_of_its_own() {
+    let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, SMALL)));
+    let mut client = log_without_applying(&cluster, &old);
+    copy_array(&cluster);
+    client.write(0, &new);
+    cluster.ok("drain");
+    cluster.kill_all_hosts().unwrap();
+    exchange(&cluster, "copy", "real");
+    cluster.start_all_hosts().unwrap();
+    cluster.wait_for_state("vm", "waiting");
+
+    assert!(cluster.fails("disk reopen --all --accept-data-loss").contains(ENDS_EARLY));
+    let reopen = cluster.command(&["disk", "reopen", "--all", "--accept-data-loss"]).start().finish();
+    assert!(reopen.status.success() && reopen.stdout.starts_with("vm: the redo log is whole but old"), "{reopen:?}");
+    assert!(reopen.stderr.contains("only a copy from before its last drain"));
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &old);
+}
+
+#[test]
+fn a_drain_applies_what_a_copy_has_only_in_its_redo_log_although_the_record_is_clean() {
+    let (cluster, content) = (on_files(), random_bytes(1, SMALL));
+    let client = log_without_applying(&cluster, &content);
+    copy_array(&cluster);
+    drop(client);
+    wait_until("the disk is clean", || cluster.ok("drain").is_empty() && cluster.disk("vm")["state"] == "clean");
+    cluster.kill_all_hosts().unwrap();
+    exchange(&cluster, "copy", "real");
+    cluster.start_all_hosts().unwrap();
+    assert!(volume(&cluster)[..SMALL] != content, "the copy was made too late");
+
+    cluster.ok("drain");
+    assert_same("the volume", &volume(&cluster)[..SMALL], &content);
+}
