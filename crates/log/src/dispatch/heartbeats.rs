@@ -5,7 +5,6 @@ use crate::interface::ids::SegmentId;
 use crate::interface::message::{Message, SegmentHead};
 use crate::policy::members::peers::PeerSet;
 use crate::safety::disk::Disk;
-use crate::safety::owner::Owner;
 use crate::shared::Shared;
 use blockpool_block::{DiskId, IDLE_TICKS, Incarnation, Time};
 use std::collections::BTreeMap;
@@ -25,7 +24,7 @@ pub(crate) fn send(shared: &mut Shared, disks: &Disks) -> Vec<Incarnation> {
     let (io, peers) = (&mut shared.io, &mut shared.hosts.peers);
     peers.beat_wanted = false;
     let mut heads: BTreeMap<Incarnation, Vec<SegmentHead>> = peers.watched().map(|peer| (peer, vec![])).collect();
-    for (peer, head) in disks.owners().flat_map(Owner::heads) {
+    for (peer, head) in disks.owners().flat_map(|owner| owner.heads(io.now())) {
         heads.entry(peer).or_default().push(head);
     }
     let sent_to = heads.keys().copied().collect();

@@ -1,5 +1,6 @@
 //! Corners that the simulator's small disks and short runs don't reach.
 
+mod ages;
 mod failing_volumes;
 mod fences;
 mod hung_volumes;

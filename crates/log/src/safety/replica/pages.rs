@@ -1,6 +1,6 @@
 //! Cuts a sealed log, and a writer's maps, into pages.
 
-use crate::interface::message::{SealCursor, SealPage};
+use crate::interface::message::{LogAge, SealCursor, SealPage};
 use crate::policy::backpressure::limits::{MESSAGE_BLOCKS, MESSAGE_ENTRIES};
 use crate::safety::contents::entries::Entries;
 use crate::safety::contents::maps::DiskMaps;
@@ -9,9 +9,9 @@ const PAGE_RUNS: usize = 32_768;
 const PAGE_FINGERPRINTS: usize = 8_192;
 
 /// The page that begins at the cursor. A small disk's log and maps fit in one page, so its handover takes one round trip.
-pub(crate) fn page(entries: &Entries, maps: Option<&DiskMaps>, cursor: SealCursor) -> SealPage {
+pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, cursor: SealCursor) -> SealPage {
     let next = Some(cursor).filter(|cursor| *cursor != SealCursor::END);
-    let mut page = SealPage { watermark: entries.watermark(), next, ..SealPage::default() };
+    let mut page = SealPage { watermark: entries.watermark(), age, next, ..SealPage::default() };
     if let Some(SealCursor::Entries(start)) = page.next {
         page.next = maps.map(|_| SealCursor::Diverged(0));
         let mut blocks = 0;
