@@ -69,8 +69,11 @@ pub enum Input {
     Warm(Image),
     /// The operator has found that the image's volume matches its index, and has written that again (R13).
     ImageChecked(ImageId),
-    /// Hand over or destage all that this host holds. The driver has disconnected every client, and accepts no more.
+    /// Hand over or destage all that this host holds. The driver accepts no more clients. The host closes those of
+    /// disks once nothing else is known to keep it here.
     Leave,
+    /// The driver's probes have found that this host has lost the array, or has it again. Only progress depends on it.
+    ArrayReachable(bool),
     /// The time that `poll_timeout` gave has come.
     Timeout,
 }

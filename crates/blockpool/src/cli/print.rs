@@ -1,6 +1,6 @@
 //! Tables, figures and errors, as people read them.
 
-use crate::commands::{DiskRow, ImageRow, throttle_words};
+use crate::commands::{DiskRow, DiskState, ImageRow, throttle_words};
 use bytesize::ByteSize;
 use clap::error::ErrorKind;
 use comfy_table::{Table, presets};
@@ -86,6 +86,7 @@ pub fn disks(rows: &[DiskRow], as_json: bool) {
 
 fn disk_cells(row: &DiskRow) -> [String; 12] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
+    let is_served = matches!(row.state, DiskState::Clean | DiskState::Dirty);
     let notes = [
         row.write_through.then(|| "write-through".to_owned()),
         row.durable_flush.then(|| "durable flush".to_owned()),
@@ -104,9 +105,9 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
         or_dash(Some(row.peers.join(","))),
         row.epoch.to_string(),
         row.clients.to_string(),
-        bytes(row.dirty_bytes),
+        if is_served || row.dirty_bytes > 0 { bytes(row.dirty_bytes) } else { "unknown".into() },
         or_dash((row.dirty_bytes > 0).then(|| seconds(row.oldest_dirty_seconds))),
-        bytes(row.unlogged_bytes),
+        row.unlogged_bytes.map_or("unknown".into(), bytes),
         notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]
 }

@@ -97,7 +97,7 @@ fn describe(status: &Status, period: &str) -> String {
             bytes(totals.memory_bytes)
         ),
         format!("Dirty  {}", describe_dirty(status)),
-        format!("Redo   {}", describe_unlogged(status)),
+        format!("Redo   {}", describe_unlogged(totals)),
     ];
     for problem in &status.problems {
         let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
@@ -131,17 +131,13 @@ fn unserved_disks(status: &Status) -> usize {
     [DiskState::Recovering, DiskState::Waiting].iter().map(|state| status.disks[state.word()]).sum()
 }
 
-fn describe_unlogged(status: &Status) -> String {
-    let loss = match status.totals.unlogged_bytes {
-        0 => "nothing".into(),
-        unlogged => {
-            format!("{}, written in the last {}", bytes(unlogged), seconds(status.totals.oldest_unlogged_seconds))
-        }
+fn describe_unlogged(totals: &Totals) -> String {
+    let loss = match totals.unlogged_bytes.zip(totals.oldest_unlogged_seconds) {
+        None => "an unknown amount; `blockpool disk list` shows of which disks".into(),
+        Some((0, _)) => "nothing".into(),
+        Some((unlogged, oldest)) => format!("{}, written in the last {}", bytes(unlogged), seconds(oldest)),
     };
-    match unserved_disks(status) {
-        0 => format!("a power cut now would lose {loss}"),
-        _ => format!("on the disks that are served, a power cut now would lose {loss}"),
-    }
+    format!("a power cut now would lose {loss}")
 }
 
 fn describe_dirty(status: &Status) -> String {

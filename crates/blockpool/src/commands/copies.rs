@@ -6,14 +6,22 @@
 
 use super::contacts::Survey;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_log::{DiskStatus, PowerOffOrders, Record, SegmentId};
+use blockpool_log::{DiskStatus, HeldLog, PowerOffOrders, Record, SegmentId};
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 /// What the hosts of one survey say that they hold.
 pub(super) struct Holdings<'a> {
     owned: HashMap<(Incarnation, DiskId), &'a DiskStatus>,
     mirrored: HashSet<(Incarnation, DiskId, SegmentId)>,
+    logs: HashMap<DiskId, Vec<&'a HeldLog>>,
     orders: &'a PowerOffOrders,
+}
+
+/// What a power cut would lose of one disk.
+pub(super) struct Unlogged {
+    pub bytes: u64,
+    pub oldest: Duration,
 }
 
 /// Of one disk's log. A clean disk has no log, and lacks nothing.
@@ -31,12 +39,33 @@ impl<'a> Holdings<'a> {
         let mirrored = survey.answers().flat_map(|status| {
             status.host.mirrored_segments.iter().map(|(disk, segment)| (status.id, *disk, *segment))
         });
-        Holdings { owned: survey.disks(), mirrored: mirrored.collect(), orders: &survey.orders }
+        let mut logs: HashMap<_, Vec<_>> = HashMap::new();
+        for log in survey.answers().flat_map(|status| &status.host.held_logs) {
+            logs.entry(log.disk).or_default().push(log);
+        }
+        Holdings { owned: survey.disks(), mirrored: mirrored.collect(), logs, orders: &survey.orders }
     }
 
     /// The disk as the record's owner sees it.
     pub fn by_owner(&self, record: &Record) -> Option<&'a DiskStatus> {
         self.owned.get(&(record.owner?, record.id)).copied()
+    }
+
+    /// None if no owner serves the disk, and the hosts that answer don't have its whole log between them.
+    pub fn unlogged(&self, record: &Record, has_answered: impl Fn(Incarnation) -> bool) -> Option<Unlogged> {
+        let by_owner = self.by_owner(record);
+        let (owners_bytes, owners_age) = by_owner.map(|it| (it.unlogged_bytes, it.oldest_unlogged)).unwrap_or_default();
+        if by_owner.is_some_and(|disk| disk.serving) || record.segments.is_empty() {
+            return Some(Unlogged { bytes: owners_bytes, oldest: owners_age });
+        }
+        let logs = || self.logs.get(&record.id).into_iter().flatten();
+        let largest = |segment| logs().filter(|log| log.segment == segment).map(|log| log.unlogged_bytes).max();
+        // Segments may hold the same blocks, so their sum errs high.
+        let by_peers = record.segments.iter().filter_map(|segment| largest(Some(segment.id))).sum();
+        record.waits_for(has_answered).is_empty().then(|| Unlogged {
+            bytes: largest(None).unwrap_or(by_peers).max(owners_bytes),
+            oldest: logs().map(|log| log.oldest_unlogged).fold(owners_age, Duration::max),
+        })
     }
 
     pub fn copies(&self, record: &Record) -> Copies {
@@ -89,8 +118,8 @@ mod tests {
         };
         let by_owner = DiskStatus { whole_segment: owners_segment.map(segment), ..DiskStatus::new(DISK, Epoch(1)) };
         let mirrored = mirrors.iter().map(|(peer, index)| (*peer, DISK, segment(*index))).collect();
-        Holdings { owned: [((OWNER, DISK), &by_owner)].into(), mirrored, orders: &PowerOffOrders::default() }
-            .copies(&record)
+        let (owned, logs) = ([((OWNER, DISK), &by_owner)].into(), HashMap::new());
+        Holdings { owned, mirrored, logs, orders: &PowerOffOrders::default() }.copies(&record)
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub struct ArrayWatch {
     next_check: Time,
     marker: Target,
     marker_trouble: Option<Trouble>,
+    /// What `poll_reachable` said last.
+    was_reachable: bool,
     volumes: Map<VolumeName, Target>,
     failures: Map<VolumeName, (Time, String)>,
     /// The host's own requests in flight, by tag.
@@ -54,7 +56,16 @@ impl ArrayWatch {
     /// `probes_volumes` is for an array whose volumes can hang one by one.
     pub fn new(probes_volumes: bool) -> ArrayWatch {
         let (next_check, marker, volumes, failures, requests) = Default::default();
-        ArrayWatch { probes_volumes, next_check, marker, marker_trouble: None, volumes, failures, requests }
+        ArrayWatch {
+            probes_volumes,
+            next_check,
+            marker,
+            marker_trouble: None,
+            was_reachable: true,
+            volumes,
+            failures,
+            requests,
+        }
     }
 
     pub fn handle_request(&mut self, now: Time, tag: u64, op: &ArrayOp) {
@@ -98,7 +109,9 @@ impl ArrayWatch {
     pub fn handle_probed(&mut self, now: Time, probe: &Probe, error: Option<&Error>) {
         match probe {
             Probe::Marker => {
-                self.marker = Target { probe_due: now + MARKER_INTERVAL, probing_since: None };
+                // Takeovers wait while the marker can't be read, so its return is noticed soon.
+                let interval = if error.is_some() { CHECK_INTERVAL } else { MARKER_INTERVAL };
+                self.marker = Target { probe_due: now + interval, probing_since: None };
                 self.marker_trouble = error.map(|error| match error {
                     Error::NoMarker(_) => Trouble::Missing(error.to_string()),
                     _ => Trouble::Failing(error.to_string()),
@@ -121,10 +134,20 @@ impl ArrayWatch {
         }
     }
 
+    /// Whether this host can reach the array, if that has changed.
+    pub fn poll_reachable(&mut self, now: Time) -> Option<bool> {
+        let is_reachable = self.array_trouble(now).is_none();
+        (std::mem::replace(&mut self.was_reachable, is_reachable) != is_reachable).then_some(is_reachable)
+    }
+
+    fn array_trouble(&self, now: Time) -> Option<Trouble> {
+        let marker_hangs = self.marker.probing_since.is_some_and(|since| now.since(since) >= HUNG_AFTER);
+        marker_hangs.then_some(Trouble::Hung).or(self.marker_trouble.clone())
+    }
+
     pub fn health(&self, now: Time) -> ArrayHealth {
         let is_overdue = |since: Time| now.since(since) >= HUNG_AFTER;
-        let marker_hangs = self.marker.probing_since.is_some_and(is_overdue);
-        if let Some(trouble) = marker_hangs.then_some(Trouble::Hung).or(self.marker_trouble.clone()) {
+        if let Some(trouble) = self.array_trouble(now) {
             return ArrayHealth { array: Some(trouble), ..ArrayHealth::default() };
         }
         let failing = self.failures.iter().map(|(name, (_, why))| (name.to_string(), Trouble::Failing(why.clone())));

@@ -91,6 +91,8 @@ impl Handshakes {
             }
             Question::Leave => {
                 self.evacuation.notify_one();
+                // `evacuate` comes this far only if there are no clients, or the operator has said to disconnect them.
+                self.mailbox.post(Event::CloseClients);
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)
             }
         }

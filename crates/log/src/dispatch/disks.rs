@@ -98,6 +98,22 @@ impl Disks {
         }
     }
 
+    /// Disconnects every client, and returns their connections.
+    pub fn disconnect_all(&mut self) -> Vec<ConnectionId> {
+        let connections: Vec<_> = self.by_connection.keys().copied().collect();
+        connections.iter().for_each(|connection| self.disconnect(*connection));
+        connections
+    }
+
+    pub fn has_clients(&self) -> bool {
+        !self.by_connection.is_empty()
+    }
+
+    pub fn begin_departure(&mut self) {
+        self.by_id.values_mut().for_each(|slot| slot.disk.begin_departure());
+        self.touch_all();
+    }
+
     pub fn touch_by_connection(&mut self, connection: ConnectionId) -> Option<&mut Disk> {
         self.touch(*self.by_connection.get(&connection)?)
     }

@@ -108,7 +108,8 @@ pub struct DiskStatus {
     /// Not yet applied to the volume. A trim counts as one block.
     pub dirty_bytes: u64,
     pub oldest_dirty: Duration,
-    /// The part of that which is not logged either, and would be lost if every host were lost now.
+    /// The part of that which is not logged either, and would be lost if every host were lost now. A takeover knows
+    /// only what it has gathered so far.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
     /// Why a takeover can't use the redo log, or an owner can't apply all of it.
@@ -146,6 +147,16 @@ impl DiskStatus {
     }
 }
 
+/// A log that a host holds for a disk that it doesn't serve.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldLog {
+    pub disk: DiskId,
+    /// None for the log that the host wrote as the disk's owner.
+    pub segment: Option<SegmentId>,
+    pub unlogged_bytes: u64,
+    pub oldest_unlogged: Duration,
+}
+
 /// Why a disk's writes are waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Throttled {
@@ -181,7 +192,8 @@ pub struct Stats {
     pub etcd_ops: u64,
     /// Not yet flushed on their volumes, before deduplication.
     pub dirty_bytes: u64,
-    /// Not yet flushed in a redo log either: what the loss of every host would cost now.
+    /// Not yet flushed in a redo log either: what the loss of every host would cost now. That includes logs whose owner
+    /// has fallen silent, so a sum over hosts errs high while a disk is being recovered.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
     /// Held for other hosts, before deduplication.

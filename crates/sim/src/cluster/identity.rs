@@ -29,6 +29,10 @@ impl Cluster {
         *until = (*until).max(self.now + span);
     }
 
+    pub(super) fn is_mounted(&self, machine: usize) -> bool {
+        self.identities.unmounted_until.get(&machine).is_none_or(|until| *until <= self.now)
+    }
+
     /// Gives the name to another volume, for this long or for good.
     pub fn reuse_name(&mut self, name: &VolumeName, span: Option<Nanos>) {
         let until = self.identities.replaced_until.entry(name.clone()).or_default();

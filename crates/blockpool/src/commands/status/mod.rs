@@ -60,9 +60,9 @@ pub struct Totals {
     pub dirty_bytes: u64,
     pub mirrored_bytes: u64,
     pub oldest_dirty_seconds: f64,
-    /// What the loss of every host would cost now.
-    pub unlogged_bytes: u64,
-    pub oldest_unlogged_seconds: f64,
+    /// What the loss of every host would cost now. None if the hosts that could tell don't answer.
+    pub unlogged_bytes: Option<u64>,
+    pub oldest_unlogged_seconds: Option<f64>,
     pub drain_estimate_seconds: f64,
 }
 
@@ -79,10 +79,22 @@ impl Totals {
             dirty_bytes: log.dirty_bytes,
             mirrored_bytes: log.mirrored_bytes,
             oldest_dirty_seconds: log.oldest_dirty.as_secs_f64(),
-            unlogged_bytes: log.unlogged_bytes,
-            oldest_unlogged_seconds: log.oldest_unlogged.as_secs_f64(),
+            unlogged_bytes: Some(log.unlogged_bytes),
+            oldest_unlogged_seconds: Some(log.oldest_unlogged.as_secs_f64()),
             drain_estimate_seconds: log.drain_estimate.as_secs_f64(),
         }
+    }
+
+    /// What is unlogged is added up by disk, since several hosts may report one log, and a silent host reports none.
+    fn of_cluster(hosts: &[HostRow], disks: &[DiskRow]) -> Totals {
+        let unlogged = Totals {
+            unlogged_bytes: disks.iter().map(|disk| disk.unlogged_bytes).sum(),
+            oldest_unlogged_seconds: disks
+                .iter()
+                .try_fold(0.0, |most, disk| Some(disk.oldest_unlogged_seconds?.max(most))),
+            ..Totals::default()
+        };
+        hosts.iter().map(|host| &host.totals).fold(unlogged, Totals::add)
     }
 
     fn add(self, other: &Totals) -> Totals {
@@ -96,10 +108,9 @@ impl Totals {
             dirty_bytes: self.dirty_bytes + other.dirty_bytes,
             mirrored_bytes: self.mirrored_bytes + other.mirrored_bytes,
             oldest_dirty_seconds: self.oldest_dirty_seconds.max(other.oldest_dirty_seconds),
-            unlogged_bytes: self.unlogged_bytes + other.unlogged_bytes,
-            oldest_unlogged_seconds: self.oldest_unlogged_seconds.max(other.oldest_unlogged_seconds),
             // Hosts drain side by side.
             drain_estimate_seconds: self.drain_estimate_seconds.max(other.drain_estimate_seconds),
+            ..self
         }
     }
 
@@ -128,7 +139,7 @@ impl Operator {
             replicas,
             images: names.iter().filter(|name| matches!(name.named, Named::Image(_))).count(),
             disks: count_by_state(&disks),
-            totals: hosts.iter().map(|host| &host.totals).fold(Totals::default(), Totals::add),
+            totals: Totals::of_cluster(&hosts, &disks),
             hosts,
             problems,
         })

@@ -1,12 +1,16 @@
 //! Step 3 of a takeover (R7): lists the sessions of the disk's former owners, and fences them one by one (R12).
+//!
+//! A former owner that has lost the array can't give a session up there. So a host whose fence is slow is also asked
+//! over the network, and needs no fence if it is quiet.
 
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
+use crate::interface::message::Message;
 use crate::policy::backpressure::limits::TICK;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::members::membership::Liveness;
 use crate::safety::destage::session::Session;
-use crate::safety::metadata::record::Record;
+use crate::safety::metadata::record::{Record, Revised};
 use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, Volume, VolumeId};
 use std::time::Duration;
 
@@ -24,6 +28,10 @@ pub(crate) struct Fencing {
     left_at_failure: Option<Vec<(Incarnation, SessionId)>>,
     /// The host whose fence failed last, and the dead hosts that were still to come.
     waits_for: Vec<Incarnation>,
+    /// The host whose session was last sent a fence that hasn't succeeded, and when to ask it whether it is quiet.
+    slow_host: Option<(Incarnation, Time)>,
+    /// The former owners that have said that they are quiet.
+    quiet: Vec<Incarnation>,
 }
 
 impl Fencing {
@@ -37,7 +45,12 @@ impl Fencing {
     }
 
     /// True once no write to the disk can land any more, this host's own included. `quiet_writer` needs no fence.
-    pub fn step(&mut self, io: &mut Io, own: &Session, record: &Record, quiet_writer: Option<Incarnation>) -> bool {
+    pub fn step(&mut self, io: &mut Io, own: &Session, known: &Revised, quiet_writer: Option<Incarnation>) -> bool {
+        let record = &known.record;
+        if let Some((host, ask_at)) = self.slow_host.as_mut().filter(|(_, ask_at)| io.now() >= *ask_at) {
+            io.send(*host, Message::AskQuiet(Box::new(known.clone())));
+            *ask_at = io.now() + FENCE_RETRY;
+        }
         if self.call.is_some() || io.now() < self.retry_at {
             return false;
         }
@@ -48,7 +61,11 @@ impl Fencing {
                 return false;
             }
         }
-        if let Some(&(host, session)) = self.sessions.get_or_insert_default().last() {
+        let sessions = self.sessions.get_or_insert_default();
+        sessions.retain(|(host, _)| !self.quiet.contains(host));
+        self.slow_host.take_if(|(slow, _)| sessions.last().is_none_or(|(host, _)| host != slow));
+        if let Some(&(host, session)) = sessions.last() {
+            self.slow_host.get_or_insert((host, io.now() + FENCE_RETRY));
             if planted!(ForgetBeforeFence) {
                 io.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
             }
@@ -63,6 +80,14 @@ impl Fencing {
             self.waits_for.clear();
         }
         is_quiet
+    }
+
+    /// The host's sessions stay recorded, since other disks may need them fenced.
+    pub fn handle_quiet(&mut self, host: Incarnation) {
+        if self.slow_host.take_if(|(slow, _)| *slow == host).is_some() {
+            self.quiet.push(host);
+            (self.call, self.retry_at) = (None, Time::default());
+        }
     }
 
     pub fn handle_etcd(&mut self, now: Time, hosts: &Hosts, tag: u64, reply: EtcdReply) {
