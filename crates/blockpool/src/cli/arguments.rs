@@ -293,7 +293,8 @@ pub enum DiskCommand {
     ///
     /// For when more than N hosts have crashed, or after `blockpool recover`. The disk comes back as it
     /// was at its last logged moment, as a physical one does after a power cut. If its redo log is damaged or gone,
-    /// the command says so and starts a new one. Only then may the disk hold a mix of older and newer blocks.
+    /// the command says so, moves it aside and starts a new one. The disk may then hold a mix of older and newer blocks.
+    /// If the array has gone back to an old copy, the command says so, and the disk goes back too.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]
@@ -304,6 +305,9 @@ pub enum DiskCommand {
         /// Give up the writes that were acknowledged and had not reached the array
         #[arg(long)]
         accept_data_loss: bool,
+        /// Move a redo log that is an old copy aside instead of applying it, because the volume is newer
+        #[arg(long)]
+        volume_only: bool,
     },
 }
 

@@ -8,8 +8,9 @@ use std::path::Path;
 const ENDS_EARLY: &str = "the redo log ends before writes that are known to have been logged";
 const SMALL: usize = 128 << 10;
 
+/// A file is overwritten in place, and a folder's files keep their hard links.
 fn copy(from: &Path, to: &Path) {
-    tool("cp").arg("-aT").arg(from).arg(to).succeeds();
+    tool("cp").arg(if from.is_dir() { "-aT" } else { "--sparse=always" }).arg(from).arg(to).succeeds();
 }
 
 /// Puts the folder `incoming` in the array's place, and keeps the array's as `outgoing`.
@@ -59,6 +60,13 @@ fn an_old_redo_log_is_never_replayed_over_a_drained_disk() {
     assert_same("the volume", &volume(&cluster)[..SMALL], &new);
     copy(cluster.path("right").as_ref(), &redo_log);
     assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &new);
+
+    cluster.ok("drain");
+    cluster.wait_for_state("vm", "clean");
+    copy(cluster.path("old").as_ref(), &redo_log);
+    assert!(cluster.fails("drain").contains("add --volume-only"));
+    assert!(cluster.ok("disk reopen vm --accept-data-loss --volume-only").contains("kept on the array"));
+    assert_same("the disk", &cluster.connect(2, "vm").read(0, SMALL), &new);
 }
 
 #[test]

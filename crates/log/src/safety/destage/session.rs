@@ -18,7 +18,7 @@ enum State {
 /// Counts the moments at which a host's array may have been exchanged for an earlier copy (R25).
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Attachment {
-    pub mounts: u64,
+    pub remounts: u64,
     pub sessions: u64,
 }
 
@@ -77,7 +77,7 @@ impl Session {
     }
 
     pub fn handle_remount(&mut self) {
-        self.attachment.mounts += 1;
+        self.attachment.remounts += 1;
     }
 
     /// Whether none of this host's writes to the disk can still land.

@@ -1,0 +1,80 @@
+# Noticing that the array has gone back
+
+**The problem.** At 2db79e1 a clean record said nothing about where the chain must end, and a running owner never looked at its redo log
+again. Two runs on real processes showed the harm. A snapshot's redo log, copied over a drained disk's, was replayed over newer data. A copy
+of the array's folder, put in the original's place while the daemons ran, was read as the disk, and `status` was content. A third run flipped
+one bit in the first of ten flushed batches before a power cut, and reopen took that for a torn tail.
+
+All of the following is in 004ddda. Only the chosen options were built, so the others have reasons and no figures.
+
+## Where the mark lives
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Swap the record after every batch | One write to etcd for each busy disk every 5 s: 800 a second for 4,000 disks | Notices every copy, but puts etcd into the steady state |
+| Add the mark to swaps that happen anyway, and swap for a drain | None for a disk that is only written; a test counts its calls to etcd. One swap for a drain of a disk in use | Chosen. While hosts live, their watermarks cover the rest |
+
+The mark is added in `RecordView::propose`, so no swap can forget it. It is the end of the chain, and not the log's watermark, which passes a
+slice before the slice counts.
+
+## A copy under a running owner
+
+The plan was that an owner checks its newest note in each new session. Reading the code showed three ways past that.
+
+1. Notes are rare, so a copy can have the newest note and lack later batches. The owner now checks its last header too.
+2. Reads use no session. A guest that only reads never ends one, and would have gone on reading the copy.
+3. A copy can have every note and batch, and lack blocks that the owner has applied and forgotten. Its next note would then pass them.
+
+| Option for 2 and 3 | Verdict |
+|---|---|
+| Send reads through the session | Reads would wait for etcd whenever another host fences this one |
+| Take the disk over again in every new session | One failing LUN renews its host's session again and again. Every other disk would then apply its chain anew each time, and might never finish |
+| Write a note after every round of applying | One more write and flush for each round, always |
+| Tell the host of a new mount, and take over again only then | Chosen. It costs two swaps for each disk, once for each remount |
+
+Case 3 also threatens a shortcut of handovers, which skip the blocks that the last owner's map shows as applied. Deleting the shortcut
+(004ddda) was a wrong guess: a write-through guest that is moved whenever it stalls then never gets through its backlog, as a test in
+`tests/corners/moves.rs` showed. It is back, but a host that has seen a new mount neither hands a map on nor believes one.
+
+Case 3 is still open in two ways: if files are rolled back in place, behind the same mount, and if a disk is handed from a host that is still on
+the original to a host that was started on the copy. Only a record on the array of what has been applied would close both.
+
+## Damage or a torn tail
+
+A later batch that links to a bad one proves that the bad one was flushed. But a bad *header* leaves nothing to link to, and a higher version
+proves nothing, since a failed batch is cut again with more in it, on top of its own remains. So each header now names the logged mark at which
+it was cut. Any genuine header beyond the chain's end that names a later mark is proof, linked or not.
+
+The search reads the rest of the stripe and one block of the next, and more only while it finds headers. It is skipped when sealed logs
+cover the tail and for a disk's first owner, so neither a move nor a boot storm pays for it. Property tests pile torn batches on each other and
+on earlier laps, and the simulator runs the search at every imagined power cut.
+
+## Reopen
+
+- The record changes before the manifest, and the new redo log appears last. In the other order, a reopen that died after the manifest would
+  leave a later recovery with an empty redo log for a disk that had gone on with its old one.
+- A reopen after a power cut does not accept an old copy in the same run. The operator has then agreed to lose seconds, and the wrong mount can
+  cost weeks. An old redo log beside a newer volume looks just like an old array, so the operator must say which it is.
+
+## The simulator
+
+One fault copies the array, and later puts the copy, or only its redo log, in the original's place. The checks of reads and drains stay as they
+are. The operator puts the original back, or accepts the loss, only if a host has refused the copy.
+
+- The first oracle was wrong. It failed 3 of 2,000 seeds, in each of which a copy arrived between a power cut and the end of the reopen. It
+  demanded the state at the cut, where R25 promises only the last drain. Corrected, it passed 20,000.
+- A planted bug that let reads in flight through after a remount was not found in 10,000 seeds, because the takeover follows within
+  milliseconds. It was dropped for a test in `tests/corners/redo_log.rs` that makes the race happen.
+- Trusting a clean record first showed at the 3,376th seed. Going back once more at the end of each run brought that to the second.
+- Copies with half a batch are left out. If that batch is the last, the copy passes, and its missing blocks fail as bad blocks (R16).
+
+## The visits stay
+
+R25 judges one disk, and only in hosts and drains. Without the visits of R19, `disk create` would make a volume on a copy, `disk delete` would
+free a name and leave the real volume, images would not be checked at all, and a fence would be asked for in a folder that the session's
+holder never reads.
+
+## With several rings and a block map
+
+The mark is a version, which says nothing of rings. `Ring::landmarks` would name the newest note of all rings. Direct writes are logged before
+the mark passes them. `Record::accept_going_back` is the one place where the mark falls.
