@@ -30,7 +30,10 @@ The plan was that an owner checks its newest note in each new session. Reading t
 | Send reads through the session | Reads would wait for etcd whenever another host fences this one |
 | Take the disk over again in every new session | One failing LUN renews its host's session again and again. Every other disk would then apply its chain anew each time, and might never finish |
 | Write a note after every round of applying | One more write and flush for each round, always |
-| Tell the host of a new mount, and take over again only then | Chosen. It costs two swaps for each disk, once for each remount |
+| Tell the host of a new mount, and take over again only then | Chosen. It costs two swaps for each disk in use, once for each remount |
+
+At first that takeover began at once. On a folder that lacked the disk it then held up writes that had gone on in memory before, and a test
+in `identity.rs` hung. It now waits until the redo log can be read on the new mount, and until the disk has a use for the array.
 
 Case 3 also threatens a shortcut of handovers, which skip the blocks that the last owner's map shows as applied. Deleting the shortcut
 (004ddda) was a wrong guess: a write-through guest that is moved whenever it stalls then never gets through its backlog, as a test in
