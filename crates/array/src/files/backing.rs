@@ -15,6 +15,10 @@ pub(super) struct Backing {
     store: Store,
     /// Tells the partitions of one store apart. `None` is all of it.
     part: Option<String>,
+    /// What the store is built on, such as the LUNs under a logical volume or under a file's file system. That may
+    /// change, so it is no part of the identity.
+    #[serde(default)]
+    built_on: Vec<Backing>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,56 +30,83 @@ enum Store {
 
 impl Backing {
     pub fn of(file: &File) -> io::Result<Backing> {
-        let attributes = Attributes::fresh(file)?;
-        match attributes.kind() {
-            FileType::BlockDevice => Backing::of_device(&sysfs_folder(&attributes)),
-            _ => Backing::of_file(&path_through(file)),
-        }
+        Backing::at(&path_through(file))
     }
 
     pub fn is_same(&self, other: &Backing) -> bool {
         self.store.is_same(&other.store) && self.part == other.part
     }
 
+    /// Whether a write to one could change the other. Two stores that are built on the same LUN, such as two logical
+    /// volumes or two files, are taken to have different parts of it.
     pub fn overlaps(&self, other: &Backing) -> bool {
-        let either_is_whole = self.part.is_none() || other.part.is_none();
-        self.store.is_same(&other.store) && (either_is_whole || self.part == other.part)
+        let lies_under = |lower: &Backing, upper: &Backing| upper.layers().iter().any(|it| it.shares_bytes_with(lower));
+        lies_under(self, other) || lies_under(other, self)
     }
 
-    /// The regular file that holds the content, if one does.
-    pub fn file_path(&self) -> Option<&Path> {
-        match &self.store {
-            Store::File { path, .. } => Some(path),
+    /// The regular files that hold the content, from the top down.
+    pub fn file_paths(&self) -> Vec<&Path> {
+        let paths = self.layers().into_iter().filter_map(|layer| match &layer.store {
+            Store::File { path, .. } => Some(path.as_path()),
             Store::Device { .. } => None,
-        }
+        });
+        paths.collect()
     }
 
-    fn of_file(path: &Path) -> io::Result<Backing> {
+    /// This backing, and all that lies under it.
+    fn layers(&self) -> Vec<&Backing> {
+        [self].into_iter().chain(self.built_on.iter().flat_map(Backing::layers)).collect()
+    }
+
+    /// Only two partitions are known to lie apart. A loop device that begins at an offset may reach into any part.
+    fn shares_bytes_with(&self, other: &Backing) -> bool {
+        let partition = |backing: &Backing| backing.part.as_ref()?.parse::<u32>().ok();
+        self.store.is_same(&other.store) && partition(self).zip(partition(other)).is_none_or(|(one, two)| one == two)
+    }
+
+    fn at(path: &Path) -> io::Result<Backing> {
         let attributes = Attributes::at(path)?;
+        if attributes.kind() == FileType::BlockDevice {
+            return Backing::of_device(&sysfs_folder(attributes.device_numbers()));
+        }
         let store =
             Store::File { inode: attributes.inode(), created: attributes.created(), path: path.canonicalize()? };
-        Ok(Backing { store, part: None })
+        let built_on = Backing::known_at_or_under(&sysfs_folder(attributes.file_system_numbers()));
+        Ok(Backing { store, part: None, built_on })
     }
 
     /// Looks through partitions, loop devices and multipath maps, to the store that they lead to.
     fn of_device(sysfs: &Path) -> io::Result<Backing> {
         let read = |name: &str| read_attribute(sysfs, name);
-        let part_of = |whole: io::Result<Backing>, part| Ok(Backing { part, ..whole? });
         let mapping = read("dm/uuid").unwrap_or_default();
         let mapped_partition = mapping.strip_prefix("part").and_then(|rest| Some(rest.split_once('-')?.0.to_owned()));
         if let Some(number) = read("partition") {
-            part_of(Backing::of_device(&sysfs.join("..")), Some(number))
+            Ok(Backing::of_device(&sysfs.join(".."))?.narrowed_to(Some(number)))
         } else if let Some(path) = read("loop/backing_file") {
             let offset = read("loop/offset").filter(|offset| offset != "0");
-            part_of(Backing::of_file(Path::new(&path)), offset.map(|offset| format!("from byte {offset}")))
+            Ok(Backing::at(Path::new(&path))?.narrowed_to(offset.map(|offset| format!("from byte {offset}"))))
         } else if mapping.starts_with("mpath-") || mapped_partition.is_some() {
-            let below = fs::read_dir(sysfs.join("slaves"))?.next().ok_or(io::Error::other("the LUN has no path"))??;
-            part_of(Backing::of_device(&below.path()), mapped_partition)
+            let below = devices_under(sysfs).next().ok_or(io::Error::other("the LUN has no path"))?;
+            Ok(Backing::of_device(&below)?.narrowed_to(mapped_partition))
         } else {
             let advice = "the device has no WWID, UUID or serial number to know it by; put a logical volume on it";
             let identifier = IDENTIFIERS.into_iter().find_map(read).ok_or(io::Error::other(advice))?;
-            Ok(Backing { store: Store::Device { identifier }, part: None })
+            let built_on = devices_under(sysfs).flat_map(|below| Backing::known_at_or_under(&below)).collect();
+            Ok(Backing { store: Store::Device { identifier }, part: None, built_on })
         }
+    }
+
+    /// A device with no identifier can't have been adopted, but what it is built on can.
+    fn known_at_or_under(sysfs: &Path) -> Vec<Backing> {
+        match Backing::of_device(sysfs) {
+            Ok(backing) => vec![backing],
+            Err(_) => devices_under(sysfs).flat_map(|below| Backing::known_at_or_under(&below)).collect(),
+        }
+    }
+
+    fn narrowed_to(self, part: Option<String>) -> Backing {
+        let part = self.part.into_iter().chain(part).reduce(|outer, inner| format!("{outer}/{inner}"));
+        Backing { part, ..self }
     }
 }
 
@@ -98,12 +129,16 @@ impl Store {
 /// Linux opens such a device for writing, and refuses each write.
 pub(super) fn is_read_only_device(attributes: &Attributes) -> bool {
     attributes.kind() == FileType::BlockDevice
-        && read_attribute(&sysfs_folder(attributes), "ro").as_deref() == Some("1")
+        && read_attribute(&sysfs_folder(attributes.device_numbers()), "ro").as_deref() == Some("1")
 }
 
-fn sysfs_folder(device: &Attributes) -> PathBuf {
-    let (major, minor) = device.device_numbers();
+fn sysfs_folder((major, minor): (u32, u32)) -> PathBuf {
     format!("/sys/dev/block/{major}:{minor}").into()
+}
+
+/// The folders of the devices that a mapped device or a RAID set is made of.
+fn devices_under(sysfs: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(sysfs.join("slaves")).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
 fn read_attribute(sysfs: &Path, name: &str) -> Option<String> {
@@ -145,5 +180,28 @@ mod tests {
         assert!(map.overlaps(&sda1) && !map.is_same(&sda1));
         assert!(!sda1.overlaps(&sda2) && !sda.overlaps(&sdc));
         assert!(device("vda").is_err());
+    }
+
+    #[test]
+    fn a_logical_volume_overlaps_the_luns_under_it_and_not_its_neighbours() {
+        let root = sysfs(&[
+            ("sda/device/wwid", "naa.6001"),
+            ("sda/sda1/partition", "1"),
+            ("sdb/device/wwid", "naa.6002"),
+            ("dm-0/dm/uuid", "LVM-one"),
+            ("dm-0/slaves/sda2/partition", "2"),
+            ("dm-0/slaves/device/wwid", "naa.6001"),
+            ("dm-1/dm/uuid", "LVM-two"),
+            ("dm-1/slaves/sda2/partition", "2"),
+            ("dm-1/slaves/device/wwid", "naa.6001"),
+            ("dm-2/dm/uuid", "CRYPT-LUKS2-three"),
+            ("dm-2/slaves/nameless/slaves/md0/md/uuid", "raid"),
+            ("dm-2/slaves/nameless/slaves/md0/slaves/sdb/device/wwid", "naa.6002"),
+        ]);
+        let [sda, sda1, sdb, one, two, encrypted] = ["sda", "sda/sda1", "sdb", "dm-0", "dm-1", "dm-2"]
+            .map(|name| Backing::of_device(&root.path().join(name)).unwrap());
+        assert!(one.overlaps(&sda) && sda.overlaps(&one) && !one.is_same(&sda));
+        assert!(encrypted.overlaps(&sdb) && sdb.overlaps(&encrypted));
+        assert!(!one.overlaps(&two) && !one.overlaps(&sda1) && !one.overlaps(&sdb) && !encrypted.overlaps(&sda));
     }
 }

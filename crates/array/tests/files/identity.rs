@@ -220,6 +220,26 @@ async fn a_volume_that_has_grown_is_used_and_cloned_at_its_recorded_size() {
 }
 
 #[tokio::test]
+async fn a_name_that_has_come_to_lead_to_another_store_is_neither_read_nor_written() {
+    let site = Site::new().await;
+    // A file on another file system is known by its description, as a LUN is.
+    let stores = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [ours, stranger] = ["ours", "stranger"].map(|name| stores.path().join(name));
+    fs::write(&ours, [1; SIZE as usize]).and_then(|()| fs::write(&stranger, [2; SIZE as usize])).unwrap();
+    symlink(&ours, site.file()).unwrap();
+    let disk = site.command().adopt("vm", VolumeId(1), Access::ReadWrite).await.unwrap().volume;
+    let lead_to = |store| fs::remove_file(site.file()).and_then(|()| symlink(store, site.file())).unwrap();
+
+    lead_to(&stranger);
+    let host = site.host();
+    assert!(host.read(&disk, 0, 4096).await.is_err(), "another store was read as the disk");
+    assert!(host.write(host.open_session().await.unwrap(), &disk, 0, block(9)).await.is_err());
+    assert!(fs::read(&stranger).unwrap() == [2; SIZE as usize]);
+    lead_to(&ours);
+    assert_eq!(host.read(&disk, 0, 4096).await, Ok(block(1)));
+}
+
+#[tokio::test]
 async fn of_two_racing_adoptions_of_one_file_at_least_one_sees_the_other() {
     let site = Site::new().await;
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
