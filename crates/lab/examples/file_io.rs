@@ -34,8 +34,12 @@ fn main() -> Result<()> {
 async fn run(directory: &str, depth: usize, length: usize) -> Result<()> {
     let config = ArrayConfig::Files { directory: directory.into(), fence: None };
     let cluster = Array::new(&config, None).read_marker().await?.context("the folder has no marker")?;
-    let array =
-        Array::for_host(&config, cluster, Host { name: "file-io".into(), writer_arguments: vec!["writer".into()] });
+    let (name, address, run_directory) = ("file-io".into(), String::new(), "/dev/shm".into());
+    let array = Array::for_host(
+        &config,
+        cluster,
+        Host { name, address, run_directory, writer_arguments: vec!["writer".into()] },
+    );
     let volume = Volume::new("file-io", VolumeId(rand::random()), ((depth + 1) * length) as u64);
     array.create(&volume).await?;
     let session = array.open_session().await?;

@@ -38,7 +38,7 @@ fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
 fn daemon(folder: &Path, name: &str) -> Host {
     let pid_file = folder.join(format!(".writer-{name}")).display().to_string();
     let writer_arguments = ["--ignored", "--exact", "writer_process", &pid_file].map(String::from).into();
-    Host { name: name.into(), writer_arguments }
+    Host { name: name.into(), address: format!("{name}:1"), run_directory: folder.into(), writer_arguments }
 }
 
 /// The last argument names a file for the process's id.

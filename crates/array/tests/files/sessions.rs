@@ -1,7 +1,7 @@
 //! Sessions, with real writer processes. What needs a hung or full array is among the lab's tests of its mount.
 
-use crate::{bytes, create_disk, folder, host};
-use blockpool_array::{Array, Error, FenceConfig};
+use crate::{CLUSTER, bytes, create_disk, daemon, folder, host};
+use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host};
 use blockpool_block::SessionId;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use std::fs;
@@ -113,6 +113,33 @@ async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
     assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
 }
 
+#[tokio::test]
+async fn a_false_report_ends_the_sessions_that_it_names_and_covers_no_later_one() {
+    let folder = folder();
+    let (a, b) = (host(&folder, "a", None), host(&folder, "b", None));
+    let (disk, reported) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    b.mark_fenced(reported).await.unwrap();
+    eventually(async || (a.flush(reported, &disk).await == Err(Error::Fenced)).then_some(())).await;
+
+    let later = a.open_session().await.unwrap();
+    a.flush(later, &disk).await.unwrap();
+    let writer = new_writer(&folder, "a").await;
+    kill_process(writer, Signal::STOP).unwrap();
+    let fenced = b.fence(later).await;
+    kill_process(writer, Signal::CONT).unwrap();
+    assert_eq!(fenced, Err(Error::Silent));
+}
+
+#[tokio::test]
+async fn a_writer_that_finds_a_session_marked_closes_it_without_being_asked() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let (disk, session) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    let mark = fs::File::options().write(true).open(&files_in(&folder, "fenced")[0]).unwrap();
+    mark.set_len(mark.metadata().unwrap().len() - 4096).unwrap();
+    eventually(async || (a.flush(session, &disk).await == Err(Error::Fenced)).then_some(())).await;
+}
+
 /// With a try for each, the first two would hold both threads for the whole grace.
 #[test]
 fn all_of_a_dead_hosts_disks_share_one_try_at_its_fence() {
@@ -204,6 +231,17 @@ async fn a_reboot_is_proof_where_the_end_of_a_process_is_not() {
     } else {
         assert_eq!(host(&folder, "b", None).fence(session).await, Err(Error::Silent));
     }
+}
+
+#[tokio::test]
+async fn a_clone_of_a_machine_that_takes_its_name_proves_no_reboot() {
+    let folder = folder();
+    let session = session_of_dead_host(&folder, "a").await;
+    rewrite_holder(&folder, None, Some("ea51e7"), "unlocked");
+    let config = ArrayConfig::Files { directory: folder.path().into(), fence: None };
+    let clone = Array::for_host(&config, CLUSTER, Host { address: "elsewhere:1".into(), ..daemon(folder.path(), "a") });
+    clone.open_session().await.unwrap();
+    assert_eq!(clone.fence(session).await, Err(Error::Silent));
 }
 
 #[tokio::test]

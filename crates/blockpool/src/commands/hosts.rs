@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 /// A writer process that is alive answers in under a second. Without an answer, the operator's word stands.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const MARK_WITHIN: Duration = Duration::from_secs(30);
 
 impl Operator {
     /// The operator's word of R12: no process of this host but the one that runs now can write to the array. It also
@@ -43,6 +44,11 @@ impl Operator {
         }
         self.ensure_no_writer_answers(name, &sessions).await?;
         for (host, session) in &sessions {
+            // The mark comes first, since it makes a host that is on after all give the session up.
+            let marked = timeout(MARK_WITHIN, self.array.mark_fenced(*session)).await;
+            marked.unwrap_or(Err(blockpool_array::Error::Failed("it doesn't answer".into()))).with_context(|| {
+                format!("can't mark the sessions of {name} on the array; run this again where the array can be reached")
+            })?;
             self.etcd.forget_session(*host, *session).await?;
         }
         // An issuer that has joined since the orders were read is not covered by the operator's word.

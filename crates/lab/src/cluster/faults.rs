@@ -5,7 +5,7 @@
 
 use super::network::Network;
 use super::process::Process;
-use super::{ArraySpec, Backend, Lab, Node};
+use super::{ArraySpec, Backend, Lab, Node, boots};
 use crate::json_file;
 use anyhow::{Context, Result};
 use std::process::ExitStatus;
@@ -34,7 +34,7 @@ impl Lab {
         self.signal(node, libc::SIGKILL);
         self.wait_for_exit(node)?;
         self.kill_writers(node)?;
-        _ = std::fs::remove_file(self.layout.boot_file(node));
+        boots::power_off(&self.layout, node);
         Ok(())
     }
 

@@ -115,7 +115,7 @@ impl Layout {
         self.dir.join(format!("logs/{node}.log"))
     }
 
-    /// It holds the id of the host's pretended boot, and is removed when the host is powered off.
+    /// An empty file that exists from when the host is powered on until it is powered off.
     pub fn boot_file(&self, host: Node) -> PathBuf {
         self.dir.join(format!("run/{host}.boot"))
     }

@@ -3,7 +3,7 @@
 use super::layout::Layout;
 use super::ports::Ports;
 use super::process::Process;
-use super::{Lab, LabSpec, Metrics, Node, scrape};
+use super::{Lab, LabSpec, Metrics, Node, boots, scrape};
 use crate::json_file;
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, DirBuilder};
@@ -125,10 +125,7 @@ impl Lab {
     pub(super) fn spawn(&self, node: Node) -> Result<()> {
         let mut command = self.layout.command(node);
         command.stdin(Ports::join(self.layout.ports.clone())?.as_stdin()?);
-        let is_on_network_mount = self.spec().backend == super::Backend::Mount || self.spec().mounts.is_some();
-        if matches!(node, Node::Host(_)) && is_on_network_mount {
-            command.env("BLOCKPOOL_LAB_BOOT", self.boot_id(node)?);
-        }
+        boots::power_on(&self.layout, node)?;
         if let Some(network) = self.layout.network() {
             network.place(&mut command, Some(node))?;
         }
@@ -136,17 +133,6 @@ impl Lab {
         let process = Process::spawn(&mut command, &self.layout.log(node));
         let process = process.with_context(|| format!("can't start {node} ({advice})"))?;
         json_file::replace(&self.layout.process_file(node), &process).inspect_err(|_| process.signal(libc::SIGKILL))
-    }
-
-    /// On the slow mount, as on NFS, only a reboot proves that a killed writer's writes are over. So a host that the lab
-    /// has ended as a whole comes back with a new boot id. A real NFS client may still be sending for it then, which can
-    /// make a check fail but never pass.
-    fn boot_id(&self, host: Node) -> Result<String> {
-        let file = self.layout.boot_file(host);
-        if !file.exists() {
-            fs::write(&file, format!("{:x}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos()))?;
-        }
-        Ok(fs::read_to_string(file)?)
     }
 
     /// Waits until the node serves and, if it is a host, counts at least `members` hosts or is in one cell of several.

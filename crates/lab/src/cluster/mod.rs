@@ -2,6 +2,7 @@
 //!
 //! All that is known of a lab is in its folder, so any program can pick it up where another left it.
 
+mod boots;
 pub mod cli;
 mod configure;
 mod faults;

@@ -5,8 +5,12 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
+fn build_deb() -> Command {
+    Command::new(repository().join("packaging/build-deb"))
+}
+
 fn build_and_unpack(dir: &Path) -> std::path::PathBuf {
-    Command::new(repository().join("packaging/build-deb")).arg(program("blockpool")).arg(dir.join("out")).succeeds();
+    build_deb().arg("--debug-build").arg(program("blockpool")).arg(dir.join("out")).succeeds();
     let deb = std::fs::read_dir(dir.join("out")).unwrap().next().unwrap().unwrap().path();
     assert!(tool("dpkg-deb").arg("--field").arg(&deb).arg("Depends").succeeds().contains("libc6"));
     tool("dpkg-deb").arg("--raw-extract").arg(&deb).arg(dir.join("root")).succeeds();
@@ -43,4 +47,31 @@ fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
     cluster.ok("disk create vm --size 1MiB");
     cluster.connect(0, "vm").write(0, &[1; MIB]);
     cluster.assert_holds(1, "vm", &[1; MIB]);
+}
+
+#[test]
+fn no_package_is_made_of_a_program_with_a_hook_for_tests_or_with_planted_bugs() {
+    let dir = tempfile::tempdir().unwrap();
+    let (hooked, out) = (dir.path().join("blockpool"), dir.path().join("out"));
+    std::fs::write(&hooked, [&std::fs::read(program("blockpool")).unwrap(), &b"BLOCKPOOL_FAKE_BOOT"[..]].concat())
+        .unwrap();
+    let refusal = build_deb().arg("--debug-build").args([&hooked, &out]).start().finish();
+    assert!(!refusal.status.success() && refusal.stderr.contains("BLOCKPOOL_FAKE_BOOT"), "{refusal:?}");
+    if cfg!(debug_assertions) {
+        let refusal = build_deb().arg(program("blockpool")).arg(&out).start().finish();
+        assert!(!refusal.status.success() && refusal.stderr.contains("planted bugs"), "{refusal:?}");
+    }
+    assert!(!out.exists());
+}
+
+/// The package's own check sees only variables that begin with `BLOCKPOOL_`.
+#[test]
+fn the_program_reads_no_variable_of_the_environment_but_those_that_an_operator_sets() {
+    let crates = ["array", "block", "blockpool", "cluster", "host", "log", "nbd", "pool"];
+    let sources = crates.map(|name| repository().join("crates").join(name).join("src"));
+    let reads = tool("grep").args(["-rhoP", r#"(\benv::(var|\{)\w*|\benv = ).*"#]).args(sources).succeeds();
+    let is_known = |read: &&str| {
+        ["BLOCKPOOL_CONFIG", "BLOCKPOOL_LOG", "PATH"].iter().any(|name| read.contains(&format!("{name:?}")))
+    };
+    assert_eq!(reads.lines().filter(|read| !is_known(read)).collect::<Vec<_>>(), [""; 0]);
 }

@@ -5,7 +5,7 @@ use blockpool_array::{Array, ArrayConfig, FenceConfig};
 use blockpool_block::SessionId;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, Node};
+use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
 use std::fs;
 use std::path::Path;
 use std::thread::sleep;
@@ -134,6 +134,102 @@ fn a_killed_writers_unanswered_write_holds_up_its_disk_until_a_reboot_and_no_oth
     cluster.restart(OWNER).unwrap();
     mover.succeeds();
     assert_file_holds(&cluster, "stuck", &new);
+}
+
+/// As `systemctl kill` and a restart of the unit do: the daemon and its writer end together, and the machine stays up.
+fn kill_unit_and_start_it(cluster: &Cluster) {
+    cluster.pause(OWNER);
+    cluster.signal(OWNER, libc::SIGKILL);
+    cluster.kill_writers(OWNER).unwrap();
+    cluster.restart_daemon(OWNER).unwrap();
+}
+
+#[test]
+fn an_idle_writer_that_is_killed_with_its_daemon_holds_up_no_disk() {
+    let Some(cluster) = cluster() else { return };
+    let (_client, new) = (used_disk(&cluster, "vm"), random_bytes(3, MIB));
+    sleep(Duration::from_secs(1));
+    kill_unit_and_start_it(&cluster);
+    assert_same("the disk", &cluster.content(&cluster.uri(0, "vm")), &random_bytes(1, MIB));
+    start_moving(&cluster, "vm", &new).succeeds();
+    assert_file_holds(&cluster, "vm", &new);
+    let holders = || fs::read_dir(cluster.volumes_dir().join(".sessions/v2/holders")).unwrap().flatten();
+    let is_owners = |holder: &fs::DirEntry| holder.file_name().to_string_lossy().ends_with(".host-0");
+    wait_until("the dead writer's files are cleared away", || holders().filter(is_owners).count() == 1);
+}
+
+#[test]
+fn a_writer_that_is_killed_in_a_write_with_its_daemon_holds_up_that_disk_until_a_reboot_and_no_other() {
+    let Some(cluster) = cluster() else { return };
+    let (_sound, mut stuck) = (used_disk(&cluster, "sound"), used_disk(&cluster, "stuck"));
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    let _drain = hang_writes(&cluster, "stuck", &mut stuck, &old);
+    kill_unit_and_start_it(&cluster);
+
+    let mut mover = start_moving(&cluster, "stuck", &new);
+    start_moving(&cluster, "sound", &new).succeeds();
+    assert_file_holds(&cluster, "sound", &new);
+    sleep(Duration::from_secs(4));
+    assert!(mover.is_running(), "the disk was taken over with no proof that the lost write is over");
+    assert_no_agent_ran(&cluster);
+
+    cluster.heal_mounts(None).unwrap();
+    cluster.restart(OWNER).unwrap();
+    mover.succeeds();
+    assert_file_holds(&cluster, "stuck", &new);
+}
+
+/// Pauses the owner until `report_off` has let another host take a disk from it. Once the owner is awake again, a
+/// migration from it must still wait for a slow write.
+fn assert_fencing_outlasts_a_false_report(cluster: &Cluster, report_off: impl FnOnce()) {
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    let first = used_disk(cluster, "first");
+    cluster.pause(OWNER);
+    let mut mover = start_moving(cluster, "first", &new);
+    report_off();
+    mover.succeeds();
+    cluster.resume(OWNER);
+    drop(first);
+
+    let mut client = used_disk(cluster, "vm");
+    let _drain = hang_writes(cluster, "vm", &mut client, &old);
+    drop(client);
+    let mut mover = start_moving(cluster, "vm", &new);
+    sleep(Duration::from_secs(8));
+    assert!(mover.is_running(), "the disk was served while old writes could still land");
+    cluster.heal_mounts(None).unwrap();
+    mover.succeeds();
+    assert_file_holds(cluster, "vm", &new);
+}
+
+#[test]
+fn an_agent_that_once_reports_a_live_host_off_leaves_its_later_sessions_to_be_fenced() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| {
+        spec.backend = Backend::Mount;
+        spec.settings.extend(["array.fence.command = ['true']".into(), "array.fence.grace_seconds = 2".into()]);
+    });
+    assert_fencing_outlasts_a_false_report(&cluster, || {});
+}
+
+#[test]
+fn the_operators_word_counts_only_once_it_is_on_the_array_where_a_live_host_finds_it() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    assert_fencing_outlasts_a_false_report(&cluster, || {
+        cluster.break_mount(MountFault::Vanish, Scope::mount(OPERATORS_MOUNT)).unwrap();
+        wait_until("the host is no member", || {
+            let complaint = cluster.fails("fence host-0 --powered-off");
+            assert!(complaint.contains("still a member") || complaint.contains("can't mark"), "{complaint}");
+            complaint.contains("can't mark")
+        });
+        cluster.heal_mounts(None).unwrap();
+        cluster.ok("fence host-0 --powered-off");
+    });
 }
 
 #[test]

@@ -4,19 +4,21 @@
 //! its VMs down, so that is the last resort. A session is marked as fenced by the first of:
 //! - its writer, when asked or when its daemon has gone, once its writes have returned ([`answering`]);
 //! - its daemon, if the writer has died, once it can account for every write;
-//! - a later daemon on that machine, on proof that the kernel holds none of the writes ([`holder`]);
-//! - whoever has seen the host powered off.
+//! - a later daemon on that machine, on proof that the kernel holds none of the writes ([`holder`], [`in_flight`]);
+//! - whoever has been told that the host is off, if the session was opened before the question.
 //!
 //! A host that ends its own session and opens the next changes nothing on the mount, so it can do so on a full array.
 
 mod answering;
 mod asking;
 mod holder;
+mod in_flight;
 mod marks;
 mod writes;
 
 pub use answering::{Answering, LOOK_EVERY};
 pub use holder::{Holder, writes_end_with_process};
+pub use in_flight::InFlight;
 pub use marks::{ALL_SESSIONS, Counter, Root, WriterId};
 pub use writes::Writes;
 
@@ -27,7 +29,7 @@ use crate::{Change, Error, FenceConfig, Host};
 use answering::PATIENCE;
 use blockpool_block::{SessionId, VolumeId, VolumeName};
 use std::collections::{BTreeSet, HashSet};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -77,12 +79,13 @@ impl Sessions {
         let root = root_of(directory).map_err(|error| self.failure(&error))?;
         let writer = Writer::start(&root, &self.mount_point, host).map_err(|error| {
             // An array that is too full for new files still takes marks.
-            settle(&root, &host.name, &mut Holder::list(&root).unwrap_or_default());
+            settle(&root, host, &mut writers_of(&root, &self.mount_point, host).unwrap_or_default());
             self.failure(&error)
         })?;
-        let (name, successor, session) = (host.name.clone(), Arc::downgrade(&writer), writer.id().session(0));
+        let (successor, session) = (Arc::downgrade(&writer), writer.id().session(0));
+        let (host, mount_point) = (host.clone(), self.mount_point.clone());
         self.state().writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
-        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &name, &successor));
+        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &mount_point, &host, &successor));
         Ok(session)
     }
 
@@ -160,9 +163,19 @@ impl Sessions {
         Ok(Ok(Vec::from_iter(silent)))
     }
 
-    /// A host that has been powered off has lost its writer, so all the sessions of that are marked.
+    /// Marks this session and its writer's earlier ones, but no later one: if the report is false, the writer lives and
+    /// opens more. The request comes before the mark, so that such a writer closes the marked sessions at its next look.
     pub fn mark_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
-        root_of(directory)?.marks(WriterId::of(session).0).raise(Counter::Fenced, ALL_SESSIONS)
+        let (writer, number) = WriterId::of(session);
+        let marks = root_of(directory)?.marks(writer);
+        for counter in [Counter::Revoked, Counter::Fenced] {
+            match marks.raise(counter, number + 1) {
+                // A writer whose file of requests is missing or damaged closes all its sessions by itself.
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {}
+                raised => raised?,
+            }
+        }
+        Ok(())
     }
 
     pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
@@ -203,14 +216,14 @@ fn root_of(directory: &Directory) -> io::Result<Root> {
 }
 
 /// Goes on until this host's other writers are all fenced and cleared away, or a later writer has taken the task over.
-fn settle_earlier_writers(root: &Root, host: &str, successor: &Weak<Writer>) {
+fn settle_earlier_writers(root: &Root, mount_point: &Path, host: &Host, successor: &Weak<Writer>) {
     let mut earlier = None;
     while let Some(me) = successor.upgrade().filter(|it| !it.writes().are_all_closed()).map(|writer| writer.id()) {
-        earlier = earlier.or_else(|| Holder::list(root).ok());
-        if let Some(holders) = &mut earlier {
-            holders.retain(|holder| holder.writer != me);
-            settle(root, host, holders);
-            if holders.is_empty() {
+        earlier = earlier.or_else(|| writers_of(root, mount_point, host).ok());
+        if let Some(writers) = &mut earlier {
+            writers.retain(|(holder, _)| holder.writer != me);
+            settle(root, host, writers);
+            if writers.is_empty() {
                 return;
             }
         }
@@ -218,7 +231,18 @@ fn settle_earlier_writers(root: &Root, host: &str, successor: &Weak<Writer>) {
     }
 }
 
-/// Leaves in `holders` those of this host that are still to be settled.
-fn settle(root: &Root, host: &str, holders: &mut Vec<Holder>) {
-    holders.retain(|holder| holder.host == host && !holder.settle(root).unwrap_or(false));
+/// The host's writers, each with the means to answer in its place.
+fn writers_of(root: &Root, mount_point: &Path, host: &Host) -> io::Result<Vec<(Holder, Answering)>> {
+    let holders = Holder::list(root)?.into_iter().filter(|holder| holder.host == host.name);
+    Ok(holders.map(|holder| (holder.clone(), Answering::new(root.marks(holder.writer), mount_point.into()))).collect())
+}
+
+/// Answers once for each dead writer that has left a list of its writes, and keeps those that are still to be settled.
+fn settle(root: &Root, host: &Host, writers: &mut Vec<(Holder, Answering)>) {
+    writers.retain_mut(|(holder, answering)| {
+        if let Some(writes) = holder.writes_left_behind(host) {
+            _ = answering.answer(&writes);
+        }
+        !holder.settle(root, host).unwrap_or(false)
+    });
 }

@@ -34,6 +34,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// Dropping it tells the process to finish.
 pub struct Writer {
     holder: Holder,
+    host: Host,
     channels: Channels,
     /// All that has been sent and not answered.
     writes: Writes,
@@ -44,9 +45,9 @@ pub struct Writer {
 
 impl Writer {
     pub fn start(root: &Root, mount_point: &Path, host: &Host) -> io::Result<Arc<Writer>> {
-        let (holder, lock) = Holder::register(root, &host.name)?;
+        let (holder, lock) = Holder::register(root, host)?;
         let started = Writer::spawn(root, mount_point, host, holder.clone(), lock);
-        started.inspect_err(|_| holder.unregister(root))
+        started.inspect_err(|_| holder.unregister(root, host))
     }
 
     fn spawn(
@@ -57,7 +58,8 @@ impl Writer {
         lock: Option<File>,
     ) -> io::Result<Arc<Writer>> {
         let (control, far_end) = UnixStream::pair()?;
-        wire::send(&control, &Start { writer: holder.writer, mount_point: mount_point.into() }, &[])?;
+        let lists_writes = lock.is_some() && !holder.is_proved_over_by_its_end();
+        wire::send(&control, &Start { writer: holder.writer, mount_point: mount_point.into(), lists_writes }, &[])?;
         let descriptors: Vec<_> = [root.as_fd()].into_iter().chain(lock.as_ref().map(AsFd::as_fd)).collect();
         wire::send_descriptors(&control, &descriptors)?;
 
@@ -68,7 +70,8 @@ impl Writer {
 
         let answering = Answering::new(root.marks(holder.writer), mount_point.into());
         let (writes, lost, is_over) = Default::default();
-        let writer = Arc::new(Writer { holder, channels: Channels::new(control), writes, lost, is_over });
+        let writer =
+            Arc::new(Writer { holder, host: host.clone(), channels: Channels::new(control), writes, lost, is_over });
         let watched = Arc::downgrade(&writer);
         thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, answering))?;
         Ok(writer)
@@ -147,11 +150,11 @@ impl Writer {
     fn stand_in(&self, answering: &mut Answering) -> io::Result<bool> {
         let marks = answering.marks();
         let is_marked = marks.get(Counter::Fenced).is_ok_and(|fenced| fenced == ALL_SESSIONS);
-        if is_marked || self.holder.has_surely_ended(&marks.root) {
+        if is_marked || self.holder.has_surely_ended(&marks.root, &self.host) {
             self.writes.forget_lost();
         }
         let is_fenced = is_marked || answering.answer(&self.writes)? == ALL_SESSIONS;
-        Ok(is_fenced && self.holder.settle(&answering.marks().root)?)
+        Ok(is_fenced && self.holder.settle(&answering.marks().root, &self.host)?)
     }
 }
 

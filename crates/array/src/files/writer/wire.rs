@@ -16,12 +16,14 @@ use std::path::PathBuf;
 
 const MOST_DESCRIPTORS: usize = 2;
 
-/// The first message on the control socket. It is followed by the descriptors of the array's folder and of the lock.
+/// The first message on the control socket. It is followed by the descriptors of the array's folder and of a locked file.
 /// After that the socket carries only pairs of descriptors: a new channel, and the volume that it is for.
 #[derive(Serialize, Deserialize)]
 pub struct Start {
     pub writer: WriterId,
     pub mount_point: PathBuf,
+    /// The locked file is where the writer must list its writes in flight.
+    pub lists_writes: bool,
 }
 
 /// A channel carries one at a time.
