@@ -2,7 +2,7 @@
 
 use blockpool_cluster::tls;
 use bytesize::ByteSize;
-use clap::{Parser, Subcommand, ValueEnum};
+use clap::{Args, Parser, Subcommand, ValueEnum};
 use std::path::PathBuf;
 
 /// A pooled, deduplicated cache between virtual machines and their storage array
@@ -127,6 +127,8 @@ pub enum ImageCommand {
         name: String,
         /// A file or a block device
         file: PathBuf,
+        #[command(flatten)]
+        reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
@@ -143,6 +145,8 @@ pub enum ImageCommand {
         /// Don't read the volume now. The image has no index until `blockpool image index` is run
         #[arg(long)]
         no_index: bool,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Give an image an index, or repair the one that it has
     ///
@@ -184,6 +188,14 @@ pub enum ImageCommand {
     },
 }
 
+#[derive(Args)]
+pub struct ReuseName {
+    /// Take the name although a deleted or released image with other content had it. A qcow2 overlay that names that
+    /// image by its plain name will read wrong data
+    #[arg(long)]
+    pub reuse_name: bool,
+}
+
 #[derive(Subcommand)]
 pub enum DiskCommand {
     /// Make an empty disk
@@ -193,6 +205,8 @@ pub enum DiskCommand {
         /// Such as 40GiB
         #[arg(long)]
         size: ByteSize,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Make disks that begin as an image
     Clone {
@@ -202,6 +216,8 @@ pub enum DiskCommand {
         /// The image's name
         #[arg(long, value_name = "IMAGE")]
         from: String,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Take a volume on the array as a disk, without copying it
     ///
@@ -221,6 +237,8 @@ pub enum DiskCommand {
         /// Remove its redo log unread. The volume may then be a mix of older and newer blocks
         #[arg(long, conflicts_with = "apply_redo_log")]
         discard_redo_log: bool,
+        #[command(flatten)]
+        reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,

@@ -150,7 +150,7 @@ impl<'a> Rig<'a> {
         let (sectors, initial) = ((bytes / SECTOR_BYTES as u64) as u32, COMMON_CONTENT.after(shift_sectors));
         let file = self.lab.dir().join("image.raw");
         fs::write(&file, initial.generate(sectors))?;
-        self.operate(&["image", "import", name, &file.display().to_string()])?;
+        self.operate(&["image", "import", name, &file.display().to_string(), "--reuse-name"])?;
         fs::remove_file(file)?;
         Ok(self.add_export(Export { name: name.to_owned(), sectors, initial, is_deleted: false }))
     }

@@ -1,8 +1,12 @@
 //! qcow2 overlays on images, and files that are not raw, all made by the real qemu-img.
 
 use crate::harness::{Cluster, MIB, Run, random_bytes, tool};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Backend;
 use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::symlink;
 
 fn create_overlay(backing_file: &str, overlay: &str) {
     tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", backing_file, overlay]).succeeds();
@@ -39,6 +43,87 @@ fn an_image_is_not_taken_from_under_the_overlays_in_disks() {
 }
 
 #[test]
+fn an_image_is_not_taken_from_under_an_image_that_is_a_layer_on_it() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
+    create_overlay(&cluster.uri(0, &cluster.pinned_name("golden")), &cluster.path("layer"));
+    cluster.ok(&format!("image import apps {} --as-is", cluster.path("layer")));
+    cluster.ok("disk create vm --size 4MiB");
+    let (apps, vm) = (cluster.uri(0, &cluster.pinned_name("apps")), cluster.uri(0, "vm"));
+    tool("qemu-img").args(["create", "-f", "qcow2", "-F", "qcow2", "-b", &apps, &vm]).succeeds();
+    for command in ["image delete golden", "image release golden"] {
+        assert!(cluster.fails(command).contains("overlays in apps;"), "{command}");
+    }
+    compare(&cluster, &vm).succeeds();
+    ["disk delete vm", "image delete apps", "image delete golden"].iter().for_each(|command| _ = cluster.ok(command));
+}
+
+#[test]
+fn an_image_is_not_deleted_while_a_volume_that_may_be_an_overlay_is_out_of_sight() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
+    // A file on another file system is known by its description, as a LUN is.
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (lun, absent) = (elsewhere.path().join("lun"), elsewhere.path().join("absent"));
+    create_overlay(&cluster.uri(0, "golden"), lun.to_str().unwrap());
+    symlink(&lun, cluster.volumes_dir().join("vm")).unwrap();
+    cluster.ok("disk adopt vm --as-is");
+    fs::rename(&lun, &absent).unwrap();
+    assert!(cluster.fails("image delete golden").contains("can't tell whether vm is an overlay"));
+    fs::rename(absent, lun).unwrap();
+    compare(&cluster, &cluster.uri(0, "vm")).succeeds();
+}
+
+#[test]
+fn an_images_name_goes_to_other_content_only_on_the_operators_word() {
+    for backend in [Backend::StandIn, Backend::Files] {
+        let cluster = Cluster::with(|spec| spec.backend = backend);
+        let (first, overlay) = (random_bytes(1, MIB), cluster.path("overlay.qcow2"));
+        let patched = cluster.file("patched", &[&first[..MIB - 1], &[!first[MIB - 1]]].concat());
+        let longer = cluster.file("longer", &[&first[..], &[0; 4096]].concat());
+        let assert_refused = |command: &str| assert!(cluster.fails(command).contains("--reuse-name"), "{command}");
+        cluster.import("golden", &first);
+        cluster.import("other", &[1; 4096]);
+        create_overlay(&cluster.uri(0, "golden"), &overlay);
+        // A command that fails leaves the memory as it is.
+        cluster.fails(&format!("image import golden {patched} --reuse-name"));
+
+        cluster.ok("image release golden");
+        ["disk adopt golden", "image adopt golden --no-index"].into_iter().for_each(assert_refused);
+        cluster.ok("image adopt golden");
+        cluster.ok("image delete golden");
+        [&patched, &longer].iter().for_each(|file| assert_refused(&format!("image import golden {file}")));
+        ["disk create golden --size 1MiB", "disk clone golden --from other"].into_iter().for_each(assert_refused);
+        cluster.import("golden", &first);
+        compare(&cluster, &overlay).succeeds();
+
+        cluster.ok("image delete golden");
+        cluster.ok(&format!("image import golden {patched} --reuse-name"));
+        cluster.ok("image delete golden");
+        assert_refused(&format!("image import golden {}", cluster.path("golden.raw")));
+        cluster.ok("disk create golden --size 1MiB --reuse-name");
+        cluster.ok("disk delete golden");
+        cluster.ok("disk create golden --size 1MiB");
+    }
+}
+
+#[test]
+fn an_image_that_is_deleted_on_a_full_array_is_remembered_there() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    cluster.ok("image delete golden");
+    cluster.heal_mounts(None).unwrap();
+    let in_etcd = cluster.etcdctl().args(["get", "--prefix", "/"]).succeeds();
+    assert!(!in_etcd.contains("golden"), "the memory must not depend on etcd: {in_etcd}");
+    let patched = cluster.file("patched", &random_bytes(2, MIB));
+    assert!(cluster.fails(&format!("image import golden {patched}")).contains("--reuse-name"));
+}
+
+#[test]
 fn an_overlay_that_is_kept_elsewhere_never_gets_a_new_image_of_the_same_name() {
     let cluster = Cluster::start();
     cluster.import("golden", &random_bytes(1, MIB));
@@ -50,7 +135,7 @@ fn an_overlay_that_is_kept_elsewhere_never_gets_a_new_image_of_the_same_name() {
     drop(client);
 
     cluster.ok("image delete golden");
-    cluster.import("golden", &random_bytes(2, MIB));
+    cluster.import_anew("golden", &random_bytes(2, MIB));
     let attempt = compare(&cluster, &overlay).start().finish();
     assert!(!attempt.status.success() && attempt.stderr.contains("another image"), "{attempt:?}");
     assert_eq!(cluster.connect(0, "golden").read(0, MIB), random_bytes(2, MIB));

@@ -45,8 +45,13 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden --no-index");
-    // Each volume's first block is read, to see that it is raw. The disk's redo log gets its two slots for notes.
-    assert_eq!((array_bytes(&cluster, "read"), array_bytes(&cluster, "write")), (2 * 4096, written + 2 * 4096));
+    // Each volume's first block is read, to see that it is raw. The disk's redo log gets its two slots for notes,
+    // and the image's name is remembered with a fingerprint.
+    let remembered = 32 + "golden".len();
+    assert_eq!(
+        (array_bytes(&cluster, "read"), array_bytes(&cluster, "write")),
+        (2 * 4096, written + 2 * 4096 + remembered)
+    );
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
     let mut client = cluster.connect(0, "old");
@@ -114,7 +119,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     assert!(volumes(&cluster).is_empty());
 
     let image = random_bytes(2, 2 * MIB);
-    cluster.import("golden", &image);
+    cluster.import_anew("golden", &image);
     cluster.ok("disk clone vm --from golden");
     // Without etcd, a host falls back on what it last knew of a name.
     cluster.kill(Node::Etcd(0)).unwrap();

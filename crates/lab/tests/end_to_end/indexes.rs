@@ -43,11 +43,11 @@ fn adopting_an_image_reads_its_content_once_and_none_of_its_holes() {
     });
     let written = array_bytes(&cluster, "write");
     cluster.ok("image adopt golden");
-    // Besides the content: its first block, to see that it is raw, and the two slots of its boot trace.
-    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 3 * BLOCK);
+    // Besides the content: its first block, to see that it is raw, the two slots of its boot trace, and its index's header.
+    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 4 * BLOCK);
     assert_eq!(row(&cluster, "golden")["indexed"], true);
-    // The header, and for each stretch two pieces and two blocks above them.
-    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK);
+    // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint.
+    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 32 + "golden".len());
     assert_same("the image", &cluster.connect(0, "golden").read(70 << 30, MIB), &content);
 }
 
@@ -69,7 +69,11 @@ fn a_huge_sparse_file_is_imported_or_adopted_at_once_and_its_index_goes_with_the
     cluster.ok("image delete imported");
     cluster.ok("image release adopted");
     assert_eq!(index_files(&cluster), [] as [PathBuf; 0]);
-    assert_eq!(fs::read_dir(cluster.volumes_dir().join(".blockpool/volumes")).unwrap().count(), 1, "the metadata's");
+    assert_eq!(
+        fs::read_dir(cluster.volumes_dir().join(".blockpool/volumes")).unwrap().count(),
+        3,
+        "the metadata's, and those that remember the two names"
+    );
 }
 
 #[test]
@@ -126,7 +130,7 @@ fn a_damaged_foreign_or_missing_index_changes_no_read() {
     ];
     for (seed, harm) in (0..).zip(harms) {
         let (content, before) = (random_bytes(seed, 4 * MIB), total(&cluster, "blockpool_index_blocks_unusable_total"));
-        cluster.import("golden", &content);
+        cluster.import_anew("golden", &content);
         harm(&index_files(&cluster)[0]);
         assert_same("the image", &cluster.connect(0, "golden").read(0, content.len()), &content);
         wait_until("the damage is counted", || total(&cluster, "blockpool_index_blocks_unusable_total") > before);

@@ -101,6 +101,14 @@ impl Layout {
         block.fingerprint() == expected && (node != self.header() || block.ends_with(&self.header_fields(VERSION)))
     }
 
+    /// A fingerprint of the image's content and size. Unlike the digest, it is the same for every copy of the image.
+    /// None if `header` is not the index's.
+    pub fn content(&self, digest: Fingerprint, header: &Block) -> Option<Fingerprint> {
+        let anonymous = Layout { image: VolumeId(0), ..*self }.header_fields(VERSION);
+        let fingerprint = Fingerprint::of(&[&header[..BLOCK_BYTES - ENTRY_BYTES], &anonymous].concat());
+        self.verifies(self.header(), digest, header).then_some(fingerprint)
+    }
+
     /// How many blocks a level has.
     pub fn width(&self, level: u32) -> u64 {
         self.pages().div_ceil(ENTRIES.pow(level))

@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+/// Names pass from images to other content all the time here, which would otherwise be refused.
+const REUSE: &str = "--reuse-name";
 /// These may leave the name to anything, or to nothing.
 const REPLACING: [Verb; 5] = [Verb::Create, Verb::Clone, Verb::Import, Verb::Delete, Verb::Delete];
 /// None of these may harm a volume that exists.
@@ -147,12 +149,17 @@ impl<'a> Clerk<'a> {
             (Verb::Clone, Some(image)) => {
                 let initial = rig.recorder.history().exports[image].initial;
                 let export = self.add_candidate(size(rig, image), initial);
-                Command::start(rig, verb, Some(export), &["disk", "clone", name, "--from", &rig.name(image)])
+                Command::start(rig, verb, Some(export), &["disk", "clone", name, "--from", &rig.name(image), REUSE])
             }
             (Verb::Create | Verb::Clone, _) => {
                 let bytes = self.office.new_size();
                 let export = self.add_candidate(bytes, Stamp::ZERO);
-                Command::start(rig, Verb::Create, Some(export), &["disk", "create", name, "--size", &bytes.to_string()])
+                Command::start(
+                    rig,
+                    Verb::Create,
+                    Some(export),
+                    &["disk", "create", name, "--size", &bytes.to_string(), REUSE],
+                )
             }
             (Verb::Import, _) => {
                 let (bytes, content) = (self.office.new_size(), self.new_content());
@@ -161,12 +168,14 @@ impl<'a> Clerk<'a> {
                 // A paused import may still have the last file of this name open.
                 _ = std::fs::remove_file(&file);
                 std::fs::write(&file, content.generate((bytes / SECTOR_BYTES as u64) as u32))?;
-                Command::start(rig, verb, Some(export), &["image", "import", name, &file.display().to_string()])
+                Command::start(rig, verb, Some(export), &["image", "import", name, &file.display().to_string(), REUSE])
             }
-            (Verb::Adopt, _) if self.random.one_in(2) => Command::start(rig, verb, None, &["disk", "adopt", name]),
+            (Verb::Adopt, _) if self.random.one_in(2) => {
+                Command::start(rig, verb, None, &["disk", "adopt", name, REUSE])
+            }
             (Verb::Adopt, _) => {
                 let image = rig.name(self.office.images[0]);
-                Command::start(rig, verb, None, &["disk", "adopt", name, "--scan-against", &image])
+                Command::start(rig, verb, None, &["disk", "adopt", name, "--scan-against", &image, REUSE])
             }
             (Verb::Delete, _) => Command::start(rig, verb, None, &[kind, "delete", name]),
             (Verb::Release, _) => Command::start(rig, verb, None, &[kind, "release", name]),

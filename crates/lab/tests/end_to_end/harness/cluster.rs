@@ -76,6 +76,12 @@ impl Cluster {
         self.ok(&format!("image import {image} {}", self.file(&format!("{image}.raw"), content)));
     }
 
+    /// Imports under a name that an image with other content may have had.
+    #[track_caller]
+    pub fn import_anew(&self, image: &str, content: &[u8]) {
+        self.ok(&format!("image import {image} {} --reuse-name", self.file(&format!("{image}.raw"), content)));
+    }
+
     /// Its row of `disk list --json`.
     #[track_caller]
     pub fn disk(&self, name: &str) -> Value {

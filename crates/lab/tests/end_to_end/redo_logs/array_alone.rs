@@ -92,8 +92,8 @@ fn a_leftover_redo_log_is_found_by_identity_or_by_name_and_never_passed_over() {
     cluster.ok("disk delete idle torn new-name copied discarded unreadable");
     assert_eq!(redo_logs(&cluster), [""; 0]);
     cluster.ok("image delete golden");
-    // Those of the metadata volume, and of the file that `copied` replaced.
-    assert_eq!(names_in(&cluster, ".blockpool/volumes").len(), 2);
+    // Those of the metadata volume, of the file that `copied` replaced, and of the volume that remembers the image's name.
+    assert_eq!(names_in(&cluster, ".blockpool/volumes").len(), 3);
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn an_image_is_replaced() {
     let used_before = site.used_bytes();
     for (seed, size) in [4 * MIB, 4 * MIB, 6 * MIB].into_iter().enumerate() {
         let golden = random_bytes(seed as u64, size);
-        site.import("golden", &golden);
+        site.import_anew("golden", &golden);
         site.assert_exports("golden", &golden);
         (0..HOSTS).for_each(|host| site.assert_serves(host, "golden", &golden));
         site.ok("disk clone vm --from golden");
