@@ -48,6 +48,12 @@ on a machine with a load of about 100. That shows no more than that the cost is 
 What can't be linked is described instead: a LUN by its WWID, seen through multipath maps and partitions, and a file on another
 file system by its inode and time of birth. The WWID code has met only a made-up sysfs and loop devices.
 
+**Devices on devices (bf637b3).** A logical volume on an adopted LUN was suspected to escape the check for aliases. By the code it did: it has a UUID of its own, and
+nothing looked below that. So did, when tried, a loop device on the LUN, a file in a file system on it, and two loop devices at different offsets. Partitions were
+seen already. A description now lists all that its store is built on, and the device under the array's own folder is refused. Loop devices and the file system
+are tested on the kernel's own. The test machine has no device mapper, so logical volumes and RAID sets are tested on a made-up `/sys` only.
+Two hand-made mappings of the same sectors still pass, since `/sys` doesn't show a mapping's table.
+
 ## What is checked when
 
 Asking the server before each request would double the requests. A flush is what makes a drain true, so the flush asks: once for the
