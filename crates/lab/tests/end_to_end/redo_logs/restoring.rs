@@ -144,7 +144,7 @@ fn an_image_that_is_gone_is_restored_with_its_clone_or_the_clone_is_refused() {
     // Another image has the name now, and none of its blocks may show.
     cluster.ok("disk delete vm");
     cluster.ok("image delete golden");
-    cluster.import("golden", &random_bytes(2, MIB));
+    cluster.import_anew("golden", &random_bytes(2, MIB));
     cluster.ok(&format!("disk restore vm --from {snapshot}"));
     assert_holds(&cluster, "vm", &content);
 }
