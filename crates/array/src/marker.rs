@@ -11,6 +11,9 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 struct Marker {
     cluster: ClusterId,
+    /// Random. It names the draft that this marker was written as.
+    #[serde(default)]
+    draft: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -25,13 +28,17 @@ struct Version {
     version: u32,
 }
 
-pub(crate) fn encode(cluster: ClusterId) -> Vec<u8> {
-    to_versioned(Marker { cluster })
+pub(crate) fn encode(cluster: ClusterId, draft: u64) -> Vec<u8> {
+    to_versioned(Marker { cluster, draft })
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<ClusterId, Error> {
     let marker = from_versioned::<Marker>(bytes);
     marker.map(|marker| marker.cluster).map_err(|why| Error::NoMarker(format!("the array's marker {why}")))
+}
+
+pub(crate) fn draft_of(bytes: &[u8]) -> Result<u64, String> {
+    from_versioned::<Marker>(bytes).map(|marker| marker.draft)
 }
 
 /// Succeeds if what was found at `place` is the marker of the `wanted` cluster.

@@ -71,6 +71,8 @@ pub enum Input {
     ImageChecked(ImageId),
     /// Hand over or destage all that this host holds. The driver has disconnected every client, and accepts no more.
     Leave,
+    /// While this holds, writes are logged without waiting for `redo.interval`.
+    LogNow(bool),
     /// The time that `poll_timeout` gave has come.
     Timeout,
 }

@@ -48,7 +48,7 @@ impl Server {
 
     async fn array(&self) -> Array {
         let array = Array::new(&ArrayConfig::StandIn { address: self.address.to_string() }, Some(ClusterId(1)));
-        array.write_marker(ClusterId(1), true).await.unwrap();
+        array.write_marker(ClusterId(1), None).await.unwrap();
         array
     }
 

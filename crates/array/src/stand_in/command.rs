@@ -22,9 +22,10 @@ pub enum Command {
     Fence(SessionId),
     /// Gives `Marker`.
     ReadMarker,
+    /// Does nothing unless the marker is `old`.
     WriteMarker {
         content: Vec<u8>,
-        replace: bool,
+        old: Option<Vec<u8>>,
     },
     Create(Volume),
     Clone {
@@ -52,6 +53,19 @@ pub enum Command {
     /// Gives `Manifest`.
     ReadManifest(ManifestName),
     RemoveManifest(ManifestName),
+    PostNotice {
+        folder: String,
+        name: String,
+    },
+    RemoveNotice {
+        folder: String,
+        name: String,
+    },
+    /// Gives `Notices`: some of those that sort after this name, in order.
+    ListNotices {
+        folder: String,
+        after: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +76,7 @@ pub enum Reply {
     Adopted { size_bytes: u64, others: Vec<VolumeId> },
     Data(Option<Range<u64>>),
     Added(bool),
+    Notices(Vec<String>),
     Manifest(Option<Vec<u8>>),
 }
 

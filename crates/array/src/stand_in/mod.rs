@@ -32,8 +32,9 @@ impl StandIn {
         read_marker(&mut self.connections.negotiate().await?).await
     }
 
-    pub async fn write_marker(&self, cluster: ClusterId, replace: bool) -> Result<(), Error> {
-        let command = Command::WriteMarker { content: marker::encode(cluster), replace };
+    pub async fn write_marker(&self, cluster: ClusterId, old: Option<ClusterId>) -> Result<(), Error> {
+        let encode = |cluster| marker::encode(cluster, 0);
+        let command = Command::WriteMarker { content: encode(cluster), old: old.map(encode) };
         ask(&mut self.connections.negotiate().await?, &command).await.map(drop)
     }
 
@@ -94,7 +95,7 @@ impl StandIn {
         self.command(Command::Fence(session)).await.map(drop)
     }
 
-    pub async fn fence_all(&self) -> Result<Vec<String>, Error> {
+    pub async fn fence_all(&self) -> Result<Vec<(String, SessionId)>, Error> {
         self.command(Command::FenceAll).await.map(|_| Vec::new())
     }
 
@@ -112,6 +113,11 @@ impl StandIn {
             Reply::Adopted { size_bytes, others } => Ok(Adoption { volume: Volume::new(name, id, size_bytes), others }),
             other => Err(unexpected(&other)),
         }
+    }
+
+    /// A volume of the stand-in never loses its name.
+    pub async fn add_name(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
     }
 
     pub async fn delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
@@ -166,6 +172,26 @@ impl StandIn {
     /// The stand-in never loses a change to its names.
     pub async fn flush_names(&self) -> Result<(), Error> {
         self.probe().await
+    }
+
+    pub async fn post_notice(&self, folder: &str, name: &str) -> Result<(), Error> {
+        self.command(Command::PostNotice { folder: folder.into(), name: name.into() }).await.map(drop)
+    }
+
+    pub async fn remove_notice(&self, folder: &str, name: &str) -> Result<(), Error> {
+        self.command(Command::RemoveNotice { folder: folder.into(), name: name.into() }).await.map(drop)
+    }
+
+    pub async fn list_notices(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let (mut negotiation, mut names) = (self.connections.negotiate().await?, Vec::new());
+        loop {
+            let after = names.last().cloned().unwrap_or_default();
+            match ask(&mut negotiation, &Command::ListNotices { folder: folder.into(), after }).await? {
+                Reply::Notices(page) if page.is_empty() => return Ok(names),
+                Reply::Notices(page) => names.extend(page),
+                other => return Err(unexpected(&other)),
+            }
+        }
     }
 
     /// A volume is gone only if this is the array that had it.

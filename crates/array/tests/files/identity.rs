@@ -24,7 +24,7 @@ impl Site {
         let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let site = Site { mount: parent.path().join("mount"), parent };
         fs::create_dir(&site.mount).unwrap();
-        site.command().write_marker(CLUSTER, false).await.unwrap();
+        site.command().write_marker(CLUSTER, None).await.unwrap();
         site
     }
 
@@ -98,8 +98,8 @@ async fn a_marker_of_another_cluster_or_of_an_unknown_format_is_refused() {
     let site = Site::new().await;
     let (disk, host) = (site.disk(1).await, site.host());
     let session = host.open_session().await.unwrap();
-    assert!(site.command().write_marker(ClusterId(2), false).await.is_err());
-    site.command().write_marker(ClusterId(2), true).await.unwrap();
+    assert!(site.command().write_marker(ClusterId(2), None).await.is_err());
+    site.command().write_marker(ClusterId(2), Some(CLUSTER)).await.unwrap();
     assert!(host.probe().await.unwrap_err().to_string().contains("another cluster"));
     assert!(host.write(session, &disk, 0, block(9)).await.is_err());
 

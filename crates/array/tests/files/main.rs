@@ -17,7 +17,7 @@ fn folder() -> TempDir {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let array = Array::new(&ArrayConfig::Files { directory: folder.path().into(), fence: None }, None);
     let runtime = || tokio::runtime::Builder::new_current_thread().build().unwrap();
-    std::thread::spawn(move || runtime().block_on(array.write_marker(CLUSTER, false))).join().unwrap().unwrap();
+    std::thread::spawn(move || runtime().block_on(array.write_marker(CLUSTER, None))).join().unwrap().unwrap();
     folder
 }
 

@@ -41,6 +41,22 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Set the array up
+    #[command(subcommand)]
+    Array(ArrayCommand),
+    /// Rebuild an empty etcd from the array
+    ///
+    /// It first has the old daemons close their clients and log every write, and refuses if their etcd still answers.
+    /// It then brings back every image and disk that the array describes, and removes nothing. If it is interrupted,
+    /// run it again.
+    Recover {
+        /// Go on although some daemons don't answer or can't log their writes. What is only in memory is then lost
+        #[arg(long)]
+        abandon_hosts: bool,
+        /// Serve the disks at once, instead of leaving each to wait for `blockpool disk reopen`
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     #[command(flatten)]
     Cluster(ClusterCommand),
     /// Make the cluster's certificates
@@ -58,9 +74,6 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
-    /// Set the array up
-    #[command(subcommand)]
-    Array(ArrayCommand),
     /// Manage images: volumes that never change again
     #[command(subcommand)]
     Image(ImageCommand),
@@ -112,8 +125,8 @@ pub enum ArrayCommand {
     /// Hosts and commands use the array only where they find this marker, so they never take a bare mount point for it.
     /// Volumes that are there already stay as they are.
     Init {
-        /// Do so although the array is another cluster's, or this cluster has had another array or another copy of it.
-        /// Every host that used the other must be off. Another cluster's hosts that still answer are fenced
+        /// Do so although this cluster has had another array or another copy of it, or the array is another cluster's
+        /// and has no images or disks. Stop every daemon first
         #[arg(long)]
         take_over: bool,
     },

@@ -1,46 +1,55 @@
 //! Giving the array to this cluster (R19).
 
-use super::Operator;
+use super::recover::take_array;
+use crate::config::Config;
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::{Access, Array, ArrayConfig, Error};
+use blockpool_array::notices::{Notices, Request};
+use blockpool_array::{Access, Array, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
+use blockpool_cluster::etcd::{Etcd, Succession};
 
-impl Operator {
-    /// Writes the marker. Where it is already, this only restores a metadata volume that is missing. Gives
-    /// the hosts of another cluster that only the operator's word has fenced.
-    pub async fn init_array(&self, config: &ArrayConfig, take_over: bool) -> Result<Vec<String>> {
-        let ours = self.etcd.cluster().await?;
-        let cluster = ours.unwrap_or_else(|| ClusterId(rand::random()));
-        let array = Array::new(config, Some(cluster));
-        let mut silent_hosts = Vec::new();
-        match (array.read_marker().await?, ours) {
-            (Some(found), _) if found == cluster => {}
-            (Some(other), _) if take_over => {
-                // Before, so that a refusal leaves the marker. And after, since until then a host can open a new session.
-                let fence_all = async |array: &Array| array.fence_all().await.context("can't fence the other cluster");
-                fence_all(&Array::new(config, Some(other))).await?;
-                array.write_marker(cluster, true).await?;
-                silent_hosts = fence_all(&array).await?;
-            }
-            _ if take_over => array.write_marker(cluster, true).await?,
-            (None, None) => array.write_marker(cluster, false).await?,
-            (Some(_), _) => {
-                bail!(
-                    "the array belongs to another cluster; if all of that one's hosts are off for good, add --take-over"
-                )
-            }
-            (None, Some(_)) => bail!(
-                "this cluster has an array, and its marker is not here; mount it, or add --take-over if it is lost"
-            ),
+/// Writes the marker. Where it is already, this only restores a metadata volume that is missing. It never gives
+/// another cluster's images and disks to this one, which is for `blockpool recover` to do.
+pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
+    let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
+    let ours = etcd.cluster().await?;
+    let cluster = ours.unwrap_or_else(|| ClusterId(rand::random()));
+    let array = Array::new(&config.array, Some(cluster));
+    ensure!(
+        !Notices::new(array.clone(), cluster).requests().await?.contains(&Request::End),
+        "this etcd's records are out of date, since the array has passed to a later cluster; see docs/recovery.md"
+    );
+    match (array.read_marker().await?, ours) {
+        (Some(other), _) if other != cluster => {
+            ensure_no_manifests(&Array::new(&config.array, Some(other))).await?;
+            ensure!(take_over, "the array is empty, but belongs to another cluster; if that is gone, add --take-over");
+            take_array(&config.array, Succession { old: other, new: cluster }).await?;
         }
-        ensure_metadata(&array).await.context("can't make the metadata volume")?;
-        if take_over {
-            self.etcd.forget_visits().await?;
+        (None, Some(_)) if !take_over => {
+            bail!("this cluster has an array, and its marker is not here; mount it, or add --take-over if it is lost")
         }
-        let named = self.etcd.name_cluster(cluster).await?;
-        ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
-        Ok(silent_hosts)
+        _ => array.write_marker(cluster, None).await?,
     }
+    // An array that had lost its marker keeps the new one, which `blockpool recover` needs.
+    if ours.is_none() {
+        ensure_no_manifests(&array).await?;
+    }
+    ensure_metadata(&array).await.context("can't make the metadata volume")?;
+    if take_over {
+        etcd.forget_visits().await?;
+    }
+    let named = etcd.name_cluster(cluster).await?;
+    ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
+    Ok(())
+}
+
+async fn ensure_no_manifests(array: &Array) -> Result<()> {
+    ensure!(
+        manifests::all(array).await?.is_empty(),
+        "the array has another cluster's images or disks; if that cluster's etcd is lost, run `blockpool recover` \
+         with an empty etcd, as docs/recovery.md says"
+    );
+    Ok(())
 }
 
 async fn ensure_metadata(array: &Array) -> Result<(), Error> {

@@ -126,6 +126,8 @@ impl Operator {
         let entry = self.host(name).await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
+        // If this fails, `blockpool recover` will only name one host too many.
+        _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
         Ok(())
     }
 

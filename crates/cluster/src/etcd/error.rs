@@ -13,6 +13,12 @@ pub enum EtcdError {
     /// The etcd that answers now may be a sound one, so this must not advise emptying it.
     #[error("etcd was emptied or replaced after this process started; see `blockpool status`")]
     Replaced,
+    #[error("etcd has no cluster; run `blockpool array init` for a new one, or `blockpool recover` if etcd was lost")]
+    Empty,
+    #[error("`blockpool recover` has not finished; if it was interrupted, run it again")]
+    Recovering,
+    #[error("another `blockpool recover` has taken over; let it finish, or if it was interrupted run it again")]
+    Overtaken,
     #[error("etcd's key {key} can't be understood ({why}); check that every host runs a compatible version")]
     Malformed { key: String, why: String },
     #[error("etcd holds the records of blockpool 0.1.0; see \"Upgrading from 0.1.0\" in docs/operations.md")]
@@ -26,7 +32,7 @@ pub enum EtcdError {
 impl EtcdError {
     /// Whether etcd is to be treated as down, which disks in use outlive.
     pub fn is_transient(&self) -> bool {
-        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored | EtcdError::Replaced)
+        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored | EtcdError::Replaced | EtcdError::Recovering)
     }
 }
 

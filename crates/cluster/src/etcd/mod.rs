@@ -10,6 +10,7 @@ mod keys;
 mod lease;
 mod membership;
 mod orders;
+mod rebuild;
 mod records;
 mod registry;
 
@@ -17,4 +18,5 @@ pub use catalog::{Claim, Claimed, Name, Named, Slots};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};
+pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::HostEntry;

@@ -86,7 +86,7 @@ impl Etcd {
         self.read(vec![get(keys::REPLICAS)]).await?.first(0).map(decode).transpose()
     }
 
-    async fn host_number(&self, name: &str) -> Result<HostId, EtcdError> {
+    pub(super) async fn host_number(&self, name: &str) -> Result<HostId, EtcdError> {
         let key = keys::host_number(name);
         loop {
             // Counting by a key's version, a whole cluster can start at once without anyone having to try again.

@@ -79,10 +79,10 @@ impl Visitor {
     /// Sessions queue like any request. Managing volumes is free.
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
-            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, NextData, OpenSession, ReadManifest,
-            ReadMarker, Release, RemoveManifest, WriteMarker,
+            AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, ListNotices, NextData, OpenSession,
+            PostNotice, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
         };
-        let Array { volumes, sessions, budget, meter, .. } = &*self.array;
+        let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
             budget.spend(Work::OTHER).await;
             meter.count(Work::OTHER);
@@ -93,7 +93,10 @@ impl Visitor {
             Fence(session) => sessions.fence(session),
             FenceAll => sessions.fence_all(),
             ReadMarker => return volumes.read_marker().map(Reply::Marker),
-            WriteMarker { content, replace } => volumes.write_marker(&content, replace)?,
+            WriteMarker { content, old } => volumes.write_marker(&content, old)?,
+            PostNotice { folder, name } => notices.post(&folder, &name)?,
+            RemoveNotice { folder, name } => notices.remove(&folder, &name)?,
+            ListNotices { folder, after } => return notices.page(&folder, &after).map(Reply::Notices),
             Create(volume) => volumes.create(&volume.name, Some(volume.id), volume.size_bytes, Base::Zeros)?,
             Clone { volume, from } => {
                 let source = command::export_name(from.id);

@@ -10,6 +10,7 @@ mod control;
 mod counters;
 mod layer;
 mod mount;
+mod notices;
 mod sessions;
 mod volume;
 mod volumes;
@@ -23,6 +24,7 @@ use budget::Budget;
 use bytesize::ByteSize;
 use counters::Meter;
 use mount::Mounts;
+use notices::Notices;
 use sessions::Sessions;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -75,6 +77,7 @@ pub struct Options {
 /// What all connections share.
 struct Array {
     volumes: Volumes,
+    notices: Notices,
     sessions: Sessions,
     budget: Arc<Budget>,
     meter: Arc<Meter>,
@@ -102,7 +105,7 @@ impl Options {
         let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
         let export = |folder| Mounts::new(folder, &self.mount_points, budget.clone(), meter.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
-        let array = Arc::new(Array { volumes, sessions, budget, meter, mounts });
+        let array = Arc::new(Array { volumes, notices: Notices::new(&self.dir), sessions, budget, meter, mounts });
         if let Some(mounts) = &array.mounts {
             array.volumes.names().iter().try_for_each(|name| array.export(name))?;
             mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;

@@ -124,10 +124,10 @@ impl Volumes {
         }
     }
 
-    pub fn write_marker(&self, content: &[u8], replace: bool) -> Result<(), Error> {
+    pub fn write_marker(&self, content: &[u8], old: Option<Vec<u8>>) -> Result<(), Error> {
         let _alone = self.catalog();
-        if !replace && self.read_marker()?.is_some() {
-            return Err(Error::Failed("the array has a marker already".into()));
+        if self.read_marker()? != old {
+            return Ok(());
         }
         let draft = self.shelf.dir.join(format!("{MARKER}.new"));
         fs::write(&draft, content).and_then(|()| fs::rename(draft, self.shelf.dir.join(MARKER))).map_err(failed)

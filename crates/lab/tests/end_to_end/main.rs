@@ -30,6 +30,7 @@ mod package;
 mod power_cuts;
 mod power_off;
 mod records;
+mod recovery;
 mod redo_logs;
 mod restoring_etcd;
 mod security;

@@ -26,7 +26,7 @@ use super::writer::Writer;
 use crate::{Change, Error, FenceConfig, Host};
 use answering::PATIENCE;
 use blockpool_block::{SessionId, VolumeId, VolumeName};
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -140,8 +140,8 @@ impl Sessions {
         asking::ask(&root_of(directory)?.marks(writer), number, self.grace)
     }
 
-    /// Gives the hosts that are silent. Their writers still find the request if they wake up.
-    pub fn fence_all(&self, directory: &Directory) -> io::Result<Result<Vec<String>, Error>> {
+    /// Gives the last session of each writer that has not confirmed. It still finds the request if it wakes up.
+    pub fn fence_all(&self, directory: &Directory) -> io::Result<Vec<(String, SessionId)>> {
         let root = &root_of(directory)?;
         let holders = if_present(Holder::list(root))?.unwrap_or_default();
         let answers: Vec<_> = std::thread::scope(|scope| {
@@ -149,15 +149,8 @@ impl Sessions {
             let threads: Vec<_> = holders.iter().map(|holder| ask(holder.writer)).collect();
             threads.into_iter().map(|thread| thread.join().expect("asking doesn't panic")).collect()
         });
-        let mut silent = BTreeSet::new();
-        for (Holder { host, .. }, answer) in holders.into_iter().zip(answers) {
-            match answer? {
-                Ok(()) => {}
-                Err(Error::Silent) => _ = silent.insert(host),
-                Err(_) => return Ok(Err(Error::Failed(format!("{host} is still writing; power it off, and retry")))),
-            }
-        }
-        Ok(Ok(Vec::from_iter(silent)))
+        let unfenced = holders.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
+        Ok(unfenced.map(|(holder, _)| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
     }
 
     /// A host that has been powered off has lost its writer, so all the sessions of that are marked.

@@ -13,6 +13,8 @@ pub(crate) struct ArrayAccess {
     pub timing: DestageTiming,
     /// Something has happened that may let more be destaged, so the scheduler should run.
     pub is_destage_wanted: bool,
+    /// The operator is waiting for every write to be logged (R27).
+    pub must_log_now: bool,
 }
 
 impl ArrayAccess {
@@ -23,6 +25,7 @@ impl ArrayAccess {
             pacer,
             timing: DestageTiming::new(redo_interval),
             is_destage_wanted: false,
+            must_log_now: false,
         }
     }
 

@@ -1,0 +1,30 @@
+//! Notices as empty files, in folders below one hidden folder.
+
+use super::directory::{Directory, if_present};
+use std::fs::{self, File};
+use std::io;
+
+pub const FOLDER: &str = ".blockpool/notices";
+
+/// Durable once it returns.
+pub fn post(directory: &Directory, folder: &str, name: &str) -> io::Result<()> {
+    let folder = format!("{FOLDER}/{folder}");
+    fs::create_dir_all(directory.join(&folder))?;
+    File::create(directory.join(&folder).join(name))?;
+    [&folder, FOLDER, ".blockpool"].into_iter().try_for_each(|folder| directory.sync(folder))
+}
+
+/// Durable once it returns.
+pub fn remove(directory: &Directory, folder: &str, name: &str) -> io::Result<()> {
+    directory.remove(&format!("{FOLDER}/{folder}/{name}"))?;
+    if_present(directory.sync(&format!("{FOLDER}/{folder}"))).map(drop)
+}
+
+pub fn list(directory: &Directory, folder: &str) -> io::Result<Vec<String>> {
+    let folder = format!("{FOLDER}/{folder}");
+    // Asking about a folder makes a client of NFS forget what it knew of the names in it.
+    if directory.attributes(FOLDER)?.is_none() || directory.attributes(&folder)?.is_none() {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(directory.join(folder))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}

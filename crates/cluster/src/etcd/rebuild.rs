@@ -1,0 +1,112 @@
+//! Filling an empty etcd with what the array describes (R27).
+//!
+//! A run first claims etcd, and every write of the run holds only while that claim stands. The cluster's name is
+//! written last, by the transaction that ends the claim, and no host or command does anything without that name.
+
+use super::client::{GETS_PER_TXN, decode, delete, encode, get, put, unchanged};
+
+use super::{Etcd, EtcdError, HostEntry, Named, keys};
+use blockpool_block::{ClusterId, Image, Incarnation, SessionId};
+use blockpool_log::Record;
+use etcd_client::{Compare, CompareOp, DeleteOptions, KeyValue, TxnOp};
+use serde::{Deserialize, Serialize};
+use std::net::{Ipv4Addr, SocketAddr};
+
+/// The array's passing from the cluster whose etcd was lost to the one that is being built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    pub old: ClusterId,
+    pub new: ClusterId,
+}
+
+/// An etcd that has no cluster, as it was read.
+pub struct Vacancy {
+    etcd: Etcd,
+    /// That of a run which has been interrupted, or still goes on.
+    pub unfinished: Option<Succession>,
+    claim_revision: i64,
+}
+
+/// This run's claim on etcd.
+pub struct Rebuild {
+    etcd: Etcd,
+    claim: Claim,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claim {
+    token: u64,
+    succession: Succession,
+}
+
+impl Vacancy {
+    /// None if etcd has a cluster.
+    pub async fn find(etcd: &Etcd) -> Result<Option<Vacancy>, EtcdError> {
+        let outcome = etcd.read(vec![get(keys::RECOVERY)]).await?;
+        match etcd.cluster().await {
+            Ok(Some(_)) => return Ok(None),
+            Ok(None) | Err(EtcdError::Recovering) => {}
+            Err(error) => return Err(error),
+        }
+        let unfinished = outcome.first(0).map(decode::<Claim>).transpose()?.map(|claim| claim.succession);
+        let claim_revision = outcome.first(0).map_or(0, KeyValue::mod_revision);
+        Ok(Some(Vacancy { etcd: etcd.clone(), unfinished, claim_revision }))
+    }
+
+    /// Ends an earlier run's claim, and drops what that run has written, which no host has seen.
+    pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
+        let claim = Claim { token: rand::random(), succession };
+        let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
+        let delete_all = |prefix| TxnOp::delete(prefix, Some(DeleteOptions::new().with_prefix()));
+        let mut then = Vec::from([keys::NAMES, keys::RECORDS, keys::SLOTS, keys::SESSIONS].map(delete_all));
+        then.push(put(keys::RECOVERY, encode(&claim)));
+        self.etcd.txn(when, then, vec![]).await?;
+        let rebuild = Rebuild { etcd: self.etcd, claim };
+        rebuild.write(vec![]).await.map(|()| rebuild)
+    }
+}
+
+impl Rebuild {
+    /// Records a session of the old cluster that is not fenced, and gives the former owner that stands for its holder.
+    /// That is an incarnation of the host with this name, and earlier than any that will run.
+    pub async fn add_session(&self, host_name: &str, session: SessionId) -> Result<Incarnation, EtcdError> {
+        let id = Incarnation { host: self.etcd.host_number(host_name).await?, run: 0 };
+        let (name, address) = (host_name.to_owned(), SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
+        // A retired host isn't missed, and a daemon at any address may take its name.
+        let entry = HostEntry { id, domain: name.clone(), name, address, replicas: 0, retired: true };
+        let puts = [(keys::host(id.host), encode(&entry)), (keys::session(id, session), encode(&(id, session)))];
+        self.write(puts.into_iter().map(|(key, value)| put(&key, value)).collect()).await.map(|()| id)
+    }
+
+    /// No two of these may have the same name, id or slot.
+    pub async fn add(&self, images: &[Image], disks: &[Record]) -> Result<(), EtcdError> {
+        let name = |name: &str, named| put(&keys::name(name), encode(&named));
+        let mut puts: Vec<_> = images.iter().map(|it| name(&it.volume.name, Named::Image(it.clone()))).collect();
+        for disk in disks {
+            puts.extend([name(&disk.volume.name, Named::Disk(disk.id)), put(&keys::record(disk.id), encode(disk))]);
+        }
+        let origins = || disks.iter().filter_map(|disk| disk.origin.as_ref());
+        puts.extend(origins().map(|it| put(&keys::slot(it.bitmap_slot), encode(&(it.bitmap_slot, it.image.id)))));
+        let next_slot = origins().map(|origin| u64::from(origin.bitmap_slot) + 1).max().unwrap_or(0);
+        puts.push(put(keys::NEXT_SLOT, encode(&next_slot)));
+        for puts in puts.chunks(GETS_PER_TXN) {
+            self.write(puts.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets hosts and commands in.
+    pub async fn finish(self) -> Result<(), EtcdError> {
+        let cluster = self.claim.succession.new;
+        match self.write(vec![put(keys::CLUSTER, encode(&cluster)), delete(keys::RECOVERY)]).await {
+            // The answer to an attempt that succeeded may have been lost.
+            Err(EtcdError::Overtaken) if self.etcd.cluster().await.is_ok_and(|now| now == Some(cluster)) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn write(&self, changes: Vec<TxnOp>) -> Result<(), EtcdError> {
+        let claim_stands = Compare::value(keys::RECOVERY, CompareOp::Equal, encode(&self.claim));
+        if self.etcd.txn(vec![claim_stands], changes, vec![]).await?.held { Ok(()) } else { Err(EtcdError::Overtaken) }
+    }
+}
