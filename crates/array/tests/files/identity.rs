@@ -108,6 +108,27 @@ async fn a_marker_of_another_cluster_or_of_an_unknown_format_is_refused() {
 }
 
 #[tokio::test]
+async fn a_marker_has_one_successor_and_a_late_command_replaces_nothing() {
+    let site = Site::new().await;
+    let (array, hidden) = (site.command(), site.mount.join(".blockpool"));
+    let race = (2..10).map(|cluster| array.write_marker(ClusterId(cluster), Some(CLUSTER)));
+    let outcomes = futures::future::join_all(race).await;
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "{outcomes:?}");
+    let second = array.read_marker().await.unwrap();
+
+    // As if the command had died after its draft had won, and before that was renamed.
+    fs::copy(hidden.join("marker"), hidden.join("before")).unwrap();
+    array.write_marker(ClusterId(10), second).await.unwrap();
+    let third: serde_json::Value = serde_json::from_slice(&fs::read(hidden.join("marker")).unwrap()).unwrap();
+    fs::rename(hidden.join("marker"), hidden.join(format!("marker.{:016x}", third["draft"].as_u64().unwrap())))
+        .unwrap();
+    fs::rename(hidden.join("before"), hidden.join("marker")).unwrap();
+    assert!(array.write_marker(ClusterId(11), second).await.is_err());
+    assert!(array.write_marker(second.unwrap(), Some(CLUSTER)).await.is_err());
+    assert_eq!(array.read_marker().await, Ok(Some(ClusterId(10))));
+}
+
+#[tokio::test]
 async fn a_copy_of_the_array_is_the_array_but_writes_to_the_original_dont_count_as_flushed() {
     let site = Site::new().await;
     let (disk, host) = (site.disk(1).await, site.host());

@@ -32,7 +32,6 @@ mod power_off;
 mod records;
 mod recovery;
 mod redo_logs;
-mod restoring_etcd;
 mod security;
 mod starting;
 mod status;

@@ -14,36 +14,6 @@ fn start_new_cluster(cluster: &Cluster) {
 }
 
 #[test]
-fn a_disk_comes_back_with_all_that_was_logged() {
-    // Applying 2,000 scattered blocks takes this array 20 s.
-    let cluster = Cluster::with(|spec| spec.array.iops = 100);
-    let mut content = vec![0; 256 * MIB];
-    cluster.ok("disk create vm --size 256MiB");
-    cluster.ok("disk durable-flush vm on");
-    let mut client = cluster.connect(0, "vm");
-    for (index, offset) in (0..content.len()).step_by(128 << 10).enumerate() {
-        content[offset..][..4096].copy_from_slice(&random_bytes(index as u64, 4096));
-        client.write(offset, &content[offset..][..4096]);
-    }
-    client.flush();
-    cluster.kill_all_hosts().unwrap();
-    let fast = ArraySpec { iops: 100_000, ..cluster.spec().array.clone() };
-    cluster.restart_array_as(fast).unwrap();
-    start_new_cluster(&cluster);
-
-    let on_array = || cluster.content(&cluster.array_uri("vm"));
-    let before = on_array();
-    assert!(before != content, "the volume has everything already");
-    assert!(cluster.fails("disk adopt vm").contains("--apply-redo-log"));
-    assert!(cluster.fails("image adopt vm").contains("--apply-redo-log"));
-    assert_same("the volume after a refusal", &on_array(), &before);
-    cluster.ok("disk adopt vm --apply-redo-log");
-    assert_same("the volume", &on_array(), &content);
-    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
-    assert_eq!(redo_logs(&cluster), [cluster.disk("vm")["redo_log"].as_str().unwrap()]);
-}
-
-#[test]
 fn a_leftover_redo_log_is_found_by_identity_or_by_name_and_never_passed_over() {
     let cluster = on_files();
     // The last block is partial, and some blocks are zeros.
@@ -113,35 +83,4 @@ fn a_snapshot_is_restored_beside_its_disk_and_leaves_that_alone() {
     assert_same("the restored disk", &cluster.connect(1, "old").read(0, MIB), &then);
     assert!(original.path.with_file_name(".blockpool/volumes").join(original.path.extension().unwrap()).exists());
     assert_same("the original", &cluster.connect(0, "vm").read(0, MIB), &then);
-}
-
-#[test]
-fn a_host_that_was_wrongly_thought_gone_cannot_write_once_the_array_is_taken_over() {
-    for backend in [Backend::StandIn, Backend::Files] {
-        let cluster = Cluster::with(|spec| {
-            spec.backend = backend;
-            spec.settings = vec!["redo.interval='100ms'".into()];
-        });
-        cluster.ok("disk create vm --size 1MiB");
-        let mut client = cluster.connect(0, "vm");
-        client.write(0, &[1; 4096]);
-        cluster.ok("drain");
-        cluster.kill(Node::Host(if cluster.disk("vm")["peers"][0] == "host-1" { 2 } else { 1 })).unwrap();
-        let errors = || cluster.metrics(0).sum("blockpool_array_errors_total");
-        assert_eq!(errors(), 0.0);
-        cluster.lose_etcd();
-        let said = cluster.ok("array init --take-over");
-        assert!(!said.contains("host-0"), "{said}");
-
-        let read = |name: &str| match backend {
-            Backend::StandIn => cluster.content(&cluster.array_uri(name)),
-            _ => fs::read(cluster.volumes_dir().join(name)).unwrap(),
-        };
-        let on_array = || [read("vm"), read(&redo_logs(&cluster)[0])];
-        let before = on_array();
-        client.write(0, &[2; 4096]);
-        wait_until("the host has tried to write", || errors() > 0.0);
-        std::thread::sleep(Duration::from_secs(1));
-        assert!(on_array() == before, "a host of the old cluster has written to the array");
-    }
 }

@@ -1,5 +1,6 @@
 //! A backup of etcd is older than what hosts have done since, so it must not be believed (R8).
 
+use super::{REOPEN, restart_ended_daemons};
 use crate::harness::{Cluster, MIB, Run, Workload, random_bytes, tool};
 use blockpool_lab::cluster::Node;
 
@@ -33,29 +34,41 @@ fn cluster_id(cluster: &Cluster) -> serde_json::Value {
 }
 
 fn assert_is_refused(cluster: &Cluster) {
-    for command in ["status", "drain", "disk list", "disk delete vm", "disk reopen vm --accept-data-loss", "array init"]
+    for command in
+        ["status", "drain", "disk list", "disk delete vm", "disk reopen vm --accept-data-loss", "array init", "recover"]
     {
         assert!(cluster.fails(command).contains("empty it and run `blockpool recover`"), "{command}");
     }
 }
 
 #[test]
-fn no_host_and_no_command_uses_a_restored_etcd() {
+fn no_host_and_no_command_uses_a_restored_etcd_and_emptying_it_loses_nothing() {
     let cluster = Cluster::start();
     let image = random_bytes(1, 4 * MIB);
     cluster.import("golden", &image);
     cluster.ok("disk clone vm --from golden");
+    cluster.terminate(Node::Host(2)).unwrap();
     // In the backup, `vm` is clean and has never had an owner.
     let backup = back_up(&cluster);
     let workload = Workload::start(cluster.connect(0, "vm"), image, 2);
     workload.goes_on();
 
     restore(&cluster, backup, "after-the-restore");
+    cluster.start(Node::Host(2)).unwrap();
     assert_is_refused(&cluster);
     // To a running host, etcd is only down: its disks work, and it takes none that it doesn't have.
     workload.goes_on();
     assert!(tool("nbdinfo").arg(cluster.uri(1, "vm")).start().finish().stderr.contains("vm"));
-    workload.stop();
+    let content = workload.stop();
+
+    assert!(cluster.is_running(Node::Host(2)));
+    assert!(!cluster.etcdctl().args(["get", "--prefix", "/blockpool/members/"]).succeeds().contains("host-2"));
+    cluster.etcdctl().args(["del", "--prefix", "/blockpool/"]).succeeds();
+    cluster.ok("recover");
+    restart_ended_daemons(&cluster, &[0, 1]);
+    cluster.wait_for_all_hosts().unwrap();
+    cluster.ok(REOPEN);
+    cluster.assert_holds(2, "vm", &content);
 }
 
 #[test]

@@ -1,0 +1,102 @@
+//! Arrays that are not as blockpool left them.
+
+use super::{never_logging, stop_site};
+use crate::harness::{Cluster, MIB, assert_same, random_bytes};
+use blockpool_array::manifests::{self, Manifest, Newest};
+use blockpool_lab::cluster::Backend;
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+/// The newest manifest of this image or disk, and its file.
+fn manifest_of(cluster: &Cluster, name: &str) -> (Manifest, PathBuf) {
+    let is_it = |found: &Newest| found.content.as_ref().is_ok_and(|manifest| *manifest.volume().name == *name);
+    let found = manifests::all_in(&cluster.volumes_dir()).unwrap().into_iter().find(is_it).unwrap();
+    (found.content.unwrap(), cluster.volumes_dir().join(found.name.to_string()))
+}
+
+fn names(cluster: &Cluster) -> BTreeSet<PathBuf> {
+    let folders = [".", ".blockpool/volumes"].map(|folder| fs::read_dir(cluster.volumes_dir().join(folder)).unwrap());
+    folders.into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
+    let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
+    ["golden", "unlisted"].into_iter().for_each(|name| cluster.import(name, &image));
+    cluster.ok("disk clone sound damaged absent logless --from golden");
+    cluster.ok("disk clone orphan --from unlisted");
+    let redo_log = |disk| cluster.disk(disk)["redo_log"].as_str().unwrap().to_owned();
+    let (stray, missing, folder) = (redo_log("damaged"), redo_log("logless"), cluster.volumes_dir());
+    stop_site(&cluster);
+    let damaged = manifest_of(&cluster, "damaged").1;
+    [&damaged, &manifest_of(&cluster, "unlisted").1].into_iter().for_each(|path| fs::write(path, "?").unwrap());
+    fs::rename(folder.join("absent"), folder.join("elsewhere")).unwrap();
+    fs::remove_file(folder.join(&missing)).unwrap();
+
+    cluster.lose_etcd();
+    let before = names(&cluster);
+    let said = cluster.ok("recover --accept-data-loss");
+    for words in [
+        "images: 1, disks: 4.",
+        &format!("{} is damaged", damaged.file_name().unwrap().display()),
+        &format!("names the redo log {stray}"),
+        "absent: this machine can't use its volume",
+        &format!("logless: its redo log {missing} is missing"),
+        "orphan: its image unlisted has no usable manifest",
+    ] {
+        assert!(said.contains(words) && !said.contains("sound"), "{words} is not in: {said}");
+    }
+    assert!(names(&cluster).is_superset(&before));
+    fs::rename(folder.join("elsewhere"), folder.join("absent")).unwrap();
+    cluster.start_all_hosts().unwrap();
+    for disk in ["sound", "absent", "orphan"] {
+        assert_same(disk, &cluster.connect(0, disk).read(0, MIB), &image);
+    }
+}
+
+#[test]
+fn disks_with_one_name_or_one_slot_both_come_back() {
+    let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
+    cluster.import("golden", &image);
+    cluster.ok("disk clone vm other --from golden");
+    cluster.connect(0, "vm").write(0, &[1; 4096]);
+    cluster.connect(0, "other").write(4096, &[2; 4096]);
+    stop_site(&cluster);
+    let (Manifest::Disk(first), (Manifest::Disk(mut second), path)) =
+        (manifest_of(&cluster, "vm").0, manifest_of(&cluster, "other"))
+    else {
+        panic!("both are disks")
+    };
+    (second.volume.name, second.origin) = (first.volume.name, first.origin);
+    fs::write(path, Manifest::Disk(second).encode()).unwrap();
+    fs::rename(cluster.volumes_dir().join("other"), cluster.volumes_dir().join("vm")).unwrap();
+
+    let renamed = format!("vm.{}", first.volume.id);
+    for is_first_time in [true, false] {
+        cluster.lose_etcd();
+        let said = cluster.ok("recover --accept-data-loss");
+        assert!(said.contains("disks: 2.") && said.contains(&format!("is now {renamed}")) == is_first_time, "{said}");
+        cluster.start_all_hosts().unwrap();
+        assert_same(
+            "the first",
+            &cluster.connect(1, &renamed).read(0, 8192),
+            &[&[1; 4096], &image[4096..8192]].concat(),
+        );
+        assert_same("the second", &cluster.connect(1, "vm").read(0, 8192), &[&image[..4096], &[2; 4096]].concat());
+        assert!(cluster.fails("image delete golden").contains("2 clones"));
+        stop_site(&cluster);
+    }
+}
+
+#[test]
+fn an_array_that_has_lost_its_marker_is_recovered_too() {
+    let cluster = never_logging(Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    stop_site(&cluster);
+    cluster.lose_etcd();
+    fs::remove_file(cluster.volumes_dir().join(".blockpool/marker")).unwrap();
+    assert!(cluster.fails("recover").contains("`blockpool array init` first"));
+    assert!(cluster.fails("array init").contains("`blockpool recover`"));
+    assert!(cluster.ok("recover").contains("disks: 1."));
+}

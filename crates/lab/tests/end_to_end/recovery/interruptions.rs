@@ -1,0 +1,91 @@
+//! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
+
+use super::{REOPEN, SpareEtcd, keys, on_mount, stop_site};
+use crate::harness::{Background, Cluster, MIB, Run, random_bytes, wait_until};
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::Node;
+use rustix::process::Signal;
+use std::fs;
+
+fn marker(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.volumes_dir().join(".blockpool/marker")).unwrap()
+}
+
+/// A run that is paused with its claim and its marker in place.
+fn pause_a_recovery(cluster: &Cluster) -> Background {
+    cluster.break_mount(MountFault::Hang, Scope::volume("vm")).unwrap();
+    let before = marker(cluster);
+    let run = cluster.command(&["recover"]).start();
+    wait_until("the marker is replaced", || marker(cluster) != before);
+    run.signal(Signal::STOP);
+    cluster.heal_mounts(None).unwrap();
+    run
+}
+
+fn written_and_stopped() -> Option<Cluster> {
+    let cluster = on_mount()?;
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    stop_site(&cluster);
+    cluster.lose_etcd();
+    Some(cluster)
+}
+
+#[test]
+fn nothing_is_served_before_the_end_and_a_run_that_was_overtaken_changes_nothing() {
+    let Some(cluster) = written_and_stopped() else { return };
+    let mut first = pause_a_recovery(&cluster);
+    (0..3).for_each(|host| cluster.start(Node::Host(host)).unwrap());
+    for command in ["status", "disk create other --size 1MiB", "array init --take-over", REOPEN] {
+        assert!(cluster.fails(command).contains("run it again"), "{command}");
+    }
+    assert_eq!(keys(&cluster, "/blockpool/hosts/"), "");
+
+    assert!(cluster.ok("recover --accept-data-loss").contains("disks: 1."));
+    cluster.wait_for_all_hosts().unwrap();
+    let mut guest = cluster.connect(1, "vm");
+    guest.write(4096, &[8; 4096]);
+    first.signal(Signal::CONT);
+    assert!(first.finish().stderr.contains("has taken over"));
+    cluster.ok("drain");
+    assert_eq!(cluster.connect(2, "vm").read(0, 8192), [[7; 4096], [8; 4096]].concat());
+}
+
+#[test]
+fn a_run_that_was_killed_is_finished_even_if_etcd_is_lost_again() {
+    let Some(cluster) = written_and_stopped() else { return };
+    drop(pause_a_recovery(&cluster));
+    cluster.lose_etcd();
+    let runs = [(); 3].map(|()| cluster.command(&["recover"]).start());
+    let succeeded = runs.map(|mut run| run.finish().status.success());
+    assert!(succeeded.contains(&true));
+    cluster.start_all_hosts().unwrap();
+    cluster.ok(REOPEN);
+    assert_eq!(cluster.connect(2, "vm").read(0, 4096), [7; 4096]);
+}
+
+#[test]
+fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() {
+    let Some(cluster) = on_mount() else { return };
+    let image = random_bytes(1, MIB);
+    cluster.import("golden", &image);
+    cluster.break_mount(MountFault::Hang, Scope::volume("golden")).unwrap();
+    let mut clone = cluster.command(&["disk", "clone", "vm", "--from", "golden"]).start();
+    wait_until("the name is claimed", || !keys(&cluster, "/blockpool/names/vm").is_empty());
+    clone.signal(Signal::STOP);
+    cluster.heal_mounts(None).unwrap();
+    stop_site(&cluster);
+
+    // The old etcd lives on, and still tells the command that its claim stands.
+    let spare = SpareEtcd::start(&cluster);
+    assert!(cluster.ok(&spare.command("recover")).contains("images: 1, disks: 0."));
+    let golden = cluster.volumes_dir().join("golden");
+    fs::copy(&golden, cluster.volumes_dir().join("vm")).unwrap();
+    cluster.ok(&spare.command("image adopt vm"));
+    clone.signal(Signal::CONT);
+    assert!(!clone.finish().status.success());
+    assert_eq!(fs::read(cluster.volumes_dir().join("vm")).unwrap(), image);
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("images: 2, disks: 0.") && !said.contains("Warning"), "{said}");
+}
