@@ -47,7 +47,7 @@ year, for a fleet that is cloned afresh each night.
 The design says that a restore starts a new cluster identity. **It doesn't always:** etcd derives its id from the token and the
 peers' addresses, so a restore with the old token keeps it, as `restoring_etcd.rs` asserts. Hence a second line of defence: a
 process that sees the revision go back confirms that with a write, and then deletes the identity. That can miss, so
-[restoring-etcd.md](../docs/restoring-etcd.md) makes the new token a step, and has the operator check the result.
+the guide's page on restoring etcd, since [replaced](recover.md), makes the new token a step, and has the operator check the result.
 
 Deleting or releasing a clone had to erase its bitmap. Otherwise its record, back from a backup, would have found a bitmap that
 looked right beside a volume that someone else had written since. Now that record's [identity](identity.md) leads to no volume.

@@ -93,6 +93,15 @@ impl Lab {
         self.wait_until_serving(host)
     }
 
+    /// Replaces etcd with an empty one. The hosts are left as they are.
+    pub fn lose_etcd(&self) -> Result<()> {
+        let members = || (0..self.spec().etcd_members).map(Node::Etcd);
+        members().try_for_each(|member| self.kill(member))?;
+        members().try_for_each(|member| std::fs::remove_dir_all(self.dir().join(format!("etcd/{member}"))))?;
+        members().try_for_each(|member| self.start(member))?;
+        members().try_for_each(|member| self.wait_until_serving(member))
+    }
+
     /// Restarts the array with other limits, which last until its next restart.
     pub fn restart_array_as(&self, array: ArraySpec) -> Result<()> {
         let mut layout = self.layout.clone();

@@ -18,13 +18,7 @@ const PAST_EVERY_LEASE: Duration = Duration::from_secs(6);
 
 /// Guests that stay where they are must go on reading and writing for as long as etcd is down.
 pub fn outlast_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
-    let habits: Vec<Habits> = guests.iter().map(Guest::habits).collect();
-    guests.iter().for_each(|guest| guest.set_habits(Habits { stay: None, patience: None, ..guest.habits() }));
-    // Connections that they have left may still read, and so ask for their disks.
-    sleep(Duration::from_secs(1));
-    rig.await_guests(guests, rig.recorder.now(), Guest::working_here_since)?;
-    rig.await_copies(&[])?;
-
+    let habits = keep_in_place(rig, guests)?;
     rig.recorder.note("etcd is down");
     let members: Vec<Node> = (0..rig.lab.spec().etcd_members).map(Node::Etcd).collect();
     members.iter().try_for_each(|member| rig.lab.kill(*member))?;
@@ -36,6 +30,33 @@ pub fn outlast_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
     rig.recorder.note("etcd is back");
     guests.iter().zip(habits).for_each(|(guest, habits)| guest.set_habits(habits));
     rig.await_copies(&[])
+}
+
+/// etcd loses its data under the guests' load, and is rebuilt from the array. The record excuses no lost write for this.
+pub fn lose_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
+    let habits = keep_in_place(rig, guests)?;
+    rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+    rig.recorder.note("etcd is lost");
+    rig.lab.lose_etcd()?;
+    rig.await_guests(guests, rig.recorder.now(), Guest::working_since)?;
+    rig.operate(&["recover", "--accept-data-loss"])?;
+    rig.hosts().into_iter().try_for_each(|host| rig.lab.wait_for_exit(host).map(drop))?;
+    rig.start_hosts(&rig.hosts())?;
+
+    rig.recorder.note("etcd is rebuilt");
+    guests.iter().zip(habits).for_each(|(guest, habits)| guest.set_habits(habits));
+    rig.await_guests(guests, rig.recorder.now(), Guest::working_since)?;
+    rig.operate(&["drain"])
+}
+
+/// Returns once no disk is moving any more, and gives the guests' earlier habits.
+fn keep_in_place(rig: &Rig, guests: &[Guest]) -> Result<Vec<Habits>> {
+    let habits: Vec<Habits> = guests.iter().map(Guest::habits).collect();
+    guests.iter().for_each(|guest| guest.set_habits(Habits { stay: None, patience: None, ..guest.habits() }));
+    // Connections that they have left may still read, and so ask for their disks.
+    sleep(Duration::from_secs(1));
+    rig.await_guests(guests, rig.recorder.now(), Guest::working_here_since)?;
+    rig.await_copies(&[]).map(|()| habits)
 }
 
 /// Reads every disk whole through a host, then from the array. The array crashes the moment that the drain returns,

@@ -135,6 +135,7 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
 
     cells::await_merge(rig)?;
     finale::outlast_etcd(rig, &guests)?;
+    finale::lose_etcd(rig, &guests)?;
     rig.stop_guests(&guests).and_then(|()| rig.stop_guests(&readers))?;
     array_watcher.inspect(|watcher| watcher.abort());
     let disks: Vec<usize> = guests.iter().map(|guest| guest.export).collect();

@@ -1,7 +1,7 @@
 //! A lab in a temporary folder, with the operator's commands at hand.
 
 use super::{Run, assert_same, nbd, program, tool, wait_until};
-use blockpool_lab::cluster::{Lab, LabSpec, Metrics, Node, scrape};
+use blockpool_lab::cluster::{Lab, LabSpec, Metrics, scrape};
 use serde_json::Value;
 use std::fs::File;
 use std::io::Write;
@@ -151,9 +151,7 @@ impl Cluster {
 
     /// Replaces etcd with an empty one. The hosts are left as they are.
     pub fn lose_etcd(&self) {
-        self.lab.kill(Node::Etcd(0)).unwrap();
-        std::fs::remove_dir_all(self.lab.dir().join("etcd/etcd-0")).unwrap();
-        self.lab.restart(Node::Etcd(0)).unwrap();
+        self.lab.lose_etcd().unwrap();
     }
 
     #[track_caller]
