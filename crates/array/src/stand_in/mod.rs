@@ -4,7 +4,7 @@ pub mod command;
 mod connections;
 
 use crate::manifests::ManifestName;
-use crate::{Access, Adoption, Change, Error, marker, until_reachable, within};
+use crate::{Access, Adoption, Change, Error, RedoLogName, marker, until_reachable, within};
 use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
@@ -103,8 +103,41 @@ impl StandIn {
         self.command(Command::Create(volume.clone())).await.map(drop)
     }
 
-    pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
-        self.command(Command::Clone { volume: volume.clone(), from: from.clone() }).await.map(drop)
+    /// The first bytes are written last, once the rest are flushed.
+    pub async fn create_holding(&self, volume: &Volume, content: &[(u64, Bytes)]) -> Result<(), Error> {
+        self.create(volume).await?;
+        for (offset, bytes) in content.iter().rev().cloned() {
+            self.change(volume, None, Change::Write { offset, bytes }).await?;
+            self.change(volume, None, Change::Flush).await?;
+        }
+        self.close(&[volume.to_string()]).await
+    }
+
+    /// The stand-in can't rename a volume, so a clone takes its place.
+    pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
+        let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
+        let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
+        match self.create_unnamed(&aside, Some(from.clone())).await {
+            Err(Error::Gone(_)) => return Ok(Vec::new()),
+            Err(Error::Exists(_)) => {}
+            cloned => cloned?,
+        }
+        self.release(&aside.name, aside.id).await?;
+        self.delete(&from.name, from.id).await.map(|()| vec![redo_log.aside()])
+    }
+
+    /// The stand-in gives the name at once.
+    pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
+        let Some(from) = from else { return self.create(volume).await };
+        self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)
+    }
+
+    pub async fn give_name(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
+    }
+
+    pub async fn leads_nowhere(&self, _: &str) -> Result<bool, Error> {
+        Ok(false)
     }
 
     /// Every volume of the stand-in is writable.
@@ -149,6 +182,10 @@ impl StandIn {
 
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         self.find().await?.list().await.map_err(unreachable)
+    }
+
+    pub async fn prepare_manifest(&self, volume: VolumeId) -> Result<(), Error> {
+        self.command(Command::PrepareManifest(volume)).await.map(drop)
     }
 
     pub async fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {

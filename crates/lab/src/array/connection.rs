@@ -80,7 +80,7 @@ impl Visitor {
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
             AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, ListNotices, NextData, OpenSession,
-            PostNotice, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
+            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
         };
         let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -106,6 +106,7 @@ impl Visitor {
             Adopt { name, id } => {
                 return volumes.adopt(&name, id).map(|(size_bytes, others)| Reply::Adopted { size_bytes, others });
             }
+            PrepareManifest(id) => volumes.prepare_manifest(id),
             AddManifest { name, content } => return volumes.add_manifest(name, content).map(Reply::Added),
             ReadManifest(name) => return Ok(Reply::Manifest(volumes.read_manifest(name))),
             RemoveManifest(name) => volumes.remove_manifest(name)?,

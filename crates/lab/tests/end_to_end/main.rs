@@ -32,6 +32,7 @@ mod power_off;
 mod records;
 mod recovery;
 mod redo_logs;
+mod repeating;
 mod security;
 mod starting;
 mod status;

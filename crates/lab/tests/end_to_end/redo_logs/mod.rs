@@ -1,7 +1,7 @@
 //! The operator's side of redo logs (R18): they come and go with their disks, and bring a disk back without etcd.
 
-mod array_alone;
 mod damage;
+mod restoring;
 mod space;
 
 use crate::harness::{Cluster, MIB, nbd, random_bytes};
