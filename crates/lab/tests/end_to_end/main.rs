@@ -14,6 +14,7 @@ mod file_back_end;
 mod fleet;
 mod floods;
 mod formats;
+mod guide;
 mod health;
 mod identity;
 mod in_and_out;

@@ -1,6 +1,6 @@
 //! A Linux guest with ext4 lives through migrations, a restart and a crash of its host, and a power cut of the site.
 
-mod qemu;
+pub mod qemu;
 mod rollout;
 
 use crate::harness::{Cluster, Run, tool, wait_until};
@@ -12,21 +12,21 @@ use std::time::Duration;
 
 /// Writes files of random bytes until told to stop, and lists each with its checksum once it is synced.
 /// The list is in the guest's memory, so that it doesn't depend on the disk.
-const WRITER: &str = "mkdir /files /list; mount -t tmpfs list /list; : >/list/sums; \
+pub const WRITER: &str = "mkdir /files /list; mount -t tmpfs list /list; : >/list/sums; \
     (n=0; while [ ! -e /list/stop ]; do n=$((n+1)); head -c $((n % 7 * 9000 + 100)) /dev/urandom >/list/next; \
     sum=$(md5sum </list/next); cp /list/next /files/$n && sync && echo $n $sum >>/list/sums; sleep 0.1; done &)";
 
 /// Checksums by the file's name.
 type Sums = BTreeMap<String, String>;
 
-fn synced(vm: &mut Vm) -> Sums {
+pub fn synced(vm: &mut Vm) -> Sums {
     let pair = |line: &str| Some((line.split(' ').next()?.to_owned(), line.split(' ').nth(1)?.to_owned()));
     vm.run("cat /list/sums").lines().filter_map(pair).collect()
 }
 
 /// Reads the files from the disk, not from the guest's page cache.
 #[track_caller]
-fn assert_has(vm: &mut Vm, expected: &Sums) {
+pub fn assert_has(vm: &mut Vm, expected: &Sums) {
     let listing = vm.run("echo 3 >/proc/sys/vm/drop_caches; (cd /files && md5sum *)");
     let found: BTreeMap<&str, &str> =
         listing.lines().filter_map(|line| line.split_once("  ")).map(|(sum, name)| (name, sum)).collect();
@@ -38,7 +38,7 @@ fn assert_has(vm: &mut Vm, expected: &Sums) {
 
 /// Waits for more files, and checks them all.
 #[track_caller]
-fn goes_on(vm: &mut Vm) {
+pub fn goes_on(vm: &mut Vm) {
     let goal = synced(vm).len() + 5;
     wait_until("the guest has written more files", || synced(vm).len() >= goal);
     let sums = synced(vm);

@@ -49,7 +49,12 @@ pub struct Vm {
 
 impl Vm {
     pub fn boot(cluster: &Cluster, host: usize, layout: Layout) -> Vm {
-        let mut vm = Vm::start(cluster, host, layout, false);
+        Vm::start(cluster, host, layout, false).booted()
+    }
+
+    /// Waits for the guest's shell.
+    pub fn booted(self) -> Vm {
+        let mut vm = self;
         // What is typed before the shell has started may be lost, so keep asking.
         vm.console.get_ref().set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let mut said = Vec::new();
@@ -85,9 +90,13 @@ impl Vm {
         if incoming {
             command.args(["-incoming", &format!("unix:{migration_socket}")]);
         }
-        let mut qemu = command.start();
-        let [console, monitor] = [console, monitor].map(|path| connect(&mut qemu, &path));
-        let mut vm = Vm { console, monitor, migration_socket, qemu };
+        Vm { migration_socket, ..Vm::attach(command.start(), &console, &monitor) }
+    }
+
+    /// Takes charge of a QEMU that has its serial port and its monitor at these sockets.
+    pub fn attach(mut qemu: Background, console: &str, monitor: &str) -> Vm {
+        let [console, monitor] = [console, monitor].map(|path| connect(&mut qemu, path));
+        let mut vm = Vm { console, monitor, migration_socket: String::new(), qemu };
         vm.ask("qmp_capabilities", json!({}));
         vm
     }
@@ -123,9 +132,14 @@ impl Vm {
         wait_until("the target runs", || target.ask("query-status", json!({}))["running"] == true);
         // The source stays connected until the target has written, and flushes as it quits.
         target.run("echo >/moved && sync");
+        self.quit();
+        target
+    }
+
+    /// Ends QEMU in order.
+    pub fn quit(mut self) {
         self.ask("quit", json!({}));
         self.qemu.succeeds();
-        target
     }
 
     /// How many of the guest's requests QEMU has failed.

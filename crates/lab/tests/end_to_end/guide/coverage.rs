@@ -1,0 +1,134 @@
+//! No command gets into the guide without a test, or with words that the program doesn't know.
+
+use super::TESTED;
+use super::page::{self, Code, Kind, Procedure};
+use crate::harness::repository;
+use blockpool::cli::Cli;
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
+
+/// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
+const FOR_DEVELOPERS: [&str; 7] = ["architecture", "audit", "design", "lab", "results", "results-fleet", "scenarios"];
+
+/// Says what commands promise, and names the tests behind that.
+const ONLY_DESCRIBES: &str = "docs/guarantees.md";
+
+/// Paths in the repository, in or below `folder`.
+fn files(folder: &str, extension: &str) -> Vec<String> {
+    let mut found = Vec::new();
+    for entry in std::fs::read_dir(repository().join(folder)).unwrap().map(Result::unwrap) {
+        let path = format!("{folder}/{}", entry.file_name().display());
+        if entry.path().is_dir() {
+            found.extend(files(&path, extension));
+        } else if path.ends_with(extension) {
+            found.push(path);
+        }
+    }
+    found
+}
+
+fn pages() -> Vec<String> {
+    let mut pages = files("docs", ".md");
+    pages.retain(|page| !FOR_DEVELOPERS.iter().any(|name| *page == format!("docs/{name}.md")));
+    pages.into_iter().chain([super::README.to_owned()]).collect()
+}
+
+fn describe(code: &Code) -> String {
+    format!("{}, under \"{}\": {}\n", code.place, code.heading, code.text.lines().next().unwrap_or_default())
+}
+
+#[test]
+fn every_procedure_has_a_test() {
+    let mut untested = String::new();
+    for page in pages().into_iter().filter(|page| page != ONLY_DESCRIBES) {
+        for code in page::read(&page) {
+            let has_test =
+                TESTED.iter().any(|(tested, headings)| *tested == page && headings.contains(&&*code.heading));
+            // A block of commands under another label would escape the tests.
+            let is_mislabelled =
+                matches!(&code.kind, Kind::Listing(it) if !["text", "toml", "xml", "yaml"].contains(&&**it));
+            if code.needs_test() && !has_test || is_mislabelled {
+                untested += &describe(&code);
+            }
+        }
+    }
+    assert!(untested.is_empty(), "no test runs these (see CONTRIBUTING.md):\n{untested}");
+}
+
+/// The arguments of each `blockpool …` in a script or a quotation. A quotation may leave the program out, as in `disk list`.
+fn invocations(text: &str) -> Vec<Vec<&str>> {
+    let arguments = |command| {
+        let words: Vec<&str> = str::split_whitespace(command).skip_while(|it| ["until", "do"].contains(it)).collect();
+        let has_subcommands = |word| Cli::command().find_subcommand(word).is_some_and(|it| it.has_subcommands());
+        let start = match words[..] {
+            ["blockpool", _, ..] => 1,
+            [first, _, ..] if has_subcommands(first) => 0,
+            _ => return None,
+        };
+        let words =
+            words[start..].iter().take_while(|word| !word.starts_with(['>', '#', '\\']) && !word.starts_with("${"));
+        Some(words.map(|word| word.trim_matches(['[', ']'])).collect())
+    };
+    text.split(['\n', ';', '|', '&', '(', ')']).filter_map(arguments).collect()
+}
+
+/// Prose may name a command without all its arguments, but with no word or option that the command lacks.
+fn complaints(text: &str) -> Vec<String> {
+    let complaint = |arguments: Vec<&str>| {
+        let error = Cli::try_parse_from(["blockpool"].iter().chain(&arguments)).err()?;
+        let is_only_short = matches!(
+            error.kind(),
+            ErrorKind::MissingRequiredArgument
+                | ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand
+                | ErrorKind::DisplayHelp
+        );
+        (!is_only_short).then(|| format!("`{}`: {}", arguments.join(" "), error.kind()))
+    };
+    invocations(text).into_iter().filter_map(complaint).collect()
+}
+
+#[test]
+fn every_quoted_command_fits_the_grammar() {
+    let mut quotations: Vec<(String, String)> = Vec::new();
+    for page in pages() {
+        let code = page::read(&page).into_iter().filter(|code| !matches!(code.kind, Kind::Listing(_)));
+        quotations.extend(code.map(|code| (code.place, code.text)));
+    }
+    // The alerts, the comments of the configuration and the unit, and the advice in the program's own messages.
+    for file in
+        [files("packaging", ""), files("crates/blockpool/src", ".rs"), files("crates/array/src", ".rs")].concat()
+    {
+        let text = std::fs::read_to_string(repository().join(&file)).unwrap();
+        for (start, _) in text.match_indices("`blockpool ") {
+            let quotation = text[start + 1..].split('`').next().unwrap();
+            let words = quotation.split_whitespace().filter(|word| !["\\", "///", "//!", "//", "#"].contains(word));
+            quotations.push((file.clone(), words.collect::<Vec<_>>().join(" ")));
+        }
+    }
+    let checked: usize = quotations.iter().map(|(_, text)| invocations(text).len()).sum();
+    assert!(checked > 100, "only {checked} commands were found");
+    let mut wrong = String::new();
+    for (place, text) in &quotations {
+        wrong.extend(complaints(text).iter().map(|complaint| format!("{place}: {complaint}\n")));
+    }
+    assert!(wrong.is_empty(), "{wrong}");
+}
+
+#[test]
+fn these_checks_notice_a_step_that_is_left_out_and_a_wrong_word() {
+    let markdown = "# Steps\n\nThere is `blockpool forget HOST`. Run `blockpool drain`.\n\n\
+        1. `blockpool evacuate HOST`, and `blockpool status`\n\n   ```sh\n   true\n   ```\n\n\
+        | To | Do |\n|---|---|\n| End | `systemctl stop blockpool` |\n";
+    let guide = Procedure::of(page::parse("page", markdown), &["Steps"]);
+    let not_run = || guide.not_run().iter().map(|code| code.text.trim()).collect::<Vec<_>>();
+    assert_eq!(not_run(), ["blockpool drain", "blockpool evacuate HOST", "true", "systemctl stop blockpool"]);
+    guide.next("true").script();
+    guide.quoted("evacuate").with("HOST", "hv1").script();
+    _ = guide.quoted("drain");
+    assert_eq!(not_run(), ["blockpool drain", "systemctl stop blockpool"]);
+
+    for wrong in ["blockpool dran", "disk remove NAME", "true && blockpool fence HOST --off", "blockpool forget a b"] {
+        assert_eq!(complaints(wrong).len(), 1, "{wrong}");
+    }
+    assert!(complaints("blockpool disk delete").is_empty());
+}

@@ -1,0 +1,44 @@
+//! The first steps: a local cluster, and from bare hosts to a cluster that has passed its drill.
+
+use super::guest::{assert_nothing_lost, start_guests};
+use super::page::Procedure;
+use super::site::{ADMIN, ANY, FenceAgent, Site};
+
+pub fn a_local_cluster_is_tried_by_hand(guide: &Procedure) {
+    let site = Site::empty();
+    site.power_on(&[ADMIN]);
+    site.sh(ADMIN, guide.next("make demo").script());
+    let output = site.sh(ADMIN, guide.next("blockpool-lab up").script());
+    assert!(output.contains("read 1048576/1048576 bytes") && output.contains("host-3"), "{output}");
+    let programs = site.sh(ADMIN, "cat /proc/[0-9]*/comm");
+    assert!(!programs.contains("blockpool") && !programs.contains("etcd"), "still running:\n{programs}");
+}
+
+pub fn bare_hosts_become_a_cluster(guide: &Procedure) {
+    let site = Site::install_by(guide, FenceAgent::Configured);
+    assert_nothing_lost(&site, "array", start_guests(&site));
+}
+
+pub fn the_drill_cuts_a_frozen_hosts_power(guide: &Procedure) {
+    let site = Site::install();
+    site.run(guide.next("blockpool status"));
+    assert!(site.is_on("hv1"));
+    let output = site.run(guide.next("--signal=STOP"));
+    assert!(output.contains("read 1048576/1048576 bytes"), "{output}");
+    assert!(!site.is_on("hv1"), "the drill has passed without the fence agent");
+    assert!(site.is_on("hv2") && site.is_on("hv3"));
+    assert_eq!(site.listed("disk", "trial"), None);
+    site.power_on(&["hv1"]);
+    site.wait_until_healthy();
+}
+
+pub fn prometheus_accepts_its_configuration(guide: &Procedure) {
+    let site = Site::install();
+    let configuration = guide.quoted("scrape_configs").text;
+    std::fs::write(site.home(ANY).join("prometheus.yml"), &configuration).unwrap();
+    site.sh(ANY, "promtool check config prometheus.yml; test -s /usr/share/blockpool/dashboard.json");
+    let targets = configuration.split("targets: [").nth(1).unwrap().trim().trim_end_matches(']');
+    for target in targets.split(", ") {
+        site.sh(ANY, &format!("python3 -c 'import urllib.request as r; r.urlopen(\"http://{target}/metrics\")'"));
+    }
+}

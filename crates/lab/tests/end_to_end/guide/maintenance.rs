@@ -1,0 +1,137 @@
+//! Planned work on hosts, on the site and on the array.
+
+use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
+use super::page::Procedure;
+use super::running_vms::{assert_overlay_shows, make_overlay};
+use super::site::{ANY, HOSTS, Site};
+
+pub fn hosts_are_upgraded_under_their_guests(guide: &Procedure) {
+    let site = Site::install();
+    let guests = start_guests(&site);
+    HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));
+    site.run(guide.next("systemctl restart"));
+    for host in HOSTS {
+        let starts = site.sh(host, "grep -c ' serving ' /site/$HOSTNAME/blockpool.log");
+        assert_eq!(starts, "2\n", "the daemon of {host} should have started twice");
+    }
+    assert_nothing_lost(&site, "array", guests);
+}
+
+const ETCDCTL: &str = "etcdctl --endpoints https://192.0.2.1:2379 --cacert /etc/blockpool/tls/ca.pem \
+    --cert /etc/blockpool/tls/cert.pem --key /etc/blockpool/tls/key.pem";
+
+/// With `BLOCKPOOL_TEST_OLD_PACKAGE` set to a package of 0.1.0, this upgrades a real cluster of that version. Otherwise this
+/// version runs step 1, and the cluster is then reduced to what 0.1.0 leaves: plain volumes, and its identity in etcd.
+pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
+    let site = Site::install();
+    let old_package = std::env::var_os("BLOCKPOOL_TEST_OLD_PACKAGE");
+    if let Some(package) = &old_package {
+        go_back_to(&site, package.as_ref());
+    }
+    let guests = start_guests(&site);
+    let overlay = make_overlay(&site, "overlay", "desktop");
+    site.sh(ANY, "blockpool disk write-through vm2 on");
+    let disks = guests.map(Guest::stop);
+
+    site.run(guide.next("blockpool drain"));
+    if old_package.is_none() {
+        site.sh(ANY, "for disk in vm1 vm2 vm3 overlay; do blockpool disk release $disk; done");
+        site.sh(ANY, "blockpool image release desktop");
+    }
+    HOSTS.iter().for_each(|host| site.give_package(host, "blockpool_NEW.deb"));
+    site.run(guide.next("apt install"));
+    if old_package.is_none() {
+        remove_all_but_volumes(&site);
+        site.sh(ANY, &format!(r#"{ETCDCTL} put /blockpool/identity '{{"cluster_id":1,"number":1}}'"#));
+    }
+    assert!(site.start(ANY, "blockpool disk list").finish().stderr.contains("Upgrading from 0.1.0"));
+    site.run(guide.next("del --prefix"));
+    site.run(guide.next("disk adopt"));
+
+    let settings = |name| ["image", "write_through"].map(|key| site.disk(name)[key].to_string()).join(" ");
+    assert_eq!(["vm1", "vm2", "vm3"].map(settings), ["\"desktop\" false", "\"desktop\" true", "null false"]);
+    site.assert_holds("hv3", "desktop", &desktop_image());
+    assert_overlay_shows(&site, "nbd+unix:///overlay?socket=/run/blockpool/nbd.sock", &overlay);
+    assert_nothing_lost(&site, "array", restart_guests(&site, disks));
+}
+
+fn remove_all_but_volumes(site: &Site) {
+    // A writer process ends a moment after its daemon.
+    HOSTS.iter().for_each(|host| _ = site.sh(host, "while grep -qs blockpool /proc/[0-9]*/comm; do sleep 0.1; done"));
+    site.sh(ANY, &format!("rm -rf /srv/blockpool/{{.[a-z],_}}*; {ETCDCTL} del --prefix /blockpool/"));
+}
+
+/// Makes a new cluster of that package's version.
+fn go_back_to(site: &Site, package: &std::path::Path) {
+    HOSTS.iter().for_each(|host| _ = site.sh(host, "systemctl stop blockpool"));
+    remove_all_but_volumes(site);
+    for host in HOSTS {
+        std::fs::copy(package, site.home(host).join("old.deb")).unwrap();
+        let configure = r#"sed -i "/^.redo.$/d; s/^#name = .*/name = '$HOSTNAME'/" /etc/blockpool/blockpool.toml"#;
+        site.sh(host, &format!("apt install ./old.deb; {configure}; systemctl start blockpool"));
+    }
+    site.wait_until_healthy();
+}
+
+pub fn a_host_is_taken_out(guide: &Procedure) {
+    let site = Site::install();
+    let [vm1, vm2, vm3] = start_guests(&site);
+    let (_, content) = vm3.stop();
+    site.run(guide.next("evacuate"));
+    site.power_off(&["hv3"]);
+    let vm3 = Guest::start(&site, "hv1", "vm3", content);
+    site.run(guide.next("forget"));
+    site.wait_until_healthy();
+    assert_nothing_lost(&site, "array", [vm1, vm2, vm3]);
+}
+
+pub fn a_host_gets_a_new_address(guide: &Procedure) {
+    let site = Site::install();
+    let guests = start_guests(&site);
+    site.sh("hv3", "ip address add 192.0.2.13/24 dev eth0");
+    site.run(guide.next("forget"));
+    site.sh(ANY, ": </dev/tcp/192.0.2.13/7400");
+    site.wait_until_healthy();
+    assert_nothing_lost(&site, "array", guests);
+}
+
+pub fn the_site_is_shut_down_and_started(guide: &Procedure) {
+    let site = Site::install();
+    let guests = start_guests(&site);
+    let drain = guide.next("drain");
+    assert!(!site.start(ANY, drain.script()).finish().status.success(), "a forgotten VM should stop the shutdown");
+    let disks = guests.map(Guest::stop);
+    site.run(drain);
+    site.run(guide.next("systemctl stop"));
+    site.cut_power();
+    site.power_on(&HOSTS);
+    site.wait_until_healthy();
+    assert_nothing_lost(&site, "array", restart_guests(&site, disks));
+}
+
+pub fn the_array_is_moved(guide: &Procedure) {
+    let site = Site::install();
+    let mut guests = start_guests(&site);
+    let [drain, copy, start] = ["drain", "cp -a", "systemctl start"].map(|words| guide.next(words));
+    for (folder, with_a_mistake) in [("second", false), ("third", true)] {
+        site.start_file_server(folder);
+        site.mount(folder, "/mnt/new");
+        let disks = guests.map(Guest::stop);
+        site.run(drain.clone());
+        site.run(copy.clone());
+        site.lose_unflushed(folder);
+        if with_a_mistake {
+            // A daemon that starts on the old folder decides that this is the array.
+            site.sh("hv1", "systemctl start blockpool; systemctl stop blockpool");
+        }
+        site.mount(folder, "/srv/blockpool");
+        if with_a_mistake {
+            assert!(site.start(ANY, "blockpool disk create new --size 1MiB").finish().stderr.contains("copy"));
+            site.run(guide.quoted("--take-over"));
+        }
+        site.run(start.clone());
+        site.wait_until_healthy();
+        guests = restart_guests(&site, disks);
+    }
+    assert_nothing_lost(&site, "third", guests);
+}

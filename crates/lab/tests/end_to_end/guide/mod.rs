@@ -1,0 +1,61 @@
+//! Every procedure of the operator's guide, run from its page on a site of containers (`site`).
+
+mod coverage;
+mod guest;
+mod installing;
+mod maintenance;
+mod page;
+mod power_cuts;
+mod running_vms;
+mod site;
+mod trouble;
+
+use blockpool_lab::abilities::Ability;
+use page::Procedure;
+
+const README: &str = "README.md";
+const OPERATIONS: &str = "docs/operations.md";
+const POWER_CUTS: &str = "docs/power-cuts.md";
+
+/// Makes a test of each function, which is given what stands under these headings and has to run all of it.
+macro_rules! procedures {
+    ($($module:ident::$function:ident: $page:expr, $headings:expr;)*) => {
+        const TESTED: &[(&str, &[&str])] = &[$(($page, &$headings)),*];
+        $(#[test]
+        fn $function() {
+            follow($page, &$headings, $module::$function);
+        })*
+    };
+}
+
+procedures! {
+    installing::a_local_cluster_is_tried_by_hand: README, ["Try it"];
+    installing::bare_hosts_become_a_cluster: OPERATIONS, site::INSTALLING;
+    installing::the_drill_cuts_a_frozen_hosts_power: OPERATIONS, ["6. Check it"];
+    installing::prometheus_accepts_its_configuration: OPERATIONS, ["Watching"];
+    running_vms::a_vm_on_a_clone_outlives_a_restart: OPERATIONS, ["Running VMs", "QEMU"];
+    running_vms::a_vm_on_an_overlay_outlives_a_restart: OPERATIONS, ["A qcow2 overlay on an image"];
+    running_vms::an_image_is_indexed_and_warmed: OPERATIONS, ["Indexes, and new versions of an image"];
+    running_vms::disks_are_deleted_and_their_neighbours_spared: OPERATIONS, ["Deleting disks"];
+    running_vms::files_are_adopted_backed_up_and_released: OPERATIONS, ["Existing disks and backups"];
+    running_vms::blockpool_is_taken_out: OPERATIONS, ["Taking blockpool out"];
+    maintenance::hosts_are_upgraded_under_their_guests: OPERATIONS, ["Restarting or upgrading"];
+    maintenance::a_cluster_of_0_1_0_is_upgraded: OPERATIONS, ["Upgrading from 0.1.0"];
+    maintenance::a_host_is_taken_out: OPERATIONS, ["Taking a host out"];
+    maintenance::a_host_gets_a_new_address: OPERATIONS, ["A new address"];
+    maintenance::the_site_is_shut_down_and_started: OPERATIONS, ["Shutting the site down"];
+    maintenance::the_array_is_moved: OPERATIONS, ["Moving the array"];
+    trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
+    trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
+    power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
+    power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
+}
+
+fn follow(page: &str, headings: &[&str], test: fn(&Procedure)) {
+    if !Ability::Namespaces.is_here_or_skip() || !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let guide = Procedure::read(page, headings);
+    test(&guide);
+    assert!(guide.not_run().is_empty(), "the test has left out {:#?}", guide.not_run());
+}

@@ -1,0 +1,174 @@
+//! Images, disks and VMs, from the first import to taking blockpool out.
+
+use super::guest::{DISK_BYTES, Guest, assert_nothing_lost, desktop_image, start_guests};
+use super::page::{Code, Procedure};
+use super::site::{ANY, HOSTS, Site};
+use crate::harness::{Run, assert_same, random_bytes};
+use crate::virtual_machines::qemu::{Vm, guest_file};
+use crate::virtual_machines::{WRITER, assert_has, goes_on, synced};
+use blockpool_lab::abilities::Ability;
+use std::fs;
+
+/// Boots Linux by the guide's command line.
+fn boot(site: &Site, host: &str, command: &Code) -> Vm {
+    let home = site.home(host);
+    for file in ["vmlinuz", "initrd.img"] {
+        fs::copy(guest_file(file), home.join(file)).unwrap();
+    }
+    let [console, monitor] = ["console", "monitor"].map(|socket| home.join(socket).display().to_string());
+    Vm::attach(site.start(host, command.script()), &console, &monitor).booted()
+}
+
+/// A guest writes files while its host's daemon is restarted and then crashes, and finds them all on another host.
+fn live_through_restarts(site: &Site, command: &Code) {
+    if !Ability::Qemu.is_here_or_skip() {
+        command.script();
+        return;
+    }
+    let mut vm = boot(site, "hv1", command);
+    vm.run(WRITER);
+    goes_on(&mut vm);
+    for trouble in ["systemctl restart blockpool", "systemctl kill --kill-whom=main --signal=KILL blockpool"] {
+        site.sh("hv1", trouble);
+        goes_on(&mut vm);
+    }
+    let files = synced(&mut vm);
+    vm.quit();
+    assert_has(&mut boot(site, "hv3", command), &files);
+}
+
+/// Puts the tests' Linux in the home folder, as `desktop.qcow2`.
+fn give_linux(site: &Site) {
+    let mut convert = crate::harness::tool("qemu-img");
+    convert
+        .args(["convert", "-O", "qcow2", &guest_file("disk.raw")])
+        .arg(site.home(ANY).join("desktop.qcow2"))
+        .succeeds();
+}
+
+fn pinned_name(site: &Site) -> String {
+    site.listed("image", "desktop").unwrap()["pinned_name"].as_str().unwrap().to_owned()
+}
+
+const EXAMPLE_PINNED_NAME: &str = "desktop@5f3a9c0d12e4b678";
+
+pub fn a_vm_on_a_clone_outlives_a_restart(guide: &Procedure) {
+    let site = Site::install();
+    give_linux(&site);
+    site.run(guide.next("image import"));
+    site.assert_holds("hv1", "vm1", &fs::read(guest_file("disk.raw")).unwrap());
+    live_through_restarts(&site, &guide.next("qemu-system"));
+}
+
+pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
+    let site = Site::install();
+    give_linux(&site);
+    site.run(Procedure::read(super::OPERATIONS, &["Running VMs"]).next("image import"));
+    site.run(guide.next("qemu-img create").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
+    live_through_restarts(&site, &guide.next("qemu-system").with(EXAMPLE_PINNED_NAME, &pinned_name(&site)));
+    site.assert_holds("hv1", "desktop", &fs::read(guest_file("disk.raw")).unwrap());
+}
+
+/// Writes a file into the array's folder, as whatever used the array before blockpool would.
+fn put_on_array(site: &Site, name: &str, content: &[u8]) {
+    fs::write(site.home(ANY).join("file"), content).unwrap();
+    site.sh(ANY, &format!("dd if=file of=/srv/blockpool/{name} bs=1M conv=fsync"));
+}
+
+pub fn an_image_is_indexed_and_warmed(guide: &Procedure) {
+    let site = Site::install();
+    put_on_array(&site, "desktop", &desktop_image());
+    site.run(guide.quoted("--no-index").with("NAME", "desktop"));
+    site.sh(ANY, "blockpool disk clone vm1 --from desktop");
+    let guest = Guest::start(&site, "hv1", "vm1", desktop_image());
+    site.run(guide.quoted("image index NAME").with("NAME", "desktop"));
+    site.sh(ANY, "ls /srv/blockpool/_blockpool-index-*");
+
+    // Desktops that read the image teach the hosts its boot.
+    site.sh(ANY, "blockpool disk clone vm2 vm3 --from desktop");
+    site.assert_holds("hv2", "vm2", &desktop_image());
+    site.assert_holds("hv3", "vm3", &desktop_image());
+    site.sh(ANY, "until ls /srv/blockpool/_blockpool-trace-*; do sleep 0.5; done");
+    let warm = guide.quoted("image warm").with("NAME", "desktop");
+    let output = site.sh(ANY, &format!("until {}; do sleep 1; done", warm.script()));
+    assert!(output.contains("100% is in the pool"), "{output}");
+    assert!(site.run(guide.quoted("image list")).contains("desktop"));
+    assert_nothing_lost(&site, "array", [guest]);
+    site.assert_file_holds("array/desktop", &desktop_image());
+}
+
+pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
+    let site = Site::install();
+    let [vm1, vm2, vm3] = start_guests(&site);
+    site.sh(ANY, "blockpool disk clone vm1.data --from desktop");
+    let neighbour = Guest::start(&site, "hv1", "vm1.data", desktop_image());
+    let delete = guide.next("disk delete");
+
+    // "A disk that has a client is refused, and the others are deleted."
+    _ = (vm1.stop(), vm3.stop());
+    assert!(site.start(ANY, delete.script()).finish().stderr.contains("vm2"));
+    assert!(site.listed("disk", "vm1").is_none() && site.listed("disk", "vm3").is_none());
+    site.assert_holds("hv3", "vm2", &vm2.stop().1);
+
+    site.run(delete);
+    assert_nothing_lost(&site, "array", [neighbour]);
+    assert_eq!(site.sh(ANY, "cd /srv/blockpool; find . -name '*vm[123]*'"), "./vm1.data\n");
+}
+
+pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
+    let site = Site::install();
+    let mut content = desktop_image();
+    content[..DISK_BYTES / 2].copy_from_slice(&random_bytes(2, DISK_BYTES / 2));
+    put_on_array(&site, "desktop", &desktop_image());
+    site.run(guide.quoted("image adopt").with("NAME", "desktop"));
+    for (disk, option) in [("plain", ""), ("scanned", "--scan-against desktop")] {
+        put_on_array(&site, disk, &content);
+        site.run(guide.quoted("disk adopt").with("NAME", disk).with("[--scan-against IMAGE]", option));
+        site.assert_holds("hv3", disk, &content);
+
+        let (_, written) = Guest::start(&site, "hv1", disk, content.clone()).stop();
+        site.run(guide.quoted("nbdcopy").with("NAME", disk).with("FILE", "backup"));
+        assert_same("the backup", &fs::read(site.home(ANY).join("backup")).unwrap(), &written);
+
+        let (_, written) = Guest::start(&site, "hv3", disk, written).stop();
+        site.run(guide.quoted("disk release NAME").with("NAME", disk));
+        site.assert_file_holds(&format!("array/{disk}"), &written);
+    }
+}
+
+/// Makes the disk `name` a qcow2 overlay on `backing`, an export of the image `desktop`. Gives what its guest would see.
+pub fn make_overlay(site: &Site, name: &str, backing: &str) -> Vec<u8> {
+    let [image, disk] = [backing, name].map(|export| format!("'nbd+unix:///{export}?socket=/run/blockpool/nbd.sock'"));
+    site.sh(ANY, &format!("blockpool disk create {name} --size {}", 2 * DISK_BYTES));
+    site.sh(ANY, &format!("qemu-img create -f qcow2 -F raw -b {image} {disk}; qemu-io -c 'write -P 7 0 1M' {disk}"));
+    let mut content = desktop_image();
+    content[..1 << 20].fill(7);
+    content
+}
+
+#[track_caller]
+pub fn assert_overlay_shows(site: &Site, overlay: &str, expected: &[u8]) {
+    site.sh(ANY, &format!("qemu-img convert -f qcow2 -O raw '{overlay}' flat"));
+    assert_same(overlay, &fs::read(site.home(ANY).join("flat")).unwrap(), expected);
+}
+
+pub fn blockpool_is_taken_out(guide: &Procedure) {
+    let site = Site::install();
+    let [vm1, vm2, vm3] = start_guests(&site);
+    vm2.stop();
+    site.sh(ANY, "blockpool disk delete vm2");
+    let overlay = make_overlay(&site, "vm2", &pinned_name(&site));
+    let disks = [vm1.stop(), vm3.stop()];
+
+    site.run(guide.next("disk release"));
+    site.run(guide.next("apt remove"));
+    HOSTS
+        .iter()
+        .for_each(|host| _ = site.sh(host, "! test -e /usr/bin/blockpool && ! test -e /run/blockpool/nbd.sock"));
+    site.run(guide.next("qemu-img rebase"));
+    assert_overlay_shows(&site, "/srv/blockpool/vm2", &overlay);
+    site.cut_power();
+    for (name, content) in disks.into_iter().chain([("desktop".to_owned(), desktop_image())]) {
+        site.assert_file_holds(&format!("array/{name}"), &content);
+    }
+}

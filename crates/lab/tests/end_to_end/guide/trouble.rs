@@ -1,0 +1,94 @@
+//! What the guide tells an operator to do when a host fails or an alert fires.
+
+use super::guest::{DeadGuest, Guest, assert_nothing_lost, desktop_image, start_guests};
+use super::page::{Code, Procedure};
+use super::site::{ANY, FenceAgent, HOSTS, Site};
+use crate::harness::wait_until;
+use blockpool_lab::array::{MountFault, Scope};
+
+/// Checks that a dead guest's disk has write `earliest` and is in a state that it really had, and starts another on it.
+#[track_caller]
+pub fn start_afresh(site: &Site, host: &str, dead: &DeadGuest, earliest: u64) -> Guest {
+    let content = site.content(host, &dead.disk);
+    dead.history.assert_had(&dead.disk, &content, earliest);
+    Guest::start(site, host, &dead.disk, content)
+}
+
+/// `blockpool fence` refuses a host that died only seconds ago, and says to try again.
+pub fn vouch_for(site: &Site, fence: Code, host: &str) {
+    let fence = fence.with("HOST", host);
+    wait_until("the dead host is no member any more", || {
+        let finished = site.start(ANY, fence.script()).finish();
+        assert!(finished.status.success() || finished.stderr.contains("try again"), "{finished:?}");
+        finished.status.success()
+    });
+}
+
+/// Cuts the power of hv1 under its guest, which is then started on hv3.
+fn fail_over(site: &Site, guest: Guest, fence: Code) -> Guest {
+    site.sh(ANY, "blockpool drain vm1");
+    guest.goes_on();
+    site.power_off(&["hv1"]);
+    let dead = guest.died();
+    let mut read = site.start("hv3", "qemu-io -f raw -c 'read 0 4k' 'nbd+unix:///vm1?socket=/run/blockpool/nbd.sock'");
+    wait_until("the disk waits", || site.disk("vm1")["state"] == "waiting");
+    vouch_for(site, fence, "hv1");
+    read.succeeds();
+    start_afresh(site, "hv3", &dead, dead.acknowledged)
+}
+
+pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
+    let site = Site::install_with(FenceAgent::None);
+    let [vm1, vm2, vm3] = start_guests(&site);
+    let vm1 = fail_over(&site, vm1, guide.quoted("blockpool fence HOST"));
+    site.power_on(&["hv1"]);
+    site.wait_until_healthy();
+
+    // The writer process of hv1 is killed in a write, which lands later.
+    let (_, content) = vm1.stop();
+    let vm1 = Guest::start(&site, "hv1", "vm1", content);
+    let scope = Scope { mount: Some("hv1".into()), volume: Some("vm1".into()) };
+    site.control("array", async |array| array.break_mount(MountFault::LateWrites, scope).await);
+    let _drain = site.start(ANY, "blockpool drain vm1");
+    let kill_in_a_write = format!(
+        "writer=$(dirname $(grep -lx blockpool-write /proc/[0-9]*/comm))
+        until grep -qs '^{} ' $writer/task/*/syscall; do sleep 0.1; done; sleep 0.5; kill -KILL ${{writer#/proc/}}",
+        libc::SYS_pwrite64
+    );
+    site.sh("hv1", &kill_in_a_write);
+    site.control("array", async |array| array.heal_mounts(None).await);
+    site.sh(ANY, "until [[ $(blockpool status) = *'evacuate HOST'* ]]; do sleep 0.5; done");
+    let (_, content) = vm1.stop();
+
+    let advice = site.start(ANY, guide.quoted("--disconnect").with("HOST", "hv1").script()).finish().stderr;
+    assert!(advice.contains("reboot it now"), "{advice}");
+    site.power_off(&["hv1"]);
+    site.power_on(&["hv1"]);
+    site.wait_until_healthy();
+    site.assert_holds("hv3", "vm1", &content);
+    assert_nothing_lost(&site, "array", [Guest::start(&site, "hv1", "vm1", content), vm2, vm3]);
+}
+
+pub fn the_advice_for_alerts_brings_disks_back(guide: &Procedure) {
+    let site = Site::install_with(FenceAgent::None);
+    let [vm1, vm2, vm3] = start_guests(&site);
+    let guests = [fail_over(&site, vm1, guide.quoted("blockpool fence HOST")), vm2, vm3];
+
+    // What a drain has covered outlives every host.
+    let drained = guests.each_ref().map(Guest::acknowledged);
+    site.run(guide.quoted("blockpool drain"));
+    site.cut_power();
+    let dead = guests.map(Guest::died);
+    site.power_on(&HOSTS);
+    site.wait_until_serving(&HOSTS);
+    let reopen = |(dead, drained): (&DeadGuest, u64)| {
+        site.run(guide.quoted("disk reopen").with("NAME", &dead.disk));
+        start_afresh(&site, "hv1", dead, drained)
+    };
+    let guests: Vec<Guest> = dead.iter().zip(drained).map(reopen).collect();
+
+    site.sh(ANY, "for index in /srv/blockpool/_blockpool-index-*; do dd if=/dev/zero of=$index bs=4k count=2 conv=notrunc,fsync; done");
+    site.run(guide.quoted("image index").with("IMAGE", "desktop"));
+    site.assert_holds("hv3", "desktop", &desktop_image());
+    assert_nothing_lost(&site, "array", guests);
+}
