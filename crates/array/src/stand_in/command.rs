@@ -1,6 +1,7 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
 use crate::Error;
+use crate::manifests::ManifestName;
 use blockpool_block::{SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use serde::{Deserialize, Serialize};
@@ -21,9 +22,10 @@ pub enum Command {
     Fence(SessionId),
     /// Gives `Marker`.
     ReadMarker,
+    /// Does nothing unless the marker is `old`.
     WriteMarker {
         content: Vec<u8>,
-        replace: bool,
+        old: Option<Vec<u8>>,
     },
     Create(Volume),
     Clone {
@@ -43,6 +45,27 @@ pub enum Command {
         offset: u64,
     },
     FenceAll,
+    /// Gives `Added`.
+    AddManifest {
+        name: ManifestName,
+        content: Vec<u8>,
+    },
+    /// Gives `Manifest`.
+    ReadManifest(ManifestName),
+    RemoveManifest(ManifestName),
+    PostNotice {
+        folder: String,
+        name: String,
+    },
+    RemoveNotice {
+        folder: String,
+        name: String,
+    },
+    /// Gives `Notices`: some of those that sort after this name, in order.
+    ListNotices {
+        folder: String,
+        after: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +75,9 @@ pub enum Reply {
     Marker(Option<Vec<u8>>),
     Adopted { size_bytes: u64, others: Vec<VolumeId> },
     Data(Option<Range<u64>>),
+    Added(bool),
+    Notices(Vec<String>),
+    Manifest(Option<Vec<u8>>),
 }
 
 pub type Answer = Result<Reply, Error>;

@@ -6,6 +6,7 @@ mod installing;
 mod maintenance;
 mod page;
 mod power_cuts;
+mod recovery;
 mod running_vms;
 mod site;
 mod trouble;
@@ -16,6 +17,7 @@ use page::Procedure;
 const README: &str = "README.md";
 const OPERATIONS: &str = "docs/operations.md";
 const POWER_CUTS: &str = "docs/power-cuts.md";
+const RECOVERY: &str = "docs/recovery.md";
 
 /// Makes a test of each function, which is given what stands under these headings and has to run all of it.
 macro_rules! procedures {
@@ -49,6 +51,8 @@ procedures! {
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
     power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
     power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
+    recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
+    recovery::etcd_is_lost_with_one_host_and_then_with_all: RECOVERY, ["Recover without some hosts"];
 }
 
 fn follow(page: &str, headings: &[&str], test: fn(&Procedure)) {

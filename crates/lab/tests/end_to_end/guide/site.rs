@@ -81,18 +81,26 @@ impl Site {
     pub fn install_by(guide: &Procedure, agent: FenceAgent) -> Site {
         let site = Site::empty();
         site.start_file_server("array");
-        site.power_on(&[ADMIN, "hv1", "hv2", "hv3"]);
-        for machine in HOSTS.into_iter().chain([ADMIN]) {
-            site.give_package(machine, "blockpool_0_all.deb");
-        }
-        site.run(guide.next("apt install"));
-        site.run(guide.next("ca create"));
-        site.run(guide.next("/etc/default/etcd"));
-        site.mount("array", "/srv/blockpool");
-        site.configure(agent);
+        site.set_up_machines(guide, agent);
         site.run(guide.next("array init"));
         site.wait_until_healthy();
         site
+    }
+
+    /// Starts new machines in the place of any that there were, and installs up to the last step.
+    pub fn set_up_machines(&self, guide: &Procedure, agent: FenceAgent) {
+        let machines = [ADMIN, "hv1", "hv2", "hv3"];
+        self.power_off(&machines);
+        for machine in machines {
+            self.in_hub("rm").arg("-rf").args([self.path("layers").join(machine), self.home(machine)]).succeeds();
+        }
+        self.power_on(&machines);
+        machines.iter().for_each(|machine| self.give_package(machine, "blockpool_0_all.deb"));
+        self.run(guide.next("apt install"));
+        self.run(guide.next("ca create"));
+        self.run(guide.next("/etc/default/etcd"));
+        self.mount("array", "/srv/blockpool");
+        self.configure(agent);
     }
 
     /// Edits the packaged configuration, as the guide tells its reader to.
@@ -133,7 +141,7 @@ impl Site {
         let mut output = String::new();
         for (place, script) in parts(code.script()) {
             eprintln!("{}, on {place}:\n{script}", code.place);
-            for together in Site::machines_for(place) {
+            for together in self.machines_for(place) {
                 let start = |machine| {
                     self.start(machine, &script.replace("address=192.0.2.1", &format!("address={}", address(machine))))
                 };
@@ -147,10 +155,10 @@ impl Site {
 
     /// The machines that a line `# On PLACE` means, in groups that run one after the other.
     #[track_caller]
-    fn machines_for(place: &str) -> Vec<Vec<&'static str>> {
+    fn machines_for(&self, place: &str) -> Vec<Vec<&'static str>> {
         let mut places = vec![
             ("any host", vec![vec![ANY]]),
-            ("every host", vec![HOSTS.to_vec()]),
+            ("every host", vec![HOSTS.into_iter().filter(|host| self.is_on(host)).collect()]),
             ("each host in turn", HOSTS.map(|host| vec![host]).to_vec()),
             ("the admin machine", vec![vec![ADMIN]]),
         ];
@@ -203,7 +211,7 @@ impl Site {
 
     /// Cuts their power at the same moment.
     pub fn power_off(&self, machines: &[&str]) {
-        for machine in machines {
+        for machine in machines.iter().filter(|machine| self.is_on(machine)) {
             let switch = File::options().read(true).write(true).open(self.path(machine).join("switch"));
             switch.unwrap().write_all(b"off\n").unwrap();
         }
