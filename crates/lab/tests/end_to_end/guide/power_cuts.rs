@@ -48,8 +48,10 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
 
     let in_flight = vm1.acknowledged() + 1;
     vm1.stop();
-    site.run(guide.next("vm1"));
+    site.run(guide.next("--as vm1-old"));
+    site.run(guide.next("disk delete vm1"));
     let restored = site.content("hv3", "vm1");
+    site.assert_holds("hv2", "vm1-old", &restored);
     assert!(history.assert_had("the restored disk", &restored, drained) <= in_flight, "the disk has not gone back");
     assert_nothing_lost(&site, "array", [Guest::start(&site, "hv3", "vm1", restored), vm2, vm3]);
 }

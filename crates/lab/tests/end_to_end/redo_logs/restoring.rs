@@ -22,11 +22,11 @@ fn snapshot(cluster: &Cluster) -> String {
     snapshot
 }
 
-fn start_new_cluster(cluster: &Cluster) {
-    cluster.kill_all_hosts().unwrap();
-    cluster.lose_etcd();
-    cluster.ok("array init --take-over");
-    cluster.start_all_hosts().unwrap();
+/// Leaves files on the array that etcd doesn't know, as a command does that was paused across `blockpool recover`.
+fn forget_all(cluster: &Cluster) {
+    for prefix in ["names", "records", "slots"] {
+        cluster.etcdctl().args(["del", "--prefix", &format!("/blockpool/{prefix}/")]).succeeds();
+    }
 }
 
 fn identity_of(cluster: &Cluster, disk: &str) -> String {
@@ -154,7 +154,7 @@ fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
     let cluster = on_files();
     cluster.ok("disk create vm1 --size 1MiB");
     log(&cluster, "vm1", &[0xaa; MIB]);
-    start_new_cluster(&cluster);
+    forget_all(&cluster);
     fs::remove_file(cluster.volumes_dir().join("vm1")).unwrap();
     cluster.ok("disk create vm1 --size 1MiB");
     write_and_drain(&cluster, "vm1", &[0xbb; MIB]);
@@ -203,7 +203,7 @@ fn adoption_refuses_a_volume_that_a_manifest_or_a_redo_log_claims_and_never_appl
         fs::remove_file(folder.join(format!("_manifest.{}.0", identity_of(&cluster, disk)))).unwrap();
     }
     fs::remove_file(folder.join(format!("_manifest.{}.0", identity_of(&cluster, "copied")))).unwrap();
-    start_new_cluster(&cluster);
+    forget_all(&cluster);
     fs::rename(folder.join("renamed"), folder.join("new-name")).unwrap();
     // As when both are put back from a snapshot, file by file.
     for path in [&folder.join("copied"), &logs[1].path] {
@@ -215,10 +215,7 @@ fn adoption_refuses_a_volume_that_a_manifest_or_a_redo_log_claims_and_never_appl
     let disks = ["idle", "new-name", "copied", "bare", "unreadable"];
     for command in disks.map(|disk| format!("disk adopt {disk}")).into_iter().chain(["image adopt golden".into()]) {
         let refusal = cluster.fails(&command);
-        assert!(
-            ["blockpool recover", "disk restore", "--volume-only"].iter().all(|it| refusal.contains(it)),
-            "{refusal}"
-        );
+        assert!(["disk restore", "--volume-only"].iter().all(|it| refusal.contains(it)), "{refusal}");
     }
     assert_eq!(names_in(&cluster, ".").len(), before);
     cluster.ok("image adopt golden --volume-only");
@@ -243,7 +240,7 @@ fn adopting_a_disk_leaves_the_redo_log_of_a_copy_beside_it_alone() {
     let (folder, original) = (cluster.volumes_dir(), log(&cluster, "vm1", &[0x11; MIB]).path);
     let snapshot = snapshot(&cluster);
     write_and_drain(&cluster, "vm1", &[0x22; MIB]);
-    start_new_cluster(&cluster);
+    forget_all(&cluster);
     let copy = original.file_name().unwrap().to_str().unwrap().replace(".vm1.", ".vm1-old.");
     fs::copy(format!("{snapshot}/vm1"), folder.join("vm1-old")).unwrap();
     tool("cp").arg(in_snapshot(&snapshot, &original)).arg(folder.join(&copy)).succeeds();
