@@ -76,6 +76,8 @@ pub enum Input {
     Leave,
     /// The driver's probes have found that this host has lost the array, or has it again. Only progress depends on it.
     ArrayReachable(bool),
+    /// While this holds, writes are logged without waiting for `redo.interval`.
+    LogNow(bool),
     /// The time that `poll_timeout` gave has come.
     Timeout,
 }

@@ -24,7 +24,7 @@ impl Site {
         let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let site = Site { mount: parent.path().join("mount"), parent };
         fs::create_dir(&site.mount).unwrap();
-        site.command().write_marker(CLUSTER, false).await.unwrap();
+        site.command().write_marker(CLUSTER, None).await.unwrap();
         site
     }
 
@@ -98,13 +98,34 @@ async fn a_marker_of_another_cluster_or_of_an_unknown_format_is_refused() {
     let site = Site::new().await;
     let (disk, host) = (site.disk(1).await, site.host());
     let session = host.open_session().await.unwrap();
-    assert!(site.command().write_marker(ClusterId(2), false).await.is_err());
-    site.command().write_marker(ClusterId(2), true).await.unwrap();
+    assert!(site.command().write_marker(ClusterId(2), None).await.is_err());
+    site.command().write_marker(ClusterId(2), Some(CLUSTER)).await.unwrap();
     assert!(host.probe().await.unwrap_err().to_string().contains("another cluster"));
     assert!(host.write(session, &disk, 0, block(9)).await.is_err());
 
     fs::write(site.mount.join(".blockpool/marker"), r#"{"version":2,"cluster":1}"#).unwrap();
     assert!(host.probe().await.unwrap_err().to_string().contains("format 2"));
+}
+
+#[tokio::test]
+async fn a_marker_has_one_successor_and_a_late_command_replaces_nothing() {
+    let site = Site::new().await;
+    let (array, hidden) = (site.command(), site.mount.join(".blockpool"));
+    let race = (2..10).map(|cluster| array.write_marker(ClusterId(cluster), Some(CLUSTER)));
+    let outcomes = futures::future::join_all(race).await;
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "{outcomes:?}");
+    let second = array.read_marker().await.unwrap();
+
+    // As if the command had died after its draft had won, and before that was renamed.
+    fs::copy(hidden.join("marker"), hidden.join("before")).unwrap();
+    array.write_marker(ClusterId(10), second).await.unwrap();
+    let third: serde_json::Value = serde_json::from_slice(&fs::read(hidden.join("marker")).unwrap()).unwrap();
+    fs::rename(hidden.join("marker"), hidden.join(format!("marker.{:016x}", third["draft"].as_u64().unwrap())))
+        .unwrap();
+    fs::rename(hidden.join("before"), hidden.join("marker")).unwrap();
+    assert!(array.write_marker(ClusterId(11), second).await.is_err());
+    assert!(array.write_marker(second.unwrap(), Some(CLUSTER)).await.is_err());
+    assert_eq!(array.read_marker().await, Ok(Some(ClusterId(10))));
 }
 
 #[tokio::test]
@@ -219,6 +240,26 @@ async fn a_volume_that_has_grown_is_used_and_cloned_at_its_recorded_size() {
     array.create_unnamed(&clone, Some(&disk)).await.unwrap();
     array.give_name(&clone).await.unwrap();
     assert_eq!(site.mount.join("clone").metadata().unwrap().len(), SIZE);
+}
+
+#[tokio::test]
+async fn a_name_that_has_come_to_lead_to_another_store_is_neither_read_nor_written() {
+    let site = Site::new().await;
+    // A file on another file system is known by its description, as a LUN is.
+    let stores = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [ours, stranger] = ["ours", "stranger"].map(|name| stores.path().join(name));
+    fs::write(&ours, [1; SIZE as usize]).and_then(|()| fs::write(&stranger, [2; SIZE as usize])).unwrap();
+    symlink(&ours, site.file()).unwrap();
+    let disk = site.command().adopt("vm", VolumeId(1), Access::ReadWrite).await.unwrap().volume;
+    let lead_to = |store| fs::remove_file(site.file()).and_then(|()| symlink(store, site.file())).unwrap();
+
+    lead_to(&stranger);
+    let host = site.host();
+    assert!(host.read(&disk, 0, 4096).await.is_err(), "another store was read as the disk");
+    assert!(host.write(host.open_session().await.unwrap(), &disk, 0, block(9)).await.is_err());
+    assert!(fs::read(&stranger).unwrap() == [2; SIZE as usize]);
+    lead_to(&ours);
+    assert_eq!(host.read(&disk, 0, 4096).await, Ok(block(1)));
 }
 
 #[tokio::test]

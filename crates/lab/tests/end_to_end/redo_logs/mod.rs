@@ -1,6 +1,5 @@
 //! The operator's side of redo logs (R18): they come and go with their disks, and bring a disk back without etcd.
 
-mod array_alone;
 mod damage;
 mod going_back;
 mod restoring;
