@@ -13,9 +13,10 @@ mod history;
 pub mod planted;
 mod queue;
 pub mod scale;
+pub mod suite;
 mod trial;
 
 pub use trial::{
     DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, Failure, Findings, IDENTITY_SEEDS, INDEX_SEEDS, Outcome,
-    POWER_CUT_SEEDS, SeedDigest, Symptom, Violation, digests, run, run_tampered, search,
+    POWER_CUT_SEEDS, Scene, SeedDigest, Symptom, Violation, digests, run, run_tampered, search,
 };

@@ -39,8 +39,9 @@ enum Command {
     Planted {
         /// All, unless some are named.
         bugs: Vec<String>,
-        #[arg(long, default_value_t = 100_000)]
-        seeds: u64,
+        /// Search this scene, and not the seeds that the tests hold to finding each bug.
+        #[arg(long)]
+        scene: Option<blockpool_sim::Scene>,
         #[arg(long)]
         threads: Option<usize>,
         /// Go on until this many seeds have failed.
@@ -66,7 +67,7 @@ fn main() -> ExitCode {
         Command::Digest { seeds, threads, each } => digest(seeds, threads, each),
         Command::Replay { seed } => replay(seed),
         #[cfg(debug_assertions)]
-        Command::Planted { bugs, seeds, threads, enough } => planted(&bugs, seeds, threads, enough),
+        Command::Planted { bugs, scene, threads, enough } => planted(&bugs, scene, threads, enough),
         Command::Burst(burst) => {
             burst.measure().map(|figures| println!("{figures:.3?}")).inspect_err(|why| eprintln!("{why}")).is_ok()
         }
@@ -96,11 +97,12 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
 }
 
 #[cfg(debug_assertions)]
-fn planted(names: &[String], seeds: u64, threads: Option<usize>, enough: usize) -> bool {
+fn planted(names: &[String], scene: Option<blockpool_sim::Scene>, threads: Option<usize>, enough: usize) -> bool {
     use blockpool_block::planted::BUGS;
     println!("| Rule | Bug | Seeds that fail | First | What it shows |\n|---|---|--:|--:|---|");
     let is_found = |&&(rule, bug): &&(u32, _)| {
-        let findings = blockpool_sim::planted::hunt(bug, 0..seeds, threads, enough);
+        let seeds = scene.map_or_else(|| blockpool_sim::planted::seeds_for(bug), blockpool_sim::suite::scene);
+        let findings = blockpool_sim::planted::hunt(bug, seeds, threads, enough);
         let mut counts = std::collections::BTreeMap::new();
         findings.failures.iter().for_each(|failure| *counts.entry(failure.why.symptom).or_insert(0) += 1);
         let first = findings.failures.first().map_or("NOT FOUND".into(), |first| first.seed.to_string());

@@ -1,10 +1,10 @@
 //! R20 in the simulator: an array that can't fence, and a fence agent that really ends the host.
 
-use blockpool_sim::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, run, search};
+use blockpool_sim::{DEAD_RACK_SEEDS, FENCE_AGENT_SEEDS, run, search, suite};
 
 #[test]
 fn no_mix_of_faults_makes_the_fence_agent_lose_a_log_or_end_a_host_that_answers() {
-    let findings = search(FENCE_AGENT_SEEDS..FENCE_AGENT_SEEDS + 3000, None, 3, || ());
+    let findings = search(suite::FENCE_AGENT, None, 3, || ());
     assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     assert!(findings.power_cuts > findings.seeds / 2, "the agent ran too seldom to prove anything");
 }

@@ -74,6 +74,8 @@ pub struct Weather {
     /// A holder answers on the mount, but can't give its session up.
     pub hung_writes: u64,
     pub agent_failures: u64,
+    /// Fence agents that take at least half of the longest time.
+    pub slow_agents: u64,
     /// A short pause, after which a host gets its inputs in one batch.
     pub hiccups: u64,
 }

@@ -104,6 +104,8 @@ impl Cluster {
         }
         let decided_at = self.power.decided_at.remove(&(issuer, tag)).unwrap_or(self.now);
         let quickest = self.dice.pick(&[10 * MILLISECOND, SLOWEST_AGENT / 4]);
+        let is_slow = self.weather.slow_agents > 0 && self.dice.percent(self.weather.slow_agents);
+        let quickest = if is_slow { SLOWEST_AGENT / 2 } else { quickest };
         let mut acts_at = self.now + self.dice.span(quickest, SLOWEST_AGENT);
         let mut run = Run { machine: machine_named(host), action, decided_at, reply_to: (issuer, tag), fails_at: None };
         if self.dice.percent(self.weather.agent_failures) {

@@ -3,6 +3,7 @@
 //! A delete that is refused or interrupted is checked like any other run: nothing may be lost. After one that
 //! succeeds, no client may be served, and nothing may land on the volume or in the bitmap's slot.
 
+use super::faults::Fault;
 use super::guest::Open;
 use super::{Checked, Phase, Step, Symptom, Trial};
 use crate::cluster::machine_of;
@@ -46,12 +47,12 @@ pub struct Deleted {
 }
 
 impl Trial {
-    /// The guest is usually stopped first, and may be started again at any point of the command.
-    pub(super) fn begin_delete(&mut self, disk: usize) {
+    /// A guest that is stopped first may be started again at any point of the command.
+    pub(super) fn begin_delete(&mut self, disk: usize, may_stop_guest: bool) {
         if self.disks[disk].deletion.is_some() || self.disks[disk].deleted.is_some() {
             return;
         }
-        if self.cluster.dice.percent(75) {
+        if may_stop_guest && self.cluster.dice.percent(75) {
             self.close_all(disk);
             self.guests[disk].is_off = true;
             let downtime = self.cluster.dice.span(10 * MILLISECOND, 15 * SECOND);
@@ -67,7 +68,7 @@ impl Trial {
     pub(super) fn continue_delete(&mut self, disk: usize) -> Checked {
         let Some(mut deletion) = self.disks[disk].deletion.take() else { return Ok(()) };
         let id = self.disks[disk].id;
-        let is_slow = self.cluster.dice.percent(15);
+        let is_slow = self.cluster.dice.percent(self.plan.slow_command_percent);
         let mut pause = self.cluster.dice.span(100 * MICROSECOND, if is_slow { 4 * SECOND } else { 20 * MILLISECOND });
         match std::mem::replace(&mut deletion.next, Next::ReadRecord) {
             Next::ReadRecord => deletion.next = Next::CheckClients(self.cluster.etcd.get(id)),
@@ -102,9 +103,15 @@ impl Trial {
     }
 
     pub(super) fn handle_quiesced(&mut self, tag: Moment, result: Result<Epoch, QuiesceError>) {
-        let mut deletions = self.disks.iter_mut().filter_map(|disk| disk.deletion.as_mut());
-        if let Some(deletion) = deletions.find(|deletion| deletion.asked == tag) {
-            deletion.quiesced = result.ok().or(deletion.quiesced);
+        let mut deletions =
+            self.disks.iter_mut().enumerate().filter_map(|(disk, it)| Some((disk, it.deletion.as_mut()?)));
+        let (Some((disk, deletion)), Ok(epoch)) = (deletions.find(|(_, it)| it.asked == tag), result) else { return };
+        deletion.quiesced = Some(epoch);
+        if self.plan.visit_percent > 0 && self.cluster.dice.percent(self.plan.visit_percent) {
+            self.guests[disk].is_off = false;
+            self.guests[disk].next_machine = self.cluster.etcd.get(self.disks[disk].id).record.owner.map(machine_of);
+            self.rouse(disk);
+            self.after(300 * MILLISECOND, Step::Strike { fault: Fault::StopGuest, disk });
         }
     }
 

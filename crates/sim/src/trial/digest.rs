@@ -1,6 +1,8 @@
 //! Digests of many seeds, to compare before and after a change that should alter no behaviour.
 
-use super::{DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, POWER_CUT_SEEDS, Trial};
+use super::{
+    DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, POWER_CUT_SEEDS, Scene, Trial,
+};
 use crate::cluster::Digest;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -28,7 +30,8 @@ pub struct SeedDigest {
 /// Runs about this many seeds, of every kind. The digests are in order of seed.
 pub fn digests(seeds: u64, threads: usize) -> Vec<SeedDigest> {
     let of_kind = |(kind, first, percent)| (first..first + seeds * percent / 100).map(move |seed| (kind, seed));
-    let seeds: Vec<(&str, u64)> = KINDS.into_iter().flat_map(of_kind).collect();
+    let scenes = Scene::all().iter().map(|scene| ("scene", scene.seeds().start, 1));
+    let seeds: Vec<(&str, u64)> = KINDS.into_iter().chain(scenes).flat_map(of_kind).collect();
     let (next, digests) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
     let work = || {
         while let Some(&(kind, seed)) = seeds.get(next.fetch_add(1, Relaxed)) {

@@ -42,6 +42,17 @@ pub enum Fault {
     Drain,
     WriteThrough,
     Delete,
+    // Those of the scenes.
+    Split,
+    Doze,
+    Depose,
+    LoseMount,
+    MissSeal,
+    Bounce,
+    Glimpse,
+    PauseOwners,
+    DeleteUnseen,
+    DeleteBusy,
 }
 
 use Fault::*;
@@ -147,8 +158,18 @@ impl Trial {
             }
             Onlooker => self.add_onlooker(disk, victim),
             Drain => self.drain(disk),
-            Delete => self.begin_delete(disk),
+            Delete => self.begin_delete(disk, true),
             WriteThrough => self.switch_write_through(disk),
+            Split => self.split(disk),
+            Doze => self.doze(disk),
+            Depose => self.depose(disk),
+            MissSeal => self.miss_seal(disk),
+            LoseMount => self.lose_mount(disk),
+            Bounce => self.bounce(disk),
+            DeleteBusy => self.delete_busy(disk),
+            Glimpse => self.glimpse(disk),
+            PauseOwners => self.pause_owners(),
+            DeleteUnseen => self.delete_unseen(disk),
         }
         if self.cluster.dice.percent(self.plan.follow_up_percent) {
             let fault = self.cluster.dice.pick(&[Crash, Crash, Trap, Trap, RestartGuest, Migrate, Drain, fault]);
@@ -221,7 +242,7 @@ impl Trial {
     }
 
     /// Cuts off the victim, alone or with one other machine, and often from etcd or the array as well.
-    fn isolate(&mut self, victim: usize, companion: usize, span: Nanos) {
+    pub(super) fn isolate(&mut self, victim: usize, companion: usize, span: Nanos) {
         let cluster = &mut self.cluster;
         let (loses_etcd, loses_array) = (cluster.dice.percent(60), cluster.dice.percent(30));
         for inside in [victim, companion] {
@@ -238,7 +259,7 @@ impl Trial {
         }
     }
 
-    fn crash(&mut self, victim: usize, downtime: Nanos) {
+    pub(super) fn crash(&mut self, victim: usize, downtime: Nanos) {
         if self.plan.loses_too_many || self.cluster.can_lose(victim) {
             let running = self.cluster.machines.iter().filter(|machine| machine.takes_clients()).count();
             let is_for_good = running > self.plan.setup.replicas + 1 && self.cluster.dice.percent(10);

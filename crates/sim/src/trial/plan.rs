@@ -2,6 +2,7 @@
 //! strength reach states that a little of everything doesn't.
 
 use super::faults::{Fault, LONGEST_FAULT};
+use super::scene::Scene;
 use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
@@ -38,6 +39,10 @@ pub struct Plan {
     pub old_handshake_percent: u64,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
+    /// How often `disk delete` stands still between two of its steps.
+    pub slow_command_percent: u64,
+    /// How often a guest comes back for a moment just as its disk has been quiesced.
+    pub visit_percent: u64,
     pub has_indexes: bool,
     /// How often a burst ends with a flush.
     pub flush_percent: u64,
@@ -61,6 +66,9 @@ impl Plan {
     pub fn new(seed: u64, dice: &mut Dice) -> Plan {
         // A number of its own, so that the rest of a seed's plan doesn't depend on it.
         let plan = Plan::ordinary(dice, Dice::new(!seed).pick(&[32, 32, 64, 256, 4096]));
+        if let Some(scene) = Scene::of(seed) {
+            return scene.plan(plan, dice);
+        }
         match seed {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
@@ -91,6 +99,8 @@ impl Plan {
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             reuses_names: false,
+            slow_command_percent: 15,
+            visit_percent: 0,
             has_indexes: false,
             flush_percent: 0,
             has_durable_flush: false,
@@ -305,5 +315,6 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         stragglers: 80,
         hung_writes: 0,
         agent_failures: 0,
+        slow_agents: 0,
     }
 }

@@ -1,0 +1,16 @@
+//! The seeds that the tests run. The same seeds must find every planted bug.
+
+use crate::{DELETING_SEEDS, FENCE_AGENT_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, POWER_CUT_SEEDS, Scene};
+use std::ops::Range;
+
+/// A few more than ten thousand, so that the seeds with special plans leave 9,400 plain ones.
+pub const ORDINARY: Range<u64> = 0..11_650;
+pub const INDEX: Range<u64> = INDEX_SEEDS.start..INDEX_SEEDS.start + 1_500;
+pub const POWER_CUT: Range<u64> = POWER_CUT_SEEDS.start..POWER_CUT_SEEDS.start + 3_000;
+pub const IDENTITY: Range<u64> = IDENTITY_SEEDS.start..IDENTITY_SEEDS.start + 1_500;
+pub const DELETING: Range<u64> = DELETING_SEEDS..DELETING_SEEDS + 2_000;
+pub const FENCE_AGENT: Range<u64> = FENCE_AGENT_SEEDS..FENCE_AGENT_SEEDS + 3_000;
+
+pub fn scene(scene: Scene) -> Range<u64> {
+    scene.seeds().start..scene.seeds().start + 500
+}
