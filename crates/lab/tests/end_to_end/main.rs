@@ -10,6 +10,7 @@ mod cells;
 mod clients;
 mod copies;
 mod deleting;
+mod departures;
 mod file_back_end;
 mod fleet;
 mod floods;

@@ -5,6 +5,7 @@ mod failing_volumes;
 mod fences;
 mod hung_volumes;
 mod isolation;
+mod lost_array;
 mod membership;
 mod moves;
 mod redo_log;

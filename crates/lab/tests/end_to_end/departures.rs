@@ -1,0 +1,138 @@
+//! Hosts that are stopped while a disk waits, and hosts that have lost the array.
+
+use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, repository, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
+use serde_json::Value;
+
+fn cluster_on(backend: Backend, hosts: usize) -> Cluster {
+    Cluster::with(|spec| (spec.backend, spec.hosts) = (backend, hosts))
+}
+
+/// Whatever its exit code.
+fn status(cluster: &Cluster, arguments: &[&str]) -> String {
+    cluster.command(&[&["status"], arguments].concat()).start().finish().stdout
+}
+
+/// Makes the disk `vm` with a guest on host 0. Gives that guest, what it has written, and the disk's peer.
+fn dirty_disk(cluster: &Cluster) -> (nbd::Client, Vec<u8>, usize) {
+    cluster.ok("disk create vm --size 8MiB");
+    let (mut guest, content) = (cluster.connect(0, "vm"), random_bytes(1, 32 * 4096));
+    guest.read(0, 4096);
+    guest.write(0, &content[..4096]);
+    let peer = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap();
+    let Node::Host(peer) = peer else { unreachable!() };
+    guest.write(0, &content);
+    (guest, content, peer)
+}
+
+#[test]
+fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
+    let unit = std::fs::read_to_string(repository().join("packaging/blockpool.service")).unwrap();
+    assert!(unit.lines().any(|line| line == "TimeoutStopSec=infinity"), "systemd would kill the daemon");
+
+    let cluster = cluster_on(Backend::Files, 4);
+    let (_guest, content, peer) = dirty_disk(&cluster);
+    cluster.pause(Node::Host(0));
+    cluster.ok("disk create calm --size 8MiB");
+    let mut calm = cluster.connect(peer, "calm");
+    calm.write(0, &[1; 4096]);
+    cluster.wait_for_state("vm", "waiting");
+
+    cluster.signal_daemon(Node::Host(peer), libc::SIGTERM);
+    let log = cluster.dir().join(format!("logs/host-{peer}.log"));
+    let mut round = 0;
+    wait_until("the daemon says that it still waits", || {
+        round += 1;
+        calm.write(0, &random_bytes(round, 4096));
+        std::fs::read_to_string(&log).unwrap().contains("still leaving")
+    });
+    assert_same("the calm disk", &calm.read(0, 4096), &random_bytes(round, 4096));
+
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.start(Node::Host(0)).unwrap();
+    assert!(cluster.wait_for_exit(Node::Host(peer)).unwrap().unwrap().success());
+    assert_same("the disk that waited", &cluster.connect(0, "vm").read(0, content.len()), &content);
+    assert_same("the calm disk", &cluster.connect(0, "calm").read(0, 4096), &random_bytes(round, 4096));
+}
+
+#[test]
+fn a_takeover_that_is_stuck_with_no_writes_does_not_keep_its_host() {
+    let cluster = cluster_on(Backend::Files, 3);
+    let (_guest, content, _) = dirty_disk(&cluster);
+    cluster.ok("disk create dead --size 8MiB");
+    let (volume, away) = (cluster.volumes_dir().join("dead"), cluster.path("away"));
+    std::fs::rename(&volume, &away).unwrap();
+    let mut waiting = cluster.connect(0, "dead");
+    waiting.start_write(0, &[7; 4096]);
+    wait_until("host 0 has taken it", || cluster.disk("dead")["owner"] == "host-0");
+
+    assert!(cluster.terminate(Node::Host(0)).unwrap().unwrap().success());
+    assert_same("the other disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+    std::fs::rename(&away, &volume).unwrap();
+    assert_eq!(cluster.connect(1, "dead").read(0, 4096), [0; 4096]);
+}
+
+#[test]
+fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown() {
+    let cluster = Cluster::with(|spec| {
+        spec.backend = Backend::Files;
+        spec.settings = vec!["redo.interval='1m'".into()];
+    });
+    cluster.ok("disk create vm --size 8MiB");
+    let mut guest = cluster.connect(0, "vm");
+    guest.write(0, &random_bytes(1, 32 * 4096));
+    cluster.pause(Node::Host(0));
+    cluster.wait_for_state("vm", "waiting");
+    wait_until("the takeover waits for the fence", || cluster.disk("vm")["waits_for"][0] == "host-0");
+    let totals = || serde_json::from_str::<Value>(&status(&cluster, &["--json"])).unwrap()["totals"].clone();
+    for shown in [cluster.disk("vm"), totals()] {
+        assert!(shown["unlogged_bytes"] == MIB / 8 && shown["oldest_unlogged_seconds"].as_f64() > Some(2.0), "{shown}");
+    }
+    assert!(status(&cluster, &[]).contains("a power cut now would lose 128.0 KiB"));
+    assert_eq!([1, 2].map(|host| cluster.metrics(host).sum("blockpool_unlogged_bytes")).iter().sum::<f64>(), 131_072.0);
+
+    cluster.kill(cluster.node(cluster.disk("vm")["owner"].as_str().unwrap()).unwrap()).unwrap();
+    assert!(cluster.disk("vm")["unlogged_bytes"].is_null() && totals()["unlogged_bytes"].is_null());
+    assert!(status(&cluster, &[]).contains("a power cut now would lose an unknown amount"));
+    assert!(cluster.ok("disk list").contains("unknown"));
+}
+
+#[test]
+fn a_guest_that_hangs_on_a_host_without_the_array_can_be_started_on_another() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_on(Backend::Mount, 3);
+    let content = random_bytes(1, 4096);
+    for (name, host) in [("vanish", 0), ("hang", 1)] {
+        cluster.ok(&format!("disk create {name} --size 8MiB"));
+        cluster.connect(host, name).write(0, &content);
+        cluster.connect(2, name).write(0, &content);
+    }
+    cluster.ok("drain");
+    for (name, host, fault) in [("vanish", 0, MountFault::Vanish), ("hang", 1, MountFault::Hang)] {
+        let mut hanging = cluster.connect(host, name);
+        cluster.break_mount(fault, Scope::mount(Node::Host(host))).unwrap();
+        hanging.start_write(MIB, &[7; 4096]);
+        let is_noticed = || cluster.metrics(host).sum("blockpool_array_trouble") > 0.0;
+        wait_until("the host has taken the disk, or knows better", || cluster.disk(name)["epoch"] != 2 || is_noticed());
+        drop(hanging);
+        assert_same(name, &cluster.connect(2, name).read(0, 4096), &content);
+    }
+}
+
+#[test]
+fn a_peer_without_the_array_passes_an_orphaned_log_to_a_host_that_has_it() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_on(Backend::Mount, 4);
+    let (_guest, content, peer) = dirty_disk(&cluster);
+    cluster.break_mount(MountFault::Vanish, Scope::mount(Node::Host(peer))).unwrap();
+    cluster.kill_daemon(Node::Host(0)).unwrap();
+    cluster.wait_for_state("vm", "clean");
+    assert_same("the volume", &std::fs::read(cluster.volumes_dir().join("vm")).unwrap()[..content.len()], &content);
+    cluster.ok(&format!("evacuate host-{peer}"));
+}
