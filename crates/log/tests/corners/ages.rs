@@ -6,13 +6,13 @@ use blockpool_block::DiskId;
 use blockpool_log::USUAL_REDO_INTERVAL;
 use std::time::Duration;
 
-/// Starts the guest on the next of two hosts, where it writes some new blocks and stays for a while.
+/// Starts the guest on the next of two hosts, where it writes some new blocks and stays for a while. Its earlier
+/// connections stay open, as during a migration, since an owner whose last client leaves soon logs anyway.
 fn move_and_write(rig: &mut Rig, disk: DiskId, turn: u64, writes: u64, stay_millis: u64) {
     let host = turn as usize % 2;
     let client = rig.connect(host, disk);
     (0..writes).for_each(|n| rig.request(host, client, write((turn * writes + n) * 100)));
     rig.run_millis(stay_millis);
-    rig.logs[host].handle_disconnect(client);
 }
 
 /// Whether a redo log or a volume has the content of `write(addr)`.
