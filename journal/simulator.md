@@ -112,6 +112,39 @@ I had guessed that the first of these explained the growth in log messages. It w
 
 A fourth, that every host heard of every change of membership, is in [membership.md](membership.md#hearing-only-of-ones-cell).
 
+## Bugs that hung on a lucky seed
+
+`every_planted_bug_is_found` searched up to 100,000 seeds for each bug, while the real code ran through 2,000 to 11,650. So it showed
+that the checks could see a bug, and not that the tests would. At 2db79e1, `DeleteWithoutSeal` showed in none of the 2,000 seeds that were run for
+it. It wasn't alone: in 6,000 seeds `NoConfirm` never showed, and `SwapAssumedFailed`, `OwnWritesOutstanding` and `LeaseFromOnePeer` once each.
+
+More seeds would have cost minutes for each factor of ten, and a pinned seed means something else after any change. Instead there are
+16 *scenes* (`trial/scene.rs`, 5d2ecf2), of 500 seeds each. A scene sets the stage and repeats the few faults that have to coincide. The seed
+still chooses the delays, and the checks are the same. All 8,000 took 29 s on eight threads of a busy machine, and the real code passed them. The test now searches only
+seeds that the other tests run (`suite.rs`), and wants three for each bug.
+
+| Bug | Seeds that found it before | In its scene |
+|---|--:|--:|
+| `DeleteWithoutSeal` | 0 of 6,000 | 15 of 27 |
+| `NoConfirm` | 0 of 6,000 | 12 of 19 |
+| `SwapAssumedFailed` | 1 of 6,000 | 12 of 22 |
+| `LeaseFromOnePeer` | 1 of 6,000 | 12 of 81 |
+| `OwnWritesOutstanding` | 1 of 6,000 | 12 of 161 |
+| `ServeAtQuiescedEpoch` | 3 of 6,000 | 15 of 244 |
+| `OrderAssumedPlaced` | 4 of 6,000 | 15 of 375 |
+
+The thinnest margins at 5d2ecf2 are `IgnoreLingeringSession` (14 of its 3,000 seeds), and at these rates about 20 for `OrderAssumedPlaced`, 23 for
+`OldPeersCount`, 25 for `RedoLogNotFlushed` (15 of 6,932) and 29 for `OrderedHostIsCopy` (15 of 1,574). `blockpool-sim planted --enough 15` gives the table.
+
+**What failed.** Turning the weather up did little. With 20% of the array's requests late, `OwnWritesOutstanding` and `ForgetBeforeFence` showed in none of 400
+seeds, and with half of etcd's calls timing out, `SwapAssumedFailed` in 4. They needed a script: hold up one host's writes, and move its
+guest to a host that can't fence. `QuietBeforeResigning` reached its situation and went unseen, in 399 of 400 seeds. The deposed owner's batch is valid where it lands, and leaves
+a state that the disk once had. Only a durable flush makes that too old.
+
+**`IgnoreMarks` is back.** A takeover raises its log's watermark twice, to the sealed logs' and to the chain's end. With only the second left out, no write was lost in 400
+seeds of another scene. With both left out, an old segment's version hides a logged one, in about one seed in 17 where segments pile up. So the simulator
+still doesn't show that each of the two is needed by itself.
+
 ## What it leaves out
 
 The daemon itself (sockets, TLS, NBD), etcd restored from a backup, deleting disks, a fence that needs the operator, and an

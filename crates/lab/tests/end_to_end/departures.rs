@@ -121,6 +121,7 @@ fn a_guest_that_hangs_on_a_host_without_the_array_can_be_started_on_another() {
         drop(hanging);
         assert_same(name, &cluster.connect(2, name).read(0, 4096), &content);
     }
+    cluster.heal_mounts(None).unwrap();
 }
 
 #[test]
