@@ -1,0 +1,297 @@
+//! The commands, each with the scene that it starts from and the one that it must end in.
+
+use crate::site::{HOSTS, Site, wait_until};
+use crate::state::{Kind, Listing, SIZE_BYTES, content};
+use anyhow::{Context, Result, ensure};
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::Node;
+use serde_json::Value;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+/// The image that every lab has.
+pub const GOLDEN: &str = "golden";
+/// The host that commands about a host are given.
+const LAST_HOST: usize = HOSTS - 1;
+
+#[rustfmt::skip]
+pub const NOT_STOPPED: &[&str] = &[
+    // These only read.
+    "status", "image list", "disk list", "completions",
+    // These write only to a local folder.
+    "ca create", "ca enrol", "manual",
+    // This writes only a boot trace, which is a hint: no read can be wrong for it.
+    "image warm",
+    // These are the daemon, which `torture` stops.
+    "host", "writer",
+];
+
+pub struct Case {
+    /// `NAME` stands for the subject, which is a new name in each trial.
+    pub command: &'static str,
+    /// What sets this case apart from others with the same command.
+    pub remark: &'static str,
+    /// Makes the subject. Whatever it writes there is `content(name)`.
+    pub prepare: fn(&Site, &str) -> Result<()>,
+    pub before: Kind,
+    pub after: Kind,
+    pub content_after: fn(&str) -> Vec<u8>,
+    /// What else the command promises. This also starts any host that the case has ended.
+    pub conclude: fn(&Site, &str) -> Result<()>,
+    pub reach: Reach,
+    /// A command that undoes this one. It is run while this one is paused.
+    pub opposite: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// Other disks can be used while the command is half done.
+    Subject,
+    /// Nothing can be looked at until the case is concluded.
+    Cluster,
+    /// The same, and preparing the case empties the array and etcd.
+    NewCluster,
+}
+
+const fn case(command: &'static str, prepare: fn(&Site, &str) -> Result<()>, before: Kind, after: Kind) -> Case {
+    let conclude = |_: &Site, _: &str| Ok(());
+    let (remark, reach, opposite) = ("", Reach::Subject, None);
+    Case { command, remark, prepare, before, after, content_after: content, conclude, reach, opposite }
+}
+
+const UNINDEXED: Kind = Kind::Image { indexed: false };
+
+/// The slowest come first.
+pub const CASES: &[Case] = &[
+    Case {
+        reach: Reach::Cluster,
+        conclude: |site, name| site.run(&format!("drain {name}")).and_then(|()| site.start_hosts()),
+        ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::Waiting, Kind::DISK)
+    },
+    Case {
+        reach: Reach::Cluster,
+        conclude: host_is_forgotten,
+        ..case("forget host-2", disk_and_missing_host, Kind::DISK, Kind::DISK)
+    },
+    Case {
+        reach: Reach::Cluster,
+        conclude: host_has_left,
+        ..case("evacuate host-2", dirty_disk, Kind::DISK, Kind::DISK)
+    },
+    Case {
+        reach: Reach::NewCluster,
+        conclude: hosts_can_make_a_disk,
+        ..case("array init", volume_on_bare_array, Kind::Volume, Kind::Volume)
+    },
+    Case {
+        reach: Reach::Cluster,
+        conclude: |site, _| site.start_hosts(),
+        ..case("array init --take-over", disk_and_no_hosts, Kind::DISK, Kind::DISK)
+    },
+    Case {
+        remark: "after a power cut",
+        ..case("disk reopen NAME --accept-data-loss", disk_after_power_cut, Kind::Waiting, Kind::DURABLE)
+    },
+    Case {
+        remark: "with a damaged redo log",
+        ..case("disk reopen NAME --accept-data-loss", disk_with_damaged_redo_log, Kind::Waiting, Kind::DISK)
+    },
+    case("disk adopt NAME --apply-redo-log", volume_with_redo_log, Kind::Volume, Kind::DISK),
+    case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
+    case("disk adopt NAME --scan-against golden", volume, Kind::Volume, Kind::CLONE),
+    case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
+    case("image adopt NAME", volume, Kind::Volume, Kind::IMAGE),
+    case("image index NAME", unindexed_image, UNINDEXED, Kind::IMAGE),
+    case("image delete NAME", image, Kind::IMAGE, Kind::Nothing),
+    case("image release NAME", image, Kind::IMAGE, Kind::Volume),
+    Case {
+        content_after: |_| vec![0; SIZE_BYTES],
+        ..case("disk create NAME --size 64KiB", |_, _| Ok(()), Kind::Nothing, Kind::DISK)
+    },
+    Case {
+        content_after: |_| content(GOLDEN),
+        ..case("disk clone NAME --from golden", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
+    },
+    case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
+    case("disk release NAME", dirty_clone, Kind::CLONE, Kind::Volume),
+    Case {
+        conclude: volume_has_every_write,
+        opposite: Some("disk write-through NAME off"),
+        ..case("disk write-through NAME on", dirty_disk, Kind::DISK, Kind::WRITE_THROUGH)
+    },
+    Case {
+        opposite: Some("disk durable-flush NAME off"),
+        ..case("disk durable-flush NAME on", dirty_disk, Kind::DISK, Kind::DURABLE)
+    },
+    Case { conclude: volume_has_every_write, ..case("drain NAME", dirty_disk, Kind::DISK, Kind::DISK) },
+];
+
+pub fn volume(site: &Site, name: &str) -> Result<()> {
+    Ok(fs::write(site.volume(name), content(name))?)
+}
+
+fn raw_file(site: &Site, name: &str) -> Result<()> {
+    Ok(fs::write(site.path(&format!("{name}.raw")), content(name))?)
+}
+
+pub fn image(site: &Site, name: &str) -> Result<()> {
+    raw_file(site, name)?;
+    site.run(&format!("image import {name} {name}.raw"))
+}
+
+fn unindexed_image(site: &Site, name: &str) -> Result<()> {
+    volume(site, name)?;
+    site.run(&format!("image adopt {name} --no-index"))
+}
+
+pub fn clean_disk(site: &Site, name: &str) -> Result<()> {
+    volume(site, name)?;
+    site.run(&format!("disk adopt {name}"))
+}
+
+fn empty_disk(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk create {name} --size {SIZE_BYTES}"))
+}
+
+pub fn dirty_disk(site: &Site, name: &str) -> Result<()> {
+    empty_disk(site, name)?;
+    write_and_hang_up(site, name)
+}
+
+pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
+    write_and_hang_up(site, name)
+}
+
+fn write_and_hang_up(site: &Site, name: &str) -> Result<()> {
+    drop(site.write(LAST_HOST, name, &content(name))?);
+    wait_until("the guest has gone", || Ok(row(site, name)?["clients"] == 0))
+}
+
+/// Leaves the disk's content in its redo log alone, and its owner unable to apply it until the mounts are healed.
+fn logged_disk(site: &Site, name: &str) -> Result<()> {
+    empty_disk(site, name)?;
+    site.run(&format!("disk durable-flush {name} on"))?;
+    site.lab.break_mount(MountFault::Fail, Scope::volume(name))?;
+    site.write(LAST_HOST, name, &content(name)).map(drop)
+}
+
+fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
+    logged_disk(site, name)?;
+    site.lab.kill_all_hosts()?;
+    site.lab.heal_mounts(None)?;
+    site.start_hosts()?;
+    wait_until_waiting(site, name)
+}
+
+fn disk_with_damaged_redo_log(site: &Site, name: &str) -> Result<()> {
+    clean_disk(site, name)?;
+    let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
+    fs::File::options().write(true).open(redo_log)?.write_all_at(&[0xee; 1 << 16], 0)?;
+    // The damage comes to light when a host takes the disk over.
+    let _guest = site.start_write(name, &content(name))?;
+    wait_until_waiting(site, name)
+}
+
+/// Copies the array into the folder `snapshot` while a disk's content is in its redo log alone, and deletes that disk.
+fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
+    logged_disk(site, name)?;
+    let snapshot = site.path("snapshot");
+    _ = fs::remove_dir_all(&snapshot);
+    copy(&site.volume("."), &snapshot)?;
+    site.lab.heal_mounts(None)?;
+    site.run(&format!("disk delete {name}"))
+}
+
+fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
+    snapshot_of_deleted_disk(site, name)?;
+    for entry in fs::read_dir(site.path("snapshot"))? {
+        let file = entry?.file_name().into_string().unwrap();
+        if file == name || file.starts_with(&format!("_redo.{name}.")) {
+            copy(&site.path("snapshot").join(&file), &site.volume(&file))?;
+        }
+    }
+    Ok(())
+}
+
+fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
+    empty_disk(site, name)?;
+    // The drain makes the host open a session, which must be fenced before another host may write.
+    let _first = site.write(LAST_HOST, name, &content("overwritten"))?;
+    site.run("drain")?;
+    let _second = site.write(LAST_HOST, name, &content(name))?;
+    site.lab.kill(Node::Host(LAST_HOST))?;
+    wait_until_waiting(site, name)
+}
+
+fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {
+    clean_disk(site, name)?;
+    site.lab.terminate(Node::Host(LAST_HOST))?;
+    wait_until("the host is missed", || Ok(state_of_last_host(site)? == "down"))
+}
+
+fn disk_and_no_hosts(site: &Site, name: &str) -> Result<()> {
+    clean_disk(site, name)?;
+    site.run("drain")?;
+    (0..HOSTS).try_for_each(|host| site.lab.terminate(Node::Host(host)).map(drop))
+}
+
+fn volume_on_bare_array(site: &Site, name: &str) -> Result<()> {
+    site.lab.kill_all_hosts()?;
+    site.cut_power(Default::default())?;
+    site.lose_etcd()?;
+    for entry in fs::read_dir(site.volume("."))? {
+        let path = entry?.path();
+        fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))?;
+    }
+    volume(site, name)
+}
+
+fn volume_has_every_write(site: &Site, name: &str) -> Result<()> {
+    ensure!(fs::read(site.volume(name))? == content(name), "the volume of {name} lacks acknowledged writes");
+    Ok(())
+}
+
+fn host_is_forgotten(site: &Site, _: &str) -> Result<()> {
+    ensure!(state_of_last_host(site)?.is_null(), "the host is still missed");
+    site.start_hosts()
+}
+
+fn host_has_left(site: &Site, _: &str) -> Result<()> {
+    wait_until("the host has ended", || Ok(!site.lab.is_running(Node::Host(LAST_HOST))))?;
+    site.start_hosts()
+}
+
+fn hosts_can_make_a_disk(site: &Site, _: &str) -> Result<()> {
+    site.start_hosts()?;
+    image(site, GOLDEN)?;
+    dirty_clone(site, "first")?;
+    site.run("drain")?;
+    volume_has_every_write(site, "first")?;
+    site.run("disk delete first")?;
+    site.run(&format!("image delete {GOLDEN}"))
+}
+
+fn wait_until_waiting(site: &Site, name: &str) -> Result<()> {
+    wait_until("the disk waits", || Ok(Listing::of(site)?.kind(site, name) == Kind::Waiting))
+}
+
+fn row(site: &Site, name: &str) -> Result<Value> {
+    let rows: Vec<Value> = serde_json::from_str(&site.query("disk list --json")?)?;
+    rows.into_iter().find(|row| row["name"] == name).with_context(|| format!("{name} is not listed"))
+}
+
+/// Null if `status` doesn't list the host.
+fn state_of_last_host(site: &Site) -> Result<Value> {
+    let status: Value = serde_json::from_str(&site.query("status --json")?)?;
+    let mut hosts = status["hosts"].as_array().context("no hosts are listed")?.iter();
+    Ok(hosts
+        .find(|host| host["name"] == Node::Host(LAST_HOST).to_string())
+        .map_or(Value::Null, |it| it["state"].clone()))
+}
+
+fn copy(from: &std::path::Path, to: &std::path::Path) -> Result<()> {
+    ensure!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status()?.success(), "cp failed");
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! How many files and keys there are of each kind, to tell what a command has left over.
+//!
+//! This knows nothing of the formats. Two names are of one kind if they differ only in numbers.
+
+use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// Hosts add these as they start and work, and the record of a deleted disk is kept for a week.
+const NOT_COUNTED: [&str; 8] = [
+    ".sessions",
+    ".blockpool/visits",
+    "/blockpool/members/",
+    "/blockpool/sessions/",
+    "/blockpool/last-change/",
+    "/blockpool/tombstones/",
+    "/blockpool/records/",
+    "/blockpool/next-slot",
+];
+
+#[derive(Clone, Debug, Default)]
+pub struct Inventory(BTreeMap<String, isize>);
+
+impl Inventory {
+    pub fn of(names: impl IntoIterator<Item = String>) -> Inventory {
+        let mut counts = BTreeMap::new();
+        for name in names.into_iter().filter(|name| !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix))) {
+            *counts.entry(kind_of(&name)).or_default() += 1;
+        }
+        Inventory(counts)
+    }
+
+    /// How many of each kind have been added since.
+    pub fn since(mut self, earlier: &Inventory) -> Inventory {
+        earlier.0.iter().for_each(|(kind, count)| *self.0.entry(kind.clone()).or_default() -= count);
+        self
+    }
+
+    pub fn ensure_within(&self, allowed: &Inventory) -> Result<()> {
+        let mut surplus = self.clone().since(allowed).0;
+        surplus.retain(|_, count| *count > 0);
+        ensure!(surplus.is_empty(), "these are left over: {surplus:?}");
+        Ok(())
+    }
+}
+
+fn kind_of(name: &str) -> String {
+    let is_number = |word: &str| {
+        word.contains(|c: char| c.is_ascii_digit()) || word.len() >= 8 && word.chars().all(|c| c.is_ascii_hexdigit())
+    };
+    let parts = name.split_inclusive(|c: char| !c.is_ascii_alphanumeric());
+    let without_number = |part: &str| {
+        let word = part.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
+        if is_number(word) { part.replacen(word, "#", 1) } else { part.to_owned() }
+    };
+    parts.map(without_number).collect()
+}
+
+/// Every file and folder under `folder`, relative to it.
+pub fn paths_under(folder: &Path) -> Vec<String> {
+    let mut paths = Vec::new();
+    for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        paths.extend(paths_under(&entry.path()).iter().map(|inner| format!("{name}/{inner}")));
+        paths.push(name);
+    }
+    paths
+}

@@ -1,0 +1,71 @@
+//! Every command that changes anything is stopped at each of its steps in turn, in several ways, and then run again.
+//!
+//! The real program is driven from outside. A *step* is a change or a flush that it asks of the slow mount, a request
+//! to etcd, or etcd's answer to a request that writes. Nobody lists the steps: a command is stopped at its first, then
+//! at its second, and so on until it ends without having been stopped.
+//!
+//! `cases` has the commands, and `trial` the ways to stop them and what must hold afterwards. A failure prints the
+//! variables with which to repeat it: `ONLY` is a part of a series' name, and `STEP` the number of one step.
+
+mod cases;
+mod gate;
+mod inventory;
+mod relay;
+mod site;
+mod state;
+mod trial;
+
+use blockpool_lab::abilities::Ability;
+use cases::{CASES, NOT_STOPPED};
+use clap::CommandFactory;
+use std::sync::Mutex;
+use std::time::Instant;
+use trial::{Series, Way};
+
+#[test]
+fn every_command_is_stopped_here_or_has_a_reason_not_to_be() {
+    fn commands_under(parent: &clap::Command) -> Vec<String> {
+        let with_children = |command: &clap::Command| match command.has_subcommands() {
+            true => commands_under(command).iter().map(|child| format!("{} {child}", command.get_name())).collect(),
+            false => vec![command.get_name().to_owned()],
+        };
+        parent.get_subcommands().flat_map(with_children).collect()
+    }
+    let commands = commands_under(&blockpool::cli::Cli::command());
+    for command in &commands {
+        let is_stopped = CASES.iter().any(|case| format!("{} ", case.command).starts_with(&format!("{command} ")));
+        assert!(is_stopped != NOT_STOPPED.contains(&command.as_str()), "put `{command}` in one list in cases.rs");
+    }
+    assert!(NOT_STOPPED.iter().all(|listed| commands.iter().any(|command| command == listed)));
+}
+
+#[test]
+fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_running_it_again() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let only = std::env::var("ONLY").unwrap_or_default();
+    let step = std::env::var("STEP").ok().map(|step| step.parse().expect("STEP should be a number"));
+    let all = Way::ALL.into_iter().flat_map(|way| CASES.iter().map(move |case| Series { case, way, step }));
+    let queue = Mutex::new(all.filter(|series| series.to_string().contains(&only)).peekable());
+    assert!(queue.lock().unwrap().peek().is_some(), "no series has {only:?} in its name");
+
+    let failures = Mutex::new(Vec::new());
+    let work = || {
+        while let Some(series) = { queue.lock().unwrap().next() } {
+            let began = Instant::now();
+            match series.run() {
+                Ok(steps) => println!("{series}: {steps} steps in {:.0?}", began.elapsed()),
+                Err(failure) => {
+                    println!("FAILED {failure:#}\n");
+                    failures.lock().unwrap().push(series.to_string());
+                }
+            }
+        }
+    };
+    // A series mostly waits, so even a small machine runs several.
+    let labs = std::thread::available_parallelism().map_or(1, usize::from).clamp(6, 32);
+    std::thread::scope(|scope| (0..labs).for_each(|_| _ = scope.spawn(work)));
+    let failures = failures.into_inner().unwrap();
+    assert!(failures.is_empty(), "these series failed: {failures:#?}");
+}

@@ -1,0 +1,287 @@
+//! A small lab on the slow mount, and what an operator and a guest can do to it.
+
+use crate::gate::{self, Gate};
+use crate::inventory::{Inventory, paths_under};
+use crate::relay;
+use crate::state::SIZE_BYTES;
+use anyhow::{Context, Result, anyhow, ensure};
+use blockpool::config::Config;
+use blockpool_array::ArrayConfig;
+use blockpool_lab::array::{Loss, Lost};
+use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};
+use blockpool_nbd::Client;
+use etcd_client::{Certificate, ConnectOptions, GetOptions, Identity, TlsOptions};
+use rustix::process::{Pid, Signal};
+use std::cell::{Cell, RefCell};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Output, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::net::{TcpListener, UnixListener};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tonic::transport::Endpoint;
+
+/// How long anything may take before it counts as stuck.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const HOSTS: usize = 3;
+
+pub struct Site {
+    pub lab: Lab,
+    /// The gate for the changes that come through the operator's mount.
+    gate: watch::Sender<Arc<Gate>>,
+    /// Whether a gated run is using the operator's mount. Other commands then use a host's.
+    has_gated_run: Cell<bool>,
+    /// What has been done since [`Site::take_transcript`].
+    transcript: RefCell<Vec<String>>,
+    runtime: Runtime,
+    dir: tempfile::TempDir,
+}
+
+/// How a run of a command ended.
+pub struct Ending {
+    pub succeeded: bool,
+    /// All that it printed.
+    pub said: String,
+}
+
+/// A run of a command whose steps go through a gate.
+pub struct GatedRun<'a> {
+    site: &'a Site,
+    command: String,
+    pid: Pid,
+    gate: Arc<Gate>,
+    output: JoinHandle<std::io::Result<Output>>,
+    relay: JoinHandle<()>,
+}
+
+impl Site {
+    pub fn start() -> Result<Site> {
+        let extra_args = vec!["--volatile-cache".to_owned()];
+        let spec = LabSpec {
+            hosts: HOSTS,
+            memory_bytes: 32 << 20,
+            backend: Backend::Mount,
+            array: ArraySpec { iops: 10_000_000, latency: Duration::ZERO, extra_args, ..ArraySpec::default() },
+            // Only what a command asks for is logged, so no timer can make up for a command that forgets to ask.
+            settings: vec!["redo.interval='1h'".to_owned()],
+            programs: Path::new(env!("CARGO_BIN_EXE_blockpool-lab")).parent().map(Path::to_owned),
+            ..LabSpec::default()
+        };
+        let dir = tempfile::Builder::new().prefix("bp-").tempdir()?;
+        let lab = Lab::up(&dir.path().join("lab"), &spec)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (gate, socket) = (watch::Sender::new(Gate::new(None)), dir.path().join("supervisor"));
+        let listener = runtime.block_on(async { UnixListener::bind(&socket) })?;
+        runtime.spawn(gate::supervise_mount(listener, gate.subscribe()));
+        lab.supervise_mount(OPERATORS_MOUNT, &socket)?;
+
+        let mut config = Config::load(&lab.config_path())?;
+        let ArrayConfig::Files { directory, .. } = &mut config.array else { unreachable!("the lab has files") };
+        *directory = lab.mount_point(Some(Node::Host(0)));
+        fs::write(dir.path().join("elsewhere.toml"), config.to_toml())?;
+        Ok(Site { lab, gate, has_gated_run: Cell::new(false), transcript: RefCell::default(), runtime, dir })
+    }
+
+    /// A place for a file that is not on the array. Commands run in this folder.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// A file on the array, past the mounts.
+    pub fn volume(&self, name: &str) -> PathBuf {
+        self.lab.volumes_dir().join(name)
+    }
+
+    pub fn note(&self, line: impl Into<String>) {
+        self.transcript.borrow_mut().push(line.into());
+    }
+
+    pub fn take_transcript(&self) -> String {
+        self.transcript.take().iter().map(|line| format!("\n    {line}")).collect()
+    }
+
+    /// Runs `blockpool` with these words. Only a hang or a panic is an error.
+    pub fn attempt(&self, command: &str) -> Result<Ending> {
+        let output = self.output(command)?;
+        self.ending(command, output)
+    }
+
+    pub fn run(&self, command: &str) -> Result<()> {
+        ensure!(self.attempt(command)?.succeeded, "`blockpool {command}` failed");
+        Ok(())
+    }
+
+    /// Gives what a command that only looks has printed, and keeps it out of the transcript.
+    pub fn query(&self, command: &str) -> Result<String> {
+        let Output { stdout, stderr, .. } = self.output(command)?;
+        ensure!(stderr.is_empty(), "`blockpool {command}` failed: {}", String::from_utf8_lossy(&stderr));
+        Ok(String::from_utf8(stdout)?)
+    }
+
+    pub fn start_gated(&self, command: &str, gate: &Arc<Gate>) -> Result<GatedRun<'_>> {
+        let _context = self.runtime.enter();
+        let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+        let mut config = Config::load(&self.lab.config_path())?;
+        let etcd = Endpoint::from_shared(config.etcd.endpoints[0].clone())?.tls_config(self.tls()?)?.connect_lazy();
+        config.etcd.endpoints = vec![format!("http://{}", listener.local_addr()?)];
+        fs::write(self.path("gated.toml"), config.to_toml())?;
+        self.gate.send_replace(gate.clone());
+        self.has_gated_run.set(true);
+        let relay = tokio::spawn(relay::serve(listener, etcd, gate.clone()));
+        let child = self.spawn(command, &self.path("gated.toml"))?;
+        let pid = Pid::from_raw(child.id().unwrap().cast_signed()).unwrap();
+        let output = tokio::spawn(child.wait_with_output());
+        Ok(GatedRun { site: self, command: command.to_owned(), pid, gate: gate.clone(), output, relay })
+    }
+
+    /// None if there is no answer in time.
+    pub fn read(&self, name: &str, limit: Duration) -> Result<Option<Vec<u8>>> {
+        let read = async { anyhow::Ok(self.connect(0, name).await?.read(0, SIZE_BYTES as u32).await?.to_vec()) };
+        self.within(limit, read).transpose().with_context(|| format!("can't read {name}"))
+    }
+
+    /// Writes the whole disk through a host, and flushes as a guest would. The disk stays dirty for as long as the
+    /// client is kept.
+    pub fn write(&self, host: usize, name: &str, content: &[u8]) -> Result<Client> {
+        self.note(format!("a guest on host-{host} writes {name}"));
+        let write = async {
+            let client = self.connect(host, name).await?;
+            client.write(0, content).await?;
+            client.flush().await?;
+            Ok(client)
+        };
+        self.within(PATIENCE, write).with_context(|| format!("a write to {name} is never answered"))?
+    }
+
+    /// Sends a write that is not expected to be answered.
+    pub fn start_write(&self, name: &str, content: &[u8]) -> Result<Client> {
+        let client = self.runtime.block_on(self.connect(0, name))?;
+        drop(client.write(0, content));
+        Ok(client)
+    }
+
+    pub fn cut_power(&self, loss: Loss) -> Result<Lost> {
+        let lost = self.lab.cut_mounts_power(loss.clone())?;
+        self.note(format!("the array loses power: {loss:?} {lost:?}"));
+        Ok(lost)
+    }
+
+    /// Replaces etcd with an empty one.
+    pub fn lose_etcd(&self) -> Result<()> {
+        self.note("etcd is lost");
+        self.lab.kill(Node::Etcd(0))?;
+        fs::remove_dir_all(self.lab.dir().join("etcd/etcd-0"))?;
+        self.lab.restart(Node::Etcd(0))
+    }
+
+    /// Starts those that have ended.
+    pub fn start_hosts(&self) -> Result<()> {
+        for host in (0..HOSTS).map(Node::Host).filter(|host| !self.lab.is_running(*host)) {
+            self.note(format!("{host} starts"));
+            self.lab.kill(host)?;
+            self.lab.start(host)?;
+        }
+        (0..HOSTS).try_for_each(|host| self.lab.wait_until_serving(Node::Host(host)))?;
+        self.lab.wait_for_all_hosts()
+    }
+
+    pub fn inventory(&self) -> Result<Inventory> {
+        let options = ConnectOptions::new().with_tls(self.tls()?);
+        let all = self.runtime.block_on(async {
+            let mut etcd = etcd_client::Client::connect([&self.lab.etcd()[0].endpoint], Some(options)).await?;
+            etcd.get("", Some(GetOptions::new().with_all_keys().with_keys_only())).await
+        })?;
+        let keys = all.kvs().iter().map(|stored| String::from_utf8_lossy(stored.key()).into_owned());
+        Ok(Inventory::of(keys.chain(paths_under(&self.lab.volumes_dir()))))
+    }
+
+    /// The end of each host's log.
+    pub fn last_words(&self) -> String {
+        (0..HOSTS).map(|host| format!("\n    host-{host}: {}", self.lab.last_words(Node::Host(host)))).collect()
+    }
+
+    pub fn ensure_no_host_panicked(&self) -> Result<()> {
+        for host in (0..HOSTS).map(Node::Host) {
+            let log = fs::read_to_string(self.lab.log_path(host))?;
+            ensure!(!log.contains("panicked at"), "{host} has panicked:\n{log}");
+        }
+        Ok(())
+    }
+
+    async fn connect(&self, host: usize, name: &str) -> Result<Client> {
+        Ok(Client::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await?)
+    }
+
+    fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.runtime.block_on(async { timeout(limit, work).await.ok() })
+    }
+
+    fn tls(&self) -> Result<TlsOptions> {
+        let credentials = Config::load(&self.lab.config_path())?.credentials()?;
+        let identity = Identity::from_pem(&credentials.cert_pem, &credentials.key_pem);
+        Ok(TlsOptions::new().ca_certificate(Certificate::from_pem(&credentials.ca_pem)).identity(identity))
+    }
+
+    fn output(&self, command: &str) -> Result<Output> {
+        let config = if self.has_gated_run.get() { self.path("elsewhere.toml") } else { self.lab.config_path() };
+        let output = self.within(PATIENCE, async { Ok(self.spawn(command, &config)?.wait_with_output().await?) });
+        output.ok_or_else(|| anyhow!("`blockpool {command}` hangs"))?
+    }
+
+    fn spawn(&self, command: &str, config: &Path) -> Result<tokio::process::Child> {
+        let mut command = tokio::process::Command::from(self.lab.command(&Vec::from_iter(command.split(' '))));
+        command.env("BLOCKPOOL_CONFIG", config).current_dir(self.dir.path());
+        Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?)
+    }
+
+    fn ending(&self, command: &str, Output { status, stdout, stderr }: Output) -> Result<Ending> {
+        let said = String::from_utf8_lossy(&[stdout, stderr].concat()).trim_end().to_owned();
+        self.note(format!("`blockpool {command}`: {status} {said}"));
+        ensure!(!said.contains("panicked at"), "`blockpool {command}` has panicked");
+        Ok(Ending { succeeded: status.success(), said })
+    }
+}
+
+impl GatedRun<'_> {
+    /// Waits until the run has reached the step at which its gate stops it, or has ended.
+    pub fn is_stopped(&self) -> Result<bool> {
+        wait_until("the command reaches its step", || {
+            Ok(self.gate.stopped_at().is_some() || self.output.is_finished())
+        })?;
+        Ok(self.gate.stopped_at().is_some())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if !self.output.is_finished() {
+            _ = rustix::process::kill_process(self.pid, signal);
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Ending> {
+        let output = self.site.within(PATIENCE, &mut self.output).context("the stopped command never ends")???;
+        self.site.ending(&self.command, output)
+    }
+}
+
+impl Drop for GatedRun<'_> {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        self.gate.release(false);
+        self.relay.abort();
+        self.site.gate.send_replace(Gate::new(None));
+        self.site.has_gated_run.set(false);
+    }
+}
+
+pub fn wait_until(what: &str, mut is_so: impl FnMut() -> Result<bool>) -> Result<()> {
+    let began = Instant::now();
+    while !is_so()? {
+        ensure!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(2).max(began.elapsed() / 8));
+    }
+    Ok(())
+}

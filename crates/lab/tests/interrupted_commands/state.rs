@@ -1,0 +1,144 @@
+//! What a name stands for, as an operator and a guest find it.
+
+use crate::site::{PATIENCE, Site};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, Instant};
+
+/// The size of every disk and image.
+pub const SIZE_BYTES: usize = 64 << 10;
+/// After this long without an answer to a read, the listing is asked again whether the disk waits.
+const READ_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Nothing,
+    /// A file on the array that blockpool doesn't list.
+    Volume,
+    Image {
+        indexed: bool,
+    },
+    Disk {
+        is_clone: bool,
+        write_through: bool,
+        durable_flush: bool,
+    },
+    /// A disk that can't be read.
+    Waiting,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct State {
+    pub kind: Kind,
+    /// Empty for [`Kind::Nothing`] and [`Kind::Waiting`].
+    pub content: Vec<u8>,
+}
+
+/// Different for every seed, and with no two blocks alike.
+pub fn content(seed: &str) -> Vec<u8> {
+    let mut bytes = vec![0; SIZE_BYTES];
+    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+impl Kind {
+    pub const IMAGE: Kind = Kind::Image { indexed: true };
+    pub const DISK: Kind = Kind::Disk { is_clone: false, write_through: false, durable_flush: false };
+    pub const CLONE: Kind = Kind::Disk { is_clone: true, write_through: false, durable_flush: false };
+    pub const WRITE_THROUGH: Kind = Kind::Disk { is_clone: false, write_through: true, durable_flush: false };
+    pub const DURABLE: Kind = Kind::Disk { is_clone: false, write_through: false, durable_flush: true };
+
+    pub fn is_listed(self) -> bool {
+        !matches!(self, Kind::Nothing | Kind::Volume)
+    }
+
+    pub fn holding(self, content: Vec<u8>) -> State {
+        State { kind: self, content: if matches!(self, Kind::Nothing | Kind::Waiting) { Vec::new() } else { content } }
+    }
+}
+
+impl fmt::Debug for State {
+    /// Shows each block as its first two bytes.
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}", self.kind)?;
+        self.content
+            .chunks(4096)
+            .flat_map(|block| block.first_chunk())
+            .try_for_each(|start| write!(formatter, " {:04x}", u16::from_be_bytes(*start)))
+    }
+}
+
+/// The operator's lists of disks and of images, at one time.
+pub struct Listing {
+    disks: BTreeMap<String, Value>,
+    images: BTreeMap<String, Value>,
+}
+
+impl Listing {
+    pub fn of(site: &Site) -> Result<Listing> {
+        let rows = |command| {
+            let rows: Vec<Value> = serde_json::from_str(&site.query(command)?)?;
+            anyhow::Ok(rows.into_iter().map(|row| (row["name"].as_str().unwrap().to_owned(), row)).collect())
+        };
+        Ok(Listing { disks: rows("disk list --json")?, images: rows("image list --json")? })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.disks.keys().chain(self.images.keys())
+    }
+
+    pub fn kind(&self, site: &Site, name: &str) -> Kind {
+        match (self.disks.get(name), self.images.get(name)) {
+            (Some(disk), _) if disk["state"] == "waiting" => Kind::Waiting,
+            (Some(disk), _) => Kind::Disk {
+                is_clone: !disk["image"].is_null(),
+                write_through: disk["write_through"] == true,
+                durable_flush: disk["durable_flush"] == true,
+            },
+            (None, Some(image)) => Kind::Image { indexed: image["indexed"] == true },
+            (None, None) if site.volume(name).exists() => Kind::Volume,
+            (None, None) => Kind::Nothing,
+        }
+    }
+
+    /// Reads every byte. A host's cache could hide a loss, so an image or a clean disk is also read on the array.
+    pub fn state(&mut self, site: &Site, name: &str) -> Result<State> {
+        let began = Instant::now();
+        loop {
+            let kind = self.kind(site, name);
+            let on_array = || std::fs::read(site.volume(name)).with_context(|| format!("{name} has no volume"));
+            match kind {
+                Kind::Nothing | Kind::Waiting => return Ok(kind.holding(Vec::new())),
+                Kind::Volume => return Ok(kind.holding(on_array()?)),
+                _ => {}
+            }
+            if let Some(content) = site.read(name, READ_WITHIN)? {
+                let state = kind.holding(content);
+                if self.disks.get(name).is_none_or(|disk| disk["state"] == "clean") {
+                    let volume = Kind::Volume.holding(on_array()?);
+                    ensure!(volume.content == state.content, "{name} is {state:?}, but the array has {volume:?}");
+                }
+                return Ok(state);
+            }
+            ensure!(began.elapsed() < PATIENCE, "{name} is listed as {kind:?}, and a read of it is never answered");
+            *self = Listing::of(site)?;
+        }
+    }
+
+    /// A disk is given time to stop waiting, but no other difference is waited out.
+    pub fn ensure(&mut self, site: &Site, name: &str, expected: &State) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.state(site, name)? {
+                found if found == *expected => return Ok(()),
+                found if found.kind == Kind::Waiting && began.elapsed() < PATIENCE => {
+                    std::thread::sleep(Duration::from_millis(100));
+                    *self = Listing::of(site)?;
+                }
+                found => bail!("{name} should be {expected:?}, and is {found:?}"),
+            }
+        }
+    }
+}
