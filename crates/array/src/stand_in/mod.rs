@@ -3,7 +3,8 @@
 pub mod command;
 mod connections;
 
-use crate::{Access, Adoption, Change, Error, marker, until_reachable, within};
+use crate::manifests::ManifestName;
+use crate::{Access, Adoption, Change, Error, RedoLogName, marker, until_reachable, within};
 use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
@@ -101,8 +102,41 @@ impl StandIn {
         self.command(Command::Create(volume.clone())).await.map(drop)
     }
 
-    pub async fn clone_volume(&self, volume: &Volume, from: &Volume) -> Result<(), Error> {
-        self.command(Command::Clone { volume: volume.clone(), from: from.clone() }).await.map(drop)
+    /// The first bytes are written last, once the rest are flushed.
+    pub async fn create_holding(&self, volume: &Volume, content: &[(u64, Bytes)]) -> Result<(), Error> {
+        self.create(volume).await?;
+        for (offset, bytes) in content.iter().rev().cloned() {
+            self.change(volume, None, Change::Write { offset, bytes }).await?;
+            self.change(volume, None, Change::Flush).await?;
+        }
+        self.close(&[volume.to_string()]).await
+    }
+
+    /// The stand-in can't rename a volume, so a clone takes its place.
+    pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
+        let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
+        let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
+        match self.create_unnamed(&aside, Some(from.clone())).await {
+            Err(Error::Gone(_)) => return Ok(Vec::new()),
+            Err(Error::Exists(_)) => {}
+            cloned => cloned?,
+        }
+        self.release(&aside.name, aside.id).await?;
+        self.delete(&from.name, from.id).await.map(|()| vec![redo_log.aside()])
+    }
+
+    /// The stand-in gives the name at once.
+    pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
+        let Some(from) = from else { return self.create(volume).await };
+        self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)
+    }
+
+    pub async fn give_name(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
+    }
+
+    pub async fn leads_nowhere(&self, _: &str) -> Result<bool, Error> {
+        Ok(false)
     }
 
     /// Every volume of the stand-in is writable.
@@ -142,6 +176,33 @@ impl StandIn {
 
     pub async fn list(&self) -> Result<Vec<String>, Error> {
         self.find().await?.list().await.map_err(unreachable)
+    }
+
+    pub async fn prepare_manifest(&self, volume: VolumeId) -> Result<(), Error> {
+        self.command(Command::PrepareManifest(volume)).await.map(drop)
+    }
+
+    pub async fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {
+        match self.command(Command::AddManifest { name, content }).await? {
+            Reply::Added(is_added) => Ok(is_added),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn read_manifest(&self, name: ManifestName) -> Result<Option<Vec<u8>>, Error> {
+        match self.command(Command::ReadManifest(name)).await? {
+            Reply::Manifest(content) => Ok(content),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn remove_manifest(&self, name: ManifestName) -> Result<(), Error> {
+        self.command(Command::RemoveManifest(name)).await.map(drop)
+    }
+
+    /// The stand-in never loses a change to its names.
+    pub async fn flush_names(&self) -> Result<(), Error> {
+        self.probe().await
     }
 
     /// A volume is gone only if this is the array that had it.

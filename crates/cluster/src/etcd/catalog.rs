@@ -4,8 +4,9 @@
 //! interrupted leaves a claim, and never an export that is half made.
 
 use super::client::{decode, delete, encode, get, get_all, put, unchanged};
+use super::records::decode_record;
 use super::registry::unix_seconds;
-use super::{Etcd, EtcdError, StoredRecord, keys};
+use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
 use blockpool_host::Export;
 use blockpool_log::{Record, Revised};
@@ -25,8 +26,10 @@ pub enum Named {
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
-    /// The identity of the etcd in which it was placed.
-    placed_in: u64,
+    /// The command line that finishes the work, with `NAME` for the name.
+    pub command: String,
+    /// The size of the image or disk that is being removed. None for one that is being made.
+    pub published_bytes: Option<u64>,
     /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
     pub volume: VolumeId,
     /// The volume is half made or condemned, so whoever clears the claim deletes it.
@@ -38,12 +41,26 @@ pub struct Claim {
 }
 
 impl Claim {
-    fn new(volume: VolumeId, delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { token: rand::random(), placed_in: 0, volume, delete_volume, redo_log: None, slot }
+    /// For a command that makes a new volume.
+    pub fn to_make(command: String) -> Claim {
+        Claim { delete_volume: true, ..Claim::to_adopt(command) }
     }
 
-    fn for_new_volume(delete_volume: bool, slot: Option<u32>) -> Claim {
-        Claim { redo_log: Some(VolumeId(rand::random())), ..Claim::new(VolumeId(rand::random()), delete_volume, slot) }
+    /// For a command that gives a new identity to a volume that exists.
+    pub fn to_adopt(command: String) -> Claim {
+        let (token, volume, redo_log) = (rand::random(), VolumeId(rand::random()), Some(VolumeId(rand::random())));
+        Claim { token, command, published_bytes: None, volume, delete_volume: false, redo_log, slot: None }
+    }
+
+    /// Only an image has no redo log.
+    pub fn removes_image(&self) -> bool {
+        self.redo_log.is_none()
+    }
+
+    fn to_remove(kind: &str, volume: &Volume, delete_volume: bool) -> Claim {
+        let command = format!("{kind} {} NAME", if delete_volume { "delete" } else { "release" });
+        let (token, published_bytes) = (rand::random(), Some(volume.size_bytes));
+        Claim { token, command, published_bytes, volume: volume.id, delete_volume, redo_log: None, slot: None }
     }
 }
 
@@ -112,18 +129,18 @@ impl Etcd {
             Some(Named::Image(image)) => return Ok(Some(Export::Image(image))),
             Some(Named::Disk(id)) => id,
         };
-        let stored = match outcome.first(1).map(|stored| self.decode_record(stored)).transpose()? {
-            Some(stored) if stored.revised.record.id == id => Some(stored),
+        let stored = match outcome.first(1).map(decode_record).transpose()? {
+            Some(stored) if stored.record.id == id => Some(stored),
             _another_name_with_this_hash => self.record(id).await?,
         };
-        let live = stored.filter(|stored| !stored.revised.record.deleted);
-        Ok(live.map(StoredRecord::trusted).transpose()?.map(Export::Disk))
+        let live = stored.filter(|stored| !stored.record.deleted);
+        Ok(live.map(Box::new).map(Export::Disk))
     }
 
     /// Whether a disk of this name has been deleted or released lately, so that its tombstone is still there.
     pub async fn has_tombstone(&self, name: &str) -> Result<bool, EtcdError> {
         let stored = self.list(&keys::records_named(name)).await?;
-        let mut records = stored.iter().flat_map(|stored| self.decode_record(stored)).map(|it| it.revised.record);
+        let mut records = stored.iter().flat_map(decode_record).map(|it| it.record);
         Ok(records.any(|record| record.deleted && *record.volume.name == *name))
     }
 
@@ -133,12 +150,12 @@ impl Etcd {
     }
 
     pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
-        self.read(vec![get(&keys::name(name))]).await?.first(0).map(|stored| self.decode_name(stored)).transpose()
+        self.read(vec![get(&keys::name(name))]).await?.first(0).map(decode_name).transpose()
     }
 
     /// In alphabetical order.
     pub async fn names(&self) -> Result<Vec<Name>, EtcdError> {
-        self.list(keys::NAMES).await?.iter().map(|stored| self.decode_name(stored)).collect()
+        self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
     pub async fn slots(&self) -> Result<Slots, EtcdError> {
@@ -147,9 +164,8 @@ impl Etcd {
     }
 
     /// Gives `None` if the name is taken.
-    pub async fn claim(&self, name: &str, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
-        self.claim_when(name, Claim::for_new_volume(delete_volume, None), vec![unchanged(&keys::name(name), 0)], vec![])
-            .await
+    pub async fn claim(&self, name: &str, claim: &Claim) -> Result<Option<Claimed>, EtcdError> {
+        self.claim_when(name, claim.clone(), vec![unchanged(&keys::name(name), 0)], vec![]).await
     }
 
     /// Claims a slot too, which keeps the image from being deleted. Gives `None` if the name or the slot is taken, or
@@ -157,13 +173,13 @@ impl Etcd {
     pub async fn claim_with_slot(
         &self,
         name: &str,
-        delete_volume: bool,
+        claim: &Claim,
         slot: u32,
         image: &Image,
     ) -> Result<Option<Claimed>, EtcdError> {
         let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), is_published(image)];
         let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
-        self.claim_when(name, Claim::for_new_volume(delete_volume, Some(slot)), when, vec![take_slot]).await
+        self.claim_when(name, Claim { slot: Some(slot), ..claim.clone() }, when, vec![take_slot]).await
     }
 
     /// Takes an image's name. Gives `None` if that has changed since it was read, or a slot has been claimed.
@@ -174,7 +190,7 @@ impl Etcd {
         slots: &Slots,
     ) -> Result<Option<Claimed>, EtcdError> {
         let Named::Image(image) = &name.named else { return Ok(None) };
-        let claim = Claim::new(image.volume.id, delete_volume, None);
+        let claim = Claim::to_remove("image", &image.volume, delete_volume);
         let no_new_slot = Compare::mod_revision(keys::SLOTS, CompareOp::Less, slots.revision + 1).with_prefix();
         self.claim_when(&name.name, claim, vec![name.is_unchanged(), no_new_slot], vec![]).await
     }
@@ -188,11 +204,11 @@ impl Etcd {
     /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
     pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let key = keys::record(disk.record.id);
-        let tombstone = put(&key, self.stamp(disk.record.tombstone()));
+        let tombstone = put(&key, encode(&disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
         let slot = disk.record.origin.as_ref().map(|origin| origin.bitmap_slot);
         let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
-        let claim = Claim { redo_log, ..Claim::new(disk.record.volume.id, delete_volume, slot) };
+        let claim = Claim { redo_log, slot, ..Claim::to_remove("disk", &disk.record.volume, delete_volume) };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }
@@ -211,7 +227,7 @@ impl Etcd {
     pub async fn publish_disk(&self, claimed: &Claimed, record: &Record) -> Result<bool, EtcdError> {
         let key = keys::record(record.id);
         let when = vec![claimed.is_held(), unchanged(&key, 0)];
-        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, self.stamp(record))]).await
+        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, encode(record))]).await
     }
 
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
@@ -232,7 +248,6 @@ impl Etcd {
         when: Vec<Compare>,
         also: Vec<TxnOp>,
     ) -> Result<Option<Claimed>, EtcdError> {
-        let claim = Claim { placed_in: self.identity_number(), ..claim };
         let claimed = self.set_name(name, Named::Claimed(claim.clone()), when, also).await?;
         Ok(claimed.then(|| Claimed { name: name.into(), claim }))
     }
@@ -250,16 +265,9 @@ impl Etcd {
         let outcome = self.txn(when, also, vec![get(&key)]).await?;
         Ok(outcome.held || outcome.first(0).is_some_and(|stored| stored.value() == value))
     }
+}
 
-    fn decode_name(&self, stored: &KeyValue) -> Result<Name, EtcdError> {
-        let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
-        let mut named = decode(stored)?;
-        // A claim from a backup condemns nothing: its command may have finished, and the volume be a disk's by now.
-        if let Named::Claimed(claim) = &mut named
-            && claim.placed_in != self.identity_number()
-        {
-            (claim.delete_volume, claim.redo_log) = (false, None);
-        }
-        Ok(Name { name, named, revision: stored.mod_revision() })
-    }
+fn decode_name(stored: &KeyValue) -> Result<Name, EtcdError> {
+    let name = String::from_utf8_lossy(stored.key().get(keys::NAMES.len()..).unwrap_or_default()).into_owned();
+    Ok(Name { name, named: decode(stored)?, revision: stored.mod_revision() })
 }

@@ -1,12 +1,13 @@
 //! All volumes. In the folder, each is a symbolic link from its name to its top layer's file, and each identity
-//! is one to a volume's name.
+//! is one to a volume's name. A manifest is a plain file.
 
 use super::Options;
 use super::layer::{Base, Header, Layer};
 use super::volume::Volume;
+use blockpool_array::manifests::ManifestName;
 use blockpool_array::{Error, check_name, command};
 use blockpool_block::VolumeId;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -42,6 +43,9 @@ pub struct Volumes {
 struct Catalog {
     by_name: BTreeMap<String, Arc<Shared>>,
     identities: HashMap<VolumeId, String>,
+    manifests: BTreeMap<ManifestName, Vec<u8>>,
+    /// The identities whose first manifest may be added.
+    prepared: HashSet<VolumeId>,
 }
 
 impl Shelf {
@@ -107,7 +111,12 @@ impl Volumes {
                 _left_by_a_crash => fs::remove_file(path)?,
             }
         }
-        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities }) })
+        let manifest = |path: &PathBuf| {
+            let name = ManifestName::parse(path.file_name()?.to_str()?)?;
+            Some(fs::read(path).map(|content| (name, content)))
+        };
+        let manifests = paths.iter().filter_map(manifest).collect::<io::Result<_>>()?;
+        Ok(Volumes { shelf, catalog: Mutex::new(Catalog { by_name, identities, manifests, prepared: HashSet::new() }) })
     }
 
     pub fn read_marker(&self) -> Result<Option<Vec<u8>>, Error> {
@@ -124,6 +133,41 @@ impl Volumes {
         }
         let draft = self.shelf.dir.join(format!("{MARKER}.new"));
         fs::write(&draft, content).and_then(|()| fs::rename(draft, self.shelf.dir.join(MARKER))).map_err(failed)
+    }
+
+    pub fn prepare_manifest(&self, id: VolumeId) {
+        self.catalog().prepared.insert(id);
+    }
+
+    /// False if the name is taken.
+    pub fn add_manifest(&self, name: ManifestName, content: Vec<u8>) -> Result<bool, Error> {
+        let mut catalog = self.catalog();
+        if catalog.manifests.contains_key(&name) {
+            return Ok(false);
+        } else if name.number == 0 && !catalog.prepared.remove(&name.volume) {
+            return Err(Error::Gone(name.volume.to_string()));
+        }
+        let (draft, path) = (self.shelf.dir.join(".manifest.new"), self.shelf.dir.join(name.to_string()));
+        fs::write(&draft, &content).and_then(|()| fs::rename(draft, path)).map_err(failed)?;
+        catalog.manifests.insert(name, content);
+        Ok(true)
+    }
+
+    pub fn read_manifest(&self, name: ManifestName) -> Option<Vec<u8>> {
+        self.catalog().manifests.get(&name).cloned()
+    }
+
+    pub fn remove_manifest(&self, name: ManifestName) -> Result<(), Error> {
+        let mut catalog = self.catalog();
+        if name.number == 0 {
+            catalog.prepared.remove(&name.volume);
+        }
+        let remove = |_| fs::remove_file(self.shelf.dir.join(name.to_string())).map_err(failed);
+        catalog.manifests.remove(&name).map_or(Ok(()), remove)
+    }
+
+    pub fn manifest_names(&self) -> Vec<String> {
+        self.catalog().manifests.keys().map(ManifestName::to_string).collect()
     }
 
     pub fn names(&self) -> Vec<String> {

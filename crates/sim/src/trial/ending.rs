@@ -29,6 +29,9 @@ impl Trial {
         if self.plan.is_attended && !self.cluster.etcd.orders().list.is_empty() && self.cluster.dice.percent(3) {
             self.cluster.end_stranded_orders();
         }
+        if self.going_back.is_under_way() && self.cluster.dice.percent(20) {
+            self.attend_to_refusal();
+        }
         for disk in 0..self.disks.len() {
             self.finish_reopening(disk);
             if self.cluster.dice.percent(15) {
@@ -63,6 +66,11 @@ impl Trial {
             return Some("a host has not left");
         }
         match self.phase {
+            _ if self.going_back.is_under_way() => {
+                self.close_all(0);
+                self.settle_copy();
+                Some("a copy of the array is neither refused nor drained")
+            }
             Phase::Settle if self.cluster.has_needless_order() => Some("a power-off order stands"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")
@@ -111,6 +119,11 @@ impl Trial {
                 disks.clone().try_for_each(|disk| self.check_drained(disk, now))?;
                 self.cluster.weather.stragglers = 0;
                 self.cluster.release_stragglers();
+                // Only the clean record then knows how far the disk had got.
+                if self.going_back.has_copy() && self.cluster.etcd.possible_records().all(|record| record.is_clean()) {
+                    self.restart_site();
+                    self.go_back();
+                }
                 Phase::Drain
             }
             Phase::Drain => {
