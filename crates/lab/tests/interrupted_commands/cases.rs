@@ -12,6 +12,8 @@ use std::process::Command;
 
 /// The image that every lab has.
 pub const GOLDEN: &str = "golden";
+/// The seed of what a disk holds before its last write.
+const DRAINED: &str = "drained";
 /// The host that commands about a host are given.
 const LAST_HOST: usize = HOSTS - 1;
 
@@ -32,11 +34,12 @@ pub struct Case {
     pub command: &'static str,
     /// What sets this case apart from others with the same command.
     pub remark: &'static str,
-    /// Makes the subject. Whatever it writes there is `content(name)`.
+    /// Makes the subject.
     pub prepare: fn(&Site, &str) -> Result<()>,
     pub before: Kind,
     pub after: Kind,
-    pub content_after: fn(&str) -> Vec<u8>,
+    /// What the subject holds, both before and after. No command changes that.
+    pub content: fn(&str) -> Vec<u8>,
     /// What else the command promises. This also starts any host that the case has ended.
     pub conclude: fn(&Site, &str) -> Result<()>,
     pub reach: Reach,
@@ -57,7 +60,7 @@ pub enum Reach {
 const fn case(command: &'static str, prepare: fn(&Site, &str) -> Result<()>, before: Kind, after: Kind) -> Case {
     let conclude = |_: &Site, _: &str| Ok(());
     let (remark, reach, opposite) = ("", Reach::Subject, None);
-    Case { command, remark, prepare, before, after, content_after: content, conclude, reach, opposite }
+    Case { command, remark, prepare, before, after, content, conclude, reach, opposite }
 }
 
 const UNINDEXED: Kind = Kind::Image { indexed: false };
@@ -97,7 +100,11 @@ pub const CASES: &[Case] = &[
         remark: "with a damaged redo log",
         ..case("disk reopen NAME --accept-data-loss", disk_with_damaged_redo_log, Kind::Waiting, Kind::DISK)
     },
-    case("disk adopt NAME --apply-redo-log", volume_with_redo_log, Kind::Volume, Kind::DISK),
+    case("disk restore NAME --from snapshot", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
+    Case {
+        content: |_| content(DRAINED),
+        ..case("disk adopt NAME --volume-only", volume_with_redo_log, Kind::Volume, Kind::DISK)
+    },
     case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
     case("disk adopt NAME --scan-against golden", volume, Kind::Volume, Kind::CLONE),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
@@ -106,11 +113,11 @@ pub const CASES: &[Case] = &[
     case("image delete NAME", image, Kind::IMAGE, Kind::Nothing),
     case("image release NAME", image, Kind::IMAGE, Kind::Volume),
     Case {
-        content_after: |_| vec![0; SIZE_BYTES],
+        content: |_| vec![0; SIZE_BYTES],
         ..case("disk create NAME --size 64KiB", |_, _| Ok(()), Kind::Nothing, Kind::DISK)
     },
     Case {
-        content_after: |_| content(GOLDEN),
+        content: |_| content(GOLDEN),
         ..case("disk clone NAME --from golden", |_, _| Ok(()), Kind::Nothing, Kind::CLONE)
     },
     case("disk delete NAME", dirty_clone, Kind::CLONE, Kind::Nothing),
@@ -172,6 +179,7 @@ fn write_and_hang_up(site: &Site, name: &str) -> Result<()> {
 /// Leaves the disk's content in its redo log alone, and its owner unable to apply it until the mounts are healed.
 fn logged_disk(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
+    let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run(&format!("disk durable-flush {name} on"))?;
     site.lab.break_mount(MountFault::Fail, Scope::volume(name))?;
     site.write(LAST_HOST, name, &content(name)).map(drop)
@@ -218,7 +226,7 @@ fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
 fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
     // The drain makes the host open a session, which must be fenced before another host may write.
-    let _first = site.write(LAST_HOST, name, &content("overwritten"))?;
+    let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
     let _second = site.write(LAST_HOST, name, &content(name))?;
     site.lab.kill(Node::Host(LAST_HOST))?;

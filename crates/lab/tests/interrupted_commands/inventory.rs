@@ -1,9 +1,9 @@
 //! How many files and keys there are of each kind, to tell what a command has left over.
 //!
-//! This knows nothing of the formats. Two names are of one kind if they differ only in numbers.
+//! Two names are of one kind if they differ only in numbers.
 
 use anyhow::{Result, ensure};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// Hosts add these as they start and work, and the record of a deleted disk is kept for a week.
@@ -24,7 +24,8 @@ pub struct Inventory(BTreeMap<String, isize>);
 impl Inventory {
     pub fn of(names: impl IntoIterator<Item = String>) -> Inventory {
         let mut counts = BTreeMap::new();
-        for name in names.into_iter().filter(|name| !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix))) {
+        let counted = names.into_iter().filter(|name| !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix)));
+        for name in counted.map(without_manifest_number).collect::<BTreeSet<_>>() {
             *counts.entry(kind_of(&name)).or_default() += 1;
         }
         Inventory(counts)
@@ -41,6 +42,14 @@ impl Inventory {
         surplus.retain(|_, count| *count > 0);
         ensure!(surplus.is_empty(), "these are left over: {surplus:?}");
         Ok(())
+    }
+}
+
+/// A volume's manifests count as one, since every run of a command may add to them.
+fn without_manifest_number(name: String) -> String {
+    match name.rsplit_once('.') {
+        Some((volume, number)) if name.starts_with("_manifest.") && number.parse::<u32>().is_ok() => volume.to_owned(),
+        _ => name,
     }
 }
 

@@ -168,11 +168,8 @@ impl<'a> Bench<'a> {
             self.finished.clear();
         }
         (case.prepare)(self.site, &name).context("can't prepare the case")?;
-        let content_before = match case.before {
-            Kind::Volume => std::fs::read(self.site.volume(&name))?,
-            _ => content(&name),
-        };
-        let (before, after) = (case.before.holding(content_before), case.after.holding((case.content_after)(&name)));
+        let content = (case.content)(&name);
+        let (before, after) = (case.before.holding(content.clone()), case.after.holding(content));
         Ok(Subject { command: case.command.replace("NAME", &name), name, before, after })
     }
 
@@ -337,11 +334,6 @@ impl Subject {
         if found.kind.is_listed() || before.kind.is_listed() && after.kind.is_listed() {
             return found == before || found == after;
         }
-        match (before.kind, after.kind) {
-            (Kind::Nothing, _) | (_, Kind::Nothing) => true,
-            // A redo log is being applied.
-            _ if before.content != after.content => found.kind == Kind::Volume,
-            _ => found.content == after.content,
-        }
+        before.kind == Kind::Nothing || after.kind == Kind::Nothing || found.content == after.content
     }
 }
