@@ -12,6 +12,7 @@ use std::process::Command;
 
 /// The image that every lab has.
 pub const GOLDEN: &str = "golden";
+pub const RECOVER: &str = "recover --accept-data-loss";
 /// The seed of what a disk holds before its last write.
 const DRAINED: &str = "drained";
 /// The host that commands about a host are given.
@@ -45,6 +46,8 @@ pub struct Case {
     pub reach: Reach,
     /// A command that undoes this one. It is run while this one is paused.
     pub opposite: Option<&'static str>,
+    /// How many labs share the steps of each series, for a command that is slow.
+    pub labs: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,18 +58,26 @@ pub enum Reach {
     Cluster,
     /// The same, and preparing the case empties the array and etcd.
     NewCluster,
+    /// The same, and preparing the case empties etcd. Each subject is deleted after its trial, since it would add steps.
+    Recovery,
 }
 
 const fn case(command: &'static str, prepare: fn(&Site, &str) -> Result<()>, before: Kind, after: Kind) -> Case {
     let conclude = |_: &Site, _: &str| Ok(());
     let (remark, reach, opposite) = ("", Reach::Subject, None);
-    Case { command, remark, prepare, before, after, content, conclude, reach, opposite }
+    Case { command, remark, prepare, before, after, content, conclude, reach, opposite, labs: 1 }
 }
 
 const UNINDEXED: Kind = Kind::Image { indexed: false };
 
 /// The slowest come first.
 pub const CASES: &[Case] = &[
+    Case {
+        reach: Reach::Recovery,
+        conclude: |site, _| replace_old_daemons(site),
+        labs: 4,
+        ..case(RECOVER, dirty_clone_and_no_etcd, Kind::CLONE, Kind::CLONE)
+    },
     Case {
         reach: Reach::Cluster,
         conclude: |site, name| site.run(&format!("drain {name}")).and_then(|()| site.start_hosts()),
@@ -100,7 +111,7 @@ pub const CASES: &[Case] = &[
         remark: "with a damaged redo log",
         ..case("disk reopen NAME --accept-data-loss", disk_with_damaged_redo_log, Kind::Waiting, Kind::DISK)
     },
-    case("disk restore NAME --from snapshot", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
+    case("disk restore NAME --from NAME.snapshot", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
     Case {
         content: |_| content(DRAINED),
         ..case("disk adopt NAME --volume-only", volume_with_redo_log, Kind::Volume, Kind::DISK)
@@ -186,6 +197,9 @@ fn logged_disk(site: &Site, name: &str) -> Result<()> {
 }
 
 fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
+    // A disk that has just been read is not clean yet, and would wait too.
+    let dirty = rows(site)?.into_iter().filter(|row| row["state"] == "dirty");
+    dirty.into_iter().try_for_each(|row| site.run(&format!("drain {}", row["name"].as_str().unwrap())))?;
     logged_disk(site, name)?;
     site.lab.kill_all_hosts()?;
     site.lab.heal_mounts(None)?;
@@ -202,22 +216,21 @@ fn disk_with_damaged_redo_log(site: &Site, name: &str) -> Result<()> {
     wait_until_waiting(site, name)
 }
 
-/// Copies the array into the folder `snapshot` while a disk's content is in its redo log alone, and deletes that disk.
+/// Copies the array to `NAME.snapshot` while a disk's content is in its redo log alone, and deletes that disk.
 fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
     logged_disk(site, name)?;
-    let snapshot = site.path("snapshot");
-    _ = fs::remove_dir_all(&snapshot);
-    copy(&site.volume("."), &snapshot)?;
+    copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
     site.lab.heal_mounts(None)?;
     site.run(&format!("disk delete {name}"))
 }
 
 fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
     snapshot_of_deleted_disk(site, name)?;
-    for entry in fs::read_dir(site.path("snapshot"))? {
+    let snapshot = site.path(&format!("{name}.snapshot"));
+    for entry in fs::read_dir(&snapshot)? {
         let file = entry?.file_name().into_string().unwrap();
         if file == name || file.starts_with(&format!("_redo.{name}.")) {
-            copy(&site.path("snapshot").join(&file), &site.volume(&file))?;
+            copy(&snapshot.join(&file), &site.volume(&file))?;
         }
     }
     Ok(())
@@ -256,6 +269,17 @@ fn volume_on_bare_array(site: &Site, name: &str) -> Result<()> {
     volume(site, name)
 }
 
+fn dirty_clone_and_no_etcd(site: &Site, name: &str) -> Result<()> {
+    dirty_clone(site, name)?;
+    site.lose_etcd()
+}
+
+/// After a recovery the old daemons end by themselves, for systemd to start them again.
+pub fn replace_old_daemons(site: &Site) -> Result<()> {
+    wait_until("the old daemons have ended", || Ok((0..HOSTS).all(|host| !site.lab.is_running(Node::Host(host)))))?;
+    site.start_hosts()
+}
+
 fn volume_has_every_write(site: &Site, name: &str) -> Result<()> {
     ensure!(fs::read(site.volume(name))? == content(name), "the volume of {name} lacks acknowledged writes");
     Ok(())
@@ -285,9 +309,12 @@ fn wait_until_waiting(site: &Site, name: &str) -> Result<()> {
     wait_until("the disk waits", || Ok(Listing::of(site)?.kind(site, name) == Kind::Waiting))
 }
 
+fn rows(site: &Site) -> Result<Vec<Value>> {
+    Ok(serde_json::from_str(&site.query("disk list --json")?)?)
+}
+
 fn row(site: &Site, name: &str) -> Result<Value> {
-    let rows: Vec<Value> = serde_json::from_str(&site.query("disk list --json")?)?;
-    rows.into_iter().find(|row| row["name"] == name).with_context(|| format!("{name} is not listed"))
+    rows(site)?.into_iter().find(|row| row["name"] == name).with_context(|| format!("{name} is not listed"))
 }
 
 /// Null if `status` doesn't list the host.

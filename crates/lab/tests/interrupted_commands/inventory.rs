@@ -6,9 +6,12 @@ use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+const BINS: &str = ".blockpool/bins";
+
 /// Hosts add these as they start and work, and the record of a deleted disk is kept for a week.
-const NOT_COUNTED: [&str; 8] = [
+const NOT_COUNTED: &[&str] = &[
     ".sessions",
+    ".blockpool/clusters",
     ".blockpool/visits",
     "/blockpool/members/",
     "/blockpool/sessions/",
@@ -25,7 +28,7 @@ impl Inventory {
     pub fn of(names: impl IntoIterator<Item = String>) -> Inventory {
         let mut counts = BTreeMap::new();
         let counted = names.into_iter().filter(|name| !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix)));
-        for name in counted.map(without_manifest_number).collect::<BTreeSet<_>>() {
+        for name in counted.filter(|name| !is_in_a_bin(name)).map(without_manifest_number).collect::<BTreeSet<_>>() {
             *counts.entry(kind_of(&name)).or_default() += 1;
         }
         Inventory(counts)
@@ -43,6 +46,11 @@ impl Inventory {
         ensure!(surplus.is_empty(), "these are left over: {surplus:?}");
         Ok(())
     }
+}
+
+/// A volume's bin may hold drafts for as long as the volume lives, so its content counts only once all are deleted.
+pub fn is_in_a_bin(name: &str) -> bool {
+    name.strip_prefix(BINS).is_some_and(|inner| inner.matches('/').count() > 1)
 }
 
 /// A volume's manifests count as one, since every run of a command may add to them.

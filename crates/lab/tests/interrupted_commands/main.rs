@@ -20,7 +20,7 @@ use cases::{CASES, NOT_STOPPED};
 use clap::CommandFactory;
 use std::sync::Mutex;
 use std::time::Instant;
-use trial::{Series, Way};
+use trial::Series;
 
 #[test]
 fn every_command_is_stopped_here_or_has_a_reason_not_to_be() {
@@ -46,7 +46,7 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
     }
     let only = std::env::var("ONLY").unwrap_or_default();
     let step = std::env::var("STEP").ok().map(|step| step.parse().expect("STEP should be a number"));
-    let all = Way::ALL.into_iter().flat_map(|way| CASES.iter().map(move |case| Series { case, way, step }));
+    let all = CASES.iter().flat_map(|case| Series::all_of(case, step));
     let queue = Mutex::new(all.filter(|series| series.to_string().contains(&only)).peekable());
     assert!(queue.lock().unwrap().peek().is_some(), "no series has {only:?} in its name");
 
@@ -64,7 +64,7 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
         }
     };
     // A series mostly waits, so even a small machine runs several.
-    let labs = std::thread::available_parallelism().map_or(1, usize::from).clamp(6, 32);
+    let labs = std::thread::available_parallelism().map_or(1, usize::from).clamp(8, 32);
     std::thread::scope(|scope| (0..labs).for_each(|_| _ = scope.spawn(work)));
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "these series failed: {failures:#?}");

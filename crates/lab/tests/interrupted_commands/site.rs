@@ -173,9 +173,7 @@ impl Site {
     /// Replaces etcd with an empty one.
     pub fn lose_etcd(&self) -> Result<()> {
         self.note("etcd is lost");
-        self.lab.kill(Node::Etcd(0))?;
-        fs::remove_dir_all(self.lab.dir().join("etcd/etcd-0"))?;
-        self.lab.restart(Node::Etcd(0))
+        self.lab.lose_etcd()
     }
 
     /// Starts those that have ended.
@@ -259,6 +257,13 @@ impl GatedRun<'_> {
         if !self.output.is_finished() {
             _ = rustix::process::kill_process(self.pid, signal);
         }
+    }
+
+    pub fn kill(self) -> Result<Ending> {
+        self.signal(Signal::KILL);
+        // A process can't end while the mount owes it an answer.
+        self.gate.release(false);
+        self.finish()
     }
 
     pub fn finish(mut self) -> Result<Ending> {

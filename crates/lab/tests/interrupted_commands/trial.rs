@@ -3,9 +3,9 @@
 //! A *trial* stops one run at one step. A *series* is the trials of one case and one way, at every step. It has one lab,
 //! in which the subjects of earlier trials stay, and it ends with the loss of etcd.
 
-use crate::cases::{self, Case, GOLDEN, Reach};
+use crate::cases::{self, Case, GOLDEN, RECOVER, Reach};
 use crate::gate::{Gate, Stop};
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, is_in_a_bin, paths_under};
 use crate::site::{Ending, GatedRun, Site};
 use crate::state::{Kind, Listing, SIZE_BYTES, State, content};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -14,6 +14,8 @@ use blockpool_lab::cluster::OPERATORS_MOUNT;
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::iter::StepBy;
+use std::ops::Range;
 
 /// A command with more steps than this is going round in circles.
 const MOST_STEPS: usize = 500;
@@ -32,12 +34,14 @@ pub enum Way {
     KilledAndTorn,
     /// The same, but the array loses nothing until the second run has ended, which must flush what it finds done.
     KilledAlone,
+    /// The command is killed, the array loses all that wasn't flushed, and etcd is lost before the second run.
+    KilledWithEtcd,
 }
 
 impl Way {
     /// The slowest come first.
-    pub const ALL: [Way; 6] =
-        [Way::Outage, Way::Paused, Way::Glitch, Way::Killed, Way::KilledAndTorn, Way::KilledAlone];
+    const ALL: [Way; 7] =
+        [Way::Outage, Way::Paused, Way::Glitch, Way::Killed, Way::KilledAndTorn, Way::KilledAlone, Way::KilledWithEtcd];
 
     fn stop(self) -> Stop {
         match self {
@@ -49,10 +53,9 @@ impl Way {
 }
 
 pub struct Series {
-    pub case: &'static Case,
-    pub way: Way,
-    /// Only this one, to repeat a failure.
-    pub step: Option<usize>,
+    case: &'static Case,
+    way: Way,
+    steps: StepBy<Range<usize>>,
 }
 
 impl fmt::Display for Series {
@@ -63,6 +66,18 @@ impl fmt::Display for Series {
 }
 
 impl Series {
+    /// With `only_step`, to repeat a failure, each has just that trial.
+    pub fn all_of(case: &'static Case, only_step: Option<usize>) -> Vec<Series> {
+        let shares = match only_step {
+            Some(step) => vec![(step..step + 1).step_by(1)],
+            None => (0..case.labs).map(|first| (first..MOST_STEPS).step_by(case.labs)).collect(),
+        };
+        // A command about a host, or one that makes the cluster, has no second run once etcd is lost.
+        let applies = |way: &Way| *way != Way::KilledWithEtcd || matches!(case.reach, Reach::Subject | Reach::Recovery);
+        let ways = Way::ALL.into_iter().filter(applies);
+        ways.flat_map(|way| shares.iter().map(move |steps| Series { case, way, steps: steps.clone() })).collect()
+    }
+
     /// Gives the number of steps at which the command was stopped.
     pub fn run(&self) -> Result<usize> {
         let site = Site::start()?;
@@ -71,14 +86,15 @@ impl Series {
         };
         let mut bench = Bench::new(&site, self.case, self.way).map_err(|error| explain("at first".into(), error))?;
         let mut steps = 0;
-        for step in self.step.map_or(0..MOST_STEPS, |step| step..step + 1) {
+        for step in self.steps.clone() {
             site.take_transcript();
             if !bench.trial(Some(step)).map_err(|error| explain(format!("STEP={step}"), error))? {
                 break;
             }
+            ensure!(step + self.case.labs < MOST_STEPS, "{self} has no last step");
             steps += 1;
         }
-        ensure!((1..MOST_STEPS).contains(&steps), "{self} was stopped at {steps} steps");
+        ensure!(steps > 0, "{self} was never stopped");
         site.take_transcript();
         bench.finish().map_err(|error| explain("at the end".into(), error))?;
         Ok(steps)
@@ -94,6 +110,8 @@ struct Bench<'a> {
     bystanders: BTreeMap<String, State>,
     /// The subjects of the trials so far.
     finished: BTreeMap<String, State>,
+    /// The subjects whose commands stay half done until etcd has been lost.
+    half_done: Vec<Subject>,
     /// What a trial adds to the array and to etcd if nothing stops the command.
     usual_growth: Inventory,
     trials: usize,
@@ -109,8 +127,8 @@ struct Subject {
 
 impl<'a> Bench<'a> {
     fn new(site: &'a Site, case: &'a Case, way: Way) -> Result<Bench<'a>> {
-        let (bystanders, finished, usual_growth) = Default::default();
-        let mut bench = Bench { site, case, way, bystanders, finished, usual_growth, trials: 0 };
+        let (bystanders, finished, half_done, usual_growth) = Default::default();
+        let mut bench = Bench { site, case, way, bystanders, finished, half_done, usual_growth, trials: 0 };
         if case.reach != Reach::NewCluster {
             bench.add_bystanders()?;
         }
@@ -145,10 +163,15 @@ impl<'a> Bench<'a> {
             _ if !is_stopped => self.after_whole_run(&subject, run.finish()?)?,
             Way::Paused => self.overtake(&subject, run, &gate)?,
             Way::Outage | Way::Glitch => self.repeat(&subject, run.finish()?, step)?,
-            Way::Killed | Way::KilledAndTorn | Way::KilledAlone => {
-                run.signal(Signal::KILL);
-                gate.release(false);
-                self.repeat(&subject, run.finish()?, step)?
+            // One recovery at the end serves all the trials.
+            Way::KilledWithEtcd if self.case.reach == Reach::Subject => {
+                run.kill()?;
+                site.cut_power(Loss::default())?;
+                self.half_done.push(subject);
+                return Ok(true);
+            }
+            Way::Killed | Way::KilledAndTorn | Way::KilledAlone | Way::KilledWithEtcd => {
+                self.repeat(&subject, run.kill()?, step)?
             }
         };
         self.finished.insert(subject.name.clone(), end);
@@ -157,6 +180,10 @@ impl<'a> Bench<'a> {
         match step {
             Some(_) => growth.ensure_within(&self.usual_growth)?,
             None => self.usual_growth = growth,
+        }
+        if self.case.reach == Reach::Recovery {
+            site.run(&format!("disk delete {}", subject.name))?;
+            self.finished.insert(subject.name, Kind::Nothing.holding(Vec::new()));
         }
         Ok(is_stopped)
     }
@@ -185,7 +212,8 @@ impl<'a> Bench<'a> {
             match self.way {
                 Way::Outage | Way::Killed => _ = self.site.cut_power(Loss::default())?,
                 Way::KilledAndTorn => _ = self.site.cut_power(Loss { mount: None, seed: step.map(|it| it as u64) })?,
-                _ => {}
+                Way::KilledWithEtcd => self.site.cut_power(Loss::default()).and_then(|_| self.site.lose_etcd())?,
+                Way::Paused | Way::Glitch | Way::KilledAlone => {}
             }
             self.check_halfway(subject)?;
             self.follow_advice(subject, &first)?;
@@ -302,16 +330,63 @@ impl<'a> Bench<'a> {
                 listing.ensure(site, name, state)?;
             }
         }
-        let is_known = |name: &&String| self.finished.contains_key(*name) || self.bystanders.contains_key(*name);
+        let is_known = |name: &&String| {
+            let is_half_done = self.half_done.iter().any(|subject| subject.name == **name);
+            is_half_done || self.finished.contains_key(*name) || self.bystanders.contains_key(*name)
+        };
         let strangers: Vec<_> = listing.names().filter(|name| !is_known(name)).collect();
         ensure!(strangers.is_empty(), "nobody has made {strangers:?}");
         Ok(())
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.check(&Vec::from_iter(self.finished.keys()))?;
+        self.site.lose_etcd()?;
+        self.site.run(RECOVER)?;
+        cases::replace_old_daemons(self.site)?;
+        self.check(&Vec::from_iter(self.finished.keys())).context("after the recovery")?;
+        while let Some(subject) = self.half_done.pop() {
+            self.site.take_transcript();
+            let end =
+                self.repeat_after_recovery(&subject).with_context(|| format!("at step {}", self.half_done.len()))?;
+            self.finished.insert(subject.name, end);
+        }
+        self.site.take_transcript();
         self.write_every_disk()?;
+        self.delete_everything()?;
         self.site.ensure_no_host_panicked()
+    }
+
+    fn repeat_after_recovery(&self, subject: &Subject) -> Result<State> {
+        let (site, name) = (self.site, &subject.name);
+        self.check_halfway(subject)?;
+        // Only etcd knew that a file without a manifest was the command's, so now only the operator may remove it (R26).
+        let was_or_will_be_nothing = subject.before.kind == Kind::Nothing || subject.after.kind == Kind::Nothing;
+        if was_or_will_be_nothing && Listing::of(site)?.kind(site, name) == Kind::Volume {
+            site.note(format!("the operator removes the file {name}"));
+            std::fs::remove_file(site.volume(name))?;
+        }
+        self.run_again(subject)?;
+        self.conclude(subject)?;
+        Listing::of(site)?.ensure(site, name, &subject.after).map(|()| subject.after.clone())
+    }
+
+    fn delete_everything(&self) -> Result<()> {
+        let names = |is_meant: fn(Kind) -> bool| {
+            let all = self.finished.iter().chain(&self.bystanders);
+            Vec::from_iter(all.filter(|(_, state)| is_meant(state.kind)).map(|(name, _)| name.as_str()))
+        };
+        let disks = names(|kind| matches!(kind, Kind::Disk { .. }));
+        if !disks.is_empty() {
+            self.site.run(&format!("disk delete {}", disks.join(" ")))?;
+        }
+        for image in names(|kind| matches!(kind, Kind::Image { .. })) {
+            self.site.run(&format!("image delete {image}"))?;
+        }
+        self.site.cut_power(Loss::default())?;
+        let drafts = Vec::from_iter(paths_under(&self.site.volume(".")).into_iter().filter(|path| is_in_a_bin(path)));
+        // A recovery removes nothing, so it leaves whatever a half-done command had made.
+        ensure!(drafts.is_empty() || self.way == Way::KilledWithEtcd, "these are left over: {drafts:?}");
+        Ok(())
     }
 
     /// Reading a disk doesn't show that its redo log is sound.
