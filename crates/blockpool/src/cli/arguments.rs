@@ -2,7 +2,7 @@
 
 use blockpool_cluster::tls;
 use bytesize::ByteSize;
-use clap::{Parser, Subcommand, ValueEnum};
+use clap::{Args, Parser, Subcommand, ValueEnum};
 use std::path::PathBuf;
 
 /// A pooled, deduplicated cache between virtual machines and their storage array
@@ -41,6 +41,22 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Set the array up
+    #[command(subcommand)]
+    Array(ArrayCommand),
+    /// Rebuild an empty etcd from the array
+    ///
+    /// It first has the old daemons close their clients and log every write, and refuses if their etcd still answers.
+    /// It then brings back every image and disk that the array describes, and removes nothing. If it is interrupted,
+    /// run it again.
+    Recover {
+        /// Go on although some daemons don't answer or can't log their writes. What is only in memory is then lost
+        #[arg(long)]
+        abandon_hosts: bool,
+        /// Serve the disks at once, instead of leaving each to wait for `blockpool disk reopen`
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     #[command(flatten)]
     Cluster(ClusterCommand),
     /// Make the cluster's certificates
@@ -58,9 +74,6 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
-    /// Set the array up
-    #[command(subcommand)]
-    Array(ArrayCommand),
     /// Manage images: volumes that never change again
     #[command(subcommand)]
     Image(ImageCommand),
@@ -112,8 +125,8 @@ pub enum ArrayCommand {
     /// Hosts and commands use the array only where they find this marker, so they never take a bare mount point for it.
     /// Volumes that are there already stay as they are.
     Init {
-        /// Do so although the array is another cluster's, or this cluster has had another array or another copy of it.
-        /// Every host that used the other must be off. Another cluster's hosts that still answer are fenced
+        /// Do so although this cluster has had another array or another copy of it, or the array is another cluster's
+        /// and has no images or disks. Stop every daemon first
         #[arg(long)]
         take_over: bool,
     },
@@ -127,6 +140,8 @@ pub enum ImageCommand {
         name: String,
         /// A file or a block device
         file: PathBuf,
+        #[command(flatten)]
+        reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
@@ -146,6 +161,8 @@ pub enum ImageCommand {
         /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
         #[arg(long)]
         volume_only: bool,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Give an image an index, or repair the one that it has
     ///
@@ -187,6 +204,14 @@ pub enum ImageCommand {
     },
 }
 
+#[derive(Args)]
+pub struct ReuseName {
+    /// Take the name although a deleted or released image with other content had it. A qcow2 overlay that names that
+    /// image by its plain name will read wrong data
+    #[arg(long)]
+    pub reuse_name: bool,
+}
+
 #[derive(Subcommand)]
 pub enum DiskCommand {
     /// Make an empty disk
@@ -196,6 +221,8 @@ pub enum DiskCommand {
         /// Such as 40GiB
         #[arg(long)]
         size: ByteSize,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Make disks that begin as an image
     Clone {
@@ -205,6 +232,8 @@ pub enum DiskCommand {
         /// The image's name
         #[arg(long, value_name = "IMAGE")]
         from: String,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// Take a volume on the array as a disk, without copying it
     ///
@@ -220,6 +249,8 @@ pub enum DiskCommand {
         /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
         #[arg(long)]
         volume_only: bool,
+        #[command(flatten)]
+        reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
         #[arg(long)]
         as_is: bool,
@@ -246,6 +277,8 @@ pub enum DiskCommand {
         /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks
         #[arg(long)]
         volume_only: bool,
+        #[command(flatten)]
+        reuse: ReuseName,
     },
     /// List the disks
     ///

@@ -5,7 +5,7 @@
 
 use super::network::Network;
 use super::process::Process;
-use super::{ArraySpec, Backend, Lab, Node};
+use super::{ArraySpec, Backend, Lab, Node, boots};
 use crate::json_file;
 use anyhow::{Context, Result};
 use std::process::ExitStatus;
@@ -34,7 +34,7 @@ impl Lab {
         self.signal(node, libc::SIGKILL);
         self.wait_for_exit(node)?;
         self.kill_writers(node)?;
-        _ = std::fs::remove_file(self.layout.boot_file(node));
+        boots::power_off(&self.layout, node);
         Ok(())
     }
 
@@ -91,6 +91,15 @@ impl Lab {
         self.kill_daemon(host)?;
         self.start(host)?;
         self.wait_until_serving(host)
+    }
+
+    /// Replaces etcd with an empty one. The hosts are left as they are.
+    pub fn lose_etcd(&self) -> Result<()> {
+        let members = || (0..self.spec().etcd_members).map(Node::Etcd);
+        members().try_for_each(|member| self.kill(member))?;
+        members().try_for_each(|member| std::fs::remove_dir_all(self.dir().join(format!("etcd/{member}"))))?;
+        members().try_for_each(|member| self.start(member))?;
+        members().try_for_each(|member| self.wait_until_serving(member))
     }
 
     /// Restarts the array with other limits, which last until its next restart.

@@ -1,0 +1,68 @@
+//! docs/recovery.md.
+
+use super::guest::{Guest, assert_nothing_lost, desktop_image, start_guests};
+use super::page::Procedure;
+use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
+use super::trouble::{start_afresh, vouch_for};
+use super::{OPERATIONS, RECOVERY};
+
+pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
+    let site = Site::install();
+    let [vm1, vm2, vm3] = start_guests(&site);
+    site.sh(ANY, "blockpool disk durable-flush vm2 on");
+    site.run(guide.next("systemctl stop etcd"));
+    site.run(guide.next("mv /var/lib/etcd"));
+    // One VM is shut down, as the page advises, and two are left running.
+    let (_, content) = vm3.stop();
+    site.run(guide.next("blockpool recover"));
+    site.wait_until_serving(&HOSTS);
+    site.run(guide.next("disk reopen"));
+
+    assert!(HOSTS.iter().all(|host| site.is_on(host)));
+    assert_eq!(site.disk("vm2")["durable_flush"], true);
+    site.assert_holds("hv1", "desktop", &desktop_image());
+    site.assert_holds("hv3", "vm3", &content);
+    assert_nothing_lost(&site, "array", [vm1, vm2, Guest::start(&site, "hv3", "vm3", content)]);
+}
+
+pub fn etcd_is_lost_with_one_host_and_then_with_all(guide: &Procedure) {
+    let site = Site::install_with(FenceAgent::None);
+    let [vm1, vm2, vm3] = start_guests(&site);
+    site.sh(ANY, "blockpool disk durable-flush vm3 on");
+    vm3.goes_on();
+    let usual = Procedure::read(RECOVERY, &["Empty etcd", "Recover"]);
+    site.run(usual.next("systemctl stop etcd"));
+    let disks = [vm1.stop(), vm2.stop()];
+    site.power_off(&["hv3"]);
+    let dead = vm3.died();
+    site.run(usual.next("mv /var/lib/etcd"));
+    let refusal = site.start(ANY, usual.next("blockpool recover").script()).finish();
+    assert!(!refusal.status.success() && refusal.stderr.contains("hv3"), "{refusal:?}");
+
+    let (recover, reopen) = (guide.next("--abandon-hosts"), usual.next("disk reopen"));
+    site.run(recover.clone());
+    vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
+    site.wait_until_serving(&HOSTS[..2]);
+    site.run(reopen.clone());
+    let [vm1, vm2] = disks.map(|(disk, content)| {
+        site.assert_holds("hv1", &disk, &content);
+        Guest::start(&site, "hv1", &disk, content)
+    });
+    let guests = [vm1, vm2, start_afresh(&site, "hv2", &dead, dead.flushed)];
+
+    // Now only the array is left, and new machines get the old names.
+    let drained = guests.each_ref().map(Guest::acknowledged);
+    site.sh(ANY, "blockpool drain");
+    guests.iter().for_each(Guest::goes_on);
+    site.cut_power();
+    let dead = guests.map(Guest::died);
+    let installing = Procedure::read(OPERATIONS, &INSTALLING);
+    site.set_up_machines(&installing, FenceAgent::None);
+    site.run(installing.next("array init").with("blockpool array init", recover.script().trim()));
+    ["hv1", "hv2"].iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
+    vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
+    site.run(reopen);
+    let kept = dead.iter().zip([drained[0], drained[1], dead[2].flushed]);
+    let guests: Vec<Guest> = kept.map(|(dead, earliest)| start_afresh(&site, "hv3", dead, earliest)).collect();
+    assert_nothing_lost(&site, "array", guests);
+}
