@@ -16,8 +16,11 @@ mod state;
 mod trial;
 
 use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::Loss;
 use cases::{CASES, NOT_STOPPED};
 use clap::CommandFactory;
+use site::Site;
+use state::{Kind, Listing, content};
 use std::sync::Mutex;
 use std::time::Instant;
 use trial::Series;
@@ -37,6 +40,20 @@ fn every_command_is_stopped_here_or_has_a_reason_not_to_be() {
         assert!(is_stopped != NOT_STOPPED.contains(&command.as_str()), "put `{command}` in one list in cases.rs");
     }
     assert!(NOT_STOPPED.iter().all(|listed| commands.iter().any(|command| command == listed)));
+}
+
+#[test]
+fn adopting_a_volume_flushes_what_was_copied_there() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let site = Site::start().unwrap();
+    for (name, command, kind) in [("vm", "disk adopt vm", Kind::DISK), ("base", "image adopt base", Kind::IMAGE)] {
+        std::fs::write(site.lab.mount_point(None).join(name), content(name)).unwrap();
+        site.run(command).unwrap();
+        site.cut_power(Loss::default()).unwrap();
+        Listing::of(&site).unwrap().ensure(&site, name, &kind.holding(content(name))).unwrap();
+    }
 }
 
 #[test]
