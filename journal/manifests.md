@@ -22,7 +22,13 @@ The choices below were argued and then tested. Only the cost of cloning was meas
 - *In a visible folder.* The same `cp` then fails.
 - *Chosen:* plain files beside the volumes, named by the volume's identity and a number.
 
-COST
+That costs a third link in the main folder for each disk, and a client makes those one at a time. For 500 clones of a small image on the slow mount at 5 ms
+(3 hosts, one run each, on a machine so busy that only the ops mean much; cf2911c also has other changes):
+
+| | Clone: ops for each disk | seconds | Delete: ops for each disk | seconds |
+|---|--:|--:|--:|--:|
+| 2db79e1 | 53 | 16 | 62 | 22 |
+| cf2911c | 65 | 22 | 98 | 31 |
 
 ## Changing and retiring one
 

@@ -206,8 +206,8 @@ impl Claims<'_> {
 
 /// The refusal for a name that another command holds. Repeating that command destroys nothing that it had not named.
 pub(super) fn busy(name: &str, claim: &Claim) -> anyhow::Error {
-    let command = claim.command.replacen("NAME", name, 1);
-    anyhow!("another command is working on the name {name}; if it was interrupted, run it again: `blockpool {command}`")
+    let command = claim.command_line(name);
+    anyhow!("another command is working on the name {name}; if it was interrupted, run it again: `{command}`")
 }
 
 fn taken_over(claimed: &Claimed) -> anyhow::Error {

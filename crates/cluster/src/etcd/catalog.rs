@@ -52,6 +52,10 @@ impl Claim {
         Claim { token, command, published_bytes: None, volume, delete_volume: false, redo_log, slot: None }
     }
 
+    pub fn command_line(&self, name: &str) -> String {
+        format!("blockpool {}", self.command.replacen("NAME", name, 1))
+    }
+
     /// Only an image has no redo log.
     pub fn removes_image(&self) -> bool {
         self.redo_log.is_none()
