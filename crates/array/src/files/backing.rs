@@ -187,17 +187,18 @@ mod tests {
         let root = sysfs(&[
             ("sda/device/wwid", "naa.6001"),
             ("sda/sda1/partition", "1"),
+            ("sda/sda2/partition", "2"),
             ("sdb/device/wwid", "naa.6002"),
             ("dm-0/dm/uuid", "LVM-one"),
-            ("dm-0/slaves/sda2/partition", "2"),
-            ("dm-0/slaves/device/wwid", "naa.6001"),
             ("dm-1/dm/uuid", "LVM-two"),
-            ("dm-1/slaves/sda2/partition", "2"),
-            ("dm-1/slaves/device/wwid", "naa.6001"),
             ("dm-2/dm/uuid", "CRYPT-LUKS2-three"),
             ("dm-2/slaves/nameless/slaves/md0/md/uuid", "raid"),
             ("dm-2/slaves/nameless/slaves/md0/slaves/sdb/device/wwid", "naa.6002"),
         ]);
+        for slaves in ["dm-0/slaves", "dm-1/slaves"].map(|folder| root.path().join(folder)) {
+            fs::create_dir(&slaves).unwrap();
+            std::os::unix::fs::symlink("../../sda/sda2", slaves.join("sda2")).unwrap();
+        }
         let [sda, sda1, sdb, one, two, encrypted] = ["sda", "sda/sda1", "sdb", "dm-0", "dm-1", "dm-2"]
             .map(|name| Backing::of_device(&root.path().join(name)).unwrap());
         assert!(one.overlaps(&sda) && sda.overlaps(&one) && !one.is_same(&sda));

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 
 const MOST_DESCRIPTORS: usize = 2;
 
-/// The first message on the control socket. It is followed by the descriptors of the array's folder and of a locked file.
+/// The first message on the control socket. It is followed by the descriptors of the array's folder and a locked file.
 /// After that the socket carries only pairs of descriptors: a new channel, and the volume that it is for.
 #[derive(Serialize, Deserialize)]
 pub struct Start {
