@@ -220,3 +220,20 @@ async fn the_lab_sees_what_was_written_without_being_counted() {
     assert_eq!((counters.read.ops, counters.write.ops, counters.ops()), (250, 250, 500));
     assert_eq!(counters.distinct_image_blocks_read, 4000);
 }
+
+#[tokio::test]
+async fn a_session_that_was_opened_while_the_marker_changed_is_never_used() {
+    // The marker is read at once, and the session is opened a second later.
+    let server = Server::start("--iops 1000000 --latency 1s");
+    let old = server.array().await;
+    let new = Array::new(&ArrayConfig::StandIn { address: server.address.to_string() }, Some(ClusterId(2)));
+    let recover = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        new.write_marker(ClusterId(2), Some(ClusterId(1))).await.unwrap();
+        new.fence_all().await.unwrap();
+        Instant::now()
+    };
+    let open = async { tokio::time::timeout(Duration::from_secs(3), old.open_session()).await.map(|_| Instant::now()) };
+    let (fenced_at, opened_at) = tokio::join!(recover, open);
+    assert!(!opened_at.is_ok_and(|opened_at| opened_at > fenced_at));
+}

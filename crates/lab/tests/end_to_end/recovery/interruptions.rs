@@ -1,9 +1,9 @@
 //! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
 
-use super::{REOPEN, SpareEtcd, keys, on_mount, stop_site};
+use super::{REOPEN, SpareEtcd, keys, never_logging, on_mount, stop_site};
 use crate::harness::{Background, Cluster, MIB, Run, random_bytes, wait_until};
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::Node;
+use blockpool_lab::cluster::{Backend, Node};
 use rustix::process::Signal;
 use std::fs;
 
@@ -88,4 +88,24 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
     cluster.lose_etcd();
     let said = cluster.ok("recover");
     assert!(said.contains("images: 2, disks: 0.") && !said.contains("Warning"), "{said}");
+}
+
+#[test]
+fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
+    let cluster = never_logging(Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    let (spare, hosts) = (SpareEtcd::start(&cluster), [0, 1, 2].map(Node::Host));
+    // The command finds the array, and then waits for these hosts to say that they have no clients.
+    hosts.iter().for_each(|host| cluster.pause_daemon(*host));
+    let mut delete = cluster.command(&["disk", "delete", "vm"]).start();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    delete.signal(Signal::STOP);
+    assert!(cluster.ok(&spare.command("recover --abandon-hosts")).contains("disks: 1."));
+    cluster.kill_all_hosts().unwrap();
+
+    delete.signal(Signal::CONT);
+    assert!(delete.finish().stderr.contains("another cluster"));
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
 }

@@ -193,10 +193,8 @@ fn the_cost_of_a_recovery_grows_only_with_the_number_of_disks_and_no_volume_is_r
         assert!(cluster.ok("recover --accept-data-loss").contains(&format!("disks: {disks}.")));
         let spent = |name: &str| cluster.array_metrics().sum(name) - before.sum(name);
         let (ops, bytes) = (spent("array_ops_total"), spent("array_bytes_total"));
-        eprintln!("COST {disks} {ops} {bytes}");
-        // Even one after another and at 5 ms each, these would bring a disk back in a fifth of a second.
-        assert!(ops <= f64::from(400 + 40 * disks), "{ops} ops for {disks} disks");
-        assert!(bytes <= f64::from((128 << 10) + (16 << 10) * disks), "{bytes} bytes for {disks} disks");
+        assert!(ops <= f64::from(400 + 30 * disks), "{ops} ops for {disks} disks");
+        assert!(bytes <= f64::from((128 << 10) + (4 << 10) * disks), "{bytes} bytes for {disks} disks");
         cluster.start_all_hosts().unwrap();
     }
 }
