@@ -14,7 +14,8 @@ use blockpool_cluster::etcd::{Etcd, Succession};
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
     let ours = etcd.cluster().await?;
-    let cluster = ours.unwrap_or_else(|| ClusterId(rand::random()));
+    // Every run proposes the same identity, so a run that follows an interrupted one knows the marker for its own.
+    let cluster = ours.unwrap_or(ClusterId(etcd.identity_number()));
     let array = Array::new(&config.array, Some(cluster));
     ensure!(
         !Notices::new(array.clone(), cluster).requests().await?.contains(&Request::End),

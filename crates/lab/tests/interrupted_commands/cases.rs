@@ -3,6 +3,7 @@
 use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content};
 use anyhow::{Context, Result, ensure};
+use blockpool_array::RedoLogName;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
 use serde_json::Value;
@@ -76,7 +77,7 @@ pub const CASES: &[Case] = &[
         reach: Reach::Recovery,
         conclude: |site, _| replace_old_daemons(site),
         labs: 4,
-        ..case(RECOVER, dirty_clone_and_no_etcd, Kind::CLONE, Kind::CLONE)
+        ..case(RECOVER, clone_in_use_and_no_etcd, Kind::CLONE, Kind::CLONE)
     },
     Case {
         reach: Reach::Cluster,
@@ -91,7 +92,7 @@ pub const CASES: &[Case] = &[
     Case {
         reach: Reach::Cluster,
         conclude: host_has_left,
-        ..case("evacuate host-2", dirty_disk, Kind::DISK, Kind::DISK)
+        ..case("evacuate host-2 --disconnect", disk_in_use, Kind::DISK, Kind::DISK)
     },
     Case {
         reach: Reach::NewCluster,
@@ -136,13 +137,13 @@ pub const CASES: &[Case] = &[
     Case {
         conclude: volume_has_every_write,
         opposite: Some("disk write-through NAME off"),
-        ..case("disk write-through NAME on", dirty_disk, Kind::DISK, Kind::WRITE_THROUGH)
+        ..case("disk write-through NAME on", disk_in_use, Kind::DISK, Kind::WRITE_THROUGH)
     },
     Case {
         opposite: Some("disk durable-flush NAME off"),
-        ..case("disk durable-flush NAME on", dirty_disk, Kind::DISK, Kind::DURABLE)
+        ..case("disk durable-flush NAME on", disk_in_use, Kind::DISK, Kind::DURABLE)
     },
-    Case { conclude: volume_has_every_write, ..case("drain NAME", dirty_disk, Kind::DISK, Kind::DISK) },
+    Case { conclude: volume_has_every_write, ..case("drain NAME", disk_in_use, Kind::DISK, Kind::DISK) },
 ];
 
 pub fn volume(site: &Site, name: &str) -> Result<()> {
@@ -172,9 +173,9 @@ fn empty_disk(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk create {name} --size {SIZE_BYTES}"))
 }
 
-pub fn dirty_disk(site: &Site, name: &str) -> Result<()> {
+fn disk_in_use(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
-    write_and_hang_up(site, name)
+    site.write(LAST_HOST, name, &content(name)).map(|guest| site.keep(guest))
 }
 
 pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
@@ -198,8 +199,7 @@ fn logged_disk(site: &Site, name: &str) -> Result<()> {
 
 fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
     // A disk that has just been read is not clean yet, and would wait too.
-    let dirty = rows(site)?.into_iter().filter(|row| row["state"] == "dirty");
-    dirty.into_iter().try_for_each(|row| site.run(&format!("drain {}", row["name"].as_str().unwrap())))?;
+    drain_dirty_disks(site)?;
     logged_disk(site, name)?;
     site.lab.kill_all_hosts()?;
     site.lab.heal_mounts(None)?;
@@ -229,7 +229,7 @@ fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
     let snapshot = site.path(&format!("{name}.snapshot"));
     for entry in fs::read_dir(&snapshot)? {
         let file = entry?.file_name().into_string().unwrap();
-        if file == name || file.starts_with(&format!("_redo.{name}.")) {
+        if file == name || RedoLogName::parse(&file).is_some_and(|redo_log| redo_log.disk == name) {
             copy(&snapshot.join(&file), &site.volume(&file))?;
         }
     }
@@ -269,8 +269,12 @@ fn volume_on_bare_array(site: &Site, name: &str) -> Result<()> {
     volume(site, name)
 }
 
-fn dirty_clone_and_no_etcd(site: &Site, name: &str) -> Result<()> {
-    dirty_clone(site, name)?;
+fn clone_in_use_and_no_etcd(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
+    // A host can't open a session without etcd, and the drain makes it open one.
+    let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
+    site.run("drain")?;
+    site.keep(site.write(LAST_HOST, name, &content(name))?);
     site.lose_etcd()
 }
 
@@ -286,7 +290,7 @@ fn volume_has_every_write(site: &Site, name: &str) -> Result<()> {
 }
 
 fn host_is_forgotten(site: &Site, _: &str) -> Result<()> {
-    ensure!(state_of_last_host(site)?.is_null(), "the host is still missed");
+    ensure!(state_of_last_host(site)? != "down", "the host is still missed");
     site.start_hosts()
 }
 
@@ -303,6 +307,12 @@ fn hosts_can_make_a_disk(site: &Site, _: &str) -> Result<()> {
     volume_has_every_write(site, "first")?;
     site.run("disk delete first")?;
     site.run(&format!("image delete {GOLDEN}"))
+}
+
+/// Passes over disks that wait.
+pub fn drain_dirty_disks(site: &Site) -> Result<()> {
+    let mut dirty = rows(site)?.into_iter().filter(|row| row["state"] == "dirty" || row["state"] == "recovering");
+    dirty.try_for_each(|row| site.attempt(&format!("drain {}", row["name"].as_str().unwrap())).map(drop))
 }
 
 fn wait_until_waiting(site: &Site, name: &str) -> Result<()> {

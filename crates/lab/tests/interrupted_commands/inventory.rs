@@ -8,11 +8,13 @@ use std::path::Path;
 
 const BINS: &str = ".blockpool/bins";
 
-/// Hosts add these as they start and work, and the record of a deleted disk is kept for a week.
+/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and the notices to a
+/// cluster that has ended are kept for its daemons to find.
 const NOT_COUNTED: &[&str] = &[
     ".sessions",
-    ".blockpool/clusters",
+    ".blockpool/notices",
     ".blockpool/visits",
+    "/blockpool/latest-visit",
     "/blockpool/members/",
     "/blockpool/sessions/",
     "/blockpool/last-change/",

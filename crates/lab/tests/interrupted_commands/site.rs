@@ -35,6 +35,10 @@ pub struct Site {
     gate: watch::Sender<Arc<Gate>>,
     /// Whether a gated run is using the operator's mount. Other commands then use a host's.
     has_gated_run: Cell<bool>,
+    /// Clients that stay until [`Site::hang_up`], so that their disks stay dirty.
+    guests: RefCell<Vec<Client>>,
+    /// The files that a command has said that it has kept under another name. They are the operator's (R26).
+    moved_aside: RefCell<Vec<String>>,
     /// What has been done since [`Site::take_transcript`].
     transcript: RefCell<Vec<String>>,
     runtime: Runtime,
@@ -83,7 +87,8 @@ impl Site {
         let ArrayConfig::Files { directory, .. } = &mut config.array else { unreachable!("the lab has files") };
         *directory = lab.mount_point(Some(Node::Host(0)));
         fs::write(dir.path().join("elsewhere.toml"), config.to_toml())?;
-        Ok(Site { lab, gate, has_gated_run: Cell::new(false), transcript: RefCell::default(), runtime, dir })
+        let (has_gated_run, guests, moved_aside, transcript) = Default::default();
+        Ok(Site { lab, gate, has_gated_run, guests, moved_aside, transcript, runtime, dir })
     }
 
     /// A place for a file that is not on the array. Commands run in this folder.
@@ -157,6 +162,14 @@ impl Site {
         self.within(PATIENCE, write).with_context(|| format!("a write to {name} is never answered"))?
     }
 
+    pub fn keep(&self, guest: Client) {
+        self.guests.borrow_mut().push(guest);
+    }
+
+    pub fn hang_up(&self) {
+        self.guests.take();
+    }
+
     /// Sends a write that is not expected to be answered.
     pub fn start_write(&self, name: &str, content: &[u8]) -> Result<Client> {
         let client = self.runtime.block_on(self.connect(0, name))?;
@@ -194,7 +207,8 @@ impl Site {
             etcd.get("", Some(GetOptions::new().with_all_keys().with_keys_only())).await
         })?;
         let keys = all.kvs().iter().map(|stored| String::from_utf8_lossy(stored.key()).into_owned());
-        Ok(Inventory::of(keys.chain(paths_under(&self.lab.volumes_dir()))))
+        let files = paths_under(&self.lab.volumes_dir()).into_iter();
+        Ok(Inventory::of(keys.chain(files.filter(|file| !self.moved_aside.borrow().contains(file)))))
     }
 
     /// The end of each host's log.
@@ -239,6 +253,8 @@ impl Site {
     fn ending(&self, command: &str, Output { status, stdout, stderr }: Output) -> Result<Ending> {
         let said = String::from_utf8_lossy(&[stdout, stderr].concat()).trim_end().to_owned();
         self.note(format!("`blockpool {command}`: {status} {said}"));
+        let moves = said.lines().filter(|line| line.contains(" is kept ")).filter_map(|line| line.rsplit_once(" as "));
+        self.moved_aside.borrow_mut().extend(moves.flat_map(|(_, names)| names.split(" and ").map(str::to_owned)));
         ensure!(!said.contains("panicked at"), "`blockpool {command}` has panicked");
         Ok(Ending { succeeded: status.success(), said })
     }

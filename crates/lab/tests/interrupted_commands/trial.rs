@@ -167,6 +167,7 @@ impl<'a> Bench<'a> {
             Way::KilledWithEtcd if self.case.reach == Reach::Subject => {
                 run.kill()?;
                 site.cut_power(Loss::default())?;
+                site.hang_up();
                 self.half_done.push(subject);
                 return Ok(true);
             }
@@ -174,6 +175,7 @@ impl<'a> Bench<'a> {
                 self.repeat(&subject, run.kill()?, step)?
             }
         };
+        site.hang_up();
         self.finished.insert(subject.name.clone(), end);
         self.check(&[&subject.name])?;
         let growth = site.inventory()?.since(&at_first);
@@ -209,10 +211,12 @@ impl<'a> Bench<'a> {
     /// Does as the stopped run advised, and runs the command again.
     fn repeat(&self, subject: &Subject, first: Ending, step: Option<usize>) -> Result<State> {
         if !first.succeeded {
+            // A host that has neither etcd nor the mount that its session used can log nothing, and `recover` refuses.
+            let all = Loss { mount: (self.case.reach == Reach::Recovery).then(|| OPERATORS_MOUNT.into()), seed: None };
             match self.way {
-                Way::Outage | Way::Killed => _ = self.site.cut_power(Loss::default())?,
-                Way::KilledAndTorn => _ = self.site.cut_power(Loss { mount: None, seed: step.map(|it| it as u64) })?,
-                Way::KilledWithEtcd => self.site.cut_power(Loss::default()).and_then(|_| self.site.lose_etcd())?,
+                Way::Outage | Way::Killed => _ = self.site.cut_power(all)?,
+                Way::KilledAndTorn => _ = self.site.cut_power(Loss { seed: step.map(|step| step as u64), ..all })?,
+                Way::KilledWithEtcd => self.site.cut_power(all).and_then(|_| self.site.lose_etcd())?,
                 Way::Paused | Way::Glitch | Way::KilledAlone => {}
             }
             self.check_halfway(subject)?;
@@ -259,6 +263,9 @@ impl<'a> Bench<'a> {
             self.run_advice(&first)?;
         }
         self.site.cut_power(Loss::default())?;
+        if first.succeeded && self.case.reach == Reach::Cluster {
+            (self.case.conclude)(self.site, &subject.name)?;
+        }
         // Of two opposite commands that overlap, either may win.
         if self.case.opposite.is_some() && Listing::of(self.site)?.kind(self.site, &subject.name) == self.case.after {
             end.kind = self.case.after;
@@ -340,6 +347,8 @@ impl<'a> Bench<'a> {
     }
 
     fn finish(&mut self) -> Result<()> {
+        // Hosts whose mounts have been replaced need etcd in order to log anything.
+        cases::drain_dirty_disks(self.site)?;
         self.site.lose_etcd()?;
         self.site.run(RECOVER)?;
         cases::replace_old_daemons(self.site)?;

@@ -31,7 +31,7 @@ pub struct Loss {
     pub seed: Option<u64>,
 }
 
-/// How many changes a power cut has undone.
+/// How many changes a power cut has undone. Changes to files that had been deleted are not counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lost {
     pub written_blocks: usize,
@@ -146,9 +146,10 @@ impl Unflushed {
         let is_meant = |mount: &str| loss.mount.as_deref().is_none_or(|meant| meant == mount);
         let mut random = loss.seed.map(Random::new);
         let mut survives = |mount: &str| !is_meant(mount) || random.as_mut().is_some_and(|dice| dice.below(2) == 0);
-        let mut lost = Lost::default();
+        let (mut lost, mut uncounted) = (Lost::default(), Lost::default());
         for changes in self.files.values_mut() {
-            changes.undo(&mut survives, &mut lost)?;
+            let has_name = changes.file.metadata()?.nlink() > 0;
+            changes.undo(&mut survives, if has_name { &mut lost } else { &mut uncounted })?;
             changes.changes.retain(|(mount, _)| !is_meant(mount));
         }
         self.files.retain(|_, changes| !changes.changes.is_empty());
