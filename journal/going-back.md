@@ -33,7 +33,10 @@ The plan was that an owner checks its newest note in each new session. Reading t
 | Tell the host of a new mount, and take over again only then | Chosen. It costs two swaps for each disk in use, once for each remount |
 
 At first that takeover began at once. On a folder that lacked the disk it then held up writes that had gone on in memory before, and a test
-in `identity.rs` hung. It now waits until the redo log can be read on the new mount, and until the disk has a use for the array.
+in `identity.rs` hung. It now waits until the redo log can be read on the new mount, and until the disk has a use for the array. The simulator
+then found that a takeover which spans a remount can keep the copy's bitmap, so such a takeover still starts again at once. It also found a
+disk that moved for ever on a slow array, where a session that was opened during a takeover cost the new owner one more round trip. A session
+from before the chain is read now needs no check.
 
 Case 3 also threatens a shortcut of handovers, which skip the blocks that the last owner's map shows as applied. Deleting the shortcut
 (004ddda) was a wrong guess: a write-through guest that is moved whenever it stalls then never gets through its backlog, as a test in
