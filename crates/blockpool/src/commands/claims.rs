@@ -8,7 +8,7 @@ use super::notice;
 use super::redo_logs::{read_chain, redo_log_of};
 use anyhow::{Result, anyhow, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
-use blockpool_array::{Array, Error, RedoLogName};
+use blockpool_array::{Array, RedoLogName};
 use blockpool_block::{BLOCK_BYTES, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Claimed, Etcd, Named};
 use blockpool_log::{Version, bitmap};
@@ -143,11 +143,8 @@ impl Claims<'_> {
         self.array.close(&[redo_log.to_string()]).await?;
         match chain {
             Ok(chain) => Ok(chain.ok().map(|chain| !chain.ring.is_empty())),
-            // A copy has the name and not the identity, and so can't be read.
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Gone(_))) => {
-                Ok(Some(self.array.has(&redo_log.name).await?))
-            }
-            Err(error) => Err(error),
+            // A copy lacks the identity and so can't be read. One without a name is what an interrupted removal leaves.
+            Err(_) => Ok(Some(self.array.has(&redo_log.name).await?)),
         }
     }
 

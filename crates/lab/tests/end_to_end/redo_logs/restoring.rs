@@ -272,6 +272,14 @@ async fn a_release_reads_the_chain_whatever_the_record_says() {
     etcd.claim_disk(&disk, false).await.unwrap().unwrap();
     let said = cluster.ok("disk release half");
     assert!(!RedoFile::at(folder.join(said.split_whitespace().last().unwrap())).chain().ring.is_empty(), "{said}");
+
+    // And after one has been killed when it had emptied the redo log's file, and not yet removed its hidden name.
+    cluster.ok("disk create emptied --size 1MiB");
+    let redo_log = RedoFile::of(&cluster, "emptied");
+    let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("emptied").await.unwrap() else { panic!("it is gone") };
+    etcd.claim_disk(&disk, false).await.unwrap().unwrap();
+    fs::remove_file(&redo_log.path).and_then(|()| redo_log.file.set_len(0)).unwrap();
+    assert_eq!(cluster.ok("disk release emptied"), "");
 }
 
 #[test]
