@@ -47,6 +47,8 @@ They were made in two halves, with the mount restarted after each and again befo
 - The first version only read the manifests. The model showed that a paused reopen could then add one whose redo log is never made. Each is now written again.
 - A first draft of the marker was named after its cluster. Two runs share that name, so a paused one could have made the draft again and renamed it over a later
   cluster's marker. Drafts now have random names, and the exclusive link says which one won.
+- A daemon at first added its unlogged bytes to its mirrored ones. Once the former came to include a dead owner's log, a peer reported twice what it held, and a test
+  noticed. It now counts the logs of each disk once.
 - An owner that gives its segment up without etcd seemed bound to leave its peers holding logged writes for ever. It doesn't, since a heartbeat follows each batch at once.
 
 ## What is left
