@@ -88,7 +88,8 @@ fn losing_only_etcd_under_running_guests_loses_no_write_on_the_stand_in() {
 
 #[test]
 fn losing_only_etcd_under_running_guests_loses_no_write_on_a_mount() {
-    on_mount().map(lose_only_etcd);
+    let Some(cluster) = on_mount() else { return };
+    lose_only_etcd(cluster);
 }
 
 fn lose_only_etcd(cluster: Cluster) {
