@@ -30,6 +30,12 @@ impl RedoLogName {
     pub(crate) fn aside(&self) -> String {
         format!("damaged-redo.{:.160}.{}", self.disk, self.id)
     }
+
+    /// Whether a volume of this name is a redo log that was set aside for a disk of that name.
+    pub fn is_aside_for(disk: &str, name: &str) -> bool {
+        let id = name.strip_prefix(&format!("damaged-redo.{disk:.160}.")).map(|id| id.trim_end_matches(".other"));
+        id.is_some_and(|id| id.len() == 16 && u64::from_str_radix(id, 16).is_ok())
+    }
 }
 
 impl fmt::Display for RedoLogName {

@@ -120,8 +120,8 @@ async fn a_marker_has_one_successor_and_a_late_command_replaces_nothing() {
     fs::copy(hidden.join("marker"), hidden.join("before")).unwrap();
     array.write_marker(ClusterId(10), second).await.unwrap();
     let third: serde_json::Value = serde_json::from_slice(&fs::read(hidden.join("marker")).unwrap()).unwrap();
-    fs::rename(hidden.join("marker"), hidden.join(format!("marker.{:016x}", third["draft"].as_u64().unwrap())))
-        .unwrap();
+    let draft = format!("marker.draft-{}.{:016x}", second.unwrap(), third["draft"].as_u64().unwrap());
+    fs::rename(hidden.join("marker"), hidden.join(draft)).unwrap();
     fs::rename(hidden.join("before"), hidden.join("marker")).unwrap();
     assert!(array.write_marker(ClusterId(11), second).await.is_err());
     assert!(array.write_marker(second.unwrap(), Some(CLUSTER)).await.is_err());

@@ -60,7 +60,9 @@ async fn ensure_metadata(array: &Array) -> Result<(), Error> {
     match array.sync(&metadata).await {
         // A clone without a bitmap only loses the sharing with its image (R11).
         Err(error) if matches!(error, Error::Gone(_)) || !has_name => make_anew(array, &metadata).await,
-        result => result,
+        Err(error) => Err(error),
+        // An interrupted run may have given it its name, and not flushed that.
+        Ok(()) => array.flush_names().await,
     }
 }
 

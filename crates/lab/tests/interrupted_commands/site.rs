@@ -253,8 +253,12 @@ impl Site {
     fn ending(&self, command: &str, Output { status, stdout, stderr }: Output) -> Result<Ending> {
         let said = String::from_utf8_lossy(&[stdout, stderr].concat()).trim_end().to_owned();
         self.note(format!("`blockpool {command}`: {status} {said}"));
-        let moves = said.lines().filter(|line| line.contains(" is kept ")).filter_map(|line| line.rsplit_once(" as "));
-        self.moved_aside.borrow_mut().extend(moves.flat_map(|(_, names)| names.split(" and ").map(str::to_owned)));
+        let moves = said.lines().filter(|line| line.contains(" is kept "));
+        self.moved_aside.borrow_mut().extend(
+            moves
+                .flat_map(|line| line.split(" as ").skip(1))
+                .flat_map(|names| names.split(';').next().unwrap().split(" and ").map(str::to_owned)),
+        );
         ensure!(!said.contains("panicked at"), "`blockpool {command}` has panicked");
         Ok(Ending { succeeded: status.success(), said })
     }
