@@ -8,11 +8,12 @@ use std::path::Path;
 
 const BINS: &str = ".blockpool/bins";
 
-/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and the notices to a
-/// cluster that has ended are kept for its daemons to find.
+/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and every cluster
+/// that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
 const NOT_COUNTED: &[&str] = &[
     ".sessions",
     ".blockpool/notices",
+    ".blockpool/marker.after-",
     ".blockpool/visits",
     "/blockpool/latest-visit",
     "/blockpool/members/",
