@@ -206,6 +206,11 @@ impl StandIn {
         self.command(Command::RemoveManifest(name)).await.map(drop)
     }
 
+    /// The stand-in replaces its marker in one step.
+    pub async fn settle_marker(&self) -> Result<Option<ClusterId>, Error> {
+        self.read_marker().await
+    }
+
     /// The stand-in never loses a change to its names.
     pub async fn flush_names(&self) -> Result<(), Error> {
         self.probe().await

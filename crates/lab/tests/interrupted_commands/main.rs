@@ -5,7 +5,8 @@
 //! at its second, and so on until it ends without having been stopped.
 //!
 //! `cases` has the commands, and `trial` the ways to stop them and what must hold afterwards. A failure prints the
-//! variables with which to repeat it: `ONLY` is a part of a series' name, and `STEP` the number of one step.
+//! variables with which to repeat it: `ONLY` is a part of a series' name, or several with `|` between
+//! them, and `STEP` is the number of one step.
 
 mod cases;
 mod gate;
@@ -64,7 +65,8 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
     let only = std::env::var("ONLY").unwrap_or_default();
     let step = std::env::var("STEP").ok().map(|step| step.parse().expect("STEP should be a number"));
     let all = CASES.iter().flat_map(|case| Series::all_of(case, step));
-    let queue = Mutex::new(all.filter(|series| series.to_string().contains(&only)).peekable());
+    let queue =
+        Mutex::new(all.filter(|series| only.split('|').any(|part| series.to_string().contains(part))).peekable());
     assert!(queue.lock().unwrap().peek().is_some(), "no series has {only:?} in its name");
 
     let failures = Mutex::new(Vec::new());

@@ -10,6 +10,7 @@ use crate::content::BLOCK_BYTES;
 use blockpool_block::Random;
 use rustix::fs::{FallocateFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
@@ -87,11 +88,13 @@ impl Unflushed {
         edit: Edit,
         make: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        if !self.files.contains_key(&inode.number) {
-            let file = File::options().read(true).write(true).open(inode.path())?;
-            self.files.insert(inode.number, FileChanges { file, changes: Vec::new() });
-        }
-        let FileChanges { file, changes } = self.files.get_mut(&inode.number).expect("it has just been inserted");
+        let FileChanges { file, changes } = match self.files.entry(inode.number) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let file = File::options().read(true).write(true).open(inode.path())?;
+                new.insert(FileChanges { file, changes: Vec::new() })
+            }
+        };
         let size = file.metadata()?.len();
         let mut replaced = Vec::new();
         match edit {
