@@ -6,6 +6,7 @@ use crate::harness::repository;
 use blockpool::cli::Cli;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
+use pulldown_cmark::{Event, Tag};
 
 /// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
 const FOR_DEVELOPERS: [&str; 7] = ["architecture", "audit", "design", "lab", "results", "results-fleet", "scenarios"];
@@ -101,6 +102,9 @@ fn every_quoted_command_fits_the_grammar() {
         let text = std::fs::read_to_string(repository().join(&file)).unwrap();
         for (start, _) in text.match_indices("`blockpool ") {
             let quotation = text[start + 1..].split('`').next().unwrap();
+            if quotation.starts_with("blockpool {") {
+                continue;
+            }
             let words = quotation.split_whitespace().filter(|word| !["\\", "///", "//!", "//", "#"].contains(word));
             quotations.push((file.clone(), words.collect::<Vec<_>>().join(" ")));
         }
@@ -112,6 +116,26 @@ fn every_quoted_command_fits_the_grammar() {
         wrong.extend(complaints(text).iter().map(|complaint| format!("{place}: {complaint}\n")));
     }
     assert!(wrong.is_empty(), "{wrong}");
+}
+
+/// A procedure often continues on another page.
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let anchor = |heading: &str| {
+        heading.to_lowercase().replace(' ', "-").replace(|c: char| !c.is_alphanumeric() && c != '-', "")
+    };
+    for page in pages().iter().map(|page| repository().join(page)) {
+        for event in pulldown_cmark::Parser::new(&std::fs::read_to_string(&page).unwrap()) {
+            let Event::Start(Tag::Link { dest_url: link, .. }) = event else { continue };
+            let (file, wanted) = link.split_once('#').unwrap_or((&link, ""));
+            let file = if file.is_empty() { page.clone() } else { page.parent().unwrap().join(file) };
+            let text = std::fs::read_to_string(&file).unwrap_or_default();
+            let mut headings =
+                text.lines().filter_map(|line| line.strip_prefix('#')?.trim_start_matches('#').strip_prefix(' '));
+            let is_found = if wanted.is_empty() { file.exists() } else { headings.any(|it| anchor(it) == wanted) };
+            assert!(is_found || link.starts_with("https:"), "{} links to {link}", page.display());
+        }
+    }
 }
 
 #[test]

@@ -50,9 +50,11 @@ procedures! {
     trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
     power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
+    power_cuts::damaged_and_old_redo_logs_are_given_up: POWER_CUTS, ["A damaged redo log"];
     power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
     recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
-    recovery::etcd_is_lost_with_one_host_and_then_with_all: RECOVERY, ["Recover without some hosts"];
+    recovery::etcd_is_lost_with_one_host: RECOVERY, ["Recover without some hosts"];
+    recovery::only_the_array_is_left: RECOVERY, ["Recover without some hosts"];
 }
 
 fn follow(page: &str, headings: &[&str], test: fn(&Procedure)) {

@@ -1,6 +1,6 @@
 //! docs/power-cuts.md.
 
-use super::guest::{Guest, assert_nothing_lost, start_guests};
+use super::guest::{Guest, assert_nothing_lost, restart_guests, start_guests};
 use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, Site};
 use super::trouble::{start_afresh, vouch_for};
@@ -47,11 +47,38 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     vm2.history.assert_had("the volume alone", &fs::read(site.path("snapshot/vm2")).unwrap(), written_through);
 
     let in_flight = vm1.acknowledged() + 1;
-    vm1.stop();
     site.run(guide.next("--as vm1-old"));
-    site.run(guide.next("disk delete vm1"));
-    let restored = site.content("hv3", "vm1");
-    site.assert_holds("hv2", "vm1-old", &restored);
+    let restored = site.content("hv3", "vm1-old");
     assert!(history.assert_had("the restored disk", &restored, drained) <= in_flight, "the disk has not gone back");
-    assert_nothing_lost(&site, "array", [Guest::start(&site, "hv3", "vm1", restored), vm2, vm3]);
+    let beside = Guest::start(&site, "hv3", "vm1-old", restored.clone());
+    site.assert_holds("hv3", "vm1", &vm1.stop().1);
+
+    site.run(guide.next("disk delete vm1"));
+    site.assert_holds("hv3", "vm1", &restored);
+    assert_nothing_lost(&site, "array", [Guest::start(&site, "hv3", "vm1", restored), beside, vm2, vm3]);
+}
+
+pub fn damaged_and_old_redo_logs_are_given_up(guide: &Procedure) {
+    let site = Site::install();
+    let earlier = start_guests(&site).map(Guest::stop);
+    site.sh(ANY, "blockpool drain");
+    site.snapshot_array();
+    let [vm1, _, vm3] = restart_guests(&site, earlier.clone()).map(Guest::stop);
+    site.sh(ANY, "blockpool drain");
+
+    // One disk for each row of the table: a redo log is missing, a whole disk is old, and only a redo log is old.
+    let [log1, log2, log3] = ["vm1", "vm2", "vm3"].map(|disk| site.disk(disk)["redo_log"].as_str().unwrap().to_owned());
+    site.sh(
+        ANY,
+        &format!("rm /srv/blockpool/{log1}; cd /snapshot; cp --sparse=always vm2 {log2} {log3} /srv/blockpool/"),
+    );
+    assert!(!site.start(ANY, guide.quoted("blockpool drain").script()).finish().status.success());
+    for (disk, option) in [("vm1", ""), ("vm2", ""), ("vm3", guide.quoted("--volume-only").script())] {
+        assert_eq!(site.disk(disk)["state"], "waiting", "the drain should have found {disk}");
+        let output = site.run(guide.quoted("disk reopen").with("NAME", &format!("{disk} {option}")));
+        assert!(output.contains(disk), "{output}");
+    }
+    site.sh(ANY, "ls /srv/blockpool/damaged-redo.vm3.*");
+    let [_, vm2, _] = earlier;
+    assert_nothing_lost(&site, "array", restart_guests(&site, [vm1, vm2, vm3]));
 }

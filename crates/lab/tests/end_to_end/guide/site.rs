@@ -119,11 +119,8 @@ impl Site {
         static PACKAGE: OnceLock<Vec<u8>> = OnceLock::new();
         let package = PACKAGE.get_or_init(|| {
             let out = tempfile::tempdir().unwrap();
-            Command::new(repository().join("packaging/build-deb"))
-                .arg("--debug-build")
-                .arg(program("blockpool"))
-                .arg(out.path())
-                .succeeds();
+            let mut build = Command::new(repository().join("packaging/build-deb"));
+            build.arg("--debug-build").arg(program("blockpool")).arg(out.path()).succeeds();
             fs::read(fs::read_dir(&out).unwrap().next().unwrap().unwrap().path()).unwrap()
         });
         fs::write(self.home(machine).join(file_name), package).unwrap();

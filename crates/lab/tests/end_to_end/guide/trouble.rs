@@ -44,8 +44,13 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     site.power_on(&["hv1"]);
     site.wait_until_healthy();
 
-    // The writer process of hv1 is killed in a write, which lands later.
-    let (_, content) = vm1.stop();
+    // The whole unit is killed while its writer process is idle, which needs no reboot.
+    let (_, content) = Guest::start(&site, "hv1", "vm1", vm1.stop().1).stop();
+    site.sh(ANY, "blockpool drain vm1");
+    site.sh("hv1", &format!("{} --signal=KILL; sleep 0.5", guide.quoted("systemctl kill").script()));
+    site.wait_until_serving(&["hv1"]);
+
+    // The writer process is killed in a write, which lands later.
     let vm1 = Guest::start(&site, "hv1", "vm1", content);
     let scope = Scope { mount: Some("hv1".into()), volume: Some("vm1".into()) };
     site.control("array", async |array| array.break_mount(MountFault::LateWrites, scope).await);
