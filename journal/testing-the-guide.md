@@ -38,7 +38,7 @@ gone on passing when the page put them in a harmful order.
 Writing the prose out as commands showed more, without a run:
 
 - **Shutting down** said to drain and then stop. A drain succeeds while a forgotten VM runs. The block now checks that every disk is clean.
-- **Moving the array** never flushed the copy, so a power cut of the new array could lose what the old one had kept.
+- **Moving the array** never flushed the copy, so a power cut of the new array could lose it.
 - **Taking blockpool out** left overlays pointing at an export that no longer existed, and had no check that every disk was released.
 - **A new address** didn't say to change the configuration, or that a member of etcd on that machine needs the old address.
 - **Installing** lacked `etcdctl` and `nbdcopy`, which later steps use, and the package on the machine that makes the certificates.
@@ -51,7 +51,20 @@ and write-through. Without that package, the test starts from plain volumes and 
 
 ## Can they fail?
 
-MUTANTS
+Each of these changes was made once, to the pages or the unit of 4c8f6bd and to no test. All eight were noticed.
+
+| Change | What the test saw |
+|---|---|
+| The shutdown doesn't check that disks are clean | It went on with VMs running |
+| The array's copy is not flushed | After a power cut of the new array, no daemon started |
+| Taking blockpool out doesn't rebase the overlay | The overlay didn't open |
+| QEMU has no `reconnect-delay` | A guest's write failed in the rolling restart |
+| The drill stops only the daemon | The fence agent never ran |
+| The unit has no `Group` | QEMU's user couldn't connect |
+| The unit has no `RuntimeDirectoryPreserve` | After `systemctl kill`, a disk took no writes |
+| A new block with `blockpool disk remove` | It had no test, and didn't fit the grammar |
+
+The 24 procedures took 720 s in all, and 190 s four at a time, on a machine that was heavily loaded. The longest, 73 s, is mostly `recover` waiting for a dead host.
 
 ## What they don't cover
 

@@ -56,7 +56,7 @@ fn every_procedure_has_a_test() {
     assert!(untested.is_empty(), "no test runs these (see CONTRIBUTING.md):\n{untested}");
 }
 
-/// The arguments of each `blockpool …` in a script or a quotation. A quotation may leave the program out, as in `disk list`.
+/// The arguments of each `blockpool …` in a script or a quotation, which may leave the program out, as in `disk list`.
 fn invocations(text: &str) -> Vec<Vec<&str>> {
     let arguments = |command| {
         let words: Vec<&str> = str::split_whitespace(command).skip_while(|it| ["until", "do"].contains(it)).collect();
@@ -102,6 +102,7 @@ fn every_quoted_command_fits_the_grammar() {
         let text = std::fs::read_to_string(repository().join(&file)).unwrap();
         for (start, _) in text.match_indices("`blockpool ") {
             let quotation = text[start + 1..].split('`').next().unwrap();
+            // The program fills the whole command in.
             if quotation.starts_with("blockpool {") {
                 continue;
             }

@@ -20,8 +20,9 @@ pub fn hosts_are_upgraded_under_their_guests(guide: &Procedure) {
 const ETCDCTL: &str = "etcdctl --endpoints https://192.0.2.1:2379 --cacert /etc/blockpool/tls/ca.pem \
     --cert /etc/blockpool/tls/cert.pem --key /etc/blockpool/tls/key.pem";
 
-/// With `BLOCKPOOL_TEST_OLD_PACKAGE` set to a package of 0.1.0, this upgrades a real cluster of that version. Otherwise this
-/// version runs step 1, and the cluster is then reduced to what 0.1.0 leaves: plain volumes, and its identity in etcd.
+/// With `BLOCKPOOL_TEST_OLD_PACKAGE` set to a package of 0.1.0, this upgrades a real cluster of that version.
+/// Otherwise this version runs step 1, and the cluster is then reduced to what 0.1.0 leaves: plain volumes, and its
+/// identity in etcd.
 pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
     let site = Site::install();
     let old_package = std::env::var_os("BLOCKPOOL_TEST_OLD_PACKAGE");

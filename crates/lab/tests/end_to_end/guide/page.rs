@@ -137,6 +137,11 @@ impl Procedure {
         found.unwrap_or_else(|| panic!("nothing quotes `{words}`")).clone()
     }
 
+    /// For a test that this machine can't run.
+    pub fn skip(&self) {
+        self.code.iter().for_each(|code| code.was_run.set(true));
+    }
+
     /// What needs a test and has not been run. A command that is quoted twice has to be run once.
     pub fn not_run(&self) -> Vec<&Code> {
         let was_run = |code: &Code| {

@@ -3,11 +3,13 @@
 use super::guest::{DISK_BYTES, Guest, assert_nothing_lost, desktop_image, start_guests};
 use super::page::{Code, Procedure};
 use super::site::{ANY, HOSTS, Site};
-use crate::harness::{Run, assert_same, random_bytes};
+use crate::harness::{Run, assert_same, random_bytes, tool};
 use crate::virtual_machines::qemu::{Vm, guest_file};
 use crate::virtual_machines::{WRITER, assert_has, goes_on, synced};
 use blockpool_lab::abilities::Ability;
 use std::fs;
+
+const EXAMPLE_PINNED_NAME: &str = "desktop@5f3a9c0d12e4b678";
 
 /// Boots Linux by the guide's command line.
 fn boot(site: &Site, host: &str, command: &Code) -> Vm {
@@ -21,10 +23,6 @@ fn boot(site: &Site, host: &str, command: &Code) -> Vm {
 
 /// A guest writes files while its host's daemon is restarted and then crashes, and finds them all on another host.
 fn live_through_restarts(site: &Site, command: &Code) {
-    if !Ability::Qemu.is_here_or_skip() {
-        command.script();
-        return;
-    }
     let mut vm = boot(site, "hv1", command);
     vm.run(WRITER);
     goes_on(&mut vm);
@@ -39,7 +37,7 @@ fn live_through_restarts(site: &Site, command: &Code) {
 
 /// Puts the tests' Linux in the home folder, as `desktop.qcow2`.
 fn give_linux(site: &Site) {
-    let mut convert = crate::harness::tool("qemu-img");
+    let mut convert = tool("qemu-img");
     convert
         .args(["convert", "-O", "qcow2", &guest_file("disk.raw")])
         .arg(site.home(ANY).join("desktop.qcow2"))
@@ -50,9 +48,10 @@ fn pinned_name(site: &Site) -> String {
     site.listed("image", "desktop").unwrap()["pinned_name"].as_str().unwrap().to_owned()
 }
 
-const EXAMPLE_PINNED_NAME: &str = "desktop@5f3a9c0d12e4b678";
-
 pub fn a_vm_on_a_clone_outlives_a_restart(guide: &Procedure) {
+    if !Ability::Qemu.is_here_or_skip() {
+        return guide.skip();
+    }
     let site = Site::install();
     give_linux(&site);
     site.run(guide.next("image import"));
@@ -61,6 +60,9 @@ pub fn a_vm_on_a_clone_outlives_a_restart(guide: &Procedure) {
 }
 
 pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
+    if !Ability::Qemu.is_here_or_skip() {
+        return guide.skip();
+    }
     let site = Site::install();
     give_linux(&site);
     site.run(Procedure::read(super::OPERATIONS, &["Running VMs"]).next("image import"));
@@ -136,7 +138,7 @@ pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
     }
 }
 
-/// Makes the disk `name` a qcow2 overlay on `backing`, an export of the image `desktop`. Gives what its guest would see.
+/// Makes the disk `name` a qcow2 overlay on `backing`, an export of the image `desktop`. Gives what a guest sees.
 pub fn make_overlay(site: &Site, name: &str, backing: &str) -> Vec<u8> {
     let [image, disk] = [backing, name].map(|export| format!("'nbd+unix:///{export}?socket=/run/blockpool/nbd.sock'"));
     site.sh(ANY, &format!("blockpool disk create {name} --size {}", 2 * DISK_BYTES));

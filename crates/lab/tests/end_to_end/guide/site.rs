@@ -1,8 +1,8 @@
 //! The guide's example site: the hosts hv1 to hv3, a machine that keeps the CA, and a file server.
 //!
-//! Each machine is a container (`machine/boot`) with the guide's own addresses and paths, and its own mount of the lab's
-//! slow file server, which like NFS proves nothing about a killed process. These are all that stand between a page and
-//! the shell:
+//! Each machine is a container (`machine/boot`) with the guide's own addresses and paths. It has its own mount of the
+//! lab's slow file server, on which, as on NFS, a write may outlive its process. These are all that stand between a page
+//! and the shell:
 //!
 //! | On the page | In the test |
 //! |---|---|

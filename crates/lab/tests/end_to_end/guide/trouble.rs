@@ -92,7 +92,7 @@ pub fn the_advice_for_alerts_brings_disks_back(guide: &Procedure) {
     };
     let guests: Vec<Guest> = dead.iter().zip(drained).map(reopen).collect();
 
-    site.sh(ANY, "for index in /srv/blockpool/_blockpool-index-*; do dd if=/dev/zero of=$index bs=4k count=2 conv=notrunc,fsync; done");
+    site.sh(ANY, "dd if=/dev/zero of=$(ls /srv/blockpool/_blockpool-index-*) bs=4k count=2 conv=notrunc,fsync");
     site.run(guide.quoted("image index").with("IMAGE", "desktop"));
     site.assert_holds("hv3", "desktop", &desktop_image());
     assert_nothing_lost(&site, "array", guests);
