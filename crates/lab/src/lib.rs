@@ -3,7 +3,6 @@
 pub mod abilities;
 pub mod array;
 pub mod cluster;
-pub mod content;
 pub mod desktops;
 pub mod fleet;
 mod json_file;
@@ -11,6 +10,8 @@ pub mod results;
 pub mod scenario;
 pub mod single_requests;
 pub mod torture;
+
+pub use blockpool_workload::content;
 
 /// The array and the load generators hold a connection for each of thousands of desktops.
 fn allow_many_open_files() -> std::io::Result<()> {

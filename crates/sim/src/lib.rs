@@ -2,7 +2,7 @@
 //!
 //! `cluster` stands in for all that surrounds a host: clocks, the network, etcd and the array. A `trial` runs guests
 //! and faults on a small one and checks the promises. `scale` counts what hosts do in a large one, and
-//! `burst` measures pacing.
+//! `burst` measures pacing. `storm` plays the lab's loads at the sizes of a real site, for speed and not for safety.
 
 pub mod burst;
 mod cluster;
@@ -13,6 +13,7 @@ mod history;
 pub mod planted;
 mod queue;
 pub mod scale;
+pub mod storm;
 mod trial;
 
 pub use trial::{

@@ -58,10 +58,19 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Plays the lab's loads in virtual time. Run it through scripts/storm-model.
+    #[command(subcommand)]
+    Storm(blockpool_sim::storm::Command),
 }
 
 fn main() -> ExitCode {
-    let has_passed = match Command::parse() {
+    let command = Command::parse();
+    if matches!(command, Command::Storm(_)) != cfg!(compact_blocks) {
+        eprintln!("`storm` needs the build that scripts/storm-model makes, and no other command may use that build");
+        return ExitCode::FAILURE;
+    }
+    let has_passed = match command {
+        Command::Storm(command) => command.run().inspect_err(|why| eprintln!("{why}")).is_ok(),
         Command::Search { seeds, first, threads, enough } => search(first..first + seeds, threads, enough),
         Command::Digest { seeds, threads, each } => digest(seeds, threads, each),
         Command::Replay { seed } => replay(seed),

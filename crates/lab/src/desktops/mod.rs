@@ -7,14 +7,12 @@ pub mod cli;
 mod connection;
 mod desktop;
 mod generator;
-mod ledger;
 mod ledger_copy;
-mod load;
 mod outcome;
-mod plan;
-mod script;
-pub mod trace;
 
+use blockpool_workload::{ledger, load, plan, script};
+
+pub use blockpool_workload::trace;
 pub use connection::Endpoint;
 pub use ledger::Ledger;
 pub use ledger_copy::replay_ledger_copy;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blockpool_block::{Random, mix};
+use blockpool_workload::plan;
 use serde_json::{Value, json};
 
 use super::figures::{self, MIB};
@@ -15,28 +16,8 @@ use crate::content::{BLOCK_BYTES, IMAGES};
 use crate::desktops::trace::{OP_BYTES, touched};
 use crate::desktops::{Assignment, Group, Kind, Load};
 
-/// The desktops of a storm: dealt evenly to the hosts, and powering on at random times within the spread.
 pub fn fleet(scale: &Scale, seed: u64) -> Vec<Assignment> {
-    let mut random = Random::new(mix(seed));
-    let assign = |desktop: u32| {
-        let (host, seat) = (desktop as usize % scale.hosts, desktop / scale.hosts as u32);
-        // Every host runs every image; beyond that, popularity decides.
-        let image = if seat < IMAGES { (seat + host as u32) % IMAGES } else { popular_image(&mut random) };
-        let power_on = scale.spread().mul_f64(random.fraction());
-        Assignment { desktop, image, host, power_on, load: scale.boot(), group: Group::Ordinary }
-    };
-    (0..scale.desktops).map(assign).collect()
-}
-
-/// The n-th image is drawn 1/n as often as the first.
-pub fn popular_image(random: &mut Random) -> u32 {
-    let weight = |image: u32| 1.0 / f64::from(image + 1);
-    let mut left = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
-    let drawn = (0..IMAGES).find(|image| {
-        left -= weight(*image);
-        left < 0.0
-    });
-    drawn.unwrap_or(0)
+    plan::fleet(scale.hosts, scale.desktops, scale.spread(), scale.boot(), seed)
 }
 
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {

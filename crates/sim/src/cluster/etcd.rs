@@ -51,7 +51,7 @@ impl Etcd {
         self.orders = PowerOffOrders { revision: Revision(self.revision), list };
     }
 
-    pub(super) fn register(&mut self, host: Incarnation) {
+    pub fn register(&mut self, host: Incarnation) {
         self.hosts.insert(host.host, host);
         self.revision += 1;
         self.changed_at.insert(host.host, Revision(self.revision));
@@ -96,7 +96,7 @@ impl Etcd {
         self.records.get(&disk).map_or(EtcdReply::Missing, |revised| EtcdReply::Record(Box::new(revised.clone())))
     }
 
-    fn apply(&mut self, op: EtcdOp, members: &Membership) -> EtcdReply {
+    pub fn apply(&mut self, op: EtcdOp, members: &Membership) -> EtcdReply {
         match op {
             EtcdOp::Read { disk } => self.read(disk),
             EtcdOp::Swap { expected, record, new_log } => {

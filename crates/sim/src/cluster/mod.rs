@@ -18,6 +18,7 @@ mod trap;
 pub use array::{Array, Blocks, StoredVolume};
 pub use digest::Digest;
 pub use etcd::Etcd;
+pub use members::Membership;
 pub use process::Machine;
 pub use tamper::Tamperer;
 pub use trap::Trap;

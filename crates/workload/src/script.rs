@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::trace::Request;
+use crate::trace::Request;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -27,10 +27,10 @@ pub struct Step {
     /// For a write of content that all desktops write: the number of its first block in that content.
     pub common: Option<u32>,
     /// The step's place in the order in which the steps finished when they were recorded.
-    pub(super) rank: u32,
+    pub(crate) rank: u32,
     /// The step waits for all of a lower rank than this, and then for the gap.
-    pub(super) after: u32,
-    pub(super) gap: Duration,
+    pub(crate) after: u32,
+    pub(crate) gap: Duration,
 }
 
 impl Step {
@@ -48,6 +48,10 @@ pub struct Script {
 }
 
 impl Script {
+    pub fn steps(&self) -> &[Step] {
+        &self.steps
+    }
+
     /// A closed loop: each request waits for those that had finished before it began, then for the recorded gap.
     pub fn replay(requests: &[Request]) -> Script {
         let mut by_end: Vec<usize> = (0..requests.len()).collect();

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::{BLOCK_BYTES, Image, Pattern, pieces};
 
-const SECTOR_BYTES: usize = 512;
-const SECTORS: usize = BLOCK_BYTES / SECTOR_BYTES;
+pub const SECTOR_BYTES: usize = 512;
+pub const SECTORS: usize = BLOCK_BYTES / SECTOR_BYTES;
 
 /// A write: where it goes, and the pattern of each block that it touches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,17 +78,21 @@ impl Ledger {
         self.written.keys().copied()
     }
 
-    pub(super) fn number_write(&mut self) -> u64 {
+    pub fn is_written(&self, block: u64) -> bool {
+        self.written.contains_key(&block)
+    }
+
+    pub fn number_write(&mut self) -> u64 {
         self.writes += 1;
         self.writes
     }
 
     /// What the sectors under a write hold before it.
-    pub(super) fn replaced_by(&self, write: &Write) -> impl Iterator<Item = SectorContent> {
+    pub fn replaced_by(&self, write: &Write) -> impl Iterator<Item = SectorContent> {
         write.sectors().flat_map(|(sector, _)| self.allowed(sector).map(move |pattern| (sector, pattern)))
     }
 
-    pub(super) fn acknowledge(&mut self, write: &Write) {
+    pub fn acknowledge(&mut self, write: &Write) {
         for ((block, start, range), pattern) in pieces(write.offset, write.length as usize).zip(&write.patterns) {
             let content = if range.len() == BLOCK_BYTES {
                 Written::Whole(*pattern)
@@ -105,7 +109,7 @@ impl Ledger {
     }
 
     /// Notes a write that may or may not have taken effect.
-    pub(super) fn doubt(&mut self, write: &Write) {
+    pub fn doubt(&mut self, write: &Write) {
         write.sectors().for_each(|(sector, pattern)| self.doubtful.entry(sector).or_default().push(pattern));
     }
 
@@ -140,7 +144,8 @@ impl Ledger {
         }
     }
 
-    fn allowed(&self, sector: u64) -> impl Iterator<Item = Pattern> {
+    /// What a sector may hold while no write to it is in flight.
+    pub fn allowed(&self, sector: u64) -> impl Iterator<Item = Pattern> {
         let certain = self.sectors(sector / SECTORS as u64)[sector as usize % SECTORS];
         self.doubtful.get(&sector).into_iter().flatten().copied().chain([certain])
     }

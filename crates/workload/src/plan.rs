@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use blockpool_block::{Random, mix};
 use serde::{Deserialize, Serialize};
 
-use super::Load;
+use crate::content::IMAGES;
+use crate::load::Load;
 
 /// One stretch of load. Times count from a start that all generators share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +46,30 @@ impl Outage {
     pub fn covers(&self, host: usize, now: Duration) -> bool {
         host == self.host && (self.from..self.until).contains(&now)
     }
+}
+
+/// The desktops of a storm: dealt evenly to the hosts, and powering on at random times within the spread.
+pub fn fleet(hosts: usize, desktops: u32, spread: Duration, load: Load, seed: u64) -> Vec<Assignment> {
+    let mut random = Random::new(mix(seed));
+    let assign = |desktop: u32| {
+        let (host, seat) = (desktop as usize % hosts, desktop / hosts as u32);
+        // Every host runs every image; beyond that, popularity decides.
+        let image = if seat < IMAGES { (seat + host as u32) % IMAGES } else { popular_image(&mut random) };
+        let power_on = spread.mul_f64(random.fraction());
+        Assignment { desktop, image, host, power_on, load, group: Group::Ordinary }
+    };
+    (0..desktops).map(assign).collect()
+}
+
+/// The n-th image is drawn 1/n as often as the first.
+fn popular_image(random: &mut Random) -> u32 {
+    let weight = |image: u32| 1.0 / f64::from(image + 1);
+    let mut left = random.fraction() * (0..IMAGES).map(weight).sum::<f64>();
+    let drawn = (0..IMAGES).find(|image| {
+        left -= weight(*image);
+        left < 0.0
+    });
+    drawn.unwrap_or(0)
 }
 
 pub fn disk_name(desktop: u32) -> String {

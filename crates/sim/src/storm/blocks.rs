@@ -1,0 +1,37 @@
+//! The model's content: each sector repeats the eight bytes of its pattern.
+//!
+//! Built with `--cfg compact_blocks`, such blocks take no hashing and hardly any memory. The tests use real ones.
+
+use blockpool_block::Block;
+use blockpool_workload::content::Pattern;
+use blockpool_workload::ledger::{SECTOR_BYTES, SECTORS};
+
+pub fn sector(pattern: Pattern) -> [u8; SECTOR_BYTES] {
+    let mut bytes = [0; SECTOR_BYTES];
+    bytes.as_chunks_mut().0.fill(pattern.0.to_le_bytes());
+    bytes
+}
+
+#[cfg(compact_blocks)]
+pub fn block(pattern: Pattern) -> Block {
+    Block::of_words([pattern.0; SECTORS])
+}
+
+#[cfg(not(compact_blocks))]
+pub fn block(pattern: Pattern) -> Block {
+    Block::split([sector(pattern); SECTORS].as_flattened()).remove(0)
+}
+
+/// None unless each sector has one.
+#[cfg(compact_blocks)]
+pub fn patterns(block: &Block) -> Option<[Pattern; SECTORS]> {
+    block.words().map(|words| words.map(Pattern))
+}
+
+/// None unless each sector has one.
+#[cfg(not(compact_blocks))]
+pub fn patterns(block: &Block) -> Option<[Pattern; SECTORS]> {
+    let (words, _) = block.as_chunks();
+    let patterns = std::array::from_fn(|nth| Pattern(u64::from_le_bytes(words[nth * SECTOR_BYTES / 8])));
+    (patterns.map(sector).as_flattened() == &block[..]).then_some(patterns)
+}
