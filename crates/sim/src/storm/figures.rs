@@ -31,6 +31,10 @@ impl Default for Latencies {
 }
 
 impl Latencies {
+    pub fn count(&self) -> u64 {
+        self.reads.len() + self.writes.len()
+    }
+
     pub fn record(&mut self, kind: Kind, latency: Nanos) {
         match kind {
             Kind::Read | Kind::UncachedRead => self.reads += latency / MICROSECOND,
