@@ -2,7 +2,7 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-.PHONY: build demo test lint bench deny deb guest
+.PHONY: build demo test scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -17,6 +17,15 @@ demo: build
 test: guest
 	cargo build --workspace --all-targets
 	cargo test --workspace --no-fail-fast
+
+# Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
+scoreboard:
+	@scripts/install-tools build
+	scripts/storm-model scoreboard
+
+scoreboard-update:
+	@scripts/install-tools build
+	scripts/storm-model scoreboard --update
 
 lint:
 	@scripts/install-tools lint

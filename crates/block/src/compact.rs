@@ -74,7 +74,8 @@ impl Block {
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
         let mut bytes = [0; 32];
-        bytes.as_chunks_mut().0.fill(self.key.to_le_bytes());
+        // Zeros follow the key, so no block has the fingerprint of all ones, which an index uses to say nothing.
+        bytes[..8].copy_from_slice(&self.key.to_le_bytes());
         Fingerprint(bytes)
     }
 
@@ -143,6 +144,7 @@ mod tests {
             assert_eq!((**block, block.words()), (contents[number], words.get(number).copied()));
             assert_eq!(blocks.iter().filter(|other| other.fingerprint() == block.fingerprint()).count(), 1);
         }
+        assert_ne!(Block::new(&[0xff; BLOCK_BYTES]).fingerprint(), Fingerprint([0xff; 32]));
         assert_eq!((&blocks[0], blocks[0].fingerprint()), (&Block::ZERO.clone(), Fingerprint::ZERO));
     }
 }

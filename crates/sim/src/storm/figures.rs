@@ -130,7 +130,7 @@ pub const TABLES: [(&str, &[Column]); 3] = [
         &[
             column("p99 s", 0.02, Observed::p99_wait),
             column("median s", 0.02, |seen| seen.median_wait(1)),
-            column("warm median s", 0.02, |seen| seen.median_wait(5)),
+            column("warm median s", 0.02, |seen| seen.median_wait(10)),
             column("longest stall s", 0.5, |seen| {
                 seconds(seen.desktops.iter().map(|desktop| desktop.tally.longest_stall).max().unwrap_or(0))
             }),
