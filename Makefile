@@ -30,7 +30,7 @@ scoreboard-update:
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
-	scripts/check-imports crates/log crates/pool crates/host
+	scripts/check-imports crates/log crates/pool crates/host crates/workload
 	cargo clippy --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --document-private-items
 

@@ -145,6 +145,6 @@ mod tests {
             assert_eq!(blocks.iter().filter(|other| other.fingerprint() == block.fingerprint()).count(), 1);
         }
         assert_ne!(Block::new(&[0xff; BLOCK_BYTES]).fingerprint(), Fingerprint([0xff; 32]));
-        assert_eq!((&blocks[0], blocks[0].fingerprint()), (&Block::ZERO.clone(), Fingerprint::ZERO));
+        assert_eq!((blocks[0].clone(), blocks[0].fingerprint()), (Block::ZERO, Fingerprint::ZERO));
     }
 }

@@ -10,7 +10,8 @@ use blockpool_block::{Random, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::content::{BLOCK_BYTES, REGION_BYTES};
-use crate::script::{Kind, Script, Step};
+use crate::script::{Script, Step};
+use crate::trace::Kind;
 
 const SECTOR: u64 = 512;
 const BLOCK: u64 = BLOCK_BYTES as u64;

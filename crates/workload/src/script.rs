@@ -5,18 +5,7 @@ use std::collections::BinaryHeap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::trace::Request;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Kind {
-    Read,
-    /// A read of content that nobody has read before, timed apart from the others.
-    UncachedRead,
-    Write,
-    Flush,
-}
+use crate::trace::{Kind, Request};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Step {

@@ -19,4 +19,5 @@ pub use ledger_copy::replay_ledger_copy;
 pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
-pub use script::{Kind, Playhead, Script, Step};
+pub use script::{Playhead, Script, Step};
+pub use trace::Kind;

@@ -6,7 +6,7 @@ use super::site::Counts;
 use crate::queue::{MICROSECOND, Nanos, SECOND};
 use blockpool_block::Map;
 use blockpool_workload::plan::Group;
-use blockpool_workload::script::Kind;
+use blockpool_workload::trace::Kind;
 use hdrhistogram::Histogram;
 use std::collections::BTreeMap;
 use std::time::Duration;

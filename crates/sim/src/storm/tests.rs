@@ -10,7 +10,8 @@ use blockpool_block::{Block, DiskId, Volume, VolumeId};
 use blockpool_log::{Reply, Request};
 use blockpool_workload::content::{IMAGE_BYTES, Image};
 use blockpool_workload::load::FREE_START;
-use blockpool_workload::script::{Kind, Script, Step};
+use blockpool_workload::script::{Script, Step};
+use blockpool_workload::trace::Kind;
 use std::rc::Rc;
 
 fn tiny(name: &str) -> Row {
