@@ -2,7 +2,7 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-.PHONY: build demo test lint bench deny deb guest
+.PHONY: build demo test scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -18,10 +18,19 @@ test: guest
 	cargo build --workspace --all-targets
 	cargo test --workspace --no-fail-fast
 
+# Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
+scoreboard:
+	@scripts/install-tools build
+	scripts/storm-model scoreboard
+
+scoreboard-update:
+	@scripts/install-tools build
+	scripts/storm-model scoreboard --update
+
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
-	scripts/check-imports crates/log crates/pool crates/host
+	scripts/check-imports crates/log crates/pool crates/host crates/workload
 	cargo clippy --workspace --all-targets -- -D warnings
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --document-private-items
 
