@@ -32,7 +32,7 @@ Fifteen mutants each break a named property. One of them, a marker that is repla
 | Retire, and then remove | A delete is paused after its tombstone. etcd is lost, the disk is recovered and used, and the delete wakes and destroys it | Retire, flush, read the marker again, and only then remove |
 | The same | A paused maker links its first manifest after the command that clears its claim has read the marker | The draft is removed before the manifest is retired |
 | Recovery only reads manifests | A reopen that was paused across the recovery adds a manifest whose redo log is never made | Recovery writes each disk's next manifest itself, which takes that number |
-| Nothing | A maker that was paused across a recovery leaves a manifest that etcd doesn't know. Create and adopt both refuse the name | Adoption ends such an identity if its chain is empty |
+| Nothing | A maker that was paused across a recovery leaves a manifest that etcd doesn't know. Create and adopt both refuse the name | `adopt --volume-only` ends such an identity, and the refusal says so |
 | Recovery creates the array's next marker | A run that is paused between asking the daemons and reading the marker takes the array from a later cluster, unasked | It reads the marker first, and names the successor of that one only |
 
 All but the fourth and fifth were suspected before the model ran, and it confirmed them.

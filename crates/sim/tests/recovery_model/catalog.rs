@@ -17,6 +17,15 @@ struct Disk {
     durable_flush: bool,
 }
 
+impl Disk {
+    fn changed_by(self, command: Command, run: u8) -> Disk {
+        match command {
+            Command::DurableFlush(durable_flush) => Disk { durable_flush, ..self },
+            _ => Disk { redo_log: run, ..self },
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 enum File {
     /// The visible name, and the content that it leads to.
@@ -139,7 +148,6 @@ pub enum Step {
     DescribeRecord,
     WriteManifest,
     FlushManifest,
-    CheckRecord,
     // Recovering.
     ReplaceMarker,
     FlushBeforeListing,
@@ -239,9 +247,7 @@ impl Catalog {
             Command::ReplaceRedoLog if self.flaw == Some(Flaw::ManifestBeforeNewRedoLog) => {
                 [&[ReadRecord], RECORD_CHANGE, &[SwapRecord, MakeRedoLog, Flush]].concat()
             }
-            Command::ReplaceRedoLog => {
-                [&[ReadRecord, SwapRecord], RECORD_RESULT, &[CheckRecord, MakeRedoLog, Flush]].concat()
-            }
+            Command::ReplaceRedoLog => [&[ReadRecord, SwapRecord], RECORD_RESULT, &[MakeRedoLog, Flush]].concat(),
             Command::Recover => RECOVER.to_vec(),
         };
         world.runs.push(Run {
@@ -290,7 +296,7 @@ impl World {
             Flush | FlushRetirement | FlushManifest | FlushBeforeListing => self.flushed = self.folder.clone(),
             Claim | Tombstone => self.claim(entry?, run, me)?,
             LinkVolume => self.link_volume(run, me)?,
-            MakeRedoLog => _ = self.folder.0.insert(File::RedoLog(run.disk?.redo_log)),
+            MakeRedoLog => _ = self.folder.0.insert(File::RedoLog(me)),
             WriteDraft => _ = self.folder.0.insert(File::Draft(me)),
             CheckClaim => holds_claim.then_some(())?,
             LinkFirstManifest => {
@@ -310,7 +316,7 @@ impl World {
             FreeName => _ = entry?,
             ReadRecord => {
                 let Entry::Published { disk, revision } = entry? else { return None };
-                (run.disk, run.revision) = (Some(self.changed(disk, run.command, me)), revision);
+                (run.disk, run.revision) = (Some(disk.changed_by(run.command, me)), revision);
             }
             SwapRecord => match entry? {
                 Entry::Published { disk, revision } if (disk.volume, revision) == (run.disk?.volume, run.revision) => {
@@ -319,10 +325,10 @@ impl World {
                 _ => return None,
             },
             ReadManifest => run.manifest_number = self.folder.next_number(run.disk?.volume),
-            DescribeChange | DescribeRecord | CheckRecord => {
+            DescribeChange | DescribeRecord => {
                 let Entry::Published { disk, .. } = entry? else { return None };
-                let is_same = disk.volume == run.disk?.volume && (step != CheckRecord || Some(disk) == run.disk);
-                let described = if step == DescribeChange { self.changed(disk, run.command, me) } else { disk };
+                let is_same = disk.volume == run.disk?.volume;
+                let described = if step == DescribeChange { disk.changed_by(run.command, me) } else { disk };
                 run.disk = Some(is_same.then_some(described)?);
             }
             WriteManifest | TakeManifestNumber => self.write_manifest(step, run),
@@ -373,7 +379,7 @@ impl World {
             (Command::Adopt, Some(content)) => content,
             _ => return None,
         };
-        // A command that outlived its etcd may have left an identity on this file. Adoption ends those that etcd lacks.
+        // A command that outlived its etcd may have left an identity on this file. `adopt --volume-only` ends those that etcd lacks.
         for other in self.folder.identities().into_iter().filter(|_| run.command == Command::Adopt) {
             let is_forgotten = match self.entry.filter(|_| run.cluster == self.cluster)? {
                 Entry::Free => true,
@@ -409,15 +415,6 @@ impl World {
         } else {
             let describe = if run.steps.contains(&SwapRecord) { DescribeChange } else { DescribeRecord };
             run.do_next(&[ReadManifest, describe, step]);
-        }
-    }
-
-    /// A reopen that finds the record's redo log missing finishes making that one.
-    fn changed(&self, disk: Disk, command: Command, me: u8) -> Disk {
-        match command {
-            Command::DurableFlush(durable_flush) => Disk { durable_flush, ..disk },
-            _ if self.has_redo_log(disk) => Disk { redo_log: me, ..disk },
-            _ => disk,
         }
     }
 
