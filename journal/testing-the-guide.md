@@ -31,6 +31,7 @@ gone on passing when the page put them in a harmful order.
 | Where | What happened | Now |
 |---|---|---|
 | After a power cut | `.sessions/v2` had never been flushed in its parent, so the array lost it. Every disk then waited for a fence of hosts that had rebooted | The folders are flushed. The tests that stop commands at each step found this at the same time |
+| Failover | "Start its VMs elsewhere" failed in one of the first five runs of its test. The dead host was a member of etcd, as in the guide's example, and the new host refused the export when etcd hadn't answered in 4 s. An election is the likely reason | A host waits up to 30 s for etcd before it refuses an export that it has never seen |
 | Upgrading from 0.1.0 | `disk adopt` refused every qcow2 overlay, which that version's guide recommends, and advised converting it | The step has `--as-is` |
 | After a power cut | "Every disk that was in use is `waiting`" was untrue for some seconds if a host stayed off: a disk was `recovering`. By its code, `reopen --all` passes such a disk over and succeeds | The step waits for that first |
 | Recovering on new machines | "Install, but leave out `array init`" leads to `systemctl enable --now`, which waits for a cluster that nothing has made. Seen while writing the test | `recover` takes the place of `array init` |
@@ -65,6 +66,7 @@ Each of these changes was made once, to the pages or the unit of 4c8f6bd and to 
 | A new block with `blockpool disk remove` | It had no test, and didn't fit the grammar |
 
 The 24 procedures took 720 s in all, and 190 s four at a time, on a machine that was heavily loaded. The longest, 73 s, is mostly `recover` waiting for a dead host.
+All passed on two cores too, one at a time, in 642 s.
 
 ## What they don't cover
 

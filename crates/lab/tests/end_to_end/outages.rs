@@ -73,6 +73,19 @@ fn disks_in_use_keep_working_while_etcd_is_down() {
 }
 
 #[test]
+fn a_vm_that_starts_while_etcd_is_briefly_away_waits_for_its_disk() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; MIB]);
+    cluster.pause(Node::Etcd(0));
+    let mut read = tool("qemu-io").args(["-f", "raw", "-c", "read -P 7 0 1M", &cluster.uri(1, "vm")]).start();
+    // Longer than a host waits for one answer.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    cluster.resume(Node::Etcd(0));
+    read.succeeds();
+}
+
+#[test]
 fn a_clone_is_right_after_the_whole_site_is_drained_and_switched_off() {
     let cluster = Cluster::start();
     let image = random_bytes(1, 8 * MIB);
