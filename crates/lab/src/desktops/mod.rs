@@ -7,18 +7,17 @@ pub mod cli;
 mod connection;
 mod desktop;
 mod generator;
-mod ledger;
 mod ledger_copy;
-mod load;
 mod outcome;
-mod plan;
-mod script;
-pub mod trace;
 
+use blockpool_workload::{ledger, load, plan, script};
+
+pub use blockpool_workload::trace;
 pub use connection::Endpoint;
 pub use ledger::Ledger;
 pub use ledger_copy::replay_ledger_copy;
 pub use load::{FREE_BYTES, FREE_START, Load, WORKDAY_BYTES};
 pub use outcome::{DesktopOutcome, Latencies, Outcome, Second};
 pub use plan::{Assignment, Group, Outage, Plan, disk_name, image_name};
-pub use script::{Kind, Playhead, Script, Step};
+pub use script::{Playhead, Script, Step};
+pub use trace::Kind;
