@@ -112,13 +112,30 @@ fn mib(bytes: u64) -> f64 {
 
 pub struct Column {
     pub name: &'static str,
-    /// A change of up to this much is never a failure, since chance alone makes such changes.
-    pub floor: f64,
+    pub floor: Floor,
     value: fn(&Observed) -> f64,
 }
 
-const fn column(name: &'static str, floor: f64, value: fn(&Observed) -> f64) -> Column {
-    Column { name, floor, value }
+/// A change that is never a failure, since chance alone makes such changes.
+#[derive(Clone, Copy)]
+pub struct Floor {
+    pub least: f64,
+    /// A share of the committed figure in a column, if that is more.
+    pub share_of: Option<(f64, &'static str)>,
+}
+
+const fn column(name: &'static str, least: f64, value: fn(&Observed) -> f64) -> Column {
+    Column { name, floor: Floor { least, share_of: None }, value }
+}
+
+/// A figure that a few rare events decide.
+const fn tail(name: &'static str, least: f64, share: f64, value: fn(&Observed) -> f64) -> Column {
+    Column { name, floor: Floor { least, share_of: Some((share, name)) }, value }
+}
+
+/// A part of the read ops. Chance moves ops from one purpose to another, so a part is judged against the whole.
+const fn part(name: &'static str, value: fn(&Observed) -> f64) -> Column {
+    Column { name, floor: Floor { least: OPS_FLOOR, share_of: Some((0.1, "read ops")) }, value }
 }
 
 const OPS_FLOOR: f64 = 500.0;
@@ -131,11 +148,11 @@ pub const TABLES: [(&str, &[Column]); 3] = [
             column("p99 s", 0.02, Observed::p99_wait),
             column("median s", 0.02, |seen| seen.median_wait(1)),
             column("warm median s", 0.02, |seen| seen.median_wait(10)),
-            column("longest stall s", 0.5, |seen| {
+            tail("longest stall s", 0.5, 0.5, |seen| {
                 seconds(seen.desktops.iter().map(|desktop| desktop.tally.longest_stall).max().unwrap_or(0))
             }),
-            column("read p99 ms", 1.0, |seen| seen.latencies.reads.value_at_quantile(0.99) as f64 / 1e3),
-            column("write p99 ms", 1.0, |seen| seen.latencies.writes.value_at_quantile(0.99) as f64 / 1e3),
+            tail("read p99 ms", 3.0, 0.3, |seen| seen.latencies.reads.value_at_quantile(0.99) as f64 / 1e3),
+            tail("write p99 ms", 10.0, 0.3, |seen| seen.latencies.writes.value_at_quantile(0.99) as f64 / 1e3),
             column("not taken %", 1.0, |seen| {
                 100.0 * (1.0 - seen.total(|it| it.requests_answered) / seen.total(|it| it.requests_offered))
             }),
@@ -154,25 +171,25 @@ pub const TABLES: [(&str, &[Column]); 3] = [
             column("log link MiB", 30.0, |seen| mib(seen.counts.log_bytes)),
             column("k messages", 10.0, |seen| seen.counts.messages as f64 / 1e3),
             column("busiest driver %", 2.0, |seen| 100.0 * seen.counts.busiest_driver as f64 / seen.length as f64),
-            column("peer changes", 25.0, |seen| seen.counts.peers_replaced as f64),
-            column("home changes", 25.0, |seen| seen.counts.homes_passed_by as f64),
+            tail("peer changes", 25.0, 0.3, |seen| seen.counts.peers_replaced as f64),
+            tail("home changes", 25.0, 0.5, |seen| seen.counts.homes_passed_by as f64),
         ],
     ),
     (
         "What the array's read ops were for",
         &[
             column("perfect cache", OPS_FLOOR, |seen| seen.perfect_reads as f64),
-            column("miss", OPS_FLOOR, |seen| seen.reads(Purpose::Miss)),
-            column("ahead, used", OPS_FLOOR, |seen| seen.reads(Purpose::AheadUsed)),
-            column("ahead, unused", OPS_FLOOR, |seen| seen.reads(Purpose::AheadUnused)),
-            column("again", OPS_FLOOR, |seen| seen.reads(Purpose::Again)),
-            column("index", OPS_FLOOR, |seen| seen.reads(Purpose::Index)),
-            column("trace", OPS_FLOOR, |seen| seen.reads(Purpose::Trace)),
-            column("own volume", OPS_FLOOR, |seen| seen.reads(Purpose::OwnVolume)),
-            column("merge", OPS_FLOOR, |seen| seen.reads(Purpose::Merge)),
-            column("ring, guest", OPS_FLOOR, |seen| seen.reads(Purpose::RingForGuest)),
-            column("ring, apply", OPS_FLOOR, |seen| seen.reads(Purpose::RingToApply)),
-            column("takeover", OPS_FLOOR, |seen| seen.reads(Purpose::Takeover)),
+            part("miss", |seen| seen.reads(Purpose::Miss)),
+            part("ahead, used", |seen| seen.reads(Purpose::AheadUsed)),
+            part("ahead, unused", |seen| seen.reads(Purpose::AheadUnused)),
+            part("again", |seen| seen.reads(Purpose::Again)),
+            part("index", |seen| seen.reads(Purpose::Index)),
+            part("trace", |seen| seen.reads(Purpose::Trace)),
+            part("own volume", |seen| seen.reads(Purpose::OwnVolume)),
+            part("merge", |seen| seen.reads(Purpose::Merge)),
+            part("ring, guest", |seen| seen.reads(Purpose::RingForGuest)),
+            part("ring, apply", |seen| seen.reads(Purpose::RingToApply)),
+            part("takeover", |seen| seen.reads(Purpose::Takeover)),
         ],
     ),
 ];

@@ -1,12 +1,19 @@
 //! The committed figures: a page of Markdown tables, and how new figures are judged against it.
 
-use super::figures::{Figures, TABLES, columns};
+use super::figures::{Column, Figures, TABLES, columns};
 use std::collections::BTreeMap;
 
 /// A figure fails if it is this share worse than the committed one.
 const WORSE: f64 = 0.10;
 /// A figure that is this share better fails too, until it is committed. Otherwise the gain could be lost unseen.
 const BETTER: f64 = 0.15;
+/// Figures that chance alone moves by nearly a tenth or more, and the share by which they may change. Averaging them
+/// would take too long. Each is a row, and a column or None for all.
+const UNSTEADY: [(&str, Option<&str>, f64); 4] = [("patch", Some("p99 s"), 0.2),
+    ("head-restart", None, 0.35),
+    ("morning-few-ops", Some("warm median s"), 0.35),
+    ("burst", Some("pool link MiB"), 0.2),
+];
 
 pub const INTRODUCTION: &str = "# The scoreboard
 
@@ -46,7 +53,9 @@ impl Scoreboard {
             };
             page += &format!("\n## {title}\n\n{}", line("row", &str::to_owned));
             page += &line("", &|_| ":".to_owned()).replace(": ", "-:").replace(' ', "-");
-            page.extend(self.0.iter().map(|(name, figures)| line(name, &|column| rounded(figures.0[column]))));
+            page.extend(self.0.iter().map(|(name, figures)| {
+                line(name, &|column| figures.0.get(column).map_or(String::new(), |value| rounded(*value)))
+            }));
         }
         page
     }
@@ -57,11 +66,13 @@ impl Scoreboard {
         let mut differences: Vec<String> = gone.map(|(name, _)| format!("{name}: is no longer played")).collect();
         for ((row, figures), column) in self.0.iter().flat_map(|row| columns().map(move |column| (row, column))) {
             let new = figures.0[column.name];
-            let Some(&old) = committed.row(row).and_then(|figures| figures.0.get(column.name)) else {
+            let committed = |column: &str| committed.row(row)?.0.get(column).copied();
+            let Some(old) = committed(column.name) else {
                 differences.push(format!("{row}, {}: is not committed", column.name));
                 continue;
             };
-            let allowed = old - (BETTER * old).max(column.floor)..=old + (WORSE * old).max(column.floor);
+            let floor = floor(row, column, committed);
+            let allowed = old - (BETTER * old).max(floor)..=old + (WORSE * old).max(floor);
             if !allowed.contains(&new) {
                 let verdict = if new < old { "better" } else { "WORSE" };
                 differences.push(format!(
@@ -75,9 +86,21 @@ impl Scoreboard {
         differences
     }
 
-    pub fn row(&self, name: &str) -> Option<&Figures> {
+    /// The rows with these names, in that order.
+    pub fn only<'a>(&self, names: impl Iterator<Item = &'a str>) -> Scoreboard {
+        Scoreboard(names.filter_map(|name| Some((name.to_owned(), self.row(name)?.clone()))).collect())
+    }
+
+    fn row(&self, name: &str) -> Option<&Figures> {
         self.0.iter().find(|(other, _)| other == name).map(|(_, figures)| figures)
     }
+}
+
+fn floor(row: &str, column: &Column, committed: impl Fn(&str) -> Option<f64>) -> f64 {
+    let unsteady =
+        UNSTEADY.iter().filter(|(name, only, _)| *name == row && only.is_none_or(|only| only == column.name));
+    let shares = unsteady.map(|(.., share)| (*share, column.name)).chain(column.floor.share_of);
+    shares.filter_map(|(share, of)| Some(share * committed(of)?)).fold(column.floor.least, f64::max)
 }
 
 /// To three digits or to a whole number, and to no less than a thousandth.

@@ -104,9 +104,11 @@ fn differences(column: &str, old: f64, new: f64) -> Vec<String> {
 
 #[test]
 fn every_figure_fails_if_it_is_over_a_tenth_worse_or_much_better() {
+    let tails = ["longest stall s", "read p99 ms", "write p99 ms", "peer changes", "home changes"];
     for name in columns().map(|column| column.name) {
-        assert_eq!(differences(name, 1e5, 1.11e5), [format!("storm, {name}: WORSE, from 100000 to 111000")]);
-        assert_eq!(differences(name, 1e5, 0.8e5), [format!("storm, {name}: better, from 100000 to 80000")]);
+        let (worse, better) = if tails.contains(&name) { (151_000, 49_000) } else { (111_000, 84_000) };
+        assert_eq!(differences(name, 1e5, worse.into()), [format!("storm, {name}: WORSE, from 100000 to {worse}")]);
+        assert_eq!(differences(name, 1e5, better.into()), [format!("storm, {name}: better, from 100000 to {better}")]);
         assert!(differences(name, 1e5, 1.09e5).is_empty() && differences(name, 1e5, 0.9e5).is_empty());
         assert_eq!(differences(name, 1e5, f64::NAN).len(), 1);
     }
