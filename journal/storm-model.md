@@ -91,7 +91,8 @@ The model ranks the three builds' waits as real machines did, with a loss of 1.8
 - **The sample exaggerates the index's cost.** Each home reads the upper levels once, however few pages it has. With no sample and 60 desktops the loss is
   only 1.1 times, though with all desktops the first 38 s match. The whole storm was not run without a sample.
 - Sampled storms are 20 to 30% too slow, and `rush` twice. Opening a disk isn't sampled either, and takes 3 reads.
-- `morning-few-ops` and `patch` show the right order and a smaller difference. The lab's images have no zeros, so a partial write to free space reads the image.
+- `morning-few-ops` and `patch` show the right order and a smaller difference. The fix takes the real `patch` from 2.4 to 0.5 s, and the model's
+  stays at 0.95 s, so that row measures something else: 72% of its reads are for takeovers. The lab's images have no zeros, so a partial write to free space reads the image.
 - `own-files` shows 3.4 times the reads, three quarters of them to apply the ring, and no longer wait. Loads from real machines are reported to wait 1.4 times as long.
 
 ## How much chance moves a figure

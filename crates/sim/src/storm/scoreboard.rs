@@ -9,7 +9,8 @@ const WORSE: f64 = 0.10;
 const BETTER: f64 = 0.15;
 /// Figures that chance alone moves by nearly a tenth or more, and the share by which they may change. Averaging them
 /// would take too long. Each is a row, and a column or None for all.
-const UNSTEADY: [(&str, Option<&str>, f64); 4] = [("patch", Some("p99 s"), 0.2),
+const UNSTEADY: [(&str, Option<&str>, f64); 4] = [
+    ("patch", Some("p99 s"), 0.2),
     ("head-restart", None, 0.35),
     ("morning-few-ops", Some("warm median s"), 0.35),
     ("burst", Some("pool link MiB"), 0.2),
