@@ -211,9 +211,15 @@ impl Site {
         Ok(Inventory::of(keys.chain(files.filter(|file| !self.moved_aside.borrow().contains(file)))))
     }
 
-    /// The end of each host's log.
+    /// What `status` says, and the end of each host's log.
     pub fn last_words(&self) -> String {
-        (0..HOSTS).map(|host| format!("\n    host-{host}: {}", self.lab.last_words(Node::Host(host)))).collect()
+        let mut words = format!("\n{}", self.query("status").unwrap_or_else(|error| error.to_string()));
+        for host in (0..HOSTS).map(Node::Host) {
+            let log = fs::read_to_string(self.lab.log_path(host)).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            words.extend(lines[lines.len().saturating_sub(20)..].iter().map(|line| format!("\n    {host}: {line}")));
+        }
+        words
     }
 
     pub fn ensure_no_host_panicked(&self) -> Result<()> {
