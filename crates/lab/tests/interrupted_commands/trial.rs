@@ -372,7 +372,11 @@ impl<'a> Bench<'a> {
 
     fn repeat_after_recovery(&self, subject: &Subject) -> Result<State> {
         let (site, name) = (self.site, &subject.name);
-        self.check_halfway(subject)?;
+        // A delete discards unlogged writes before it retires the manifest (R22), so its clone may be back without them.
+        let is_delete = subject.before.kind == Kind::CLONE && subject.after.kind == Kind::Nothing;
+        if !is_delete || Listing::of(site)?.state(site, name)? != Kind::CLONE.holding(content(GOLDEN)) {
+            self.check_halfway(subject)?;
+        }
         // Only etcd knew that a file without a manifest was the command's, so now only the operator may remove it (R26).
         let was_or_will_be_nothing = subject.before.kind == Kind::Nothing || subject.after.kind == Kind::Nothing;
         if was_or_will_be_nothing && Listing::of(site)?.kind(site, name) == Kind::Volume {
