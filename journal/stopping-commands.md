@@ -43,8 +43,9 @@ At 2db79e1 only the way `Killed` was run (e1fbf5f). A second run of import, adop
 | A paused import left an index behind | `Paused` | aecd42d |
 | A second `recover` on another empty etcd failed, if the first had died between winning the marker and renaming it | `KilledWithEtcd` | 0f7422f |
 | A host used a reopened disk's new redo log before its name was flushed. After a cut the disk waited again | `Outage`, once | ba6c709 |
+| A half-made redo log was set aside without a flush | `KilledAlone` | 44eec59 |
 
-None of these lost acknowledged data. The last depends on a race with the host, so the test doesn't show it every time.
+None of these lost acknowledged data. The unflushed name depends on a race with the host, so the test doesn't show it every time.
 
 Planted bugs, each of which failed the first run of its command: `DirectFile::flush` does nothing, and no flush of an imported
 image and its index, of a restored volume, or of a new redo log. All four were caught by the check that a command leaves no block
@@ -60,9 +61,16 @@ Each of these was decided after a first version of the check had failed.
 - **Each recovery leaves the old cluster's notices and its successor's name,** for daemons and commands that wake late.
 - **While `recover` is half done, only the operator's mount loses power.** A host that has lost both etcd and the mount that its
   session used can't open another, so it can't log. `recover` then refuses without `--abandon-hosts`. That is a limit of the product.
+- **A disk whose `delete` was killed after the tombstone, and whose etcd is then lost, comes back without its unlogged writes.** The hosts
+  have dropped them, as the operator asked, and the manifest is not retired yet. `recover` doesn't say so. The test allows exactly that state.
 
 Decided beforehand: after the loss of etcd, a half-made or half-deleted file has no manifest, and nothing shows whose it is. The test
 removes it by hand, as the operator must. `image warm` is not stopped, since it writes only a hint.
+
+## Cost
+
+The commands that take a name, 126 series, took 17.5 minutes and 119 minutes of CPU on 32 cores under a load of 200 to 300. Much of
+that is idle daemons, whose cost grows with the time. It has not been timed on an idle machine, or on two cores.
 
 ## Wrong guesses
 
