@@ -33,8 +33,10 @@ pub(crate) fn encode(cluster: ClusterId, draft: u64) -> Vec<u8> {
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<ClusterId, Error> {
+    let is_newer = serde_json::from_slice::<Version>(bytes).is_ok_and(|found| found.version != FORMAT_VERSION);
+    let advice = if is_newer { "" } else { "; remove .blockpool/marker there, and run `blockpool array init`" };
     let marker = from_versioned::<Marker>(bytes);
-    marker.map(|marker| marker.cluster).map_err(|why| Error::NoMarker(format!("the array's marker {why}")))
+    marker.map(|marker| marker.cluster).map_err(|why| Error::NoMarker(format!("the array's marker {why}{advice}")))
 }
 
 pub(crate) fn draft_of(bytes: &[u8]) -> Result<u64, String> {

@@ -274,6 +274,9 @@ pub enum DiskCommand {
         /// The identity of the disk's volume, if the snapshot describes several disks of that name
         #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
         identity: Option<u64>,
+        /// The name of the disk's redo log in the folder, for a disk whose manifest is damaged or gone
+        #[arg(long, value_name = "FILE", conflicts_with = "identity")]
+        redo_log: Option<String>,
         /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks
         #[arg(long)]
         volume_only: bool,

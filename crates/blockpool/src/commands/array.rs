@@ -21,6 +21,9 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
         !Notices::new(array.clone(), cluster).requests().await?.contains(&Request::End),
         "this etcd's records are out of date, since the array has passed to a later cluster; see docs/recovery.md"
     );
+    if ours.is_none() && array.read_marker().await?.is_none() {
+        put_lost_marker_back(&array).await?;
+    }
     match (array.read_marker().await?, ours) {
         (Some(other), _) if other != cluster => {
             ensure_no_manifests(&Array::new(&config.array, Some(other))).await?;
@@ -43,6 +46,18 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let named = etcd.name_cluster(cluster).await?;
     ensure!(named == cluster, "another `blockpool array init` ran meanwhile; run this one again");
     Ok(())
+}
+
+/// Daemons that still run hold writes. They can log those, and hear `blockpool recover`, only under their own marker.
+async fn put_lost_marker_back(array: &Array) -> Result<()> {
+    match Notices::live_clusters(array).await?[..] {
+        [] => Ok(()),
+        [cluster] => Ok(array.write_marker(cluster, None).await?),
+        _ => bail!(
+            "the array's marker is lost, and daemons of several clusters may use the array; remove the folders \
+             .blockpool/notices/*.daemons of all but the latest"
+        ),
+    }
 }
 
 async fn ensure_no_manifests(array: &Array) -> Result<()> {

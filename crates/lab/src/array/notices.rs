@@ -28,9 +28,10 @@ impl Notices {
         }
     }
 
-    /// The first names that sort after this one.
+    /// The first names that sort after this one. With no folder, they are the folders' names.
     pub fn page(&self, folder: &str, after: &str) -> Result<Vec<String>, Error> {
-        let entries = fs::read_dir(self.folder(folder)?).into_iter().flatten().flatten();
+        let folder = if folder.is_empty() { self.0.clone() } else { self.folder(folder)? };
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         let names = entries.map(|entry| entry.file_name().to_string_lossy().into_owned());
         let mut names: Vec<String> = names.filter(|name| name.as_str() > after).collect();
         names.sort();

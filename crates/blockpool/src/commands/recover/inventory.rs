@@ -1,5 +1,6 @@
 //! What the array's manifests describe, made fit for etcd. Nothing here removes anything, or reads a volume.
 
+use crate::commands::volumes::trouble_with;
 use anyhow::{Result, bail};
 use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Origin, Unreadable};
 use blockpool_array::{Array, Error};
@@ -7,12 +8,8 @@ use blockpool_block::{Image, METADATA_SLOTS, Volume};
 use blockpool_log::{CloneOrigin, Record};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-use tokio::time::timeout;
 
 const ENTRIES_AT_ONCE: usize = 128;
-/// One LUN that hangs must not keep every other disk from coming back.
-const CHECK_WITHIN: Duration = Duration::from_secs(30);
 /// Leaves room for a dot and an identity in the longest name that a volume may have.
 const KEPT_NAME_CHARS: usize = 183;
 
@@ -123,13 +120,6 @@ impl Entry {
     fn origin(&mut self) -> Option<&mut Origin> {
         if let Manifest::Disk(disk) = &mut self.manifest { disk.origin.as_mut() } else { None }
     }
-}
-
-/// A flush succeeds only if the volume's name and its identity lead to the same file, and that is large enough (R19).
-async fn trouble_with(array: &Array, volume: &Volume) -> Option<String> {
-    let flushed = timeout(CHECK_WITHIN, array.sync(volume)).await;
-    _ = array.close(&[volume.to_string()]).await;
-    flushed.map_or(Some("it doesn't answer".into()), |flushed| flushed.err().map(|error| error.to_string()))
 }
 
 /// Of several with one name, the one whose volume has that name on the array keeps it.

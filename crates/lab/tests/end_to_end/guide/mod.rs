@@ -54,6 +54,7 @@ procedures! {
     power_cuts::snapshots_are_taken_and_restored: POWER_CUTS, ["Snapshots on the array"];
     recovery::etcd_is_lost_under_running_guests: RECOVERY, ["Empty etcd", "Recover"];
     recovery::etcd_is_lost_with_one_host: RECOVERY, ["Recover without some hosts"];
+    recovery::a_disk_comes_back_without_its_manifest: RECOVERY, ["A disk without a manifest"];
     recovery::only_the_array_is_left: RECOVERY, ["Recover without some hosts"];
 }
 

@@ -53,7 +53,11 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     let beside = Guest::start(&site, "hv3", "vm1-old", restored.clone());
     site.assert_holds("hv3", "vm1", &vm1.stop().1);
 
-    site.run(guide.next("disk delete vm1"));
+    // A snapshot that turns out to be unusable must not cost the disk.
+    let (in_place, now) = (guide.next("disk delete vm1"), site.content("hv3", "vm1"));
+    assert!(!site.start(ANY, &in_place.script().replace("/snapshot", "/tmp")).finish().status.success());
+    site.assert_holds("hv3", "vm1", &now);
+    site.run(in_place);
     site.assert_holds("hv3", "vm1", &restored);
     assert_nothing_lost(&site, "array", [Guest::start(&site, "hv3", "vm1", restored), beside, vm2, vm3]);
 }

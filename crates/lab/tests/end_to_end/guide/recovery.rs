@@ -1,6 +1,6 @@
 //! docs/recovery.md.
 
-use super::guest::{Guest, assert_nothing_lost, desktop_image, start_guests};
+use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
 use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
 use super::trouble::{start_afresh, vouch_for};
@@ -70,4 +70,23 @@ pub fn only_the_array_is_left(guide: &Procedure) {
     let kept = dead.iter().zip([drained[0], drained[1], dead[2].flushed]);
     let guests: Vec<Guest> = kept.map(|(dead, earliest)| start_afresh(&site, "hv3", dead, earliest)).collect();
     assert_nothing_lost(&site, "array", guests);
+}
+
+pub fn a_disk_comes_back_without_its_manifest(guide: &Procedure) {
+    let site = Site::install();
+    let [vm1, vm2, vm3] = start_guests(&site);
+    let redo_log = site.disk("vm1")["redo_log"].as_str().unwrap().to_owned();
+    site.sh(ANY, &format!("rm /srv/blockpool/_manifest.{}.*", redo_log.split('.').nth(2).unwrap()));
+    let usual = Procedure::read(RECOVERY, &["Empty etcd", "Recover"]);
+    site.run(usual.next("systemctl stop etcd"));
+    site.run(usual.next("mv /var/lib/etcd"));
+    let disks = [vm1, vm2, vm3].map(Guest::stop);
+    assert!(site.run(usual.next("blockpool recover")).contains(&redo_log));
+    site.wait_until_serving(&HOSTS);
+    site.run(usual.next("disk reopen"));
+
+    site.run(guide.next("--redo-log").with("REDO_LOG", &redo_log));
+    site.run(guide.next("disk release"));
+    site.assert_holds("hv2", "vm1", &disks[0].1);
+    assert_nothing_lost(&site, "array", restart_guests(&site, disks));
 }

@@ -1,7 +1,7 @@
 //! Arrays that are not as blockpool left them.
 
-use super::{never_logging, stop_site};
-use crate::harness::{Cluster, MIB, assert_same, random_bytes};
+use super::{REOPEN, never_logging, restart_ended_daemons, stop_site};
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
 use blockpool_array::manifests::{self, Manifest, Newest};
 use blockpool_lab::cluster::Backend;
 use std::collections::BTreeSet;
@@ -99,4 +99,53 @@ fn an_array_that_has_lost_its_marker_is_recovered_too() {
     assert!(cluster.fails("recover").contains("`blockpool array init` first"));
     assert!(cluster.fails("array init").contains("`blockpool recover`"));
     assert!(cluster.ok("recover").contains("disks: 1."));
+}
+
+#[test]
+fn daemons_that_outlive_both_etcd_and_the_marker_still_log_their_writes() {
+    let cluster = never_logging(Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[7; 4096]);
+    cluster.lose_etcd();
+    let marker = cluster.volumes_dir().join(".blockpool/marker");
+    fs::write(&marker, "?").unwrap();
+    assert!(cluster.fails("recover").contains("remove .blockpool/marker there, and run `blockpool array init`"));
+    fs::remove_file(marker).unwrap();
+    assert!(cluster.fails("array init").contains("`blockpool recover`"));
+    let said = cluster.ok("recover --accept-data-loss");
+    assert!(said.contains("Every daemon has logged all"), "{said}");
+    restart_ended_daemons(&cluster, &[0, 1, 2]);
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+}
+
+#[test]
+fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen() {
+    for has_hidden_names in [true, false] {
+        let cluster = never_logging(Backend::Files);
+        cluster.ok("disk create vm --size 1MiB");
+        cluster.ok("disk durable-flush vm on");
+        let mut client = cluster.connect(0, "vm");
+        client.write(0, &[7; 4096]);
+        client.flush();
+        cluster.kill_all_hosts().unwrap();
+        for link in fs::read_dir(cluster.volumes_dir().join(".blockpool/volumes")).unwrap() {
+            let (link, copy) = (link.unwrap().path(), cluster.path("copy"));
+            tool("mv").arg(&link).arg(&copy).succeeds();
+            if has_hidden_names {
+                tool("cp").arg(&copy).arg(&link).succeeds();
+            }
+            fs::remove_file(copy).unwrap();
+        }
+        cluster.lose_etcd();
+        assert!(cluster.ok("recover --abandon-hosts").contains("vm: this machine can't use its volume"));
+        cluster.start_all_hosts().unwrap();
+
+        let before = names(&cluster);
+        let refusal = cluster.fails(REOPEN);
+        assert!(refusal.contains("disk vm is left as it is"), "{refusal}");
+        assert_eq!(names(&cluster), before);
+        cluster.ok(&format!("disk restore vm --from {} --as saved", cluster.volumes_dir().display()));
+        assert_eq!(cluster.connect(1, "saved").read(0, 4096), [7; 4096]);
+    }
 }

@@ -1,11 +1,13 @@
 //! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
 
 use super::{REOPEN, SpareEtcd, keys, never_logging, on_mount, stop_site};
-use crate::harness::{Background, Cluster, MIB, Run, random_bytes, wait_until};
+use crate::harness::{Background, Cluster, MIB, Run, random_bytes, tool, wait_until};
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, Node};
+use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
 
 fn marker(cluster: &Cluster) -> String {
     fs::read_to_string(cluster.volumes_dir().join(".blockpool/marker")).unwrap()
@@ -108,4 +110,88 @@ fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
     cluster.lose_etcd();
     let said = cluster.ok("recover");
     assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
+}
+
+/// A recovery into a spare etcd, whose changes to the array wait for the test.
+struct SupervisedRecovery {
+    run: Background,
+    spare: SpareEtcd,
+    changes: UnixListener,
+}
+
+impl SupervisedRecovery {
+    fn start(cluster: &Cluster) -> SupervisedRecovery {
+        cluster.ok("disk create vm --size 1MiB");
+        cluster.connect(0, "vm").write(0, &[1; 4096]);
+        let (spare, socket) = (SpareEtcd::start(cluster), cluster.path("supervisor"));
+        let changes = UnixListener::bind(&socket).unwrap();
+        cluster.supervise_mount(OPERATORS_MOUNT, socket.as_ref()).unwrap();
+        cluster.kill(Node::Etcd(0)).unwrap();
+        let run = cluster.command(&["--config", &spare.config, "recover"]).start();
+        SupervisedRecovery { run, spare, changes }
+    }
+
+    /// Lets changes pass until one has these words. That one is made once a byte is written to the result.
+    fn hold_at(&self, words: &str) -> UnixStream {
+        let is_held = |mut change: &UnixStream| {
+            let mut line = String::new();
+            BufReader::new(change).read_line(&mut line).unwrap();
+            line.contains(words) || change.write_all(&[1]).is_err()
+        };
+        self.changes.incoming().map(Result::unwrap).find(is_held).unwrap()
+    }
+
+    fn let_all_pass(&self, mut held: UnixStream) {
+        let changes = self.changes.try_clone().unwrap();
+        std::thread::spawn(move || {
+            held.write_all(&[1]).unwrap();
+            for mut change in changes.incoming().flatten() {
+                _ = BufReader::new(&change).read_line(&mut String::new()).and_then(|_| change.write_all(&[1]));
+            }
+        });
+    }
+}
+
+/// The sevens are not logged, and the old etcd is gone again afterwards.
+fn bring_the_old_etcd_back_for_a_write(cluster: &Cluster) {
+    cluster.restart(Node::Etcd(0)).unwrap();
+    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &cluster.uri(0, "vm")];
+    wait_until("the host takes a write", || tool("qemu-io").args(write).start().finish().status.success());
+    cluster.kill(Node::Etcd(0)).unwrap();
+}
+
+#[test]
+fn a_run_leaves_the_array_to_daemons_that_went_back_to_work_while_it_was_paused() {
+    let Some(cluster) = on_mount() else { return };
+    let mut recovery = SupervisedRecovery::start(&cluster);
+    let (held, before) = (recovery.hold_at("requests/stop."), marker(&cluster));
+    // The run gets all its answers, and then waits for its claim.
+    recovery.spare.process.signal(Signal::STOP);
+    recovery.let_all_pass(held);
+    let has_all_answers = || {
+        let found = tool("find").arg(cluster.volumes_dir()).args(["-name", "stop.*.0.host-*"]).succeeds();
+        found.lines().count() == 3
+    };
+    wait_until("all writes are logged", has_all_answers);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    recovery.run.signal(Signal::STOP);
+    recovery.spare.process.signal(Signal::CONT);
+    bring_the_old_etcd_back_for_a_write(&cluster);
+
+    recovery.run.signal(Signal::CONT);
+    assert!(recovery.run.finish().stderr.contains("etcd still answers"));
+    assert_eq!(marker(&cluster), before);
+    cluster.restart(Node::Etcd(0)).unwrap();
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+}
+
+#[test]
+fn a_run_that_was_paused_after_its_last_check_says_that_writes_are_lost() {
+    let Some(cluster) = on_mount() else { return };
+    let mut recovery = SupervisedRecovery::start(&cluster);
+    let held = recovery.hold_at("requests/end");
+    bring_the_old_etcd_back_for_a_write(&cluster);
+    recovery.let_all_pass(held);
+    let said = recovery.run.succeeds();
+    assert!(said.contains("had gone back to work") && !said.contains("logged all"), "{said}");
 }

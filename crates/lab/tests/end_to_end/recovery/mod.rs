@@ -47,7 +47,7 @@ fn keys(cluster: &Cluster, prefix: &str) -> String {
 /// An empty etcd beside the lab's own, and a configuration for the operator that names it.
 struct SpareEtcd {
     config: String,
-    _process: Background,
+    process: Background,
 }
 
 impl SpareEtcd {
@@ -60,7 +60,7 @@ impl SpareEtcd {
         let is_healthy = || tool("etcdctl").args(["--endpoints", &url, "endpoint", "health"]).start().finish();
         wait_until("the spare etcd answers", || is_healthy().status.success());
         let text = std::fs::read_to_string(cluster.config_path()).unwrap().replace(&cluster.etcd()[0].endpoint, &url);
-        SpareEtcd { config: cluster.file("spare.toml", text.as_bytes()), _process: process }
+        SpareEtcd { config: cluster.file("spare.toml", text.as_bytes()), process }
     }
 
     fn command(&self, words: &str) -> String {

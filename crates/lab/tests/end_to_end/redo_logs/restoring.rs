@@ -124,6 +124,42 @@ fn a_damaged_redo_log_is_never_applied_and_the_volume_alone_must_be_asked_for() 
 }
 
 #[test]
+fn a_batch_that_the_snapshot_has_torn_is_left_out_whole() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 2MiB");
+    let whole = random_bytes(1, 2 * MIB);
+    let redo_log = log(&cluster, "vm", &whole);
+    let torn = redo_log.next_batch(&random_bytes(2, 2 * MIB));
+    redo_log.write(&torn);
+    redo_log.file.write_all_at(&[0; 512], redo_log.layout.address(torn.start + 300) * BLOCK).unwrap();
+    cluster.ok(&format!("disk restore vm --from {} --as restored", snapshot(&cluster)));
+    assert_holds(&cluster, "restored", &whole);
+}
+
+#[test]
+fn a_disk_whose_manifest_is_damaged_or_gone_is_restored_by_naming_its_redo_log() {
+    let cluster = on_files();
+    let (folder, disks) = (cluster.volumes_dir(), ["vm", "vm.data"]);
+    cluster.import("golden", &[5; 2 * MIB]);
+    cluster.ok("disk clone vm vm.data --from golden");
+    let logged = [1, 2].map(|seed| random_bytes(seed, MIB));
+    let logs = [0, 1].map(|it| log(&cluster, disks[it], &logged[it]).path.file_name().unwrap().display().to_string());
+    let manifests = disks.map(|disk| folder.join(format!("_manifest.{}.0", identity_of(&cluster, disk))));
+    fs::write(&manifests[0], "?").and_then(|()| fs::remove_file(&manifests[1])).unwrap();
+    forget_all(&cluster);
+
+    for (it, disk) in disks.into_iter().enumerate() {
+        let restore = format!("disk restore {disk} --from {} --as saved{it}", folder.display());
+        assert!(cluster.fails(&restore).contains("--redo-log"));
+        assert!(
+            cluster.fails(&format!("{restore} --redo-log {}", logs[1 - it])).contains("not the name of a redo log")
+        );
+        cluster.ok(&format!("{restore} --redo-log {}", logs[it]));
+        assert_holds(&cluster, &format!("saved{it}"), &[&logged[it][..], &[5; MIB]].concat());
+    }
+}
+
+#[test]
 fn an_image_that_is_gone_is_restored_with_its_clone_or_the_clone_is_refused() {
     let cluster = on_files();
     let content = random_bytes(1, MIB);
