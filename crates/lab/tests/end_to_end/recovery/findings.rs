@@ -2,7 +2,7 @@
 
 use super::{REOPEN, never_logging, restart_ended_daemons, stop_site};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
-use blockpool_array::manifests::{self, Manifest, Newest};
+use blockpool_array::manifests::{self, Manifest, ManifestName, Newest};
 use blockpool_lab::cluster::Backend;
 use std::collections::BTreeSet;
 use std::fs;
@@ -148,4 +148,22 @@ fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen()
         cluster.ok(&format!("disk restore vm --from {} --as saved", cluster.volumes_dir().display()));
         assert_eq!(cluster.connect(1, "saved").read(0, 4096), [7; 4096]);
     }
+}
+
+#[test]
+fn a_file_that_two_manifests_describe_is_left_out_and_every_other_manifest_gets_a_successor() {
+    let cluster = never_logging(Backend::Files);
+    ["vm", "sound"].into_iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
+    stop_site(&cluster);
+    let (Manifest::Disk(mut twin), _) = manifest_of(&cluster, "vm") else { panic!("it is a disk") };
+    let (folder, sound) = (cluster.volumes_dir(), manifest_of(&cluster, "sound").1);
+    (twin.volume.id.0, twin.id.0) = (1, 1);
+    fs::hard_link(folder.join("vm"), blockpool_array::identity_link(&folder, twin.volume.id)).unwrap();
+    fs::write(folder.join(ManifestName::first(twin.volume.id).to_string()), Manifest::Disk(twin).encode()).unwrap();
+
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("disks: 1.") && said.contains("vm is left out, since several manifests"), "{said}");
+    // A command of the old cluster that was paused would use this number.
+    assert!(sound.with_extension("1").exists());
 }

@@ -195,3 +195,19 @@ fn a_run_that_was_paused_after_its_last_check_says_that_writes_are_lost() {
     let said = recovery.run.succeeds();
     assert!(said.contains("had gone back to work") && !said.contains("logged all"), "{said}");
 }
+
+#[test]
+fn a_daemon_takes_no_client_until_it_has_taken_its_answer_back() {
+    let Some(cluster) = on_mount() else { return };
+    let mut recovery = SupervisedRecovery::start(&cluster);
+    let held = recovery.hold_at("requests/end");
+    cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    cluster.restart(Node::Etcd(0)).unwrap();
+    let has_tried = || fs::read_to_string(cluster.log_path(Node::Host(0))).unwrap().contains("can't answer");
+    wait_until("the host has found its etcd, and no room to say so", has_tried);
+    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &cluster.uri(0, "vm")];
+    assert!(!tool("qemu-io").args(write).start().finish().status.success());
+    cluster.heal_mounts(None).unwrap();
+    recovery.let_all_pass(held);
+    recovery.run.succeeds();
+}

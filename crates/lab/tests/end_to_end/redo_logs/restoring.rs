@@ -1,7 +1,10 @@
 //! `disk restore`, and what `disk adopt` does with the files of a disk that this cluster doesn't know (R26).
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::Backend;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -334,4 +337,41 @@ fn a_machine_that_cannot_see_a_lun_deletes_neither_its_link_nor_its_redo_log() {
     fs::remove_file(&path).and_then(|()| fs::remove_file(&link)).unwrap();
     cluster.ok("disk delete vm");
     assert_eq!(redo_logs(&cluster), [""; 0]);
+}
+
+#[tokio::test]
+async fn status_never_advises_one_names_interrupted_delete_for_another_name() {
+    let cluster = on_files();
+    let etcd = cluster.connect_etcd().await;
+    for (name, delete_volume) in [("doomed", true), ("kept", false)] {
+        cluster.ok(&format!("disk create {name} --size 1MiB"));
+        let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("it is gone") };
+        etcd.claim_disk(&disk, delete_volume).await.unwrap().unwrap();
+    }
+    let status = cluster.command(&["status"]).start().finish().stdout;
+    for (name, command) in [("doomed", "disk delete"), ("kept", "disk release")] {
+        let next_step = status.lines().skip_while(|line| !line.contains(name)).nth(1).unwrap();
+        assert!(next_step.contains(command), "{status}");
+    }
+}
+
+#[test]
+fn a_volume_that_is_cut_short_or_still_changes_is_no_snapshot() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    cluster.ok("disk create vm --size 1MiB");
+    write_and_drain(&cluster, "vm", &[7; MIB]);
+    let snapshot = snapshot(&cluster);
+    let restore = format!("disk restore vm --from {snapshot} --as restored");
+    let volume = fs::File::options().write(true).open(format!("{snapshot}/vm")).unwrap();
+    cluster.break_mount(MountFault::Hang, Scope::volume("restored")).unwrap();
+    let mut run = cluster.command(&restore.split(' ').collect::<Vec<_>>()).start();
+    wait_until("the copy has begun", || cluster.volumes_dir().join("restored").exists());
+    volume.write_all_at(&[8; 4096], 0).unwrap();
+    cluster.heal_mounts(None).unwrap();
+    assert!(run.finish().stderr.contains("has changed while it was read"));
+    volume.set_len(4096).unwrap();
+    assert!(cluster.fails(&restore).contains("smaller than the disk was"));
 }
