@@ -49,7 +49,7 @@ None of these lost acknowledged data.
 
 **One is still open.** A second `disk reopen` now flushes the array's names first. But if the cut comes before that run, and a host has
 already taken the disk over, the name is lost and the pin remains. The second run may then say that the disk isn't waiting, and the disk
-waits later, with a message that says which link to make. This needs a race with the host: `Outage` showed it in one series of three.
+waits later, with a message that says which link to make. This needs a race with the host: `Outage` showed it in one series of two.
 Having the second run link the name (ba6c709) was worse, and is taken out: a first run that was only paused then failed to link it, and
 deleted the redo log that was in use. `Paused` found that.
 
