@@ -1,8 +1,8 @@
 //! The guide's example site: the hosts hv1 to hv3, a machine that keeps the CA, and a file server.
 //!
-//! Each machine is a container (`machine/boot`) with the guide's own addresses and paths, and its own mount of the lab's
-//! slow file server, which like NFS proves nothing about a killed process. These are all that stand between a page and
-//! the shell:
+//! Each machine is a container (`machine/boot`) with the guide's own addresses and paths. It has its own mount of the
+//! lab's slow file server, on which, as on NFS, a write may outlive its process. These are all that stand between a page
+//! and the shell:
 //!
 //! | On the page | In the test |
 //! |---|---|
@@ -119,11 +119,8 @@ impl Site {
         static PACKAGE: OnceLock<Vec<u8>> = OnceLock::new();
         let package = PACKAGE.get_or_init(|| {
             let out = tempfile::tempdir().unwrap();
-            Command::new(repository().join("packaging/build-deb"))
-                .arg("--debug-build")
-                .arg(program("blockpool"))
-                .arg(out.path())
-                .succeeds();
+            let mut build = Command::new(repository().join("packaging/build-deb"));
+            build.arg("--debug-build").arg(program("blockpool")).arg(out.path()).succeeds();
             fs::read(fs::read_dir(&out).unwrap().next().unwrap().unwrap().path()).unwrap()
         });
         fs::write(self.home(machine).join(file_name), package).unwrap();
