@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
 use blockpool_array::Array;
 use blockpool_block::{Volume, VolumeId};
-use blockpool_lab::cluster::Node;
+use blockpool_lab::cluster::{ArraySpec, Node};
 use serde_json::{Value, json};
 
 pub fn on_array<T>(cluster: &Cluster, work: impl AsyncFnOnce(Array) -> Result<T, blockpool_array::Error>) -> T {
@@ -210,6 +210,35 @@ fn write_through_is_switched_while_a_client_writes() {
     client.write(0, &content[..4096]);
     cluster.resume(Node::Array);
     cluster.assert_holds(1, "vm", &content);
+}
+
+#[test]
+fn a_drain_returns_although_its_disk_leaves_every_owner_with_a_backlog() {
+    // Each stay leaves more scattered blocks than the array can apply before the next move.
+    const STAY: std::time::Duration = std::time::Duration::from_secs(2);
+    const BLOCKS_PER_STAY: usize = 600;
+    const GAP: usize = 128 << 10;
+    let cluster = Cluster::with(|spec| spec.array.iops = 150);
+    cluster.ok("disk create vm --size 4GiB");
+    let block = |stay: usize| [stay as u8 + 1; 4096];
+    let (mut drain, mut clients) = (None, Vec::new());
+    for stay in 0.. {
+        let mut client = cluster.connect(stay % 3, "vm");
+        (0..BLOCKS_PER_STAY).for_each(|index| client.write((stay * BLOCKS_PER_STAY + index) * GAP, &block(stay)));
+        clients.push(client);
+        let drain = drain.get_or_insert_with(|| cluster.command(&["drain", "vm"]).start());
+        std::thread::sleep(STAY);
+        if !drain.is_running() {
+            drain.succeeds();
+            break;
+        }
+        assert!(stay < 50, "the drain never returns");
+    }
+
+    cluster.kill_all_hosts().unwrap();
+    cluster.restart_array_as(ArraySpec { iops: 100_000, ..cluster.spec().array.clone() }).unwrap();
+    let reads = (0..BLOCKS_PER_STAY).map(|index| format!("--cmd=read -P 1 {} 4k", index * GAP));
+    tool("qemu-io").args(["-r", "-f", "raw"]).args(reads).arg(cluster.array_uri("vm")).succeeds();
 }
 
 #[test]

@@ -8,7 +8,7 @@ pub type Position = u64;
 
 /// Far enough apart not to share a page of the array's, and near enough for one read.
 pub(super) const NOTE_SLOTS: [BlockAddr; 2] = [0, 8];
-pub(super) const NOTES: BlockRange = NOTE_SLOTS[0]..NOTE_SLOTS[1] + 1;
+pub const NOTES: BlockRange = NOTE_SLOTS[0]..NOTE_SLOTS[1] + 1;
 const RING_START: BlockAddr = 16;
 
 /// One header has room to list the rest of a stripe this long.
