@@ -19,7 +19,7 @@ impl Trial {
             (Some(write), Reply::Written) => {
                 self.check_not_deleted(&open).and_then(|()| self.check_acknowledgement(&open, write))
             }
-            (_, Reply::Failed) if open.may_fail || self.going_back.has_overwritten_ring() => {
+            (_, Reply::Failed) if open.may_fail || self.going_back.has_overwritten_ring() && open.may_read_ring() => {
                 self.guests[open.disk].errands.extend(open.errand.clone());
                 Ok(())
             }
@@ -83,7 +83,7 @@ impl Trial {
             let peers = write.witnesses.get(index).map(|machines| machines & !(1 << machine_of(open.socket.host)));
             // A peer may also have the block from the array, if a takeover has put it there.
             let lacks_peers = peers.is_some_and(|peers| (peers.count_ones() as usize) < self.plan.setup.replicas);
-            if lacks_peers && !self.going_back.is_under_way() && !self.is_logged(open.disk, cell, open.sent) {
+            if lacks_peers && !self.is_logged(open.disk, cell, open.sent) {
                 return Err(
                     Symptom::EarlyAcknowledgement.because(format!("cell {cell} has reached fewer than N peers"))
                 );
