@@ -70,6 +70,34 @@ fn an_old_redo_log_is_never_replayed_over_a_drained_disk() {
 }
 
 #[test]
+fn a_clone_that_waited_on_an_old_copy_has_its_own_blocks_once_the_files_are_put_back() {
+    let (cluster, [image, own]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, 8 * MIB)));
+    cluster.import("golden", &image);
+    cluster.ok("disk clone vm --from golden");
+    write_and_drain(&cluster, "vm", &own[..4096]);
+    copy_array(&cluster);
+    write_and_drain(&cluster, "vm", &own);
+    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
+    cluster.kill_all_hosts().unwrap();
+    copy(&cluster.volumes_dir(), cluster.path("right").as_ref());
+    let put_in_place = |folder| {
+        for file in ["_blockpool-metadata", "vm", &redo_log] {
+            copy(&Path::new(&cluster.path(folder)).join(file), &cluster.volumes_dir().join(file));
+        }
+    };
+    put_in_place("copy");
+    cluster.start_all_hosts().unwrap();
+
+    let mut client = cluster.connect(0, "vm");
+    std::thread::scope(|threads| {
+        let read = threads.spawn(|| client.read(0, own.len()));
+        cluster.wait_for_state("vm", "waiting");
+        put_in_place("right");
+        assert_same("the disk", &read.join().unwrap(), &own);
+    });
+}
+
+#[test]
 fn a_copy_that_is_mounted_under_a_running_owner_is_not_read() {
     let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, MIB)));
     for disk in ["vm", "unchanged"] {
