@@ -1,10 +1,13 @@
 //! Gives an image that has no boot trace that of an image whose content it shares.
 //!
 //! Both indexes say where a block of the lender's boot lies in the borrower. The result is only a hint, like any trace.
+//!
+//! A search reads the borrower's whole index, which is too much to repeat for every clone. So a search that fails saves
+//! a boot without steps, which names the lenders that it tried, and clones search again only when those have changed.
 
 use super::Operator;
 use anyhow::Result;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Image, Map};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint, Image, Map, mix};
 use blockpool_cluster::etcd::Named;
 use blockpool_pool::boot_trace::{self, Boot, Places, Step};
 use blockpool_pool::index::{ENTRIES, Layout, Node, entry};
@@ -17,6 +20,13 @@ const SAMPLE_BLOCKS: usize = 128;
 const LEAST_SHARE: f64 = 0.6;
 const READS_IN_FLIGHT: usize = 64;
 
+/// When to look for a lender.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Search {
+    Always,
+    IfLendersChanged,
+}
+
 /// An image that has a trace, with the keys of some blocks of that.
 struct Lender {
     image: Image,
@@ -26,36 +36,61 @@ struct Lender {
 
 impl Operator {
     /// For an image that works without a trace, so a failure is only reported.
-    pub(super) async fn try_to_borrow_trace(&self, image: &Image) {
-        if let Err(error) = self.borrow_trace(image).await {
+    pub(super) async fn try_to_borrow_trace(&self, image: &Image, search: Search) {
+        if let Err(error) = self.borrow_trace(image, search).await {
             eprintln!("blockpool: {} starts without a boot trace: {error:#}", image.volume);
         }
     }
 
     /// Does nothing if the image has a trace, or has no index, or no other image is like it.
-    pub(super) async fn borrow_trace(&self, image: &Image) -> Result<()> {
-        if image.index.is_none() || !self.trace_of(image).await?.is_empty() {
+    pub(super) async fn borrow_trace(&self, image: &Image, search: Search) -> Result<()> {
+        if image.index.is_none() {
             return Ok(());
         }
-        let Some(Lender { image: lender, trace, .. }) = self.choose_lender(image).await? else { return Ok(()) };
-        let keys = self.keys_at(&lender, trace.iter().flat_map(|step| step.range()).collect()).await?;
-        let places = self.places_of(image, keys.values().copied()).await?;
-        let steps = boot_trace::translate(&trace, &keys, &places);
-        self.write_boot_trace(image.volume.id, &[Boot { reader: 0, steps, is_complete: true }]).await
+        let saved = self.read_boot_trace(image.volume.id).await?;
+        if saved.iter().any(|boot| !boot.steps.is_empty()) {
+            return Ok(());
+        }
+        let lenders = self.traced_images().await?;
+        // A trace counts as another each time that it has doubled, since its first reads say little of the whole boot.
+        let tried =
+            lenders.iter().fold(0, |all, (lender, trace)| all ^ mix(mix(lender.id.0) ^ u64::from(trace.len().ilog2())));
+        if lenders.is_empty() || search == Search::IfLendersChanged && saved.iter().any(|boot| boot.reader == tried) {
+            return Ok(());
+        }
+        let mut steps = Vec::new();
+        if let Some(Lender { image: lender, trace, .. }) = self.choose_lender(image, lenders).await? {
+            let keys = self.keys_at(&lender, trace.iter().flat_map(|step| step.range()).collect()).await?;
+            let places = self.places_of(image, keys.values().copied()).await?;
+            steps = boot_trace::translate(&trace, &keys, &places);
+        }
+        // The hosts may have saved a real boot meanwhile.
+        if !self.trace_of(image).await?.is_empty() {
+            return Ok(());
+        }
+        self.write_boot_trace(image.volume.id, &[Boot { reader: tried, steps, is_complete: true }]).await
     }
 
     pub(super) async fn trace_of(&self, image: &Image) -> Result<Vec<Step>> {
         Ok(boot_trace::merge(&self.read_boot_trace(image.volume.id).await?))
     }
 
-    async fn choose_lender(&self, borrower: &Image) -> Result<Option<Lender>> {
-        let mut lenders = Vec::new();
+    /// The images that have an index and a trace that can be read.
+    async fn traced_images(&self) -> Result<Vec<(Image, Vec<Step>)>> {
+        let mut traced = Vec::new();
         for name in self.etcd.names().await? {
-            let Named::Image(image) = name.named else { continue };
-            // One whose trace or index can't be read has nothing to lend.
-            if image.index.is_some() && image.id != borrower.id {
-                lenders.extend(self.as_lender(image).await.ok().filter(|lender| !lender.sample.is_empty()));
-            }
+            let Named::Image(image @ Image { index: Some(_), .. }) = name.named else { continue };
+            let trace = self.trace_of(&image).await.unwrap_or_default();
+            traced.extend((!trace.is_empty()).then_some((image, trace)));
+        }
+        Ok(traced)
+    }
+
+    async fn choose_lender(&self, borrower: &Image, traced: Vec<(Image, Vec<Step>)>) -> Result<Option<Lender>> {
+        let mut lenders = Vec::new();
+        for (image, trace) in traced {
+            // An image whose index can't be read has nothing to lend.
+            lenders.extend(self.as_lender(image, trace).await.ok().filter(|lender| !lender.sample.is_empty()));
         }
         if lenders.is_empty() {
             return Ok(None);
@@ -67,8 +102,7 @@ impl Operator {
         Ok(lenders.into_iter().filter(|it| share(it) >= LEAST_SHARE).max_by(|a, b| share(a).total_cmp(&share(b))))
     }
 
-    async fn as_lender(&self, image: Image) -> Result<Lender> {
-        let trace = self.trace_of(&image).await?;
+    async fn as_lender(&self, image: Image, trace: Vec<Step>) -> Result<Lender> {
         let sample = self.keys_at(&image, sample(&trace, SAMPLE_BLOCKS).into_iter().collect()).await?;
         Ok(Lender { image, trace, sample })
     }

@@ -1,7 +1,7 @@
 //! Loading an image's boot into the pool, and finding out how much of it is there.
 
 use super::Operator;
-use super::borrow::sample;
+use super::borrow::{Search, sample};
 use super::contacts::LiveHosts;
 use anyhow::{Result, ensure};
 use blockpool_block::{BLOCK_BYTES, Cell, Fingerprint, Image};
@@ -32,7 +32,7 @@ impl Operator {
     pub async fn warm_image(&self, name: &str) -> Result<BootInPool> {
         let image = self.image(name).await?;
         self.array.probe().await?;
-        self.borrow_trace(&image).await?;
+        self.borrow_trace(&image, Search::Always).await?;
         let trace = self.trace_of(&image).await?;
         ensure!(!trace.is_empty(), "image {name} has no boot trace yet; boot a clone of it, and wait a minute");
         let (bytes, sample) = (bytes_of(&trace), self.sample_of(&image, &trace).await?);
