@@ -107,9 +107,9 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
 
 #[cfg(debug_assertions)]
 fn planted(names: &[String], scene: Option<blockpool_sim::Scene>, threads: Option<usize>, enough: usize) -> bool {
-    use blockpool_block::planted::BUGS;
+    use blockpool_sim::planted::simulated;
     println!("| Rule | Bug | Seeds that fail | First | What it shows |\n|---|---|--:|--:|---|");
-    let is_found = |&&(rule, bug): &&(u32, _)| {
+    let is_found = |&(rule, bug): &(u32, _)| {
         let seeds = scene.map_or_else(|| blockpool_sim::planted::seeds_for(bug), blockpool_sim::suite::scene);
         let findings = blockpool_sim::planted::hunt(bug, seeds, threads, enough);
         let mut counts = std::collections::BTreeMap::new();
@@ -118,8 +118,8 @@ fn planted(names: &[String], scene: Option<blockpool_sim::Scene>, threads: Optio
         println!("| R{rule} | {bug:?} | {} of {} | {first} | {counts:?} |", findings.failures.len(), findings.seeds);
         !findings.failures.is_empty()
     };
-    let named = BUGS.iter().filter(|(_, bug)| names.is_empty() || names.contains(&format!("{bug:?}")));
-    named.filter(is_found).count() == if names.is_empty() { BUGS.len() } else { names.len() }
+    let named = simulated().filter(|(_, bug)| names.is_empty() || names.contains(&format!("{bug:?}")));
+    named.filter(is_found).count() == if names.is_empty() { simulated().count() } else { names.len() }
 }
 
 fn digest(seeds: u64, threads: usize, lists_each: bool) -> bool {

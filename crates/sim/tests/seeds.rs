@@ -53,13 +53,12 @@ fn a_fleet_boots_and_drains_while_hosts_fail() {
 #[cfg(debug_assertions)]
 #[test]
 fn every_planted_bug_is_found() {
-    use blockpool_block::planted::BUGS;
-    use blockpool_sim::planted::{hunt, seeds_for};
+    use blockpool_sim::planted::{hunt, seeds_for, simulated};
     const ENOUGH: usize = 3;
     for rule in (1..=20).chain([22, 25]) {
-        assert!(BUGS.iter().any(|(broken, _)| *broken == rule), "no bug is planted against R{rule}");
+        assert!(simulated().any(|(broken, _)| broken == rule), "no bug is planted against R{rule}");
     }
-    for &(rule, bug) in BUGS {
+    for (rule, bug) in simulated() {
         let failures = hunt(bug, seeds_for(bug), None, ENOUGH).failures;
         assert!(failures.len() >= ENOUGH, "{bug:?}, against R{rule}, was found by only {} seeds", failures.len());
         let failure = &failures[0];

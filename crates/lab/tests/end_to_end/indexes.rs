@@ -4,6 +4,7 @@ use crate::harness::{Cluster, MIB, assert_same, nbd, random_bytes, wait_until};
 use crate::in_and_out::{array_bytes, on_array};
 use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::Backend;
+use blockpool_pool::boot_trace::{self, Boot, Step};
 use serde_json::Value;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -116,6 +117,16 @@ pub fn total(cluster: &Cluster, metric: &str) -> usize {
     (0..3).map(|host| cluster.metrics(host).sum(metric) as usize).sum()
 }
 
+/// Has the hosts read the index of a 4 MiB image, which they do only along a boot trace: this one has each page's last block.
+fn load_pieces(cluster: &Cluster, image: &str) {
+    let is_trace = |path: &PathBuf| path.to_string_lossy().contains("/_blockpool-trace-");
+    let trace = fs::read_dir(cluster.volumes_dir()).unwrap().map(|entry| entry.unwrap().path()).find(is_trace).unwrap();
+    let volume = VolumeId(u64::from_str_radix(trace.to_string_lossy().rsplit('-').next().unwrap(), 16).unwrap());
+    let steps = (1..=8).flat_map(|page| Step::of(page * 128 - 1..page * 128)).collect();
+    overwrite(&trace, 0, &boot_trace::encode(volume, 0, &[Boot { reader: 0, steps, is_complete: true }]));
+    cluster.ok(&format!("image warm {image}"));
+}
+
 #[test]
 fn a_damaged_foreign_or_missing_index_changes_no_read() {
     let cluster = on_files();
@@ -132,6 +143,7 @@ fn a_damaged_foreign_or_missing_index_changes_no_read() {
         let (content, before) = (random_bytes(seed, 4 * MIB), total(&cluster, "blockpool_index_blocks_unusable_total"));
         cluster.import_anew("golden", &content);
         harm(&index_files(&cluster)[0]);
+        load_pieces(&cluster, "golden");
         assert_same("the image", &cluster.connect(0, "golden").read(0, content.len()), &content);
         wait_until("the damage is counted", || total(&cluster, "blockpool_index_blocks_unusable_total") > before);
         cluster.ok("image delete golden");
@@ -147,6 +159,7 @@ fn a_changed_image_fails_the_read_and_raises_the_alarm_but_a_clone_has_its_own_v
     cluster.ok("disk clone vm --from golden");
     let image = cluster.volumes_dir().join("golden");
     overwrite(&image, MIB, b"change");
+    load_pieces(&cluster, "golden");
 
     let mut client = cluster.connect(0, "golden");
     client.send(&nbd::request(nbd::READ, MIB as u64, BLOCK as u32)).unwrap();
@@ -203,4 +216,27 @@ fn a_new_version_borrows_its_trace_and_is_warmed_by_reading_only_what_is_new() {
     boot(&cluster, 1, "vm-1", SHIFT, &new);
     wait_until("the new content is counted", || loaded() - before >= 32 * 2 * BLOCK);
     assert!(loaded() - before <= 4 * MIB * 15 / 100, "{} bytes were read", loaded() - before);
+}
+
+#[test]
+fn an_image_that_came_before_its_predecessors_first_boot_borrows_a_trace_when_it_is_cloned() {
+    let (cluster, old) = (Cluster::start(), random_bytes(1, 64 * MIB));
+    cluster.import("old", &old);
+    cluster.import("new", &[&random_bytes(3, BLOCK), &old[..]].concat());
+    cluster.import("unrelated", &random_bytes(2, 64 * MIB));
+    cluster.ok("disk clone vm-0 --from old");
+    boot(&cluster, 0, "vm-0", 0, &old);
+    wait_until("the trace is saved", || row(&cluster, "old")["boot_bytes"] == 4 * MIB);
+
+    let [first, second] = ["vm-1", "vm-2"].map(|name| {
+        let before = array_bytes(&cluster, "read");
+        cluster.ok(&format!("disk clone {name} --from unrelated"));
+        array_bytes(&cluster, "read") - before
+    });
+    assert!(first > 128 * BLOCK && second < 32 * BLOCK, "only the first reads the index: {first} and {second} bytes");
+    assert_eq!(row(&cluster, "unrelated")["boot_bytes"], Value::Null);
+
+    assert_eq!(row(&cluster, "new")["boot_bytes"], Value::Null);
+    cluster.ok("disk clone vm-3 --from new");
+    assert_eq!(row(&cluster, "new")["boot_bytes"], 4 * MIB);
 }

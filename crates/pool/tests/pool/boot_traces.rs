@@ -29,7 +29,13 @@ impl Cluster {
     fn restart(&mut self) {
         self.bed.restart();
         self.bed.run_for(SECOND);
-        (self.bed.array.ops, self.bed.blocks_sent) = (0, 0);
+        (self.bed.array.ops, self.bed.array.index_ops, self.bed.blocks_sent) = (0, 0, 0);
+    }
+
+    /// Each step of a boot takes one read of the image and one of its index.
+    fn assert_little_else_was_read(&self) {
+        let (ops, index_ops) = (self.bed.array.ops, self.bed.array.index_ops);
+        assert!((ops - index_ops).max(index_ops) < STEPS as u64 * 11 / 10, "{ops}, of which {index_ops} of the index");
     }
 
     /// The parts of what was prefetched, from the array and from hosts, that were used.
@@ -90,7 +96,7 @@ fn the_trace_follows_a_change_of_habit() {
     (5..10).for_each(|reader| _ = cluster.boot_and_rest(reader, &new));
     cluster.restart();
     assert!(cluster.boot_and_rest(10, &new) < STEPS / 30);
-    assert!(cluster.bed.array.ops < STEPS as u64 * 11 / 10, "{}", cluster.bed.array.ops);
+    cluster.assert_little_else_was_read();
 }
 
 #[test]
@@ -106,7 +112,7 @@ fn neither_a_hostile_desktop_nor_backups_nor_desktops_that_wake_up_spoil_the_tra
     }
     cluster.restart();
     assert!(cluster.boot_and_rest(9, &honest) < STEPS / 30);
-    assert!(cluster.bed.array.ops < STEPS as u64 * 11 / 10, "{}", cluster.bed.array.ops);
+    cluster.assert_little_else_was_read();
 }
 
 #[test]
@@ -148,7 +154,8 @@ fn warming_loads_the_whole_boot_while_a_real_miss_waits_little() {
     cluster.bed.run_for(SECOND);
     assert!(cluster.bed.array.ops > 900, "the array is kept busy");
     assert!(cluster.read(0, 2, 0..1) < Duration::from_millis(50));
-    cluster.bed.run_for(3 * SECOND);
+    // The pieces of the index take as many ops as the boot itself.
+    cluster.bed.run_for(6 * SECOND);
     cluster.boot(1, 1, &order);
     assert!(cluster.sum(|stats| stats.blocks_from_array) <= 1);
 }

@@ -9,7 +9,7 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
-/// The seeds in which images have indexes, and either those or the images' volumes are damaged (R13).
+/// The seeds in which images have indexes, which are damaged (R13).
 pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
 /// The seeds in which the array or a redo log is set back to an earlier copy (R25).
 pub const GOING_BACK_SEEDS: std::ops::Range<u64> = 1 << 28..1 << 29;
