@@ -2,11 +2,10 @@
 
 use crate::directory::Directory;
 use crate::io::Io;
-use crate::members::{Members, Relays};
+use crate::members::Members;
 
 pub struct Services {
     pub io: Io,
     pub members: Members,
-    pub relays: Relays,
     pub directory: Directory,
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use blockpool_block::Random;
 use std::time::Duration;
 
-/// Enough for a page to be hot, and for each of two cells to spare three hosts.
+/// Enough for each of two cells to spare three hosts.
 pub const HOSTS: usize = 15;
 const IMAGE_BYTES: u64 = 24 << 20;
 const IMAGE: &str = "morning";

@@ -1,8 +1,8 @@
-//! Hints may be wrong or absurd, and hosts may disagree about who is whose relay. Neither may spoil or hang a read.
+//! Hints may be wrong or absurd, and hosts may disagree about which is a page's home. Neither may spoil or hang a read.
 
 use super::*;
 use blockpool_pool::boot_trace::Step;
-use blockpool_pool::{AskTrace, Hot, Message, PageId, Report, Stretch};
+use blockpool_pool::{AskTrace, Message, PageId, Report, Stretch};
 
 const HOSTS: usize = 20;
 const BLOCKS: u64 = 1200;
@@ -60,11 +60,7 @@ fn every_read_of_a_hot_image_ends_right_through_wrong_hints_loss_and_changes_of_
             match random.below(24) {
                 0 => cluster.bed.set_members((0..HOSTS).filter(|_| random.below(8) > 0)),
                 1..3 => cluster.bed.call(host, |pool, now| pool.handle_link_down(now, peer)),
-                3..8 => {
-                    let hot = if random.below(2) == 0 { Hot::Image(ImageId(id)) } else { Hot::Home(peer) };
-                    cluster.bed.call(host, |pool, now| pool.handle_message(now, peer, Message::Hot(hot)))
-                }
-                8..12 => cluster.bed.call(host, |pool, now| pool.handle_message(now, peer, hint(&mut random, host))),
+                3..12 => cluster.bed.call(host, |pool, now| pool.handle_message(now, peer, hint(&mut random, host))),
                 _ => {
                     ranges.push((id, start..start + 1 + random.below(40)));
                     cluster.start_read(host, &image(id), ranges[ranges.len() - 1].1.clone());
