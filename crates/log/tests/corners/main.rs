@@ -6,6 +6,7 @@ mod fences;
 mod hung_volumes;
 mod isolation;
 mod lost_array;
+mod lost_etcd;
 mod membership;
 mod moves;
 mod redo_log;

@@ -17,6 +17,8 @@ pub(crate) struct RecordView {
     /// The record that should replace `known`. It is sent again until the revision changes, since only that shows
     /// whether it was applied.
     proposal: Option<Record>,
+    /// Once the proposal has been sent: the session that was usable, and so recorded, before it first was.
+    first_sent_in: Option<Option<SessionId>>,
     /// The latest read that has been asked for, has begun, and has been answered. A swap counts as a read too.
     wanted: Ticket,
     begun: Ticket,
@@ -40,6 +42,7 @@ impl RecordView {
         RecordView {
             known,
             proposal: None,
+            first_sent_in: None,
             wanted,
             begun,
             answered,
@@ -61,7 +64,16 @@ impl RecordView {
     /// Takes a later revision, which also decides the proposal, and returns the record before it.
     pub fn advance(&mut self, later: &Revised) -> Option<Record> {
         (later.revision > self.known.revision).then(|| {
-            self.proposal = None;
+            // Only this host proposes itself as the owner. So an epoch that it has won began after the proposal was
+            // first sent, and whoever ends that epoch lists the session (R12), however this host has heard of it.
+            let has_won = |proposed: &Record| {
+                let is_same = (proposed.epoch, proposed.owner) == (later.record.epoch, later.record.owner);
+                is_same && proposed.epoch > self.known.record.epoch
+            };
+            let session = self.first_sent_in.flatten();
+            if let Some((won, session)) = self.proposal.take().filter(has_won).zip(session) {
+                self.confirmed = Some((session, won.epoch));
+            }
             std::mem::replace(&mut self.known, later.clone()).record
         })
     }
@@ -73,6 +85,7 @@ impl RecordView {
 
     pub fn propose(&mut self, change: impl FnOnce(&mut Record)) {
         assert!(self.is_settled(), "one proposal at a time");
+        self.first_sent_in = None;
         let record = self.proposal.insert(self.known.record.clone());
         if let Some((_, logged)) = self.logged.filter(|(epoch, _)| *epoch == record.epoch) {
             record.logged = record.logged.max(logged);
@@ -119,6 +132,9 @@ impl RecordView {
             None if self.wanted > self.answered => EtcdOp::Read { disk },
             None => return,
         };
+        if self.proposal.is_some() {
+            self.first_sent_in.get_or_insert(session);
+        }
         self.begun.0 += 1;
         self.call = Some(Call { tag: io.etcd(Caller::Record(disk), op), session });
     }

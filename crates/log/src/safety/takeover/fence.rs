@@ -1,7 +1,7 @@
 //! Step 3 of a takeover (R7): lists the sessions of the disk's former owners, and fences them one by one (R12).
 //!
 //! A former owner that has lost the array can't give a session up there. So a host whose fence is slow is also asked
-//! over the network, and needs no fence if it is quiet.
+//! over the network, and needs no fence if it is quiet. All of them are asked while etcd doesn't list their sessions.
 
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
@@ -30,6 +30,8 @@ pub(crate) struct Fencing {
     waits_for: Vec<Incarnation>,
     /// The host whose session was last sent a fence that hasn't succeeded, and when to ask it whether it is quiet.
     slow_host: Option<(Incarnation, Time)>,
+    /// When to ask all former owners whether they are quiet. None unless the last listing has failed.
+    ask_all_at: Option<Time>,
     /// The former owners that have said that they are quiet.
     quiet: Vec<Incarnation>,
 }
@@ -50,6 +52,9 @@ impl Fencing {
         if let Some((host, ask_at)) = self.slow_host.as_mut().filter(|(_, ask_at)| io.now() >= *ask_at) {
             io.send(*host, Message::AskQuiet(Box::new(known.clone())));
             *ask_at = io.now() + FENCE_RETRY;
+        }
+        if self.ask_all_at.is_some() {
+            self.ask_all(io, known, quiet_writer);
         }
         if self.call.is_some() || io.now() < self.retry_at {
             return false;
@@ -82,10 +87,24 @@ impl Fencing {
         is_quiet
     }
 
+    /// Does without the list of sessions once every former owner has said that it is quiet.
+    fn ask_all(&mut self, io: &mut Io, known: &Revised, quiet_writer: Option<Incarnation>) {
+        let mut hosts = hosts_to_fence(&known.record, io.me(), quiet_writer);
+        hosts.retain(|host| !self.quiet.contains(host));
+        if hosts.is_empty() {
+            (self.sessions, self.call, self.retry_at, self.ask_all_at) = (Some(Vec::new()), None, io.now(), None);
+        } else if self.ask_all_at.is_some_and(|ask_at| io.now() >= ask_at) {
+            hosts.into_iter().for_each(|host| io.send(host, Message::AskQuiet(Box::new(known.clone()))));
+            self.ask_all_at = Some(io.now() + FENCE_RETRY);
+        }
+    }
+
     /// The host's sessions stay recorded, since other disks may need them fenced.
     pub fn handle_quiet(&mut self, host: Incarnation) {
-        if self.slow_host.take_if(|(slow, _)| *slow == host).is_some() {
+        if !self.quiet.contains(&host) {
             self.quiet.push(host);
+        }
+        if self.slow_host.take_if(|(slow, _)| *slow == host).is_some() {
             (self.call, self.retry_at) = (None, Time::default());
         }
     }
@@ -96,8 +115,10 @@ impl Fencing {
         }
         let EtcdReply::Sessions(mut sessions) = reply else {
             self.retry_at = now + TICK / 2;
+            self.ask_all_at.get_or_insert(now);
             return;
         };
+        self.ask_all_at = None;
         sessions.retain(|session| self.left_at_failure.as_ref().is_none_or(|left| left.contains(session)));
         // Being fenced ends all of a healthy host's passes. So the fences that are likeliest to fail are tried first.
         sessions.sort_by_key(|(host, _)| match hosts.liveness(*host) {
