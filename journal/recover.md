@@ -51,11 +51,38 @@ They were made in two halves, with the mount restarted after each and again befo
   noticed. It now counts the logs of each disk once.
 - An owner that gives its segment up without etcd seemed bound to leave its peers holding logged writes for ever. It doesn't, since a heartbeat follows each batch at once.
 
+## etcd is lost in the middle of a handover
+
+The audit lost etcd while guests moved. A new owner had gathered 21 blocks and was waiting for its last swap, so it logged nothing, and the former owner and its
+peers kept copies that no record would release. `recover` refused with every daemon running, and `--abandon-hosts` lost acknowledged writes. The torture test had kept its
+guests in place for this scene, and so never saw it.
+
+Letting the former owner log again was no option, since it is sealed and the new owner may be writing the ring. So the new owner finishes what it can (1aa63a2):
+
+| etcd is lost | What happens |
+|---|---|
+| Before the first swap | The owner is unchanged, and logs |
+| After it, and nobody has seen the record | The same. No takeover is running that could write |
+| After it, the answer is lost, and a holder of the log has seen the record | That host passes the record on, and the new owner goes ahead |
+| While sealing | Seals need no etcd, and a quiet writer needs no fence |
+| Before the sessions are listed | Every former owner is asked whether it is quiet. If one doesn't say so, `recover` refuses |
+| After a fence | The new owner logs. The fenced host can't log its *other* disks until etcd has its next session, and `recover` refuses |
+| With the log gathered, or the last swap's answer lost | The new owner logs without the swap |
+| Before the old copies are dropped | They stop counting once the owner says that all is logged |
+
+The copies are not dropped, and their watermarks are not raised. An owner that has inherited an empty log writes no batch, so a raised watermark would lie beyond
+the chain's end, and the next takeover would call that damage.
+
+`crates/log/tests/corners/lost_etcd.rs` loses etcd at each of its calls in turn, in one handover, in two that overlap, and with the former owner's writes hanging. It then reads
+the disk from the array alone. It fails without any one of the five changes, and also if an owner answers before it has logged, or a takeover doesn't wait for a silent former owner. It has one
+peer for each disk, and its array lets a fenced host write on, so it doesn't show the sixth row. The simulator never asks hosts to log for a recovery.
+
 ## What is left
 
+- **A host whose session has ended can't log without etcd**, since R12 lets only a recorded session write. A handover that overtakes another fences a healthy host, so this needs no second fault.
 - **A peer can't log a dead owner's writes.** Taking a disk over needs etcd. So losing etcd and one host together loses that host's last seconds, although a peer has them.
   The command names the peer, which keeps them for as long as the operator hopes for the old etcd.
-- A host can be named although nothing is at risk: a peer whose segment was being replaced when etcd went hears of no later batch.
+- A host can be named although nothing is at risk: one of several peers may hold a write that was never committed.
 - If the old etcd comes back while the command is paused between stopping the daemons and telling them to end, they take clients again. What they then acknowledge and
   don't log is lost, and the command has already been told that all was logged.
 - An array that has lost its marker has lost the name of its notices too, so its daemons aren't asked. Their sessions are still fenced.
