@@ -77,6 +77,8 @@ the chain's end, and the next takeover would call that damage.
 the disk from the array alone. It fails without any one of the five changes, and also if an owner answers before it has logged, or a takeover doesn't wait for a silent former owner. It has one
 peer for each disk, and its array lets a fenced host write on, so it doesn't show the sixth row. The simulator never asks hosts to log for a recovery.
 
+On real processes, the audit's episode made `recover` refuse in 3 of 4 losses of etcd before the change, and in none of 47 after it (12 on files, the rest on the stand-in, 5 of them with two peers).
+
 ## What is left
 
 - **A host whose session has ended can't log without etcd**, since R12 lets only a recorded session write. A handover that overtakes another fences a healthy host, so this needs no second fault.
