@@ -1,10 +1,8 @@
 //! The daemon's standing with the operating system.
 
 use procfs::process::Process;
-use procfs::{CurrentSI, KernelStats};
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
-use rustix::thread::CpuSet;
 use rustix::time::{ClockId, clock_gettime};
 use std::time::Duration;
 
@@ -54,46 +52,9 @@ pub fn resident_bytes() -> usize {
     pages as usize * rustix::param::page_size()
 }
 
-/// The time of the cores that this process may run on, in clock ticks since the machine started.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CoreTime {
-    pub idle: u64,
-    pub all: u64,
-}
-
-/// None passes if it is unknown.
-pub fn core_time() -> CoreTime {
-    let (Ok(stats), Ok(allowed)) = (KernelStats::current(), rustix::thread::sched_getaffinity(None)) else {
-        return CoreTime::default();
-    };
-    let mut sum = CoreTime::default();
-    for (_, time) in stats.cpu_time.iter().enumerate().take(CpuSet::MAX_CPU).filter(|(core, _)| allowed.is_set(*core)) {
-        let idle = time.idle + time.iowait.unwrap_or(0);
-        let interrupted: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
-        sum.idle += idle;
-        sum.all += idle + time.user + time.nice + time.system + interrupted;
-    }
-    sum
-}
-
 pub fn usage() -> Usage {
     let status = Process::myself().and_then(|me| me.status());
     let (rss_kib, peak_rss_kib) = status.map_or((None, None), |status| (status.vmrss, status.vmhwm));
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10, peak_rss_bytes: peak_rss_kib.unwrap_or(0) << 10 }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_cores_that_the_daemon_may_use_are_counted() {
-        let (cores, of_all) = (rustix::thread::sched_getaffinity(None).unwrap().count(), core_time().all);
-        let mut one = CpuSet::new();
-        one.set(rustix::thread::sched_getcpu());
-        rustix::thread::sched_setaffinity(None, &one).unwrap();
-        let share = core_time().all as f64 * f64::from(cores) / of_all as f64;
-        assert!((0.6..1.4).contains(&share), "one core has {share} times its share of the time");
-    }
 }

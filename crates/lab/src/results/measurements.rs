@@ -56,9 +56,9 @@ pub const MEASUREMENTS: &[Measurement] = &[
     run("stream-before", "stream"),
     run("qemu", "qemu"),
     run("storm-wide", "storm-wide"),
-    // These two compare CPU at the same load for each host. Polling would add spare cores' time to the narrow one's.
-    run("wide-asleep", "storm-wide --set host.polling=false"),
-    run("narrow-asleep", "storm-wide --set host.polling=false --hosts 16 --desktops 533 --array-iops 667"),
+    // These two compare CPU at the same load for each host, so they are made together.
+    run("wide-cpu", "storm-wide"),
+    run("narrow-cpu", "storm-wide --hosts 16 --desktops 533 --array-iops 667"),
     run("hot-blocks", "hot-blocks"),
     run("one-pool", "one-pool"),
     run("leave-and-join", "leave-and-join"),

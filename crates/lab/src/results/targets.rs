@@ -174,7 +174,7 @@ pub const SCALE: &[Target] = &[
     Target("`storm-wide`: p99 wait, s", "storm-wide wait_s/p99", Reported),
     Target("`storm-wide`: median wait, s", "storm-wide wait_s/median", Reported),
     Target("`storm-wide`: drain, s", "storm-wide dirty/drain_s", AtMost(20.0)),
-    Target("CPU for a request on 120 hosts, times that on 16", "wide-asleep hosts/cpu_us_per_request / narrow-asleep hosts/cpu_us_per_request", AtMost(1.25)),
+    Target("CPU for a request on 120 hosts, times that on 16", "wide-cpu hosts/cpu_us_per_request / narrow-cpu hosts/cpu_us_per_request", AtMost(1.25)),
     Target("etcd ops for each desktop, at 1/64 of a boot", "storm-wide hosts/etcd_ops / storm-wide desktops/count", Reported),
     Target("etcd ops for each desktop, at four times that I/O", "storm-small hosts/etcd_ops / storm-small desktops/count", Reported),
 ];

@@ -42,6 +42,13 @@ fn wait_until_all_are_up(cluster: &Cluster, started: &mut Background) {
 }
 
 #[test]
+fn a_configuration_that_asks_for_polling_starts_with_a_warning() {
+    let cluster = Cluster::with(|spec| spec.settings.push("host.polling = true".to_owned()));
+    let log = std::fs::read_to_string(cluster.dir().join("logs/host-0.log")).unwrap();
+    assert!(log.contains("host.polling has no effect"), "{log}");
+}
+
+#[test]
 fn a_second_daemon_with_a_hosts_name_is_refused_whether_that_host_answers_or_not() {
     let cluster = Cluster::start();
     let twin = configuration(&cluster, "twin", move_elsewhere);

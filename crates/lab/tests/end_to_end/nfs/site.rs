@@ -49,7 +49,6 @@ impl Site {
             (spec.backend, spec.mounts) = (Backend::Files, Some("/nfs".into()));
             spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', '{POWER_OFFS}']"));
             spec.settings.push(format!("array.fence.grace_seconds = {}", GRACE.as_secs()));
-            spec.settings.push("host.polling = false".to_owned());
             spec.programs = std::env::var_os("BLOCKPOOL_BIN").map(PathBuf::from).or(spec.programs.take());
         });
         Site { cluster, began }
