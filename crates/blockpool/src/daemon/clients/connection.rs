@@ -1,7 +1,6 @@
 //! One client's socket: reads while its transmission has room, and writes while the client has.
 
 use super::overhead::Charge;
-use super::request_reader::Received;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
 use blockpool_block::{DiskId, Volume, VolumeName};
@@ -26,10 +25,6 @@ pub struct Connection {
     deaf: bool,
     /// Received, and not yet taken by the transmission.
     unread: Vec<u8>,
-    /// The size of the latest read, or half of this before it, whichever is more.
-    recent_read_bytes: usize,
-    /// A helper is reading from the socket, and nobody else may.
-    is_read_lent: bool,
     pub pause: Pause,
     /// It is on the list of connections to attend to.
     pub listed: bool,
@@ -56,8 +51,6 @@ impl Connection {
             socket,
             deaf: false,
             unread,
-            recent_read_bytes: 0,
-            is_read_lent: false,
             pause,
             listed: false,
             quiet_sweeps: 0,
@@ -88,9 +81,6 @@ impl Connection {
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
-        if self.is_read_lent || self.lend_read(shared) {
-            return Ok(());
-        }
         let Some(mut socket) = self.socket.take() else { return Ok(()) };
         let mut limit_bytes = RECEIVE_BYTES;
         if shared.overhead.is_excessive() {
@@ -101,31 +91,13 @@ impl Connection {
             limit_bytes = limit_bytes.min(self.transmission.awaited_payload_bytes() + LEAN_RECEIVE_BYTES);
         }
         let mut understood = Ok(());
-        let mut read_bytes = 0;
         let received = socket.receive(buffers, limit_bytes, |bytes| {
-            read_bytes += bytes.len();
             if understood.is_ok() {
                 understood = self.take(bytes, shared);
             }
             Ok(())
         });
-        self.note_read(read_bytes);
         self.socket = received.is_ok().then_some(socket);
-        self.count_overhead(shared);
-        understood
-    }
-
-    /// Takes what a helper has read.
-    pub fn take_received(&mut self, received: Received, shared: &mut Shared) -> io::Result<()> {
-        self.is_read_lent = false;
-        self.note_read(received.total_bytes());
-        let understood = received.feed(|bytes, blocks| {
-            self.take(bytes, shared)?;
-            // A transmission that awaits a payload has taken every byte before it.
-            let refused = self.transmission.take_blocks(blocks, shared).err().unwrap_or_default();
-            refused.iter().try_for_each(|block| self.take(&block[..], shared))
-        });
-        self.unread.shrink_to_fit();
         self.count_overhead(shared);
         understood
     }
@@ -143,30 +115,8 @@ impl Connection {
         }
         self.count_overhead(shared);
         let write = self.has_unsent_replies() && !self.transmission.outbox.is_lent();
-        let interest = Interest { read: self.pause == Pause::NeedsBytes && !self.is_read_lent, write };
+        let interest = Interest { read: self.pause == Pause::NeedsBytes, write };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
-    }
-
-    fn note_read(&mut self, bytes: usize) {
-        // An empty read is the stream's end, which only the driver's own read can report.
-        self.recent_read_bytes = if bytes == 0 { 0 } else { bytes.max(self.recent_read_bytes / 2) };
-    }
-
-    fn lend_read(&mut self, shared: &mut Shared) -> bool {
-        let has_room = self.pause == Pause::NeedsBytes && self.unread.is_empty() && !shared.overhead.is_excessive();
-        if has_room
-            && shared.request_reader.is_worth_it(self.recent_read_bytes)
-            && let Some(socket) = self.socket.as_ref().and_then(Socket::plain)
-        {
-            shared.request_reader.lend(
-                self.transmission.id,
-                socket,
-                RECEIVE_BYTES,
-                self.transmission.awaited_payload_bytes(),
-            );
-            self.is_read_lent = true;
-        }
-        self.is_read_lent
     }
 
     fn count_overhead(&mut self, shared: &mut Shared) {

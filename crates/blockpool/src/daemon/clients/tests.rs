@@ -34,7 +34,6 @@ impl Bench {
         for event in events {
             match event {
                 Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
-                Event::Received { connection, received } => self.clients.handle_received(connection, received),
                 _ => panic!("not a helper's"),
             }
         }
@@ -227,7 +226,7 @@ fn replies_stay_whole_when_the_reply_sender_finds_the_socket_full() {
     assert!(parcels > 0);
 }
 
-/// Made of write requests, so that a helper which looks for a header inside it finds one, at any multiple of 4 bytes.
+/// Made of write requests, so that a parser which loses its place finds a header, at any multiple of 4 bytes.
 fn misleading_payload(random: &mut Random, length: usize) -> Vec<u8> {
     let mut bytes = Vec::new();
     while bytes.len() < length {
@@ -239,10 +238,9 @@ fn misleading_payload(random: &mut Random, length: usize) -> Vec<u8> {
 }
 
 #[test]
-fn writes_that_a_helper_reads_reach_the_host_whole_and_in_order() {
+fn writes_of_any_length_reach_the_host_whole_and_in_order() {
     let (mut bench, mut random) = (Bench::new(), Random::new(1));
     let mut guest = bench.connect(1);
-    bench.clients.set_overloaded(true);
     // Each write continues the one before, so together they must spell out `expected`.
     let (mut wire, mut expected) = (Vec::new(), Vec::new());
     while expected.len() < 32 << 20 {
@@ -262,9 +260,8 @@ fn writes_that_a_helper_reads_reach_the_host_whole_and_in_order() {
     std::thread::spawn(move || io::copy(&mut replies, &mut io::sink()));
     std::thread::spawn(move || guest.write_all(&wire));
 
-    let (mut written, mut unanswered, mut jobs) = (Vec::new(), Vec::new(), 0);
+    let (mut written, mut unanswered) = (Vec::new(), Vec::new());
     while written.len() < expected.len() {
-        jobs += bench.hear_from_helpers();
         for (id, request) in bench.requests() {
             let (offset, bytes) = match request {
                 log::Request::Write { offset, data } => (offset, data.to_vec()),
@@ -278,43 +275,10 @@ fn writes_that_a_helper_reads_reach_the_host_whole_and_in_order() {
             unanswered.push(id);
         }
         assert!(bench.clients.stats().write_buffer_bytes <= BUFFER_BYTES / 2);
-        // Answers are rare, so the budget often runs out in the middle of what the helper has read.
+        // Answers are rare, so the budget often runs out in the middle of what has been read.
         if random.next_u64().is_multiple_of(64) {
             unanswered.drain(..).for_each(|id| bench.clients.handle_reply(id, Reply::Written));
         }
     }
-    assert!(jobs > 0 && written == expected);
-}
-
-/// A connection whose next read will be lent, and its id.
-fn deep_writer(bench: &mut Bench) -> (UnixStream, ConnectionId) {
-    let mut guest = bench.connect(1);
-    (0..8).for_each(|_| ask(&mut guest, Command::Write, 0, 4096));
-    let id = bench.requests()[0].0.connection;
-    bench.clients.set_overloaded(true);
-    (guest, id)
-}
-
-#[test]
-fn a_first_write_drops_what_a_helper_has_read_from_a_hung_up_connection() {
-    let mut bench = Bench::new();
-    let ((mut ghost, ghost_id), mut successor) = (deep_writer(&mut bench), bench.connect(1));
-    ask(&mut ghost, Command::Write, 0, 4096);
-    assert!(bench.inputs().is_empty(), "the helper has it");
-    ghost.shutdown(std::net::Shutdown::Write).unwrap();
-    ask(&mut successor, Command::Write, 0, 4096);
-    let inputs = bench.inputs();
-    assert!(matches!(inputs[..], [Input::Disconnect { connection }, Input::Request { .. }] if connection == ghost_id));
-    while bench.hear_from_helpers() == 0 {}
-    assert!(bench.inputs().is_empty());
-}
-
-#[test]
-fn a_hang_up_that_the_helper_finds_is_noticed() {
-    let mut bench = Bench::new();
-    let (guest, _) = deep_writer(&mut bench);
-    guest.shutdown(std::net::Shutdown::Write).unwrap();
-    assert!(bench.inputs().is_empty());
-    while bench.hear_from_helpers() == 0 {}
-    assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+    assert!(written == expected);
 }

@@ -8,7 +8,6 @@ use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
 use super::reply_sender::ReplySender;
-use super::request_reader::RequestReader;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Block, Time};
 use blockpool_host::Input;
@@ -32,7 +31,6 @@ pub struct Shared {
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
     pub reply_sender: ReplySender,
-    pub request_reader: RequestReader,
     pub overhead: Overhead,
 }
 
@@ -182,19 +180,6 @@ impl Transmission {
                 }
             }
         }
-    }
-
-    /// Takes blocks in place of their bytes, if they are just the payload that is awaited. Otherwise gives them back.
-    pub fn take_blocks(&mut self, blocks: Vec<Block>, shared: &mut Shared) -> Result<(), Vec<Block>> {
-        let Step::Payload { piece, rest, ref data } = self.step else { return Err(blocks) };
-        let is_whole_write = data.is_empty() && rest.length == 0;
-        let is_aligned = piece.cost() == piece.length as usize;
-        if !is_whole_write || !is_aligned || piece.cost() != blocks.len() * BLOCK_BYTES {
-            return Err(blocks);
-        }
-        self.submit(piece, log::Request::WriteBlocks { offset: piece.offset, blocks }, shared);
-        self.step = Step::Header;
-        Ok(())
     }
 
     /// Fails if only hanging up can tell the client of an error.
