@@ -67,10 +67,6 @@ impl Default for Readiness {
 }
 
 impl Readiness {
-    pub fn has_several(&self) -> bool {
-        self.0.len() > 1
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

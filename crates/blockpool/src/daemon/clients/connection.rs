@@ -114,8 +114,7 @@ impl Connection {
             self.send(shared);
         }
         self.count_overhead(shared);
-        let write = self.has_unsent_replies() && !self.transmission.outbox.is_lent();
-        let interest = Interest { read: self.pause == Pause::NeedsBytes, write };
+        let interest = Interest { read: self.pause == Pause::NeedsBytes, write: self.has_unsent_replies() };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
     }
 
@@ -148,15 +147,8 @@ impl Connection {
 
     fn send(&mut self, shared: &mut Shared) {
         let outbox = &mut self.transmission.outbox;
-        if outbox.is_lent() {
-            return;
-        }
         let socket = self.socket.as_mut().filter(|_| !self.deaf);
-        if shared.reply_sender.is_worth_it(outbox.lendable_replies())
-            && let Some(plain) = socket.as_deref().and_then(Socket::plain)
-        {
-            shared.reply_sender.lend(self.transmission.id, plain, outbox.lend());
-        } else if socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err()) {
+        if socket.is_none_or(|socket| socket.flush().and_then(|()| outbox.send(socket)).is_err()) {
             self.deaf = true;
             outbox.discard();
         }

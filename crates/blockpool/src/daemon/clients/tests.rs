@@ -2,7 +2,6 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use crate::daemon::mailbox::Event;
 use blockpool_block::{BLOCK_BYTES, Block, Random, Volume, VolumeId};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
@@ -15,29 +14,14 @@ const DISK_BYTES: u64 = 1 << 30;
 struct Bench {
     clients: Clients,
     poller: Poller,
-    mailbox: Mailbox,
     buffers: Buffers,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
-        let mailbox = Mailbox::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, mailbox.clone()).unwrap();
-        Bench { clients, poller, mailbox, buffers: Buffers::default() }
-    }
-
-    /// Says how many jobs came back.
-    fn hear_from_helpers(&mut self) -> usize {
-        let events = self.mailbox.take_all();
-        let jobs = events.len();
-        for event in events {
-            match event {
-                Event::Sent { connection, parcel, bytes } => self.clients.handle_sent(connection, parcel, bytes),
-                _ => panic!("not a helper's"),
-            }
-        }
-        jobs
+        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES);
+        Bench { clients, poller, buffers: Buffers::default() }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -199,11 +183,10 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
 }
 
 #[test]
-fn replies_stay_whole_when_the_reply_sender_finds_the_socket_full() {
+fn replies_stay_whole_when_the_socket_is_full() {
     const READS: u64 = 200;
     let mut bench = Bench::new();
     let mut guest = bench.connect(1);
-    bench.clients.set_busy(true);
     let mut requests = Vec::new();
     (0..READS).for_each(|cookie| {
         Request { cookie, ..Request::new(Command::Read, cookie * 7001, 9000) }.encode(&mut requests)
@@ -217,13 +200,10 @@ fn replies_stay_whole_when_the_reply_sender_finds_the_socket_full() {
         }
         guest
     });
-    let mut parcels = 0;
     while !reader.is_finished() {
         bench.serve_reads();
-        parcels += bench.hear_from_helpers();
     }
     reader.join().unwrap();
-    assert!(parcels > 0);
 }
 
 /// Made of write requests, so that a parser which loses its place finds a header, at any multiple of 4 bytes.

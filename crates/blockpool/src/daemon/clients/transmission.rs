@@ -7,7 +7,6 @@ use super::budget::{Budget, Share, cost};
 use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
-use super::reply_sender::ReplySender;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Block, Time};
 use blockpool_host::Input;
@@ -30,7 +29,6 @@ pub struct Shared {
     pub writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
-    pub reply_sender: ReplySender,
     pub overhead: Overhead,
 }
 
