@@ -8,7 +8,7 @@ use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
 use crate::daemon::metrics::RequestStats;
-use blockpool_block::{BLOCK_BYTES, Block, Time};
+use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_host::Input;
 use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
