@@ -82,6 +82,24 @@ fn a_workday_mostly_writes_and_a_stream_writes_twice_the_pool() {
 }
 
 #[test]
+fn desktops_get_their_own_files_from_the_array_while_a_neighbour_downloads() {
+    let report = run("own-files --desktops 4");
+    let figure = |path| report.figure(path).unwrap();
+    assert_eq!(figure("desktops/errors"), 0.0);
+    // Documents are most of what the desktops read, and the restart has left them in no cache.
+    assert!(figure("array_read_mib/other") > figure("desktops/read_mib") / 3.0);
+    assert!(figure("desktops/write_mib") > 100.0 && figure("downloaders_wait_s/worst") > 0.0);
+}
+
+#[test]
+fn unaligned_writes_reach_the_array_with_the_rest_of_their_blocks() {
+    // The run itself compares every block that was written in part with what the desktop expects there.
+    let report = run("unaligned --desktops 4");
+    assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert!(report.figure("desktops/writes") > Some(2000.0) && report.figure("dirty/drain_s").is_some());
+}
+
+#[test]
 fn a_virtio_guest_reads_the_right_bytes_through_qemu_in_every_setting() {
     let report = run_as_given("qemu --sample 64 --memory 256MiB");
     for way in ["nbd", "nbd_iothread", "nbd_polling", "nbd_long_polling", "file", "file_io_uring"] {

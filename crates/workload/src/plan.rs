@@ -5,6 +5,7 @@ use std::time::Duration;
 use blockpool_block::{Random, mix};
 use serde::{Deserialize, Serialize};
 
+use crate::Activity;
 use crate::content::IMAGES;
 use crate::load::Load;
 
@@ -59,6 +60,18 @@ pub fn fleet(hosts: usize, desktops: u32, spread: Duration, load: Load, seed: u6
         Assignment { desktop, image, host, power_on, load, group: Group::Ordinary }
     };
     (0..desktops).map(assign).collect()
+}
+
+/// Two stretches of load, with a restart of all hosts between them. In the first, every desktop saves documents. In the
+/// second, three desktops in four read theirs while the others download.
+pub fn own_files(hosts: usize, desktops: u32, spread: Duration, seed: u64) -> [Vec<Assignment>; 2] {
+    let work = |activity| Load::Work { activity, round: 0 };
+    let all = |activity| fleet(hosts, desktops, spread, work(activity), seed);
+    let mut later = all(Activity::OpenDocuments);
+    for desktop in &mut later[..desktops as usize / 4] {
+        (desktop.load, desktop.group) = (work(Activity::Download), Group::Heavy);
+    }
+    [all(Activity::SaveDocuments), later]
 }
 
 /// The n-th image is drawn 1/n as often as the first.

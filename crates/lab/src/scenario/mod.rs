@@ -19,6 +19,7 @@ pub mod steady;
 pub mod storm;
 pub mod volumes;
 pub mod watch;
+mod work;
 
 pub use indexes::Coverage;
 pub use report::{Findings, Report};
@@ -53,6 +54,10 @@ pub enum Scenario {
     Workday,
     /// 16 desktops write twice the pool's size, from front to back
     Stream,
+    /// After a restart, desktops read files that only they have, while their neighbours download
+    OwnFiles,
+    /// Office work in partitions that start at sector 63, so that hardly a write is aligned to 4 KiB
+    Unaligned,
     /// One desktop of storm-small at a time, on a warm cache
     Alone,
     /// After a storm, every desktop boots on another host and reads what it wrote
@@ -126,6 +131,8 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Storm | Scenario::StormSmall | Scenario::StormWide | Scenario::StormDebian => storm::storm,
         Scenario::StormHead | Scenario::Login | Scenario::Rush => storm::storm,
         Scenario::Workday | Scenario::Stream => steady::run,
+        Scenario::OwnFiles => work::own_files,
+        Scenario::Unaligned => work::unaligned,
         Scenario::Alone => storm::alone,
         Scenario::Morning => storm::morning,
         Scenario::Patch => sharing::patch,

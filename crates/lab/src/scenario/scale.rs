@@ -66,6 +66,8 @@ impl Scale {
             Scenario::Login => Scale { trace: Trace::WindowsLogin, ..small },
             Scenario::Workday => Scale { spread_s: 300.0, ..small },
             Scenario::Stream => Scale { desktops: 16, ..small },
+            Scenario::OwnFiles => Scale { desktops: 256, array_iops: 20_000, spread_s: 4.0, ..small },
+            Scenario::Unaligned => Scale { desktops: 528, ..Scale::of(Scenario::OwnFiles) },
             Scenario::StormWide | Scenario::HotBlocks => {
                 Scale { desktops: 4_000, array_iops: 5_000, sample: 64, spread_s: 60.0, ..wide }
             }
