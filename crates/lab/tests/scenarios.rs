@@ -1,6 +1,7 @@
 //! Small runs of the scenarios, and proof that their checks can fail.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
@@ -70,6 +71,47 @@ fn another_builds_programs_are_driven_through_their_own_commands() {
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
     assert_eq!(report.index, Some(Coverage::None));
     assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
+}
+
+#[test]
+fn two_builds_are_compared_in_turn_and_the_rows_of_two_machines_make_one_page() {
+    let dir = tempfile::tempdir().unwrap();
+    let results = |arguments: &str| {
+        let output = Command::new(LAB).current_dir(&dir).arg("results").args(arguments.split(' ')).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    // Like that of 0.1.0, the earlier build's lab knows no indexes and can't play these scenarios.
+    let (old, lab) = (dir.path().join("old"), dir.path().join("old/blockpool-lab"));
+    std::fs::create_dir(&old).unwrap();
+    std::os::unix::fs::symlink(Path::new(LAB).with_file_name("blockpool"), old.join("blockpool")).unwrap();
+    std::fs::write(&lab, format!("#!/bin/sh\n[ \"$1\" != run ] && exec '{LAB}' \"$@\"\n")).unwrap();
+    std::fs::set_permissions(&lab, PermissionsExt::from_mode(0o755)).unwrap();
+
+    let (builds, small) = ("--before old --commit new", "--hosts 2 --memory 64MiB --sample 64 --array-iops 100000");
+    let (is_ok, log) = results(&format!("head-cold {builds} --rounds 2 --docs one -- {small} --desktops 2"));
+    assert!(is_ok, "{log}");
+    let turns: Vec<_> = log.lines().filter_map(|line| line.strip_prefix("head-cold with ")?.get(..3)).collect();
+    assert_eq!(turns, ["old", "new", "old", "new"]);
+    // The lab refuses to run a single desktop, so both of these runs fail.
+    assert!(!results(&format!("login {builds} --rounds 1 --docs two -- --desktops 1")).0);
+    assert!(results("--combine one two --docs both").0);
+
+    let page = std::fs::read_to_string(dir.path().join("both/results.md")).unwrap();
+    let row = |name: &str| -> Vec<&str> {
+        let line = page.lines().find(|line| line.starts_with(&format!("| `{name}` |"))).expect(&page);
+        line.split('|').map(str::trim).skip(3).collect()
+    };
+    assert_eq!((row("head-cold")[0], row("login")[7]), ("old → new", "**2 failed**"));
+    let [(before, worst_before), (now, worst_now)] = ["head-cold-before", "head-cold"].map(|name| {
+        let runs = std::fs::read(dir.path().join(format!("both/results/runs/{name}.json"))).unwrap();
+        let runs: Vec<serde_json::Value> = serde_json::from_slice(&runs).unwrap();
+        assert_eq!(runs[0]["report"]["index"], if name == "head-cold" { "boot" } else { "none" });
+        let [a, b] = [0, 1].map(|round| runs[round]["report"]["wait_s"]["p99"].as_f64().unwrap());
+        ((a + b) / 2.0, a.max(b))
+    });
+    for (cell, figure) in row("head-cold")[1..].iter().zip([before, worst_before, now, worst_now, now / before]) {
+        assert!((cell.parse::<f64>().unwrap() / figure - 1.0).abs() < 0.01, "{figure} is not in {page}");
+    }
 }
 
 #[test]

@@ -1,15 +1,5 @@
 //! The runs behind `docs/results.md`.
 
-/// The measurement that is made with the programs of the tag `baseline`.
-pub const BASELINE: &str = "baseline";
-
-/// The commit whose programs the measurements named `…-before` run, under this build's load generator.
-pub const BEFORE_COMMIT: &str = "5d7203d";
-
-pub fn is_of_before(name: &str) -> bool {
-    name.ends_with("-before")
-}
-
 pub struct Measurement {
     pub name: &'static str,
     /// What follows `blockpool-lab run`.
@@ -22,8 +12,6 @@ const fn run(name: &'static str, arguments: &'static str) -> Measurement {
 
 pub const MEASUREMENTS: &[Measurement] = &[
     run("storm-small", "storm-small"),
-    run(BASELINE, "storm-small"),
-    run("storm-small-before", "storm-small"),
     run("per-host", "storm-small --against per-host"),
     run("array", "storm-small --against array"),
     run("alone", "alone"),
@@ -31,29 +19,22 @@ pub const MEASUREMENTS: &[Measurement] = &[
     run("storm-debian", "storm-debian"),
     // Half of the 167 MiB/s that the array's ops could otherwise carry.
     run("harsh-array", "storm-small --array-write-cost 2 --array-bandwidth 83MiB"),
-    run("harsh-array-before", "storm-small --array-write-cost 2 --array-bandwidth 83MiB"),
     run("short-spread", "storm-small --spread 4s"),
     run("head-cold", "storm-head --start cold"),
-    run("head-cold-before", "storm-head --start cold"),
     run("head-warm", "storm-head --start warm"),
     run("head-restart", "storm-head --start restart"),
-    run("head-restart-before", "storm-head --start restart"),
     run("head-rollout", "storm-head --start rollout"),
-    run("head-rollout-before", "storm-head --start rollout"),
     run("head-cold-varied", "storm-head --start cold --vary"),
-    run("head-cold-varied-before", "storm-head --start cold --vary"),
     run("head-warm-varied", "storm-head --start warm --vary"),
     run("head-restart-varied", "storm-head --start restart --vary"),
-    run("head-restart-varied-before", "storm-head --start restart --vary"),
     run("head-rollout-varied", "storm-head --start rollout --vary"),
-    run("head-rollout-varied-before", "storm-head --start rollout --vary"),
     run("debian-rollout", "storm-debian --start rollout --vary"),
     run("login", "login"),
-    run("login-before", "login"),
     run("workday", "workday"),
-    run("workday-before", "workday"),
+    run("workday-40s", "workday --spread 40s"),
+    run("own-files", "own-files"),
+    run("unaligned", "unaligned"),
     run("stream", "stream"),
-    run("stream-before", "stream"),
     run("qemu", "qemu"),
     run("storm-wide", "storm-wide"),
     // These two compare CPU at the same load for each host, so they are made together.

@@ -1,7 +1,7 @@
 //! Making a run, and keeping its report together with where it came from.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -9,9 +9,21 @@ use anyhow::{Context, Result, ensure};
 use procfs::{CpuInfo, Current, Meminfo, Uptime};
 use serde::{Deserialize, Serialize};
 
+use super::build::Build;
 use super::measurements::Measurement;
 use crate::json_file;
 use crate::scenario::Report;
+
+/// Added to a measurement's name for the runs of the earlier build.
+const BEFORE: &str = "-before";
+
+pub fn of_before(measurement: &str) -> String {
+    format!("{measurement}{BEFORE}")
+}
+
+pub fn is_of_before(name: &str) -> bool {
+    name.ends_with(BEFORE)
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Run {
@@ -25,6 +37,7 @@ pub struct Run {
 }
 
 /// All that is kept, by the name of the measurement.
+#[derive(Default)]
 pub struct Runs(pub BTreeMap<String, Vec<Run>>);
 
 impl Runs {
@@ -33,11 +46,53 @@ impl Runs {
             let path = entry?.path();
             Ok((path.file_stem().unwrap_or_default().to_string_lossy().into_owned(), json_file::read(&path)?))
         };
-        std::fs::read_dir(folder)?.map(load).collect::<Result<_>>().map(Runs)
+        let entries = std::fs::read_dir(folder).with_context(|| format!("can't read {}", folder.display()))?;
+        entries.map(load).collect::<Result<_>>().map(Runs)
+    }
+
+    /// A measurement that is in several folders gets the runs of all of them.
+    pub fn combine(folders: impl Iterator<Item = PathBuf>) -> Result<Runs> {
+        let mut all = Runs::default();
+        for folder in folders {
+            for (name, runs) in Runs::load(&folder)?.0 {
+                runs.into_iter().for_each(|run| all.add(name.clone(), run));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Only a measurement's first report keeps its series.
+    pub fn add(&mut self, name: String, mut run: Run) {
+        if let Some(report) = run.report.as_mut().filter(|_| self.reports(&name).next().is_some()) {
+            report.findings.series.clear();
+        }
+        self.0.entry(name).or_default().push(run);
+    }
+
+    /// Replaces the folder's runs of these measurements. The earlier build's go too, because figures can be compared
+    /// only if they were taken in turn.
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        let path = |name: &str| folder.join(format!("{name}.json"));
+        for (name, runs) in &self.0 {
+            json_file::write(&path(name), runs)?;
+            let before = of_before(name);
+            if !self.0.contains_key(&before) && path(&before).exists() {
+                std::fs::remove_file(path(&before))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn of(&self, name: &str) -> &[Run] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
     }
 
     pub fn reports(&self, name: &str) -> impl Iterator<Item = &Report> + use<'_> {
-        self.0.get(name).into_iter().flatten().filter_map(|run| run.report.as_ref())
+        self.of(name).iter().filter_map(|run| run.report.as_ref())
+    }
+
+    pub fn failures(&self, name: &str) -> usize {
+        self.of(name).len() - self.reports(name).count()
     }
 
     pub fn spread(&self, name: &str, figure: &str) -> Option<Spread> {
@@ -63,36 +118,20 @@ impl Spread {
     }
 }
 
-/// `program` is the lab that runs it, and `programs` the folder of another build for that lab to measure.
-pub fn measure(measurement: &Measurement, program: &Path, programs: Option<&Path>, commit: String) -> Result<Run> {
-    let busy_cores = busy_cores();
-    let out = tempfile::NamedTempFile::new()?;
-    let mut command = Command::new(program);
-    command.arg("run").args(measurement.arguments.split(' ')).arg("--out").arg(out.path());
-    command.args(programs.into_iter().flat_map(|folder| [Path::new("--programs"), folder]));
+pub fn measure(measurement: &Measurement, build: &Build, options: &[String], seed: u32) -> Result<Run> {
+    let words: Vec<&str> = measurement.arguments.split(' ').chain(options.iter().map(String::as_str)).collect();
+    let (scenario, busy_cores, out) = (words[0], busy_cores(), tempfile::NamedTempFile::new()?);
+    let mut command = build.command(scenario)?;
+    command.args(&words[1..]).arg(format!("--seed={seed}")).arg("--out").arg(out.path());
     let report = command.stdin(Stdio::null()).status()?.success().then(|| json_file::read(out.path())).transpose()?;
-    let command = format!("blockpool-lab run {}{}", measurement.arguments, programs.map_or("", |_| " --programs DIR"));
-    Ok(Run { commit, command, machine: machine(), busy_cores, report })
+    let programs = if build.has_lab_for(scenario) { "" } else { " --programs DIR" };
+    let command = format!("blockpool-lab run {}{programs}", words.join(" "));
+    Ok(Run { commit: build.name.clone(), command, machine: machine(), busy_cores, report })
 }
 
-/// Keeps a run, `with_earlier` ones of its measurement or in their place. Only the first keeps its series.
-pub fn keep(folder: &Path, name: &str, mut run: Run, with_earlier: bool) -> Result<()> {
-    let path = folder.join(format!("{name}.json"));
-    let mut runs: Vec<Run> = if with_earlier { json_file::read(&path)? } else { Vec::new() };
-    if let Some(report) = run.report.as_mut().filter(|_| runs.iter().any(|run| run.report.is_some())) {
-        report.findings.series.clear();
-    }
-    runs.push(run);
-    json_file::write(&path, &runs)
-}
-
-pub fn checked_out_commit(dir: &Path) -> Result<String> {
-    let git = Command::new("git")
-        .current_dir(dir)
-        .args(["rev-parse", "--short", "HEAD"])
-        .output()
-        .context("can't run git")?;
-    ensure!(git.status.success(), "{} is not a checkout, so its commit is unknown", dir.display());
+pub fn checked_out_commit() -> Result<String> {
+    let git = Command::new("git").args(["rev-parse", "--short", "HEAD"]).output().context("can't run git")?;
+    ensure!(git.status.success(), "this folder is not a checkout; name the build's commit with --commit");
     Ok(String::from_utf8(git.stdout)?.trim().to_owned())
 }
 

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use super::measurements::{BASELINE, is_of_before};
-use super::runs::{Run, Runs, Spread};
+use super::runs::{Run, Runs, Spread, is_of_before, of_before};
+use super::scoreboard::{Goal, ROWS, Row};
 use super::targets::{self, Bound, Target};
 
 /// How far a host's resident memory may exceed `--memory`.
 const RSS_ALLOWANCE_MIB: f64 = 48.0;
 
+/// The runs of `storm-small` that are kept from the tag of this name.
+const BASELINE: &str = "baseline";
+
 const RIVALS: [(&str, &str); 5] = [
     ("storm-small", "blockpool"),
-    ("storm-small-before", "blockpool at 5d7203d"),
-    ("baseline", "blockpool at `baseline`"),
+    ("storm-small-before", "the earlier build"),
+    (BASELINE, "blockpool at `baseline`"),
     ("per-host", "`per-host`"),
     ("array", "`array`"),
 ];
@@ -45,6 +48,7 @@ const STORM_FIGURES: &[(&str, &str)] = &[
 /// Each table, by the name of its place in the document.
 pub fn all(runs: &Runs) -> Vec<(&'static str, String)> {
     vec![
+        ("scoreboard", scoreboard(runs)),
         ("storm", storm(runs)),
         ("reads", judged(targets::READS, runs)),
         ("starts", judged(targets::STARTS, runs)),
@@ -56,6 +60,47 @@ pub fn all(runs: &Runs) -> Vec<(&'static str, String)> {
         ("memory", memory(runs)),
         ("runs", provenance(runs)),
     ]
+}
+
+/// Has only the rows that two builds have played.
+pub fn scoreboard(runs: &Runs) -> String {
+    let played = ROWS.iter().filter(|Row(name, ..)| !runs.of(&of_before(name)).is_empty());
+    let head = ["measurement", "figure", "builds", "before", "its worst", "now", "its worst", "times", "target", ""];
+    table(&head, played.map(|row| comparison(row, runs)))
+}
+
+fn comparison(&Row(name, text, figure, goal): &Row, runs: &Runs) -> Vec<String> {
+    let names = [of_before(name), name.to_owned()];
+    let builds = names.each_ref().map(|name| distinct(runs.of(name), |run| Some(run.commit.clone())));
+    let [before, now] = names.each_ref().map(|name| runs.spread(name, figure));
+    let mut cells = vec![format!("`{name}`"), text.to_owned(), builds.join(" → ")];
+    for spread in [before, now] {
+        cells.push(spread.map_or(String::new(), |spread| number(spread.median)));
+        cells.push(spread.map_or(String::new(), |spread| number(goal.worst(spread))));
+    }
+    cells.push(now.zip(before).map_or(String::new(), |(now, before)| number(now.over(before).median)));
+    cells.push(match goal {
+        Goal::TimesBefore(times) => format!("≤ {} times", number(times)),
+        Goal::Fixed(bound) => wanted(bound),
+    });
+    cells.push(match names.iter().map(|name| runs.failures(name)).sum() {
+        0 => compared_verdict(goal, before, now).to_owned(),
+        failed => format!("**{failed} failed**"),
+    });
+    cells
+}
+
+fn compared_verdict(goal: Goal, before: Option<Spread>, now: Option<Spread>) -> &'static str {
+    match (goal, before, now) {
+        (Goal::Fixed(bound), _, Some(now)) => verdict(bound, now),
+        (Goal::TimesBefore(times), Some(before), Some(now)) => match now.over(before) {
+            ratio if ratio.median <= times && now.most <= times * before.most => "met",
+            ratio if ratio.median <= times => "**missed in the worst run**",
+            ratio if ratio.least <= times => "missed, within the spread",
+            _ => "**missed**",
+        },
+        _ => "not measured",
+    }
 }
 
 fn storm(runs: &Runs) -> String {
@@ -71,15 +116,18 @@ fn storm(runs: &Runs) -> String {
 fn judged(targets: &[Target], runs: &Runs) -> String {
     let row = |target: &Target| {
         let (Target(text, .., bound), measured) = (target, target.measured(runs));
-        let wanted = match bound {
-            Bound::AtLeast(limit) => format!("≥ {}", number(*limit)),
-            Bound::AtMost(limit) => format!("≤ {}", number(*limit)),
-            Bound::Reported => String::new(),
-        };
         let verdict = measured.map_or("not measured", |spread| verdict(*bound, spread));
-        vec![text.to_string(), measured.map_or(String::new(), with_range), wanted, verdict.to_owned()]
+        vec![text.to_string(), measured.map_or(String::new(), with_range), wanted(*bound), verdict.to_owned()]
     };
     table(&["", "measured", "target", ""], targets.iter().map(row))
+}
+
+fn wanted(bound: Bound) -> String {
+    match bound {
+        Bound::AtLeast(limit) => format!("≥ {}", number(limit)),
+        Bound::AtMost(limit) => format!("≤ {}", number(limit)),
+        Bound::Reported => String::new(),
+    }
 }
 
 fn verdict(bound: Bound, spread: Spread) -> &'static str {
@@ -107,20 +155,17 @@ fn memory(runs: &Runs) -> String {
 
 fn provenance(runs: &Runs) -> String {
     let row = |(name, runs): (&String, &Vec<Run>)| {
-        let distinct = |of: &dyn Fn(&Run) -> Option<String>| {
-            runs.iter().filter_map(of).collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>().join("; ")
-        };
         let count = match runs.iter().filter(|run| run.report.is_none()).count() {
             0 => runs.len().to_string(),
             failed => format!("{}, **{failed} failed**", runs.len()),
         };
         vec![
             format!("[{name}](results/runs/{name}.json)"),
-            distinct(&|run| Some(format!("`{}`", run.command))),
-            distinct(&scale),
+            distinct(runs, |run| Some(format!("`{}`", run.command))),
+            distinct(runs, scale),
             count,
-            distinct(&|run| Some(run.commit.clone())),
-            distinct(&|run| Some(run.machine.clone())),
+            distinct(runs, |run| Some(run.commit.clone())),
+            distinct(runs, |run| Some(run.machine.clone())),
             runs.iter().filter_map(|run| run.busy_cores).reduce(f64::max).map_or(String::new(), number),
         ]
     };
@@ -128,6 +173,10 @@ fn provenance(runs: &Runs) -> String {
         &["measurement", "command", "scale", "runs", "commit", "machine", "cores busy before"],
         runs.0.iter().map(row),
     )
+}
+
+fn distinct(runs: &[Run], of: impl Fn(&Run) -> Option<String>) -> String {
+    runs.iter().filter_map(of).collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>().join("; ")
 }
 
 fn scale(run: &Run) -> Option<String> {
@@ -155,4 +204,20 @@ fn number(value: f64) -> String {
     let whole = value.round() as i64;
     let thousands = whole / 1000;
     format!("{},{:03}", number(thousands as f64), (whole % 1000).abs())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_is_judged_by_its_median_and_its_worst_run() {
+        let spread = |[least, median, most]: [f64; 3]| Some(Spread { least, median, most });
+        let judge = |now| compared_verdict(Goal::TimesBefore(0.5), spread([18.0, 20.0, 22.0]), spread(now));
+        assert_eq!(judge([9.0, 10.0, 11.0]), "met");
+        assert_eq!(judge([9.0, 10.0, 12.0]), "**missed in the worst run**");
+        assert_eq!(judge([11.0, 12.0, 13.0]), "missed, within the spread");
+        assert_eq!(judge([11.5, 12.0, 13.0]), "**missed**");
+        assert_eq!(compared_verdict(Goal::TimesBefore(1.0), None, spread([1.0; 3])), "not measured");
+    }
 }

@@ -39,7 +39,6 @@ impl Bound {
 pub const READS: &[Target] = &[
     Target("`storm-small`: p99 wait, times shorter than `array`", "array wait_s/p99 / storm-small wait_s/p99", AtLeast(50.0)),
     Target("`storm-small`: p99 wait, times shorter than `per-host`", "per-host wait_s/p99 / storm-small wait_s/p99", AtLeast(5.0)),
-    Target("`storm-small`: p99 wait, times shorter than at `baseline`", "baseline wait_s/p99 / storm-small wait_s/p99", Reported),
     Target("`alone`: wait on a warm cache, s", "alone wait_s/median", Reported),
     Target("`storm-small`: median wait, times `alone`", "storm-small wait_s/median / alone wait_s/median", AtMost(3.0)),
     Target("`storm-small`: times that an image's block is read from the array", "storm-small array/reads_per_distinct_image_block", AtMost(1.05)),
@@ -61,26 +60,23 @@ pub const READS: &[Target] = &[
 
 #[rustfmt::skip]
 pub const STARTS: &[Target] = &[
-    Target("`storm-head`, cold: p99 wait, times 5d7203d's", "head-cold wait_s/p99 / head-cold-before wait_s/p99", AtMost(1.0)),
     Target("`storm-head`, warm: p99 wait, s", "head-warm wait_s/p99", Reported),
-    Target("`storm-head`, restart: p99 wait, times 5d7203d's", "head-restart wait_s/p99 / head-restart-before wait_s/p99", AtMost(0.25)),
+    Target("`storm-head`, restart: p99 wait, times the earlier build's", "head-restart wait_s/p99 / head-restart-before wait_s/p99", AtMost(0.25)),
     Target("The same, times that on a warm pool", "head-restart wait_s/p99 / head-warm wait_s/p99", AtMost(1.3)),
     Target("The same: share of what was read ahead from the array that went unused", "head-restart read_ahead/array_unused_share", AtMost(0.2)),
     Target("The same from other hosts", "head-restart read_ahead/hosts_unused_share", AtMost(0.2)),
-    Target("`storm-head`, rollout: p99 wait, times 5d7203d's", "head-rollout wait_s/p99 / head-rollout-before wait_s/p99", AtMost(0.25)),
+    Target("`storm-head`, rollout: p99 wait, times the earlier build's", "head-rollout wait_s/p99 / head-rollout-before wait_s/p99", AtMost(0.25)),
     Target("The same, times that on a warm pool", "head-rollout wait_s/p99 / head-warm wait_s/p99", AtMost(1.3)),
     Target("The same: share of what was read ahead from the array that went unused", "head-rollout read_ahead/array_unused_share", AtMost(0.2)),
     Target("The same from other hosts", "head-rollout read_ahead/hosts_unused_share", AtMost(0.2)),
     Target("`storm-head`, rollout: p99 wait, s, against a quarter of 5d7203d's from `cold`", "head-rollout wait_s/p99", AtMost(15.0)),
     Target("`storm-head`, rollout: share of the boot's bytes read from the array, besides indexes", "head-rollout boot_set/image_bytes_per_byte", AtMost(0.15)),
-    Target("`storm-head`, cold, varied: p99 wait, times 5d7203d's", "head-cold-varied wait_s/p99 / head-cold-varied-before wait_s/p99", AtMost(1.0)),
+    Target("`storm-head`, cold, varied: p99 wait, times the earlier build's", "head-cold-varied wait_s/p99 / head-cold-varied-before wait_s/p99", AtMost(1.0)),
     Target("`storm-head`, warm, varied: p99 wait, s", "head-warm-varied wait_s/p99", Reported),
-    Target("`storm-head`, restart, varied: p99 wait, times 5d7203d's", "head-restart-varied wait_s/p99 / head-restart-varied-before wait_s/p99", AtMost(0.25)),
-    Target("The same, times that on a warm pool", "head-restart-varied wait_s/p99 / head-warm-varied wait_s/p99", AtMost(1.3)),
+    Target("`storm-head`, restart, varied: p99 wait, times that on a warm pool", "head-restart-varied wait_s/p99 / head-warm-varied wait_s/p99", AtMost(1.3)),
     Target("The same: share of what was read ahead from the array that went unused", "head-restart-varied read_ahead/array_unused_share", AtMost(0.2)),
     Target("The same from other hosts", "head-restart-varied read_ahead/hosts_unused_share", AtMost(0.2)),
-    Target("`storm-head`, rollout, varied: p99 wait, times 5d7203d's", "head-rollout-varied wait_s/p99 / head-rollout-varied-before wait_s/p99", AtMost(0.25)),
-    Target("The same, times that on a warm pool", "head-rollout-varied wait_s/p99 / head-warm-varied wait_s/p99", AtMost(1.3)),
+    Target("`storm-head`, rollout, varied: p99 wait, times that on a warm pool", "head-rollout-varied wait_s/p99 / head-warm-varied wait_s/p99", AtMost(1.3)),
     Target("The same: share of what was read ahead from the array that went unused", "head-rollout-varied read_ahead/array_unused_share", AtMost(0.2)),
     Target("The same from other hosts", "head-rollout-varied read_ahead/hosts_unused_share", AtMost(0.2)),
     Target("`storm-head`, rollout, varied: share of the boot's bytes read from the array, besides indexes", "head-rollout-varied boot_set/image_bytes_per_byte", AtMost(0.15)),
@@ -88,26 +84,21 @@ pub const STARTS: &[Target] = &[
     Target("`storm-head`, cold: bytes read from the array, for each byte of the boot", "head-cold boot_set/array_bytes_per_byte", Reported),
     Target("`storm-head`, warm: sent between hosts, MiB", "head-warm hosts/pool_link_mib", Reported),
     Target("`storm-head`, warm: share of what was read ahead from other hosts that went unused", "head-warm read_ahead/hosts_unused_share", AtMost(0.2)),
-    Target("`storm-small`: CPU for a request, µs", "storm-small hosts/cpu_us_per_request", AtMost(80.0)),
 ];
 
 #[rustfmt::skip]
 pub const PEAKS: &[Target] = &[
-    Target("`login`: p99 wait, times shorter than at 5d7203d", "login-before wait_s/p99 / login wait_s/p99", AtLeast(3.0)),
     Target("`login`: until all is logged, s", "login dirty/logged_s", Reported),
     Target("`login`: until all is applied, s", "login dirty/drain_s", Reported),
     Target("`burst`: share of the offered writes taken, in the last quarter", "burst writes_taken/share_at_the_end", AtLeast(0.8)),
     Target("`burst`: writers' p99, µs", "burst writer_write_us/p99", AtMost(50_000.0)),
     Target("`burst-wide`: share of the offered writes taken, in the last quarter", "burst-wide writes_taken/share_at_the_end", AtLeast(0.8)),
     Target("`burst-wide`: writers' p99, µs", "burst-wide writer_write_us/p99", AtMost(50_000.0)),
-    Target("`storm-small`: p99 wait, times 5d7203d's", "storm-small wait_s/p99 / storm-small-before wait_s/p99", AtMost(1.0)),
     Target("`storm-small --spread 4s`: p99 wait, times the usual spread's", "short-spread wait_s/p99 / storm-small wait_s/p99", AtMost(1.5)),
-    Target("On the harsher array: p99 wait, times 5d7203d's", "harsh-array wait_s/p99 / harsh-array-before wait_s/p99", Reported),
-    Target("`workday`: p99 wait, times 5d7203d's", "workday wait_s/p99 / workday-before wait_s/p99", Reported),
-    Target("`workday`: array ops, times 5d7203d's", "workday array/ops / workday-before array/ops", Reported),
+    Target("On the harsher array: p99 wait, times the earlier build's", "harsh-array wait_s/p99 / harsh-array-before wait_s/p99", Reported),
+    Target("`workday`: p99 wait, times the earlier build's", "workday wait_s/p99 / workday-before wait_s/p99", Reported),
+    Target("`workday`: array ops, times the earlier build's", "workday array/ops / workday-before array/ops", Reported),
     Target("`workday`: until all is applied, s", "workday dirty/drain_s", Reported),
-    Target("`stream`: p99 wait, times 5d7203d's", "stream wait_s/p99 / stream-before wait_s/p99", Reported),
-    Target("`stream`: array ops, times 5d7203d's", "stream array/ops / stream-before array/ops", Reported),
     Target("`stream`: until all is applied, s", "stream dirty/drain_s", Reported),
 ];
 
@@ -183,12 +174,16 @@ pub const SCALE: &[Target] = &[
 mod tests {
     use super::*;
     use crate::results::measurements::MEASUREMENTS;
+    use crate::results::runs::of_before;
+    use crate::results::scoreboard::ROWS;
 
     #[test]
     fn every_target_is_of_a_measurement_that_is_made() {
+        let is_made = |name: &str| MEASUREMENTS.iter().any(|it| it.name == name || of_before(it.name) == name);
+        assert!(ROWS.iter().all(|row| is_made(row.0)));
         for Target(_, figure, _) in [READS, STARTS, PEAKS, QEMU, WRITES, FAULTS, SCALE].into_iter().flatten() {
             let mut names = figure.split(" / ").map(|part| part.split_once(' ').unwrap().0);
-            assert!(names.all(|name| MEASUREMENTS.iter().any(|known| known.name == name)), "{figure}");
+            assert!(names.all(is_made), "{figure}");
         }
     }
 }
