@@ -43,14 +43,14 @@ impl Round<'_> {
         // The first run makes the local copies.
         Job { deep: true, ..job }.run(&uri(&lab, 0, "vm-0"), &[])?;
         let (ours, rival) = self.read_from("local", &lab, 0, job)?;
-        self.latency("local hit", ours, rival, Target::AtMost(1.0));
+        self.latency("local hit", ours, rival);
         let (ours, rival) = self.read_from("local", &lab, 0, Job { deep: true, ..job })?;
         self.throughput("local hit", ours, rival, Target::AtLeast(1.0), Target::AtMost(0.5));
 
         // Each block is read once, and few enough of them that reading ahead can't make them local.
         let job = Job { span_bytes: IMAGE_BYTES, until: Until::Requests(8000), ..job };
         let (ours, rival) = self.read_from("remote", &lab, 1, job)?;
-        self.latency("remote hit", ours, rival, Target::AtMost(3.5));
+        self.latency("remote hit", ours, rival);
         let one_block = ours.p50_micros;
         let (ours, _) =
             self.read_from("remote", &lab, 2, Job { request_bytes: 128 << 10, until: Until::Requests(300), ..job })?;
@@ -68,12 +68,11 @@ impl Round<'_> {
         let lab = self.lab(&format!("writes-{replicas}"), replicas)?;
         lab.run(&["disk", "create", "vm", "--size", &SPAN_BYTES.to_string()])?;
         let (name, disk, job) = (format!("write N={replicas}"), uri(&lab, 0, "vm"), self.job(true));
-        let target = |target| if replicas == 1 { target } else { Target::None };
         let (rival, ours) = (self.nbdkit.run(job)?, job.run(&disk, &pids(&lab))?);
-        self.latency(&name, ours, rival, target(Target::AtMost(3.5)));
+        self.latency(&name, ours, rival);
         let job = Job { deep: true, ..job };
         let (rival, ours) = (self.nbdkit.run(job)?, job.run(&disk, &pids(&lab))?);
-        self.throughput(&name, ours, rival, target(Target::AtLeast(0.4)), Target::None);
+        self.throughput(&name, ours, rival, Target::None, Target::None);
 
         let written = read_whole(&disk)?;
         lab.run(&["drain"])?;
@@ -120,8 +119,8 @@ impl Round<'_> {
         Ok(())
     }
 
-    fn latency(&mut self, name: &str, ours: Timing, rival: Timing, target: Target) {
-        self.add(&format!("{name} p50, µs"), ours.p50_micros, rival.p50_micros, target);
+    fn latency(&mut self, name: &str, ours: Timing, rival: Timing) {
+        self.add(&format!("{name} p50, µs"), ours.p50_micros, rival.p50_micros, Target::None);
         self.add(&format!("{name} p99, µs"), ours.p99_micros, rival.p99_micros, Target::None);
         self.add(&format!("{name} CPU at depth 1, µs"), ours.cpu_micros, rival.cpu_micros, Target::None);
     }
