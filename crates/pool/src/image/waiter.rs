@@ -4,7 +4,7 @@ use super::map::MapPage;
 use crate::message::Need;
 use crate::page::{Mask, bit, indices, rank};
 use crate::stats::Stats;
-use blockpool_block::{Block, Fingerprint, Incarnation, Store};
+use blockpool_block::{Block, Fingerprint, Incarnation, Store, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Client {
@@ -38,6 +38,7 @@ pub struct Waiter {
     client: Client,
     /// Whose use of the blocks this is, for eviction.
     user: u64,
+    began: Time,
     wanted: Mask,
     /// The wanted blocks that have neither come nor been given up on.
     missing: Mask,
@@ -48,7 +49,7 @@ pub struct Waiter {
 
 impl Waiter {
     /// Starts with all the wanted blocks that this host has.
-    pub fn gather(store: &Store, map: Option<&MapPage>, wanted: Mask, client: Client, user: u64) -> Waiter {
+    pub fn gather(store: &Store, map: Option<&MapPage>, wanted: Mask, client: Client, user: u64, now: Time) -> Waiter {
         if let Some(map) = map.filter(|_| wanted.count_ones() > 1) {
             store.warm(indices(wanted).filter_map(|index| map.fingerprint(index)));
         }
@@ -60,11 +61,15 @@ impl Waiter {
         };
         let mut blocks = Vec::with_capacity(wanted.count_ones() as usize);
         blocks.extend(indices(wanted).map(find));
-        Waiter { client, user, wanted, missing, from_array: 0, blocks }
+        Waiter { client, user, began: now, wanted, missing, from_array: 0, blocks }
     }
 
     pub fn client(&self) -> Client {
         self.client
+    }
+
+    pub fn began(&self) -> Time {
+        self.began
     }
 
     pub fn wanted(&self) -> Mask {

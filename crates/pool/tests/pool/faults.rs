@@ -108,6 +108,7 @@ fn an_answer_from_a_host_that_was_not_asked_is_ignored() {
             from_array: 0,
             need: blockpool_pool::Need::Now,
             unread: 0,
+            waited: Duration::ZERO,
         };
         cluster.bed.call(0, |pool, now| pool.handle_message(now, stranger, Message::Answer(answer)));
     }
