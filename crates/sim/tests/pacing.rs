@@ -67,6 +67,17 @@ fn a_killed_host_does_not_stop_the_other_hosts_writers() {
     }
 }
 
+/// With so little memory, the dead host's logs fill the hosts that inherit them. Without `Debt`, a write there takes 5 s.
+#[test]
+fn a_killed_hosts_logs_do_not_stop_the_writers_of_hosts_whose_buffers_are_full() {
+    for seed in [5, 8] {
+        let figures = burst(&format!(
+            "--hosts 24 --memory-mib 8 --writers 53 --array-iops 1600 --seconds 70 --kill --seed {seed}"
+        ));
+        assert!(figures.longest_write_seconds < 1.2, "{figures:?}");
+    }
+}
+
 #[test]
 fn a_tenfold_burst_is_taken_in_full_while_the_backlog_has_room() {
     let figures = burst("--seconds 20");
