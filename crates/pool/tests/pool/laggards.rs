@@ -61,6 +61,16 @@ fn a_host_that_is_slow_itself_passes_no_home_by() {
 }
 
 #[test]
+fn a_home_whose_reads_queue_on_the_way_to_the_array_is_not_passed_by() {
+    let mut cluster = Cluster::new(4, 8192);
+    for page in 0..200 {
+        cluster.bed.hosts[1].without_array_until = cluster.bed.now + 200 * MILLISECOND;
+        cluster.cold_reads(0, 2, page..page + 1);
+    }
+    assert_eq!(cluster.bed.hosts[0].pool.stats().homes_passed_by, 0);
+}
+
+#[test]
 fn an_array_that_stops_for_all_is_read_at_most_twice_for_a_block() {
     let mut cluster = Cluster::new(16, 8192);
     let until = cluster.bed.now + 19 * SECOND / 10;
