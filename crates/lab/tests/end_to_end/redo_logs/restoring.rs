@@ -4,7 +4,7 @@ use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::Backend;
+use blockpool_lab::cluster::{Backend, OPERATORS_MOUNT};
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -366,9 +366,11 @@ fn a_volume_that_is_cut_short_or_still_changes_is_no_snapshot() {
     let snapshot = snapshot(&cluster);
     let restore = format!("disk restore vm --from {snapshot} --as restored");
     let volume = fs::File::options().write(true).open(format!("{snapshot}/vm")).unwrap();
-    cluster.break_mount(MountFault::Hang, Scope::volume("restored")).unwrap();
+    cluster.break_mount(MountFault::Hang, Scope::mount(OPERATORS_MOUNT)).unwrap();
     let mut run = cluster.command(&restore.split(' ').collect::<Vec<_>>()).start();
-    wait_until("the copy has begun", || cluster.volumes_dir().join("restored").exists());
+    // The redo log is opened after the volume.
+    let open_files = || tool("ls").args(["-l", &format!("/proc/{}/fd", run.pid())]).start().finish().stdout;
+    wait_until("the snapshot is open", || open_files().contains("snapshot/_redo."));
     volume.write_all_at(&[8; 4096], 0).unwrap();
     cluster.heal_mounts(None).unwrap();
     assert!(run.finish().stderr.contains("has changed while it was read"));
