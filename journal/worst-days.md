@@ -26,6 +26,7 @@ scenes were run again with writes of 4 KiB, and `redo.interval` at an hour, did 
 | The array comes back from a copy without hard links or hidden folders | The advised `disk reopen --all` moved every sound redo log aside, and then hung | Reopen refuses if the volume can't be used either. The guide has a section on such a copy |
 | A manifest is damaged or gone | The only way back without a snapshot was `--volume-only`, which gives logged writes up | `disk restore --redo-log` |
 | The same, with an abandoned host | `disk adopt --volume-only` served the volume while that host could still write to it | Adoption waits for those hosts' fences |
+| An image's manifest is damaged | The advised `image adopt --volume-only` ended the identity by which its clones read it, and their reads hung for good | Adoption refuses while it has clones |
 | The old etcd comes back while `recover` is paused | It went on, and said that all was logged | It refuses. If the pause falls between that check and its next write, the writes are still lost, and it says so |
 | The snapshot is unusable | The guide had deleted the disk by then | The guide restores a trial copy first |
 | Several commands are interrupted | `status` gave the first name's command for all of them, which could be `disk delete` | Problems are joined only if their next steps are the same |

@@ -50,6 +50,7 @@ fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
     assert!(names(&cluster).is_superset(&before));
     fs::rename(folder.join("elsewhere"), folder.join("absent")).unwrap();
     cluster.start_all_hosts().unwrap();
+    assert!(cluster.fails("image adopt unlisted --volume-only").contains("is the image of orphan"));
     for disk in ["sound", "absent", "orphan"] {
         assert_same(disk, &cluster.connect(0, disk).read(0, MIB), &image);
     }
