@@ -32,7 +32,7 @@ impl Cluster {
         (self.bed.array.ops, self.bed.array.index_ops, self.bed.blocks_sent) = (0, 0, 0);
     }
 
-    /// Each step of a boot takes one read of the image and one of its index.
+    /// Each step of a boot takes one read of the image, and one of its index if it has one.
     fn assert_little_else_was_read(&self) {
         let (ops, index_ops) = (self.bed.array.ops, self.bed.array.index_ops);
         assert!((ops - index_ops).max(index_ops) < STEPS as u64 * 11 / 10, "{ops}, of which {index_ops} of the index");
@@ -56,6 +56,13 @@ impl Cluster {
 
 fn cluster() -> Cluster {
     Cluster::new(4, 1 << 19)
+}
+
+/// For tests that count the array's ops, of which an index takes its share.
+fn with_and_without_index(test: impl Fn(Cluster)) {
+    for index in [image(0).index, None] {
+        test(Cluster { booted: Image { index, ..image(0) }, ..cluster() });
+    }
 }
 
 #[test]
@@ -90,29 +97,33 @@ fn a_trace_helps_other_hosts_while_it_is_being_learned() {
 
 #[test]
 fn the_trace_follows_a_change_of_habit() {
-    let (mut cluster, old) = (cluster(), order(0));
-    let new = [&old[..1000], &order(1)[..2000]].concat();
-    (0..5).for_each(|reader| _ = cluster.boot_and_rest(reader, &old));
-    (5..10).for_each(|reader| _ = cluster.boot_and_rest(reader, &new));
-    cluster.restart();
-    assert!(cluster.boot_and_rest(10, &new) < STEPS / 30);
-    cluster.assert_little_else_was_read();
+    with_and_without_index(|mut cluster| {
+        let old = order(0);
+        let new = [&old[..1000], &order(1)[..2000]].concat();
+        (0..5).for_each(|reader| _ = cluster.boot_and_rest(reader, &old));
+        (5..10).for_each(|reader| _ = cluster.boot_and_rest(reader, &new));
+        cluster.restart();
+        assert!(cluster.boot_and_rest(10, &new) < STEPS / 30);
+        cluster.assert_little_else_was_read();
+    });
 }
 
 #[test]
 fn neither_a_hostile_desktop_nor_backups_nor_desktops_that_wake_up_spoil_the_trace() {
-    let (mut cluster, honest) = (cluster(), order(0));
-    (0..4).for_each(|reader| _ = cluster.boot_and_rest(reader, &honest));
-    let padded: Vec<_> = honest.iter().zip(order(1)).flat_map(|(addr, junk)| [*addr, junk]).collect();
-    for round in 0..6 {
-        cluster.boot_and_rest(66, &padded);
-        cluster.boot_and_rest(100 + round, &order(2)[..100]);
-        cluster.boot_and_rest(200 + round, &Vec::from_iter((0..5000).map(|n| n * 4)));
-        cluster.bed.run_for(120 * SECOND);
-    }
-    cluster.restart();
-    assert!(cluster.boot_and_rest(9, &honest) < STEPS / 30);
-    cluster.assert_little_else_was_read();
+    with_and_without_index(|mut cluster| {
+        let honest = order(0);
+        (0..4).for_each(|reader| _ = cluster.boot_and_rest(reader, &honest));
+        let padded: Vec<_> = honest.iter().zip(order(1)).flat_map(|(addr, junk)| [*addr, junk]).collect();
+        for round in 0..6 {
+            cluster.boot_and_rest(66, &padded);
+            cluster.boot_and_rest(100 + round, &order(2)[..100]);
+            cluster.boot_and_rest(200 + round, &Vec::from_iter((0..5000).map(|n| n * 4)));
+            cluster.bed.run_for(120 * SECOND);
+        }
+        cluster.restart();
+        assert!(cluster.boot_and_rest(9, &honest) < STEPS / 30);
+        cluster.assert_little_else_was_read();
+    });
 }
 
 #[test]
@@ -146,18 +157,20 @@ fn a_torn_save_leaves_the_one_before_and_a_lost_trace_is_learned_again() {
 
 #[test]
 fn warming_loads_the_whole_boot_while_a_real_miss_waits_little() {
-    let (mut cluster, order) = (cluster(), order(0));
-    cluster.boot_and_rest(0, &order);
-    cluster.restart();
-    cluster.bed.array.op_time = Duration::from_millis(1);
-    cluster.bed.call(2, |pool, now| pool.warm(now, &image(0)));
-    cluster.bed.run_for(SECOND);
-    assert!(cluster.bed.array.ops > 900, "the array is kept busy");
-    assert!(cluster.read(0, 2, 0..1) < Duration::from_millis(50));
-    // The pieces of the index take as many ops as the boot itself.
-    cluster.bed.run_for(6 * SECOND);
-    cluster.boot(1, 1, &order);
-    assert!(cluster.sum(|stats| stats.blocks_from_array) <= 1);
+    with_and_without_index(|mut cluster| {
+        let order = order(0);
+        cluster.boot_and_rest(0, &order);
+        cluster.restart();
+        cluster.bed.array.op_time = Duration::from_millis(1);
+        cluster.bed.call(2, |pool, now| pool.warm(now, &cluster.booted));
+        cluster.bed.run_for(SECOND);
+        assert!(cluster.bed.array.ops > 900, "the array is kept busy");
+        assert!(cluster.read(0, 2, 0..1) < Duration::from_millis(50));
+        // The pieces of the index take as many ops as the boot itself.
+        cluster.bed.run_for(if cluster.booted.index.is_some() { 6 } else { 3 } * SECOND);
+        cluster.boot(1, 1, &order);
+        assert!(cluster.sum(|stats| stats.blocks_from_array) <= 1);
+    });
 }
 
 #[test]
