@@ -45,6 +45,16 @@ Case 3 also threatens a shortcut of handovers, which skip the blocks that the la
 Case 3 is still open in two ways: if files are rolled back in place, behind the same mount, and if a disk is handed from a host that is still on
 the original to a host that was started on the copy. Only a record on the array of what has been applied would close both.
 
+## Files that go back in place
+
+An audit on real processes overwrote a drained disk's two files with older ones while the daemons ran. No session ended and no mount changed, so
+the idle owner served the old data to its next client, and `drain` then exited 0. R25 admitted that, and the operator's pages promised otherwise. The owner now
+makes the same check for each drain, and when a disk that had no client gets one. That is one read of the notes, and one of the last stripe if the chain isn't empty. An open that causes a takeover pays nothing.
+
+Passes wait for the check, since a new note would hide the gap. A request joins a check that is under way, or a stream of drains would keep passes out.
+A check that hangs counts as stuck destage, as the pass that it holds up would have. A check every few seconds for connected guests was
+not built: it would shorten the time of stale reads without ending it, and a guest that writes covers the evidence within one interval. The pages say to stop the hosts first.
+
 ## Damage or a torn tail
 
 A later batch that links to a bad one proves that the bad one was flushed. But a bad *header* leaves nothing to link to, and a higher version

@@ -98,6 +98,67 @@ fn a_copy_that_is_mounted_under_a_running_owner_is_not_read() {
     });
 }
 
+fn save_files(cluster: &Cluster, folder: &str) {
+    fs::create_dir_all(cluster.path(folder)).unwrap();
+    for file in [cluster.volumes_dir().join("vm"), RedoFile::of(cluster, "vm").path] {
+        copy(&file, &Path::new(&cluster.path(folder)).join(file.file_name().unwrap()));
+    }
+}
+
+/// Leaves the disk drained, and none of it in any host's memory. Returns its content. The folder `copy` has its
+/// files from an earlier drain, and `right` has them as they are.
+fn drain_twice(cluster: &Cluster) -> Vec<u8> {
+    let [old, new] = [1, 2].map(|seed| random_bytes(seed, MIB));
+    cluster.ok("disk create vm --size 1MiB");
+    for (content, folder) in [(&old, "copy"), (&new, "right")] {
+        write_and_drain(cluster, "vm", content);
+        save_files(cluster, folder);
+    }
+    cluster.kill_all_hosts().unwrap();
+    cluster.start_all_hosts().unwrap();
+    new
+}
+
+/// Overwrites the array's files with the folder's, as a rollback to a snapshot does. The mount stays as it is.
+fn overwrite_in_place(cluster: &Cluster, folder: &str) {
+    // The redo log comes last, since a disk that waits goes on as soon as that is right.
+    for file in [cluster.volumes_dir().join("vm"), RedoFile::of(cluster, "vm").path] {
+        copy(&Path::new(&cluster.path(folder)).join(file.file_name().unwrap()), &file);
+    }
+}
+
+#[test]
+fn files_that_go_back_in_place_under_an_idle_owner_are_not_read_by_its_next_client() {
+    let cluster = on_files();
+    let content = drain_twice(&cluster);
+    assert_same("the first block", &cluster.connect(0, "vm").read(0, 4096), &content[..4096]);
+    cluster.wait_for_state("vm", "clean");
+
+    overwrite_in_place(&cluster, "copy");
+    let mut client = cluster.connect(0, "vm");
+    std::thread::scope(|threads| {
+        let read = threads.spawn(|| client.read(0, MIB));
+        wait_until("the disk waits or is read", || read.is_finished() || cluster.disk("vm")["state"] == "waiting");
+        overwrite_in_place(&cluster, "right");
+        assert_same("the disk", &read.join().unwrap(), &content);
+    });
+}
+
+#[test]
+fn a_drain_refuses_files_that_have_gone_back_in_place_under_a_connected_guest() {
+    let cluster = on_files();
+    let content = drain_twice(&cluster);
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &content[..4096]);
+    cluster.ok("drain");
+    save_files(&cluster, "right");
+
+    overwrite_in_place(&cluster, "copy");
+    assert!(cluster.fails("drain").contains(ENDS_EARLY));
+    overwrite_in_place(&cluster, "right");
+    assert_same("the disk", &client.read(0, MIB), &content);
+}
+
 #[test]
 fn after_a_power_cut_a_copy_from_before_the_last_drain_takes_a_reopen_of_its_own() {
     let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, SMALL)));
