@@ -3,10 +3,12 @@
 use super::direct::DirectFile;
 use super::directory::{Attributes, Directory};
 use super::pins::{Pin, PinKind};
+use crate::RedoLogName;
 use blockpool_block::{Volume, VolumeId};
 use rustix::fs::FileType;
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -20,6 +22,7 @@ pub(super) struct Handle {
     volume: Volume,
     pinned_by: PinKind,
     directory: Arc<Directory>,
+    name_may_be_unflushed: AtomicBool,
 }
 
 /// Opening a file costs an NFS server as much as reading it, so handles are kept.
@@ -28,7 +31,9 @@ pub(super) struct Handles(Mutex<HashMap<VolumeId, (Arc<Handle>, Instant)>>);
 impl Handle {
     fn open(directory: &Arc<Directory>, volume: &Volume) -> io::Result<Handle> {
         let (file, pinned_by) = Pin::new(directory, &volume.name, volume.id).open()?;
-        let handle = Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone() };
+        // Only a redo log is named in a record before it is made, so only it can be found while its maker is at work.
+        let name_may_be_unflushed = AtomicBool::new(RedoLogName::parse(&volume.name).is_some());
+        let handle = Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone(), name_may_be_unflushed };
         handle.check_cheaply().map(|()| handle)
     }
 
@@ -42,6 +47,15 @@ impl Handle {
 
     pub fn generation(&self) -> u64 {
         self.directory.generation
+    }
+
+    /// Flushes the name of a redo log, once. Its maker may have died between giving that name and flushing it (R18).
+    pub fn flush_name(&self) -> io::Result<()> {
+        if self.name_may_be_unflushed.load(Ordering::Relaxed) {
+            self.directory.sync(".")?;
+            self.name_may_be_unflushed.store(false, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Sends no request while all looks well, so on NFS it sees only what this machine has already heard.
