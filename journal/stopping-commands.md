@@ -42,16 +42,20 @@ At 2db79e1 only the way `Killed` was run (e1fbf5f). A second run of import, adop
 | Daemons ended on a request that wasn't flushed. After a cut, the second `recover` demanded `--abandon-hosts` | `Killed` | 4afb668 |
 | A paused import left an index behind | `Paused` | aecd42d |
 | A second `recover` on another empty etcd failed, if the first had died between winning the marker and renaming it | `KilledWithEtcd` | 0f7422f |
-| A host used a reopened disk's new redo log before its name was flushed. After a cut the disk waited again | `KilledAlone`, `Outage` | Partly: see below |
+| A host used a reopened disk's new redo log before its name was flushed. After a cut the disk waited again | `KilledAlone`, `Outage` | 9d27c76: see below |
 | A half-made redo log was set aside without a flush | `KilledAlone` | 44eec59 |
 
 None of these lost acknowledged data.
 
-**One is still open.** A second `disk reopen` now flushes the array's names first. But if the cut comes before that run, and a host has
-already taken the disk over, the name is lost and the pin remains. The second run may then say that the disk isn't waiting, and the disk
-waits later, with a message that says which link to make. This needs a race with the host: `Outage` showed it in one series of two.
-Having the second run link the name (ba6c709) was worse, and is taken out: a first run that was only paused then failed to link it, and
-deleted the redo log that was in use. `Paused` found that.
+**The new redo log's name took three tries.** If a cut came after a host had taken the disk over, and before anybody had flushed the
+name, the name was lost and the pin remained. `Outage` showed that in one series of two, and `KilledAlone` once.
+
+| Option | Why, or why not |
+|---|---|
+| A second `disk reopen` flushes the array's names first | Too late if the cut comes before that run. Taken out |
+| The second run links the name again (ba6c709) | Worse, and taken out: a first run that was only paused then failed to link it, and deleted the redo log that was in use. `Paused` found that |
+| The command writes the first note, or the pin, after it has flushed the name | Whatever comes last can be seen before it is flushed, so the race only moves. Not built |
+| **Whoever flushes a redo log flushes its name too, once for each time that it opens it** (9d27c76) | A takeover flushes the redo log before it reads it (R17), so no host uses one whose name can be lost. It costs one flush of the folder, which NFS doesn't send |
 
 Planted bugs, each of which failed the first run of its command: `DirectFile::flush` does nothing, and no flush of an imported
 image and its index, of a restored volume, or of a new redo log. All four were caught by the check that a command leaves no block

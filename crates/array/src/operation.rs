@@ -75,7 +75,7 @@ impl Array {
         let length = |bytes: &Range<u64>| bytes.end.saturating_sub(bytes.start);
         match operation {
             Operation::Read { volume, bytes } => {
-                self.read(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
+                self.read_within_share(&volume, bytes.start, length(&bytes) as usize).await.map(Outcome::Bytes)
             }
             Operation::Write { session, volume, offset, bytes } => {
                 self.write(session, &volume, offset, bytes).await.map(done)
@@ -99,5 +99,14 @@ impl Array {
             Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),
         }
         .unwrap_or_else(Outcome::Failed)
+    }
+
+    /// Later reads may wait until these bytes have been dropped.
+    async fn read_within_share(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let read = self.read(volume, offset, length);
+        match &self.read_buffers {
+            Some(buffers) => buffers.admit(volume.id, length, read).await,
+            None => read.await,
+        }
     }
 }

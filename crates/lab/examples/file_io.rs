@@ -38,7 +38,7 @@ async fn run(directory: &str, depth: usize, length: usize) -> Result<()> {
     let array = Array::for_host(
         &config,
         cluster,
-        Host { name, address, run_directory, writer_arguments: vec!["writer".into()] },
+        Host { name, address, memory_bytes: 8 << 30, run_directory, writer_arguments: vec!["writer".into()] },
     );
     let volume = Volume::new("file-io", VolumeId(rand::random()), ((depth + 1) * length) as u64);
     array.create(&volume).await?;

@@ -1,5 +1,7 @@
 //! The lab's mount does what the file back end and the tests of its faults rely on. Needs root.
 
+use blockpool_array::{Array, ArrayConfig, RedoLogName, identity_link};
+use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{Control, Loss, Lost, MountFault, Scope};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node};
@@ -300,6 +302,26 @@ fn a_power_cut_keeps_what_was_flushed_and_can_spare_other_mounts() {
     assert_eq!(fs::read(at("other")).unwrap(), [2; 8192]);
     assert_eq!(lab.cut_mounts_power(Loss::default()).unwrap(), Lost { written_blocks: 2, ..Lost::default() });
     assert!(tree(&at(".")) == flushed);
+}
+
+#[test]
+fn flushing_a_redo_log_flushes_the_name_that_its_maker_left_unflushed() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, second, .. } = &volatile_with(&[]);
+    let name = RedoLogName { disk: "vm".into(), volume: VolumeId(7), id: VolumeId(8) }.to_string();
+    let redo_log = Volume::new(name.clone(), VolumeId(8), 8192);
+    let array_at =
+        |mount: &Path, cluster| Array::new(&ArrayConfig::Files { directory: mount.into(), fence: None }, cluster);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cluster = array_at(first, None).read_marker().await.unwrap();
+        array_at(first, cluster).create_unnamed(&redo_log, None).await.unwrap();
+        fs::hard_link(identity_link(first, redo_log.id), first.join(&name)).unwrap();
+        array_at(second, cluster).sync(&redo_log).await.unwrap();
+    });
+    lab.cut_mounts_power(Loss::default()).unwrap();
+    assert!(lab.volumes_dir().join(name).exists());
 }
 
 #[test]

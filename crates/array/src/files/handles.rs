@@ -33,7 +33,8 @@ impl Handle {
         let (file, pinned_by) = Pin::new(directory, &volume.name, volume.id).open()?;
         // Only a redo log is named in a record before it is made, so only it can be found while its maker is at work.
         let name_may_be_unflushed = AtomicBool::new(RedoLogName::parse(&volume.name).is_some());
-        let handle = Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone(), name_may_be_unflushed };
+        let handle =
+            Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone(), name_may_be_unflushed };
         handle.check_cheaply().map(|()| handle)
     }
 

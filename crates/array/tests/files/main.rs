@@ -4,7 +4,7 @@ mod identity;
 mod manifests;
 mod sessions;
 
-use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host};
+use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host, Operation, Outcome};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use bytes::Bytes;
 use std::path::Path;
@@ -39,7 +39,13 @@ fn host(folder: &TempDir, name: &str, fence: Option<FenceConfig>) -> Array {
 fn daemon(folder: &Path, name: &str) -> Host {
     let pid_file = folder.join(format!(".writer-{name}")).display().to_string();
     let writer_arguments = ["--ignored", "--exact", "writer_process", &pid_file].map(String::from).into();
-    Host { name: name.into(), address: format!("{name}:1"), run_directory: folder.into(), writer_arguments }
+    Host {
+        name: name.into(),
+        address: format!("{name}:1"),
+        memory_bytes: 16 << 20,
+        run_directory: folder.into(),
+        writer_arguments,
+    }
 }
 
 /// The last argument names a file for the process's id.
@@ -54,6 +60,26 @@ fn writer_process() {
 
 fn bytes(length: usize, byte: u8) -> Bytes {
     vec![byte; length].into()
+}
+
+#[tokio::test]
+async fn reads_that_the_host_has_not_taken_hold_up_only_their_own_volume() {
+    let folder = folder();
+    let array = host(&folder, "a", None);
+    let (disk, other) = (create_disk(&array, 1 << 20).await, Volume::new("other", VolumeId(2), 1 << 20));
+    array.create(&other).await.unwrap();
+    let read = |volume: &Volume| array.run(Operation::Read { volume: volume.clone(), bytes: 0..1 << 20 });
+    let untaken = read(&disk).await;
+    let mut next = std::pin::pin!(read(&disk));
+    for _ in 0..20 {
+        tokio::select! {
+            biased;
+            _ = &mut next => panic!("a host of 16 MiB holds 2 MiB of one volume's reads"),
+            outcome = read(&other) => assert!(matches!(outcome, Outcome::Bytes(_))),
+        }
+    }
+    drop(untaken);
+    assert!(matches!(next.await, Outcome::Bytes(_)));
 }
 
 #[tokio::test]
