@@ -2,7 +2,7 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-.PHONY: build demo test scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test audit scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -17,6 +17,17 @@ demo: build
 test: guest
 	cargo build --workspace --all-targets
 	cargo test --workspace --no-fail-fast
+
+# Faults under load, checked from outside against each promise: see docs/audit.md. Needs root.
+DURATION ?= 240
+SEED ?= 1
+BACKENDS ?= stand-in files mount
+REPLICAS ?= 1 2
+audit: build
+	@scripts/install-tools audit
+	@status=0; for backend in $(BACKENDS); do for replicas in $(REPLICAS); do \
+		python3 audit --programs $(TARGET)/release --backend $$backend --replicas $$replicas --seconds $(DURATION) --seed $(SEED) || status=1; \
+	done; done; exit $$status
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:

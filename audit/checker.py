@@ -1,0 +1,249 @@
+"""Judges a record against each promise. It knows nothing of blockpool's design, and no fault excuses a wrong byte.
+
+Times are seconds on one clock. `got` holds runs of values (content.py). The events that are judged:
+
+    disk         a disk, its `setting` and its first content
+    request      one attempt by a guest. It has `done` and `error` if it was answered. A write keeps its `id` when it is sent again
+    drain        a drain that succeeded
+    look         what a volume held
+    array-crash  the array has lost what wasn't flushed
+    too-few      for a time, some hosts could reach fewer than N others
+    probe        a read of a whole disk, for the `promise` that it names. `got` is null if it wasn't served
+    reopened     a disk's content after `disk reopen`. Later events are judged from that content
+    restored     the content of a disk that was restored from a snapshot
+    observation  something that the fault driver saw for itself
+"""
+
+import collections
+import dataclasses
+import errno
+from bisect import bisect_left
+from math import inf
+
+from content import UNKNOWN, ZEROS, from_runs
+
+PROMISES = {
+    "1": "1. Drained and write-through writes are on the volume",
+    "2": "2. A read returns the latest acknowledged write",
+    "3": "3. The array never goes back",
+    "4": "4. No write is acknowledged with too few peers",
+    "5": "5. Losing clean cached data costs only speed",
+    "errors": "No request fails",
+    "recovers": "The cluster gets back to work",
+    "daemons": "No daemon ends by itself",
+    "waits": "After a power cut, no older data is served unasked",
+    "moment": "A reopened disk is as it really was at some moment",
+    "durable": "That moment is no older than a drain or durable write",
+    "bound": "That moment is at most 10 s old",
+    "recover": "Losing etcd alone loses no write",
+    "snapshot": "A restored snapshot is such a moment too",
+    "old-copy": "An old copy of the array is not served",
+}
+
+
+class Verdict:
+    def __init__(self):
+        self.checks = collections.Counter()
+        self.violations = collections.defaultdict(list)
+
+    def judge(self, promise, violation, checks=1):
+        self.checks[promise] += checks
+        if violation:
+            self.violations[promise].append(violation)
+
+
+@dataclasses.dataclass
+class Write:
+    sector: int
+    value: int
+    sent: float
+    done: float = inf
+    is_durable: bool = False
+
+    def value_at(self, sector):
+        return self.value + sector - self.sector if self.value > ZEROS else self.value
+
+
+class History:
+    """The writes to each sector of one disk, in order, from its creation or a reopen until the next reopen."""
+
+    def __init__(self, content, setting, events):
+        self.writes = [[Write(sector, value, -inf, -inf)] for sector, value in enumerate(from_runs(content))]
+        self.drains = [event for event in events if event["kind"] == "drain"]
+        self.barriers = list(self.drains)  # each makes durable all that was acknowledged before it was sent
+        by_id = {}
+        for request in (event for event in events if event["kind"] == "request"):
+            is_acknowledged = request.get("error") == 0
+            is_barrier = setting == "durable-flush" and (request["op"] == "flush" or request.get("fua", False))
+            if is_acknowledged and is_barrier:
+                self.barriers.append(request)
+            if "id" not in request:
+                continue
+            if request["id"] not in by_id:
+                by_id[request["id"]] = Write(request["sector"], request["value"], request["sent"])
+                for sector in range(request["sector"], request["sector"] + request["count"]):
+                    self.writes[sector].append(by_id[request["id"]])
+            if is_acknowledged:
+                by_id[request["id"]].done = request["done"]
+                by_id[request["id"]].is_durable = is_barrier or setting == "write-through"
+
+    def latest(self, sector, time):
+        """The index of the last write that was acknowledged before `time`."""
+        return max(bisect_left(self.writes[sector], time, key=lambda write: write.done) - 1, 0)
+
+    def find(self, sector, value, first, sent_by):
+        """The lowest index from `first` on of a write that has `value` and was sent by then, or None."""
+        writes = self.writes[sector]
+        for index in range(first, len(writes)):
+            if writes[index].sent > sent_by:
+                break
+            if writes[index].value_at(sector) == value:
+                return index
+        return None
+
+    def last_moment(self, values, until):
+        """The last time up to `until` at which the disk may have held `values`, or None.
+
+        A sector may hold a write from when it is sent until the next write there is acknowledged.
+        """
+        moments = [(-inf, until)]
+        for sector, value in enumerate(values):
+            writes = self.writes[sector]
+            ends = [write.done for write in writes[1:]] + [inf]
+            spans = [(write.sent, end) for write, end in zip(writes, ends) if write.value_at(sector) == value]
+            moments = _merge((max(a, c), min(b, d)) for a, b in moments for c, d in spans if max(a, c) <= min(b, d))
+        return moments[-1][1] if moments else None
+
+    def missing_durable_write(self, values, time):
+        """The first sector that is older than a durable write which was acknowledged before `time`, or None."""
+        for sector, value in enumerate(values):
+            durable = [index for index, write in enumerate(self.writes[sector]) if write.is_durable and write.done < time]
+            if durable and self.find(sector, value, durable[-1], inf) is None:
+                return sector
+        return None
+
+
+def check(events):
+    verdict = Verdict()
+    by_disk = collections.defaultdict(list)
+    for event in events:
+        if "disk" in event:
+            by_disk[event["disk"]].append(event)
+        elif event["kind"] == "observation":
+            verdict.judge(event["promise"], not event["held"] and f"at {event['at']}: {event['otherwise']}")
+    requests = [event for event in events if event["kind"] == "request"]
+    _check_errors(verdict, requests)
+    for window in (event for event in events if event["kind"] == "too-few"):
+        _check_too_few_peers(verdict, window, requests)
+    crashes = [event["at"] for event in events if event["kind"] == "array-crash"]
+    for first, *later in by_disk.values():
+        content, since_reopen = first["got"], []
+        for event in later:
+            since_reopen.append(event)
+            if event["kind"] == "reopened":
+                _check_disk(verdict, content, first["setting"], since_reopen, crashes)
+                content, since_reopen = event["got"], []
+        _check_disk(verdict, content, first["setting"], since_reopen, crashes)
+    return verdict
+
+
+def _check_errors(verdict, requests):
+    for request in requests:
+        # ESHUTDOWN is how an NBD server asks its client to reconnect.
+        if "done" in request:
+            verdict.judge("errors", request["error"] not in (0, errno.ESHUTDOWN) and f"{request}")
+
+
+def _check_too_few_peers(verdict, window, requests):
+    for request in requests:
+        if "id" in request and request["host"] in window["hosts"] and window["since"] < request["sent"] < window["until"]:
+            verdict.judge("4", request.get("error") == 0 and request["done"] < window["until"] and f"{request}")
+
+
+def _check_disk(verdict, content, setting, events, crashes):
+    history = History(content, setting, events)
+    reads = [event for event in events if event["kind"] == "probe" or event["kind"] == "request" and "got" in event]
+    _check_reads(verdict, history, reads, "5" if setting == "read-only" else "2")
+    _check_looks(verdict, history, [event for event in events if event["kind"] == "look"], setting, crashes)
+    for event in events:
+        if event["kind"] == "reopened":
+            moment = _check_moment(verdict, history, event, "moment", "durable")
+            if event["no_older_than"] is not None:
+                is_too_old = moment is None or moment < event["no_older_than"]
+                verdict.judge(event["promise"], is_too_old and f"{_name(event)} is as at {moment}, before {event['no_older_than']}")
+        elif event["kind"] == "restored":
+            _check_moment(verdict, history, event, "snapshot", "snapshot")
+
+
+def _check_reads(verdict, history, reads, usual_promise):
+    seen = {}  # for a sector, the index of a write that a read has returned before its acknowledgement, and when
+    for read in sorted(reads, key=lambda read: read["done"]):
+        values, violation = from_runs(read["got"] or []), None
+        for sector, value in enumerate(values, read.get("sector", 0)):
+            oldest = history.latest(sector, read["sent"])
+            if sector in seen and seen[sector][1] < read["sent"]:
+                oldest = max(oldest, seen[sector][0])
+            index = history.find(sector, value, oldest, read["done"])
+            if index is None:
+                violation = violation or _mismatch(history, read, sector, value, oldest)
+            elif index > max(oldest, seen.get(sector, (0,))[0]):
+                seen[sector] = index, read["done"]
+        verdict.judge(read.get("promise", usual_promise), violation)
+
+
+def _check_looks(verdict, history, looks, setting, crashes):
+    shown, crashes_before = {}, 0  # for a sector, the index of the write that the volume has shown since the last crash
+    for look in sorted(looks, key=lambda look: look["sent"]):
+        if bisect_left(crashes, look["sent"]) != crashes_before:
+            shown, crashes_before = {}, bisect_left(crashes, look["sent"])
+        drained = look["sent"] if setting == "write-through" else _last_sent(history.drains, look["sent"])
+        lost = gone_back = None
+        for sector, value in enumerate(from_runs(look["got"]), look["sector"]):
+            if value == UNKNOWN:
+                continue
+            required = history.latest(sector, drained)
+            oldest = max(required, shown.get(sector, 0))
+            index = history.find(sector, value, oldest, look["done"])
+            if index is not None:
+                shown[sector] = index
+            elif history.find(sector, value, required, look["done"]) is None:
+                lost = lost or _mismatch(history, look, sector, value, required)
+            else:
+                gone_back = gone_back or _mismatch(history, look, sector, value, oldest)
+        verdict.judge(look.get("promise", "1"), lost)
+        verdict.judge(look.get("promise", "3"), gone_back)
+
+
+def _check_moment(verdict, history, event, real_promise, durable_promise):
+    values = from_runs(event["got"])
+    moment = history.last_moment(values, event.get("until", inf))
+    verdict.judge(real_promise, moment is None and f"{_name(event)} is in a state that it never had")
+    if moment is not None:
+        barrier, sector = _last_sent(history.barriers, event["since"]), history.missing_durable_write(values, event["since"])
+        too_old = moment < barrier and f"{_name(event)} is as at {moment}, before the drain or flush of {barrier}"
+        verdict.judge(durable_promise, too_old or sector is not None and f"{_name(event)} lacks a durable write to sector {sector}")
+    return moment
+
+
+def _last_sent(events, done_before):
+    return max((event["sent"] for event in events if event["done"] < done_before), default=-inf)
+
+
+def _merge(spans):
+    merged = []
+    for start, end in sorted(spans):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(end, merged[-1][1])
+        else:
+            merged.append((start, end))
+    return merged
+
+
+def _name(event):
+    return f"{event['disk']} ({event['kind']} at {event['at']})"
+
+
+def _mismatch(history, event, sector, value, oldest):
+    index = history.find(sector, value, 0, inf)
+    source = "no write there" if index is None else history.writes[sector][index]
+    return f"{_name(event)}: sector {sector} has {value}, from {source}, and must be no older than {history.writes[sector][oldest]}"

@@ -1,0 +1,254 @@
+"""The faults. Each episode starts on a healthy cluster under load, and follows the documented steps to repair it."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import time
+
+from lab import ARRAY, ETCD, CommandFailed
+from record import now
+
+
+def crashes(rig):
+    """Up to N holders of one disk crash, among up to two faults that may only cost time."""
+    lab, draw = rig.lab, rig.random
+    disk = draw.choice([disk for disk in lab.disks() if disk["owner"]])
+    holders = [disk["owner"], *disk["peers"]]
+    victims = draw.sample(holders, min(len(holders), draw.choice([1, lab.replicas, lab.replicas])))
+    daemon_only = lab.backend != "stand-in" and draw.random() < 0.3
+    with _delays(rig, draw.randint(0, 2), [host for host in lab.hosts if host not in victims]):
+        for host in victims:
+            time.sleep(draw.uniform(0, 1))
+            _note(rig, "kill of a daemon" if daemon_only else "power-off", host)
+            if daemon_only:
+                lab.kill_daemon(host)
+            else:
+                lab.command("power-off", host)
+        time.sleep(draw.uniform(0, 3))
+    if not daemon_only and draw.random() < 0.5:
+        for host in victims if lab.backend != "stand-in" else []:
+            rig.wait_for(f"the fence of {host}", lambda: _succeeds(lab, "fence", host, "--powered-off"))
+        rig.await_guests()
+    for host in victims:
+        lab.command("restart", host, "--kill", *(["--daemon-only"] if daemon_only else []))
+
+
+def delays(rig):
+    """Up to three pauses, cuts, stalls and restarts at once."""
+    with _delays(rig, rig.random.randint(1, 3), list(rig.lab.hosts)):
+        time.sleep(rig.random.uniform(1, 7))
+
+
+def orderly_restart(rig):
+    """SIGTERM doesn't count against N, so more than N hosts restart with no wait between them."""
+    for host in rig.random.sample(sorted(rig.lab.hosts), rig.lab.replicas + 1):
+        _note(rig, "orderly restart", host)
+        rig.lab.command("restart", host)
+
+
+def too_few_peers(rig):
+    """N hosts are cut off from the others, and still reach etcd and the array."""
+    lab = rig.lab
+    disk = rig.random.choice([disk for disk in lab.disks() if disk["owner"]])
+    few = [disk["owner"], *disk["peers"]][: lab.replicas]
+    _note(rig, "partition", few)
+    with contextlib.ExitStack() as cuts:
+        for host in few:
+            cuts.enter_context(lab.cut(host, [other for other in lab.hosts if other not in few]))
+        since = now()
+        time.sleep(5)
+        rig.record.add("too-few", hosts=few, since=since, until=now())
+
+
+def etcd_lost(rig):
+    """etcd loses its data while the guests work, and they go on until `recover` closes their connections."""
+    lab = rig.lab
+    moving = rig.random.random() < 0.5
+    rig.let_guests_move(moving)
+    rig.settle()
+    _note(rig, "loss of etcd", "guests are moving" if moving else "guests stay")
+    lab.empty_etcd()
+    time.sleep(rig.random.uniform(0, 4))
+    try:
+        lab.operate("recover")
+    except CommandFailed as refusal:
+        rig.observe("recover", False, f"with every daemon running, {refusal}")
+        lab.operate("recover", "--abandon-hosts")
+    rig.power_off_guests()
+    rig.wait_for("the old daemons to end", lambda: [host for host in lab.hosts if lab.is_running(host)])
+    with rig.watching:
+        for host in lab.hosts:
+            lab.command("restart", host)
+        _reopen(rig, lost_at=now(), promise="recover", may_lose_seconds=0)
+    rig.let_guests_move(True)
+
+
+def power_cut(rig):
+    """Every host, etcd and the array lose power at once."""
+    _cut_power(rig, lose_etcd=False)
+
+
+def power_cut_and_etcd_lost(rig):
+    _cut_power(rig, lose_etcd=True)
+
+
+def snapshot(rig):
+    """The array's folder is copied at one instant, and disks are restored from the copy beside their originals."""
+    lab = rig.lab
+    _note(rig, "snapshot")
+    with _copy_of_array(rig, "snapshot") as (folder, since, until):
+        for disk in rig.random.sample(rig.disks, 6):
+            lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored")
+            rig.record.add("restored", disk=disk, since=since, until=until, got=rig.read_disk("restored"))
+            rig.wait_for("the delete", lambda: _succeeds(lab, "disk", "delete", "restored"))
+
+
+def old_copy(rig):
+    """The array goes back to a copy from before the last drain, and is then put right."""
+    with _copy_of_array(rig, "old") as (old, _, _):
+        rig.settle()
+        rig.shut_down_guests()
+        rig.drain(rig.disks)
+        with rig.watching, _copy_of_array(rig, "current") as (current, _, _):
+            _note(rig, "old copy of the array")
+            _put_in_place(rig, old)
+            rig.probe("old-copy")
+            _put_in_place(rig, current)
+    rig.read_back("old-copy")
+    rig.boot_guests()
+
+
+def finish(rig):
+    """After a drain the volumes are the disks, even if the whole site then loses power."""
+    lab = rig.lab
+    rig.shut_down_guests()
+    rig.drain(rig.disks)
+    with rig.watching:
+        for host in lab.hosts:
+            lab.command("power-off", host)
+        _cut_power_of_array(rig)
+        for disk in rig.disks:
+            rig.look(disk)
+    for host in lab.hosts:
+        lab.command("restart", host, "--kill")
+    rig.read_back("5")
+
+
+ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers, etcd_lost, power_cut, power_cut_and_etcd_lost]
+FILES_ONLY = [snapshot, old_copy]
+
+
+def _note(rig, fault, subject=None):
+    rig.record.add("fault", fault=fault, subject=subject)
+
+
+def _succeeds(lab, *arguments):
+    lab.operate(*arguments)
+
+
+@contextlib.contextmanager
+def _delays(rig, count, hosts):
+    """Keeps `count` different faults in force that lose no host's memory."""
+    lab, draw = rig.lab, rig.random
+    kinds = ["pause", "cut", "one-way cut", "cut from etcd", "stall of etcd", "restart of etcd"]
+    kinds += {"stand-in": ["stall of the array", "crash of the array"], "mount": ["stall of the array", "hang of one mount"], "files": []}[lab.backend]
+    with contextlib.ExitStack() as faults:
+        for kind in draw.sample(kinds, count):
+            host = draw.choice(hosts)
+            others = [node for node in [*lab.hosts, ETCD, *([ARRAY] if lab.backend == "stand-in" else [])] if node != host]
+            _note(rig, kind, None if kind.endswith(("of etcd", "the array")) else host)
+            if kind == "pause":
+                faults.enter_context(lab.paused(host))
+            elif kind == "cut":
+                faults.enter_context(lab.cut(host, others))
+            elif kind == "one-way cut":
+                faults.enter_context(lab.cut(host, draw.sample(others, 2), one_way=True))
+            elif kind == "cut from etcd":
+                faults.enter_context(lab.cut(host, [ETCD]))
+            elif kind == "stall of etcd":
+                faults.enter_context(lab.paused(ETCD))
+            elif kind == "restart of etcd":
+                lab.signal(ETCD, signal.SIGKILL)
+                faults.callback(lab.command, "restart", ETCD, "--kill")
+            elif kind == "crash of the array":
+                with rig.watching:
+                    _cut_power_of_array(rig)
+            elif lab.backend == "stand-in":
+                faults.enter_context(lab.paused(ARRAY))
+            else:
+                lab.command("mount-fault", "hang", *(["--host", host] if kind == "hang of one mount" else []))
+                faults.callback(lab.command, "mount-heal")
+            time.sleep(draw.uniform(0, 1))
+        yield
+
+
+def _cut_power_of_array(rig):
+    rig.lab.cut_power_of_array(rig.random.randrange(1000))
+    if rig.lab.backend != "files":
+        rig.record.add("array-crash")
+
+
+def _cut_power(rig, lose_etcd):
+    lab = rig.lab
+    # The limit of 10 s holds only while the array keeps up, so it is checked only after that long without a fault.
+    is_calm = rig.random.random() < 0.4
+    time.sleep(12 if is_calm else rig.random.uniform(0, 3))
+    _note(rig, "power cut with the loss of etcd" if lose_etcd else "power cut")
+    with rig.watching:
+        lost_at = now()
+        for host in lab.hosts:
+            lab.signal(host, signal.SIGSTOP)
+        lab.signal(ETCD, signal.SIGKILL)
+        for host in lab.hosts:
+            lab.command("power-off", host)
+        _cut_power_of_array(rig)
+        rig.power_off_guests()
+        if lose_etcd:
+            lab.empty_etcd()
+            lab.operate("recover", "--abandon-hosts")
+        else:
+            lab.command("restart", ETCD, "--kill")
+        for host in lab.hosts:
+            lab.command("restart", host, "--kill")
+        rig.probe("waits")
+        _reopen(rig, lost_at, promise="bound", may_lose_seconds=10 if is_calm else None)
+
+
+def _reopen(rig, lost_at, promise, may_lose_seconds):
+    rig.wait_for("takeovers", lambda: [disk["name"] for disk in rig.lab.disks() if disk["state"] == "recovering"])
+    since = now()
+    rig.lab.operate("disk", "reopen", "--all", "--accept-data-loss")
+    for disk in rig.disks:
+        no_older_than = None if may_lose_seconds is None else lost_at - may_lose_seconds
+        rig.record.add("reopened", disk=disk, since=since, promise=promise, no_older_than=no_older_than, got=rig.read_disk(disk))
+    rig.boot_guests()
+
+
+@contextlib.contextmanager
+def _frozen_array(lab):
+    with lab.paused(*lab.hosts):
+        time.sleep(0.5)  # Requests that the hosts have already issued come to an end.
+        yield
+
+
+@contextlib.contextmanager
+def _copy_of_array(rig, name):
+    folder = rig.lab.folder / name
+    folder.mkdir()
+    since = now()
+    with _frozen_array(rig.lab):
+        _copy([file for file in rig.lab.volumes.iterdir() if file.is_file()], folder)
+        until = now()
+    yield folder, since, until
+    shutil.rmtree(folder)
+
+
+def _put_in_place(rig, folder):
+    """Overwrites the array's files, which keep their inodes, as when an array rolls back to a snapshot."""
+    with _frozen_array(rig.lab):
+        _copy(folder.iterdir(), rig.lab.volumes)
+
+
+def _copy(files, folder):
+    subprocess.run(["cp", "--sparse=always", *files, folder], check=True)

@@ -1,0 +1,149 @@
+"""A guest: one thread that uses one disk or image, and records every request.
+
+A guest works in *rounds*. It sends a round's requests at once, and starts the next round when all are answered. The
+writes of a round don't overlap, so each sector's writes have one order. When its host fails, the guest sends what is
+unanswered again, through any host, as QEMU does when it reconnects.
+"""
+
+import collections
+import itertools
+import random
+import threading
+import time
+
+from content import IMAGE_VALUE, VALUES_PER_WRITE, ZEROS
+from nbd_client import Connection
+
+SECTORS = 16384  # of every disk, and of the image
+HOT_SECTORS = 512
+BLOCK = 8  # sectors
+MOVE_CHANCE = 0.01  # for each round
+LOOK_BACK_CHANCE = 0.01
+
+_serials = itertools.count(2)
+
+
+class Guest(threading.Thread):
+    def __init__(self, disk, hosts, record, seed, read_only=False):
+        """`hosts` maps each host's name to its NBD address."""
+        super().__init__(daemon=True)
+        self.disk, self.read_only = disk, read_only
+        self.host = None
+        self.rounds = 0  # finished, and with a write unless the guest is read-only
+        self.may_move = True
+        self._hosts, self._record, self._random = hosts, record, random.Random(f"{seed} {disk}")
+        self._connection = None
+        self._former = None  # the host that the guest last left in good order, and its connection there
+        self._abandoned = collections.deque()  # left open, so that their writes can still land as ghosts
+        self._may_run, self._powered_off, self._busy = threading.Event(), False, threading.Lock()
+
+    def boot(self):
+        self._powered_off = False
+        self._may_run.set()
+
+    def shut_down(self, timeout):
+        """Lets the round finish, and hangs up. Returns False if the round didn't finish in time."""
+        self._may_run.clear()
+        if not self._busy.acquire(timeout=timeout):
+            return False
+        for connection in [self._connection, self._former and self._former[1], *self._abandoned]:
+            if connection:
+                connection.close()
+        self._connection = self._former = None
+        self._abandoned.clear()
+        self._busy.release()
+        return True
+
+    def power_off(self):
+        """Gives the round up. `shut_down` waits for that."""
+        self._may_run.clear()
+        self._powered_off = True
+
+    def run(self):
+        while self._may_run.wait():
+            with self._busy:
+                if self._may_run.is_set():
+                    self._play_round()
+            time.sleep(self._random.expovariate(1 / 0.01))
+
+    def _play_round(self):
+        if self.may_move and self._former and self._random.random() < LOOK_BACK_CHANCE:
+            self._read_through_former_host()
+        if self.may_move and self._connection and self._random.random() < MOVE_CHANCE:
+            if self._former:
+                self._former[1].close()
+            self._former, self._connection, self.host = (self.host, self._connection), None, None
+        requests = unanswered = self._draw_round()
+        while unanswered and not self._powered_off:
+            unanswered = self._attempt(unanswered)
+        if not unanswered and (self.read_only or any(request["op"] == "write" for request in requests)):
+            self.rounds += 1
+
+    def _attempt(self, requests):
+        """Returns the requests that must be sent again."""
+        patience = self._random.choice([1, 3, 10])
+        attempts = [dict(request) for request in requests]
+        try:
+            self.host = self.host or self._random.choice(sorted(self._hosts))
+            self._connection = self._connection or Connection(self._hosts[self.host], self.disk, min(patience, 3))
+            self._exchange(self.host, self._connection, attempts, patience)
+        except OSError:
+            if self._connection:
+                self._abandon(self._connection)
+            self._connection = None
+            if self.may_move and self._random.random() < 0.7:
+                self.host = None
+        unanswered = [request for request, attempt in zip(requests, attempts) if attempt.get("error") != 0]
+        if unanswered:
+            time.sleep(0.05)
+        return unanswered
+
+    def _read_through_former_host(self):
+        try:
+            self._exchange(*self._former, [{"op": "read", "sector": 0, "count": HOT_SECTORS}], 2)
+        except OSError:
+            self._former[1].close()
+            self._former = None
+
+    def _exchange(self, host, connection, requests, patience):
+        try:
+            connection.exchange(requests, patience, lambda: self._powered_off)
+        finally:
+            for request in requests:
+                self._record.add("request", disk=self.disk, host=host, **request)
+
+    def _abandon(self, connection):
+        self._abandoned.append(connection)
+        if len(self._abandoned) > 4:
+            self._abandoned.popleft().close()
+
+    def _draw_round(self):
+        requests = []
+        for _ in range(self._random.randint(1, 8)):
+            request = self._draw_request()
+            if "value" not in request or not any("value" in other and _overlap(request, other) for other in requests):
+                requests.append(request)
+        return requests
+
+    def _draw_request(self):
+        draw = self._random
+        op = "read" if self.read_only else draw.choices(["read", "write", "trim", "zero", "flush"], [45, 48, 3, 2, 2])[0]
+        if op == "flush":
+            return {"op": op, "sector": 0, "count": 0}
+        count = draw.randint(1, draw.choices([BLOCK, 8 * BLOCK, 256 * BLOCK], [70, 29, 1])[0])
+        sector = draw.randrange(draw.choice([HOT_SECTORS, SECTORS]))
+        if draw.random() < 0.6:
+            sector, count = sector - sector % BLOCK, count + -count % BLOCK
+        request = {"op": op, "sector": sector, "count": min(count, SECTORS - sector)}
+        if op == "read":
+            return request
+        serial = next(_serials)
+        value = serial * VALUES_PER_WRITE if op == "write" else ZEROS
+        if op == "write" and draw.random() < 0.1:
+            # Content from the image's start is already in the pool, under another address.
+            value = IMAGE_VALUE + draw.randrange(0, HOT_SECTORS, BLOCK)
+        return {**request, "id": serial, "value": value, "fua": draw.random() < 0.02}
+
+
+def _overlap(one, other):
+    return one["sector"] < other["sector"] + other["count"] and other["sector"] < one["sector"] + one["count"]

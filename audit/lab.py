@@ -1,0 +1,144 @@
+"""A local cluster, reached only through the two programs' commands, lab.json and the lab's folder."""
+
+import contextlib
+import ctypes
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from content import SECTOR, decode, from_runs
+from nbd_client import read_once
+
+ETCD, ARRAY = "etcd-0", "array"
+COMMAND_SECONDS = 90
+
+
+class CommandFailed(Exception):
+    pass
+
+
+class Lab:
+    def __init__(self, programs, folder, backend, replicas, record):
+        self.folder, self.backend, self.replicas = folder, backend, replicas
+        self.volumes = folder / "volumes"
+        self.hosts = {}  # the NBD address of each, by name
+        self._programs, self._record = programs, record
+
+    def up(self):
+        """Starts the cluster, and moves the calling thread into its network. Later threads and commands inherit that."""
+        options = ["--hosts", self.replicas + 3, "--replicas", self.replicas, "--backend", self.backend]
+        if self.backend != "files":
+            options += ["--array-latency", "2ms", "--array-option=--volatile-cache"]
+        self.command("up", *options, "--memory", "16MiB", "--namespaces")
+        self.hosts = {host["name"]: host["nbd"] for host in self._manifest()["hosts"]}
+        with open(self._namespace("hub")) as namespace:
+            if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0) != 0:
+                raise OSError(ctypes.get_errno(), "can't enter the lab's network")
+
+    def command(self, verb, *arguments):
+        return self._run("blockpool-lab", [verb, self.folder, *arguments], COMMAND_SECONDS)
+
+    def operate(self, *arguments, timeout=COMMAND_SECONDS):
+        return self._run("blockpool", arguments, timeout)
+
+    def disks(self):
+        return json.loads(self.operate("disk", "list", "--json"))
+
+    def is_running(self, node):
+        """Looks at the process's network namespace too, since a pid may have been used again."""
+        try:
+            return os.path.samefile(f"/proc/{self._pid(node)}/ns/net", self._namespace(node))
+        except OSError:
+            return False
+
+    def signal(self, node, number):
+        """Signals the node's process group, which for a host includes its writer process."""
+        if self.is_running(node):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._pid(node), number)
+
+    def kill_daemon(self, host):
+        """Spares the host's writer process."""
+        if self.is_running(host):
+            os.kill(self._pid(host), signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def paused(self, *nodes):
+        try:
+            for node in nodes:
+                self.signal(node, signal.SIGSTOP)
+            yield
+        finally:
+            for node in nodes:
+                self.signal(node, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def cut(self, node, others, one_way=False):
+        """Drops what `others` send to `node` and, unless `one_way`, what it sends to them."""
+        addresses = ", ".join(self._address(other) for other in others)
+        table = f"cut{time.monotonic_ns()}"
+        rules = f"chain i {{ type filter hook input priority 0; ip saddr {{ {addresses} }} drop; }};"
+        if not one_way:
+            rules += f"chain o {{ type filter hook output priority 0; ip daddr {{ {addresses} }} drop; }};"
+        nft = ["nsenter", f"--net={self._namespace(node)}", "nft"]
+        subprocess.run([*nft, f"table ip {table} {{ {rules} }}"], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run([*nft, f"delete table ip {table}"], check=True)
+
+    def empty_etcd(self):
+        self.signal(ETCD, signal.SIGKILL)
+        while self.is_running(ETCD):
+            time.sleep(0.05)
+        shutil.rmtree(self.folder / "etcd" / ETCD)
+        self.command("restart", ETCD, "--kill")
+
+    def cut_power_of_array(self, seed):
+        """The array loses what wasn't flushed: on the mount a part of it, if `seed` is odd. Plain files lose nothing."""
+        if self.backend == "stand-in":
+            self.command("restart", ARRAY, "--kill")
+        elif self.backend == "mount":
+            self.command("mount-power-cut", *(["--seed", seed] if seed % 2 else []))
+
+    def read_volume(self, disk, sector, count, timeout):
+        """Returns the values on the array, past the cache."""
+        if self.backend == "stand-in":
+            return from_runs(read_once(self._manifest()["array"]["nbd"], disk, sector, count, timeout))
+        with open(self.volumes / disk, "rb") as volume:
+            return decode(os.pread(volume.fileno(), count * SECTOR, sector * SECTOR))
+
+    def _run(self, program, arguments, timeout):
+        words = [str(argument) for argument in arguments]
+        line = " ".join([program, *words])
+        environment = {**os.environ, "BLOCKPOOL_CONFIG": str(self.folder / "blockpool.toml")}
+        try:
+            result = subprocess.run([self._programs / program, *words], env=environment, timeout=timeout, text=True, capture_output=True)
+        except subprocess.TimeoutExpired:
+            self._record.add("command", line=line, status=None)
+            raise CommandFailed(f"`{line}` didn't return in {timeout} s") from None
+        if "--json" not in words:
+            self._record.add("command", line=line, status=result.returncode, output=result.stdout + result.stderr)
+        if result.returncode != 0:
+            raise CommandFailed(f"`{line}` failed: {result.stderr.strip()}")
+        return result.stdout
+
+    def _manifest(self):
+        return json.loads((self.folder / "lab.json").read_text())
+
+    def _entry(self, node):
+        manifest = self._manifest()
+        return {ETCD: manifest["etcd"][0], ARRAY: manifest["array"], **{host["name"]: host for host in manifest["hosts"]}}[node]
+
+    def _pid(self, node):
+        return self._entry(node)["pid"]
+
+    def _address(self, node):
+        entry = self._entry(node)
+        return (entry.get("address") or entry["endpoint"].removeprefix("https://")).split(":")[0]
+
+    def _namespace(self, node):
+        return "/run/netns/" + self._manifest()["namespace"].removesuffix("hub") + node

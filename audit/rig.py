@@ -1,0 +1,169 @@
+"""A lab under load: its guests, an operator who drains disks, and a watcher who reads the array."""
+
+import contextlib
+import random
+import threading
+import time
+
+from content import IMAGE_VALUE, UNKNOWN, ZEROS, encode, to_runs
+from guest import SECTORS, Guest
+from lab import CommandFailed
+from nbd_client import read_once
+from record import now
+
+IMAGE = "image"
+SETTINGS = [None, None, None, None, "durable-flush", "write-through"]  # one clone and one blank disk have each
+RECOVERY_SECONDS = 90
+WINDOW = 1024  # the sectors of one look by the watcher
+
+
+class Stuck(Exception):
+    """The cluster didn't get back to work in time, so the run can't go on."""
+
+
+class Rig:
+    def __init__(self, lab, record, seed):
+        self.lab, self.record, self.random = lab, record, random.Random(seed)
+        self.disks = []
+        self.watching = threading.Lock()  # held to keep the watcher away from the array
+        self._seed, self._guests, self._threads, self._stopping = seed, [], [], threading.Event()
+
+    def start(self):
+        image = self.lab.folder / "image.raw"
+        image.write_bytes(encode(IMAGE_VALUE, SECTORS))
+        self.lab.operate("image", "import", IMAGE, image)
+        self._add_guest(IMAGE, IMAGE_VALUE, "read-only")
+        for number, setting in enumerate(SETTINGS):
+            self.lab.operate("disk", "clone", f"clone-{number}", "--from", IMAGE)
+            self.lab.operate("disk", "create", f"blank-{number}", "--size", image.stat().st_size)
+            for disk, first_value in [(f"clone-{number}", IMAGE_VALUE), (f"blank-{number}", ZEROS)]:
+                if setting:
+                    self.lab.operate("disk", setting, disk, "on")
+                self.disks.append(disk)
+                self._add_guest(disk, first_value, setting)
+        self._threads = [threading.Thread(target=target, daemon=True) for target in (self._drain_at_times, self._watch)]
+        for thread in self._guests + self._threads:
+            thread.start()
+        self.boot_guests()
+
+    def stop(self):
+        self._stopping.set()
+        self.power_off_guests()
+        for thread in self._threads:
+            thread.join()
+
+    def boot_guests(self):
+        for guest in self._guests:
+            guest.boot()
+
+    def shut_down_guests(self):
+        for guest in self._guests:
+            if not guest.shut_down(RECOVERY_SECONDS):
+                raise Stuck(f"the guest of {guest.disk} got no answer")
+
+    def power_off_guests(self):
+        for guest in self._guests:
+            guest.power_off()
+        self.shut_down_guests()
+
+    def let_guests_move(self, may_move):
+        for guest in self._guests:
+            guest.may_move = may_move
+
+    def settle(self):
+        """Waits until every guest has written again and every disk has all its copies. Only then may more hosts crash."""
+        for host in self.lab.hosts:
+            self.observe("daemons", self.lab.is_running(host), f"{host} has ended by itself")
+        self.await_guests()
+        self.wait_for("copies", lambda: [d for d in self.lab.disks() if d["state"] in ("waiting", "recovering") or d["short_of_copies"]])
+        self.observe("recovers", True)
+
+    def await_guests(self):
+        targets = {guest: guest.rounds + 2 for guest in self._guests}
+        self.wait_for("guests", lambda: [guest.disk for guest, target in targets.items() if guest.rounds < target])
+
+    def wait_for(self, subject, missing):
+        """Waits until `missing()` is empty, and no command in it fails."""
+        deadline = now() + RECOVERY_SECONDS
+        while True:
+            try:
+                left = missing()
+            except (CommandFailed, OSError) as failure:
+                left = repr(failure)
+            if not left:
+                return
+            if now() > deadline:
+                raise Stuck(f"after {RECOVERY_SECONDS} s, still waiting for {subject}: {left}")
+            time.sleep(0.2)
+
+    def observe(self, promise, held, otherwise=""):
+        self.record.add("observation", promise=promise, held=held, otherwise=otherwise)
+
+    def record_status(self):
+        """Leaves in the record what an operator would see."""
+        for command in (["status"], ["disk", "list"]):
+            with contextlib.suppress(CommandFailed):
+                self.lab.operate(*command, timeout=20)
+
+    def drain(self, disks, timeout=RECOVERY_SECONDS):
+        sent = now()
+        self.lab.operate("drain", *disks, timeout=timeout)
+        for disk in disks:
+            self.record.add("drain", disk=disk, sent=sent, done=now())
+
+    def read_disk(self, disk):
+        """Returns the whole disk as runs of values, read through any host."""
+        runs = []
+        self.wait_for(disk, lambda: runs.extend(self._read_through_any_host(disk, 30)))
+        return runs
+
+    def read_back(self, promise):
+        """Records all of every disk. The guests must be off."""
+        for disk in self.disks:
+            sent = now()
+            self.record.add("probe", promise=promise, disk=disk, sent=sent, got=self.read_disk(disk), done=now())
+
+    def probe(self, promise):
+        """Tries briefly to read and to drain disks that ought to be waiting, and records what they answer."""
+
+        def probe_disk(disk):
+            sent, got = now(), None
+            with contextlib.suppress(OSError):
+                got = self._read_through_any_host(disk, 2)
+            self.record.add("probe", promise=promise, disk=disk, sent=sent, got=got, done=now())
+            with contextlib.suppress(CommandFailed):
+                self.drain([disk], timeout=2)
+                self.look(disk, promise=promise)
+
+        threads = [threading.Thread(target=probe_disk, args=[disk]) for disk in self.disks]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+    def look(self, disk, sector=0, count=SECTORS, timeout=30, **fields):
+        """Records a part of a volume. It is read twice, since a read that meets a write may be torn."""
+        sent = now()
+        first, second = (self.lab.read_volume(disk, sector, count, timeout) for _ in range(2))
+        got = to_runs(one if one == other else UNKNOWN for one, other in zip(first, second))
+        self.record.add("look", disk=disk, sector=sector, sent=sent, got=got, done=now(), **fields)
+
+    def _read_through_any_host(self, disk, timeout):
+        return read_once(random.choice(list(self.lab.hosts.values())), disk, 0, SECTORS, timeout)
+
+    def _add_guest(self, disk, first_value, setting):
+        self.record.add("disk", disk=disk, setting=setting, got=[[first_value, SECTORS]])
+        self._guests.append(Guest(disk, self.lab.hosts, self.record, self._seed, read_only=setting == "read-only"))
+
+    def _drain_at_times(self):
+        # The other disks are left alone, or drains would hide what the timer and durable flush achieve.
+        draw, disks = random.Random(self._seed), self.disks[:4]
+        while not self._stopping.wait(draw.uniform(0.2, 2)):
+            with contextlib.suppress(CommandFailed):
+                self.drain([draw.choice(disks)], timeout=10)
+
+    def _watch(self):
+        draw = random.Random(self._seed)
+        while not self._stopping.wait(0.05):
+            with self.watching, contextlib.suppress(OSError):
+                self.look(draw.choice(self.disks), draw.choice([0, draw.randrange(0, SECTORS, WINDOW)]), WINDOW, timeout=1)
