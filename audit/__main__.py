@@ -29,6 +29,7 @@ def parse_arguments():
     parser.add_argument("--seconds", type=float, default=240, help="no episode starts later than this")
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and the requests, but not how they interleave")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, help="only these, and each at least once")
+    parser.add_argument("--without", nargs="+", choices=EPISODES, default=[], help="leave these episodes out")
     return parser.parse_args()
 
 
@@ -36,6 +37,7 @@ def play(rig, arguments):
     """Deals the episodes like cards, so that every kind comes up before any deck is used again."""
     deck = episodes.ANY_BACKEND + (episodes.FILES_ONLY if arguments.backend != "stand-in" else [])
     deck = [EPISODES[name] for name in arguments.episodes] if arguments.episodes else deck
+    deck = [episode for episode in deck if episode.__name__ not in arguments.without]
     least, played, hand = len(arguments.episodes or []), 0, []
     rig.start()
     rig.settle()

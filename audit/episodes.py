@@ -105,18 +105,12 @@ def snapshot(rig):
 
 
 def old_copy(rig):
-    """The array goes back to a copy from before the last drain, and is then put right."""
-    with _copy_of_array(rig, "old") as (old, _, _):
-        rig.settle()
-        rig.shut_down_guests()
-        rig.drain(rig.disks)
-        with rig.watching, _copy_of_array(rig, "current") as (current, _, _):
-            _note(rig, "old copy of the array")
-            _put_in_place(rig, old)
-            rig.probe("old-copy")
-            _put_in_place(rig, current)
-    rig.read_back("old-copy")
-    rig.boot_guests()
+    """While every host is off, the array goes back to a copy from before the last drain. Later it is put right."""
+    _go_back(rig, hosts_run=False)
+
+
+def old_copy_under_running_hosts(rig):
+    _go_back(rig, hosts_run=True)
 
 
 def finish(rig):
@@ -136,7 +130,7 @@ def finish(rig):
 
 
 ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers, etcd_lost, power_cut, power_cut_and_etcd_lost]
-FILES_ONLY = [snapshot, old_copy]
+FILES_ONLY = [snapshot, old_copy, old_copy_under_running_hosts]
 
 
 def _note(rig, fault, subject=None):
@@ -222,6 +216,26 @@ def _reopen(rig, lost_at, promise, may_lose_seconds):
     for disk in rig.disks:
         no_older_than = None if may_lose_seconds is None else lost_at - may_lose_seconds
         rig.record.add("reopened", disk=disk, since=since, promise=promise, no_older_than=no_older_than, got=rig.read_disk(disk))
+    rig.boot_guests()
+
+
+def _go_back(rig, hosts_run):
+    lab = rig.lab
+    restarted = [] if hosts_run else lab.hosts
+    with _copy_of_array(rig, "old") as (old, _, _):
+        rig.settle()
+        rig.shut_down_guests()
+        rig.drain(rig.disks)
+        for host in restarted:
+            lab.command("power-off", host)
+        with rig.watching, _copy_of_array(rig, "current") as (current, _, _):
+            _note(rig, "old copy under running hosts" if hosts_run else "old copy")
+            _put_in_place(rig, old)
+            for host in restarted:
+                lab.command("restart", host, "--kill")
+            rig.probe("old-copy")
+            _put_in_place(rig, current)
+    rig.read_back("old-copy")
     rig.boot_guests()
 
 
