@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+from guest import MOVE_CHANCE
 from lab import ARRAY, ETCD, CommandFailed
 from record import now
 
@@ -63,25 +64,11 @@ def too_few_peers(rig):
 
 def etcd_lost(rig):
     """etcd loses its data while the guests work, and they go on until `recover` closes their connections."""
-    lab = rig.lab
-    moving = rig.random.random() < 0.5
-    rig.let_guests_move(moving)
-    rig.settle()
-    _note(rig, "loss of etcd", "guests are moving" if moving else "guests stay")
-    lab.empty_etcd()
-    time.sleep(rig.random.uniform(0, 4))
-    try:
-        lab.operate("recover")
-    except CommandFailed as refusal:
-        rig.observe("recover", False, f"with every daemon running, {refusal}")
-        lab.operate("recover", "--abandon-hosts")
-    rig.power_off_guests()
-    rig.wait_for("the old daemons to end", lambda: [host for host in lab.hosts if lab.is_running(host)])
-    with rig.watching:
-        for host in lab.hosts:
-            lab.command("restart", host)
-        _reopen(rig, lost_at=now(), promise="recover", may_lose_seconds=0)
-    rig.let_guests_move(True)
+    _lose_etcd(rig, move_chance=0)
+
+
+def etcd_lost_while_disks_move(rig):
+    _lose_etcd(rig, move_chance=0.2)
 
 
 def power_cut(rig):
@@ -129,7 +116,8 @@ def finish(rig):
     rig.read_back("5")
 
 
-ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers, etcd_lost, power_cut, power_cut_and_etcd_lost]
+ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers]
+ANY_BACKEND += [etcd_lost, etcd_lost_while_disks_move, power_cut, power_cut_and_etcd_lost]
 FILES_ONLY = [snapshot, old_copy, old_copy_under_running_hosts]
 
 
@@ -175,6 +163,27 @@ def _delays(rig, count, hosts):
                 faults.callback(lab.command, "mount-heal")
             time.sleep(draw.uniform(0, 1))
         yield
+
+
+def _lose_etcd(rig, move_chance):
+    lab = rig.lab
+    rig.set_move_chance(move_chance)
+    rig.settle()
+    _note(rig, "loss of etcd while disks move" if move_chance else "loss of etcd")
+    lab.empty_etcd()
+    time.sleep(rig.random.uniform(0, 4))
+    try:
+        lab.operate("recover")
+    except CommandFailed as refusal:
+        rig.observe("recover", False, f"with every daemon running, {refusal}")
+        lab.operate("recover", "--abandon-hosts")
+    rig.power_off_guests()
+    rig.wait_for("the old daemons to end", lambda: [host for host in lab.hosts if lab.is_running(host)])
+    with rig.watching:
+        for host in lab.hosts:
+            lab.command("restart", host)
+        _reopen(rig, lost_at=now(), promise="recover", may_lose_seconds=0)
+    rig.set_move_chance(MOVE_CHANCE)
 
 
 def _cut_power_of_array(rig):
@@ -223,6 +232,7 @@ def _go_back(rig, hosts_run):
     lab = rig.lab
     restarted = [] if hosts_run else lab.hosts
     with _copy_of_array(rig, "old") as (old, _, _):
+        time.sleep(3)
         rig.settle()
         rig.shut_down_guests()
         rig.drain(rig.disks)

@@ -30,7 +30,7 @@ class Guest(threading.Thread):
         self.disk, self.read_only = disk, read_only
         self.host = None
         self.rounds = 0  # finished, and with a write unless the guest is read-only
-        self.may_move = True
+        self.move_chance = MOVE_CHANCE  # with 0, the guest keeps to its host even if that fails
         self._hosts, self._record, self._random = hosts, record, random.Random(f"{seed} {disk}")
         self._connection = None
         self._former = None  # the host that the guest last left in good order, and its connection there
@@ -67,9 +67,9 @@ class Guest(threading.Thread):
             time.sleep(self._random.expovariate(1 / 0.01))
 
     def _play_round(self):
-        if self.may_move and self._former and self._random.random() < LOOK_BACK_CHANCE:
+        if self.move_chance and self._former and self._random.random() < LOOK_BACK_CHANCE:
             self._read_through_former_host()
-        if self.may_move and self._connection and self._random.random() < MOVE_CHANCE:
+        if self._connection and self._random.random() < self.move_chance:
             if self._former:
                 self._former[1].close()
             self._former, self._connection, self.host = (self.host, self._connection), None, None
@@ -91,7 +91,7 @@ class Guest(threading.Thread):
             if self._connection:
                 self._abandon(self._connection)
             self._connection = None
-            if self.may_move and self._random.random() < 0.7:
+            if self.move_chance and self._random.random() < 0.7:
                 self.host = None
         unanswered = [request for request, attempt in zip(requests, attempts) if attempt.get("error") != 0]
         if unanswered:
@@ -131,10 +131,12 @@ class Guest(threading.Thread):
         if op == "flush":
             return {"op": op, "sector": 0, "count": 0}
         count = draw.randint(1, draw.choices([BLOCK, 8 * BLOCK, 256 * BLOCK], [70, 29, 1])[0])
-        sector = draw.randrange(draw.choice([HOT_SECTORS, SECTORS]))
+        # The written part grows slowly, so that a clone keeps sharing some of its image and keeps leaving more of it.
+        end = SECTORS if op == "read" else min(SECTORS, (SECTORS // 8 + self.rounds) // BLOCK * BLOCK)
+        sector = draw.choice([draw.randrange(HOT_SECTORS), draw.randrange(end), draw.randrange(end - HOT_SECTORS, end)])
         if draw.random() < 0.6:
             sector, count = sector - sector % BLOCK, count + -count % BLOCK
-        request = {"op": op, "sector": sector, "count": min(count, SECTORS - sector)}
+        request = {"op": op, "sector": sector, "count": min(count, end - sector)}
         if op == "read":
             return request
         serial = next(_serials)

@@ -66,9 +66,9 @@ class Rig:
             guest.power_off()
         self.shut_down_guests()
 
-    def let_guests_move(self, may_move):
+    def set_move_chance(self, chance):
         for guest in self._guests:
-            guest.may_move = may_move
+            guest.move_chance = chance
 
     def settle(self):
         """Waits until every guest has written again and every disk has all its copies. Only then may more hosts crash."""
