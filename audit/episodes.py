@@ -62,6 +62,23 @@ def too_few_peers(rig):
         rig.record.add("too-few", hosts=few, since=since, until=now())
 
 
+def owner_cut_off(rig):
+    """A host is cut off until its guests have moved away, while other clients go on reading their disks through it."""
+    host, disks = _busiest_owner(rig)
+    _note(rig, "long cut", host)
+    with rig.onlookers(host, disks), rig.lab.cut(host, [ETCD, *(other for other in rig.lab.hosts if other != host)]):
+        time.sleep(8)
+
+
+def owner_paused(rig):
+    """A host wakes up with requests of guests that have since moved away, and written over the same sectors."""
+    host, _ = _busiest_owner(rig)
+    _note(rig, "long pause", host)
+    with rig.lab.paused(host):
+        time.sleep(8)
+    time.sleep(2)
+
+
 def etcd_lost(rig):
     """etcd loses its data while the guests work, and they go on until `recover` closes their connections."""
     _lose_etcd(rig, move_chance=0)
@@ -116,13 +133,19 @@ def finish(rig):
     rig.read_back("5")
 
 
-ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers]
+ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers, owner_cut_off, owner_paused]
 ANY_BACKEND += [etcd_lost, etcd_lost_while_disks_move, power_cut, power_cut_and_etcd_lost]
 FILES_ONLY = [snapshot, old_copy, old_copy_under_running_hosts]
 
 
 def _note(rig, fault, subject=None):
     rig.record.add("fault", fault=fault, subject=subject)
+
+
+def _busiest_owner(rig):
+    disks = rig.lab.disks()
+    owned = {host: [disk["name"] for disk in disks if disk["owner"] == host] for host in rig.lab.hosts}
+    return max(owned.items(), key=lambda item: len(item[1]))
 
 
 def _succeeds(lab, *arguments):
@@ -168,7 +191,8 @@ def _delays(rig, count, hosts):
 def _lose_etcd(rig, move_chance):
     lab = rig.lab
     rig.set_move_chance(move_chance)
-    rig.settle()
+    time.sleep(2)
+    rig.await_guests()
     _note(rig, "loss of etcd while disks move" if move_chance else "loss of etcd")
     lab.empty_etcd()
     time.sleep(rig.random.uniform(0, 4))

@@ -6,9 +6,9 @@ import threading
 import time
 
 from content import IMAGE_VALUE, UNKNOWN, ZEROS, encode, to_runs
-from guest import SECTORS, Guest
+from guest import HOT_SECTORS, SECTORS, Guest
 from lab import CommandFailed
-from nbd_client import read_once
+from nbd_client import Connection, read_once
 from record import now
 
 IMAGE = "image"
@@ -135,11 +135,27 @@ class Rig:
                 self.drain([disk], timeout=2)
                 self.look(disk, promise=promise)
 
-        threads = [threading.Thread(target=probe_disk, args=[disk]) for disk in self.disks]
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join()
+        with _in_threads(probe_disk, self.disks):
+            pass
+
+    @contextlib.contextmanager
+    def onlookers(self, host, disks):
+        """Meanwhile, a second client of each disk keeps reading it through `host`."""
+        is_over = threading.Event()
+
+        def keep_reading(disk):
+            with contextlib.suppress(OSError), contextlib.closing(Connection(self.lab.hosts[host], disk, 3)) as connection:
+                while not is_over.wait(0.05):
+                    request = {"op": "read", "sector": 0, "count": HOT_SECTORS}
+                    connection.exchange([request], RECOVERY_SECONDS)
+                    self.record.add("request", disk=disk, host=host, **request)
+
+        with _in_threads(keep_reading, disks):
+            try:
+                time.sleep(0.3)
+                yield
+            finally:
+                is_over.set()
 
     def look(self, disk, sector=0, count=SECTORS, timeout=30, **fields):
         """Records a part of a volume. It is read twice, since a read that meets a write may be torn."""
@@ -167,3 +183,14 @@ class Rig:
         while not self._stopping.wait(0.05):
             with self.watching, contextlib.suppress(OSError):
                 self.look(draw.choice(self.disks), draw.choice([0, draw.randrange(0, SECTORS, WINDOW)]), WINDOW, timeout=1)
+
+
+@contextlib.contextmanager
+def _in_threads(function, disks):
+    """Calls `function` for each disk at once, and waits for them at the end of the block."""
+    threads = [threading.Thread(target=function, args=[disk], daemon=True) for disk in disks]
+    for thread in threads:
+        thread.start()
+    yield
+    for thread in threads:
+        thread.join()
