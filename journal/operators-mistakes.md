@@ -1,7 +1,7 @@
 # An operator's mistakes, and advice that was wrong
 
 The file back end and the commands were attacked by reading them for what they assume, and then breaking each assumption on real
-processes. [docs/audit.md](../docs/audit.md#the-attack-on-the-file-back-end-and-the-commands) lists the eleven defects. The rules of the log
+processes. [The earlier audits' page](earlier-audits.md#the-attack-on-the-file-back-end-and-the-commands) lists the eleven defects. The rules of the log
 held. Three of the defects were in what blockpool itself advised, so the most useful method was to do just what `status` says.
 
 ## Telling the array from a copy

@@ -93,4 +93,4 @@ and nothing safer.
 `move` first ended with ten handovers of 64 MiB on top of its 533 guests. With the first pacer that had not ended after
 eight minutes, and the `handover` scenario measures the same thing, so it was removed.
 
-What torture found, and where it was wrong itself, is in [docs/audit.md](../docs/audit.md).
+What torture found, and where it was wrong itself, is in [the earlier audits](earlier-audits.md).
