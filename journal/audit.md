@@ -25,8 +25,8 @@ The clone's cause is that a takeover reads the bitmap once, and only the chain a
 
 Each change made it stricter.
 
-- **The clone's bitmap showed in one `old_copy` of 13.** Random writes soon touch every window of an 8 MiB clone, and then any bitmap is right. The
-  written part now grows all through a run (242ebef), and four runs of four failed, each in all six clones.
+- **The clone's bitmap showed in one `old_copy` of nine.** Random writes soon touch every window of an 8 MiB clone, and then any bitmap is right. The
+  written part now grows all through a run (242ebef), and four runs of four failed.
 - **The handover showed once.** Guests now move twenty times as often in an episode of its own (242ebef). It then showed in two of eight episodes.
 - **`NoLease` and `GhostsMayWrite` went unnoticed** in 75 s of random faults. Few cuts and pauses outlasted a guest's patience, and nobody read through a
   host that was cut off. `owner_cut_off` and `owner_paused` (24d96d1) noticed both at once.
