@@ -21,6 +21,8 @@ These were on a build of about 6997261, two at a time on machines with 8 cores. 
 `old_copy_under_running_hosts` fails on 2db79e1 too (seeds 203 and 204). The first two findings were then repeated with no load, in ten seconds each.
 The clone's cause is that a takeover reads the bitmap once, and only the chain again while it waits.
 
+On 22e37fd, seeds 141 to 146 passed 269 faults without the three episodes that had failed.
+
 ## Where the audit was too weak
 
 Each change made it stricter.
