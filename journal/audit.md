@@ -23,6 +23,10 @@ The clone's cause is that a takeover reads the bitmap once, and only the chain a
 
 On 22e37fd, seeds 141 to 146 passed 269 faults without the three episodes that had failed.
 
+With 7f25211 and db7ff39 added to 046fc06, nine runs of ten passed. They had 70 losses of etcd while disks moved, and 23 old copies under running hosts.
+In the tenth (seed 165), a disk waited for good after `old_copy`. Its takeover was due to read the chain again just as the files were put back, and it
+succeeded as the hosts woke. So it may have read a part of each version, and then written to the redo log. That is a guess, and the run was not repeated.
+
 ## Where the audit was too weak
 
 Each change made it stricter.
