@@ -1,7 +1,10 @@
 //! `disk restore`, and what `disk adopt` does with the files of a disk that this cluster doesn't know (R26).
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, OPERATORS_MOUNT};
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -120,6 +123,42 @@ fn a_damaged_redo_log_is_never_applied_and_the_volume_alone_must_be_asked_for() 
         assert_eq!(names_in(&cluster, ".").len(), before);
         cluster.ok(&format!("disk restore {disk} --from {snapshot} --volume-only"));
         assert_holds(&cluster, disk, &[5; MIB]);
+    }
+}
+
+#[test]
+fn a_batch_that_the_snapshot_has_torn_is_left_out_whole() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 2MiB");
+    let whole = random_bytes(1, 2 * MIB);
+    let redo_log = log(&cluster, "vm", &whole);
+    let torn = redo_log.next_batch(&random_bytes(2, 2 * MIB));
+    redo_log.write(&torn);
+    redo_log.file.write_all_at(&[0; 512], redo_log.layout.address(torn.start + 300) * BLOCK).unwrap();
+    cluster.ok(&format!("disk restore vm --from {} --as restored", snapshot(&cluster)));
+    assert_holds(&cluster, "restored", &whole);
+}
+
+#[test]
+fn a_disk_whose_manifest_is_damaged_or_gone_is_restored_by_naming_its_redo_log() {
+    let cluster = on_files();
+    let (folder, disks) = (cluster.volumes_dir(), ["vm", "vm.data"]);
+    cluster.import("golden", &[5; 2 * MIB]);
+    cluster.ok("disk clone vm vm.data --from golden");
+    let logged = [1, 2].map(|seed| random_bytes(seed, MIB));
+    let logs = [0, 1].map(|it| log(&cluster, disks[it], &logged[it]).path.file_name().unwrap().display().to_string());
+    let manifests = disks.map(|disk| folder.join(format!("_manifest.{}.0", identity_of(&cluster, disk))));
+    fs::write(&manifests[0], "?").and_then(|()| fs::remove_file(&manifests[1])).unwrap();
+    forget_all(&cluster);
+
+    for (it, disk) in disks.into_iter().enumerate() {
+        let restore = format!("disk restore {disk} --from {} --as saved{it}", folder.display());
+        assert!(cluster.fails(&restore).contains("--redo-log"));
+        assert!(
+            cluster.fails(&format!("{restore} --redo-log {}", logs[1 - it])).contains("not the name of a redo log")
+        );
+        cluster.ok(&format!("{restore} --redo-log {}", logs[it]));
+        assert_holds(&cluster, &format!("saved{it}"), &[&logged[it][..], &[5; MIB]].concat());
     }
 }
 
@@ -298,4 +337,43 @@ fn a_machine_that_cannot_see_a_lun_deletes_neither_its_link_nor_its_redo_log() {
     fs::remove_file(&path).and_then(|()| fs::remove_file(&link)).unwrap();
     cluster.ok("disk delete vm");
     assert_eq!(redo_logs(&cluster), [""; 0]);
+}
+
+#[tokio::test]
+async fn status_never_advises_one_names_interrupted_delete_for_another_name() {
+    let cluster = on_files();
+    let etcd = cluster.connect_etcd().await;
+    for (name, delete_volume) in [("doomed", true), ("kept", false)] {
+        cluster.ok(&format!("disk create {name} --size 1MiB"));
+        let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("it is gone") };
+        etcd.claim_disk(&disk, delete_volume).await.unwrap().unwrap();
+    }
+    let status = cluster.command(&["status"]).start().finish().stdout;
+    for (name, command) in [("doomed", "disk delete"), ("kept", "disk release")] {
+        let next_step = status.lines().skip_while(|line| !line.contains(name)).nth(1).unwrap();
+        assert!(next_step.contains(command), "{status}");
+    }
+}
+
+#[test]
+fn a_volume_that_is_cut_short_or_still_changes_is_no_snapshot() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    cluster.ok("disk create vm --size 1MiB");
+    write_and_drain(&cluster, "vm", &[7; MIB]);
+    let snapshot = snapshot(&cluster);
+    let restore = format!("disk restore vm --from {snapshot} --as restored");
+    let volume = fs::File::options().write(true).open(format!("{snapshot}/vm")).unwrap();
+    cluster.break_mount(MountFault::Hang, Scope::mount(OPERATORS_MOUNT)).unwrap();
+    let mut run = cluster.command(&restore.split(' ').collect::<Vec<_>>()).start();
+    // The redo log is opened after the volume.
+    let open_files = || tool("ls").args(["-l", &format!("/proc/{}/fd", run.pid())]).start().finish().stdout;
+    wait_until("the snapshot is open", || open_files().contains("snapshot/_redo."));
+    volume.write_all_at(&[8; 4096], 0).unwrap();
+    cluster.heal_mounts(None).unwrap();
+    assert!(run.finish().stderr.contains("has changed while it was read"));
+    volume.set_len(4096).unwrap();
+    assert!(cluster.fails(&restore).contains("smaller than the disk was"));
 }
