@@ -20,3 +20,27 @@ Two full storms since ended 5 MiB under the limit and 3 over. But one of three `
 
 The rule stops a creep. It can't stop a jump of more than 16 MiB within a tenth of a second on a small host. No test drives a real
 process into it: the rule has a unit test, and every scenario reports RSS.
+
+## The buffers of reads from files
+
+Torture's crowd on files (seed 9, hosts of 16 MiB, a limit of 64) now and then broke the bound. A trace of every read showed when: after
+`recover`, the first host to start takes over all 26 disks, and follows their redo logs' chains at once, in reads of 4 to 380 KiB.
+Its buffers came to 19 MiB. At most 8 MiB were being read into at any time, and the rest waited for the driver. Other hosts had 4 MiB or less.
+
+| Option | Why, or why not |
+|---|---|
+| Large reads take more of a volume's threads | A read has given its thread back while its bytes wait for the driver. Not built |
+| One arena for all buffers | It shrinks the waste, and bounds nothing. Not built |
+| A share for each volume only | 26 shares of a useful size are too much. Not measured |
+| A share for the host only | Hung volumes would keep it. Not built |
+| **Both, and a read leaves the host's share after 250 ms** (`read_buffers.rs`) | An eighth and a 32nd of `host.memory`: 1 GiB and 256 MiB on a host of 8 GiB, so it should never wait. Its speed was not measured |
+
+| Peak RSS of any host, MiB | Before | After |
+|---|---|---|
+| On a machine with a load of about 150, with the trace | 75 and 66 | Not run |
+| With a load of about 30, side by side, sampled every 4 s | 61 (one run) | 55 (two runs) |
+| Two more runs, with a load that fell from about 150 to 25 | | 54 |
+
+In the runs side by side, the slowest 1% of reads took 36 ms before, and 43 and 48 ms after. The bound is not strict: if every read takes
+over 250 ms, only the volumes' shares hold. And on a small host, each four volumes that hang at once with full shares can hold up the
+other volumes' reads for 250 ms, once.
