@@ -19,6 +19,8 @@ const SAMPLE_BLOCKS: usize = 128;
 /// With less of a lender's boot in the borrower, most of what its trace loads would go unused.
 const LEAST_SHARE: f64 = 0.6;
 const READS_IN_FLIGHT: usize = 64;
+/// The reader of a boot that was borrowed, and not recorded.
+const BORROWED: u64 = u64::MAX;
 
 /// When to look for a lender.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,7 +70,32 @@ impl Operator {
         if !self.trace_of(image).await?.is_empty() {
             return Ok(());
         }
-        self.write_boot_trace(image.volume.id, &[Boot { reader: tried, steps, is_complete: true }]).await
+        let reader = if steps.is_empty() { tried } else { BORROWED };
+        self.write_boot_trace(image.volume.id, &[Boot { reader, steps, is_complete: true }]).await
+    }
+
+    /// Borrows a trace if need be. Until a desktop has booted the image, the hosts also begin to load that trace: only
+    /// so do they learn that the pool has most of the image, before its first desktops read it all from the array again.
+    pub(super) async fn prepare_for_clones(&self, image: &Image) {
+        let prepare = async {
+            if image.index.is_none() {
+                return Ok(());
+            }
+            let mut saved = self.read_boot_trace(image.volume.id).await?;
+            if saved.iter().all(|boot| boot.steps.is_empty()) {
+                self.borrow_trace(image, Search::IfLendersChanged).await?;
+                saved = self.read_boot_trace(image.volume.id).await?;
+            }
+            if matches!(saved[..], [Boot { reader: BORROWED, .. }]) {
+                for cell in self.cells().await? {
+                    self.start_warming(&cell, image).await?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = prepare.await {
+            eprintln!("blockpool: the first boots of {} may be slow: {error:#}", image.volume);
+        }
     }
 
     pub(super) async fn trace_of(&self, image: &Image) -> Result<Vec<Step>> {

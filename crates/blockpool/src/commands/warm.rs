@@ -78,7 +78,7 @@ impl Operator {
         Ok(fingerprints)
     }
 
-    async fn cells(&self) -> Result<Vec<LiveHosts>> {
+    pub(super) async fn cells(&self) -> Result<Vec<LiveHosts>> {
         self.by_cell(&*self.contacts.members().await?).await
     }
 
@@ -89,7 +89,7 @@ impl Operator {
     }
 
     /// Any one host passes it on to the others.
-    async fn start_warming(&self, cell: &LiveHosts, image: &Image) -> Result<()> {
+    pub(super) async fn start_warming(&self, cell: &LiveHosts, image: &Image) -> Result<()> {
         for host in cell.values() {
             let ask = async { self.contacts.client(host.address).await.ok()?.warm(image.clone()).await.ok() };
             if let Ok(Some(())) = timeout(ANSWER_WITHIN, ask).await {
