@@ -3,7 +3,7 @@
 With [the index](index.md), a cold storm took 328 s where `5d7203d` (0.1.0) took 171 ([real machines](real-machines.md)). A miss waited for the index's upper
 levels, for its piece, and for a lookup. A lookup that fails waits for the slowest of dozens of hosts, and on a cold pool most fail.
 
-All figures here are from [the model](storm-model.md), and none from real processes. They are p99 waits in seconds, and single runs unless there are three, which are
+Except in the section on a small rollout, all figures here are from [the model](storm-model.md), and none from real processes. They are p99 waits in seconds, and single runs unless there are three, which are
 seeds 1 to 3. *Short cold* is `storm-cold --desktops 300 --spread 4.2`. Options without a commit were switches in a throw-away copy.
 
 | Row | 0.1.0 | Before | After (`913bbc9`) | Read ops before | After |
@@ -96,6 +96,34 @@ Reading sixteen *pieces* in one op was not built. The lab scatters a boot's page
 
 A search for a lender reads the borrower's whole index, up to 0.8% of the image. An image that is like no other would pay that for every clone until its first boot. So a failed
 search saves a boot without steps that names the lenders it tried. Later clones read only the traces, until a lender is added or its trace has doubled.
+
+## A small rollout read its boot again
+
+With misses going straight to the array, `a_restart_empties_the_pool_and_a_rollout_brings_new_content` failed. On real processes, 18 desktops on 3 hosts read 0.38 of a
+208 MiB boot from images of which a twentieth was new. The limit is 0.15. Each figure here is one run, on a busy machine.
+
+| Option | Share of the boot read from the images |
+|---|--:|
+| None | 0.38 |
+| A home on which an image's lookups mostly succeed looks its guesses up, and reads only the missed blocks (`6fb2c34`) | 0.25, 0.28 |
+| The same, and misses there wait for the piece (not committed) | 0.19 |
+| Only that cloning starts to load a borrowed trace | 0.11, 0.15, 0.20 |
+| **`6fb2c34`, and cloning starts to load a borrowed trace (`50ff5de`)** | 0.035, 0.048, 0.050 |
+
+No rule on the homes was enough alone. Before the first lookup of each image, the homes had already read 30 to 35 MiB, and until then a patched image looks like a cold one.
+The command that clones knows better, since the trace is borrowed. What it has loaded counts in the share, but for any reads between the lab's two counts, before and in the storm.
+
+The model doesn't load a trace on cloning, so it shows `6fb2c34` alone:
+
+| Row | p99 before | After | Read MiB before | After |
+|---|--:|--:|--:|--:|
+| `storm-small`, `workday`, `patch` | 9.24, 5.31, 0.901 | the same | 1,720, 2,455, 1,480 | the same |
+| `storm-restart` | 2.06 | 2.05 | 1,181 | 1,181 |
+| `head-restart` | 11.2 | 9.89 | 13,706 | 13,721 |
+| `storm-rollout` | 1.50 | 1.48 | 308 | 288 |
+| `head-rollout` | 13.4, 13.4, 13.4 | 14.0, 14.0, 14.1 | 1,586 | 1,118 |
+
+**`head-rollout` waits 5% longer.** Its misses took 6,200 ops in place of 4,700, probably because fewer neighbours come with each. That was not looked into.
 
 ## Wrong guesses
 
