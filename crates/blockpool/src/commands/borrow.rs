@@ -37,28 +37,36 @@ struct Lender {
 }
 
 impl Operator {
-    /// For an image that works without a trace, so a failure is only reported.
-    pub(super) async fn try_to_borrow_trace(&self, image: &Image, search: Search) {
-        if let Err(error) = self.borrow_trace(image, search).await {
+    /// An image works without a trace, so a search that fails is only reported. A write that fails is an error.
+    pub(super) async fn try_to_borrow_trace(&self, image: &Image) -> Result<()> {
+        let found = self.search_for_trace(image, Search::Always).await.unwrap_or_else(|error| {
             eprintln!("blockpool: {} starts without a boot trace: {error:#}", image.volume);
-        }
+            None
+        });
+        let Some(boot) = found else { return Ok(()) };
+        self.write_boot_trace(image.volume.id, &[boot]).await
     }
 
-    /// Does nothing if the image has a trace, or has no index, or no other image is like it.
     pub(super) async fn borrow_trace(&self, image: &Image, search: Search) -> Result<()> {
+        let Some(boot) = self.search_for_trace(image, search).await? else { return Ok(()) };
+        self.write_boot_trace(image.volume.id, &[boot]).await
+    }
+
+    /// The boot to save. None if the image has a trace, or has no index, or there is no new lender to try.
+    async fn search_for_trace(&self, image: &Image, search: Search) -> Result<Option<Boot>> {
         if image.index.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let saved = self.read_boot_trace(image.volume.id).await?;
         if saved.iter().any(|boot| !boot.steps.is_empty()) {
-            return Ok(());
+            return Ok(None);
         }
         let lenders = self.traced_images().await?;
         // A trace counts as another each time that it has doubled, since its first reads say little of the whole boot.
         let tried =
             lenders.iter().fold(0, |all, (lender, trace)| all ^ mix(mix(lender.id.0) ^ u64::from(trace.len().ilog2())));
         if lenders.is_empty() || search == Search::IfLendersChanged && saved.iter().any(|boot| boot.reader == tried) {
-            return Ok(());
+            return Ok(None);
         }
         let mut steps = Vec::new();
         if let Some(Lender { image: lender, trace, .. }) = self.choose_lender(image, lenders).await? {
@@ -68,10 +76,10 @@ impl Operator {
         }
         // The hosts may have saved a real boot meanwhile.
         if !self.trace_of(image).await?.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let reader = if steps.is_empty() { tried } else { BORROWED };
-        self.write_boot_trace(image.volume.id, &[Boot { reader, steps, is_complete: true }]).await
+        Ok(Some(Boot { reader, steps, is_complete: true }))
     }
 
     /// Borrows a trace if need be. Until a desktop has booted the image, the hosts also begin to load that trace: only
