@@ -142,7 +142,8 @@ impl Plan {
         let mut plan = if dice.percent(40) { self.with_power_cuts(dice) } else { self };
         plan.faults.retain(|fault| *fault != Fault::WriteThrough);
         let share = plan.faults.len().div_ceil(6);
-        plan.faults.extend([Fault::GoBack, Fault::GoBack, Fault::Drain, Fault::StopGuest].repeat(share));
+        // A copy that arrives soon has the whole chain, and lacks only what has been applied since.
+        plan.faults.extend([Fault::GoBack, Fault::GoBack, Fault::GoBack, Fault::Drain, Fault::StopGuest].repeat(share));
         Plan { disks: 1, is_calm: false, ..plan }
     }
 
