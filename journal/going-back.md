@@ -84,6 +84,15 @@ are. The operator puts the original back, or accepts the loss, only if a host ha
 - Trusting a clean record first showed at the 3,376th seed. Going back once more at the end of each run brought that to the second.
 - Copies with half a batch are left out. If that batch is the last, the copy passes, and its missing blocks fail as bad blocks (R16).
 
+## Putting the files back
+
+A takeover that has refused a copy reads the chain again every 2 s, so that the operator can put the right files back. The audit found two faults there.
+
+- The takeover kept the bitmap that it had read from the copy, and then served the image's blocks for the clone's own. It now drops its maps while the chain is
+  damaged (87b93f2). Always reading the bitmap after the chain would be simpler, but would add a wait for the array to every clone's first write.
+- Once, a disk was served after the repair and then waited for good. The guess is that one reading had the copy's note and the original's ring, so that the
+  owner's next note got too low a number. A chain that was damaged must now pass twice (03ea22b). This was not reproduced, and no test of its own shows the fix.
+
 ## The visits stay
 
 R25 judges one disk, and only in hosts and drains. Without the visits of R19, `disk create` would make a volume on a copy, `disk delete` would

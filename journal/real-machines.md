@@ -110,6 +110,21 @@ With no fault, disks changed their peers 7,717 times in the full storm and 6,053
 for 323 GiB written, and 541 GiB in `rush`. `5d7203d` doesn't judge speed, and made 9 changes where the new code made about 650. Nothing was lost, but the rule
 is too eager for machines that stand still for tens of milliseconds now and then. It is not fixed.
 
+## The model promised a win
+
+With misses that skip the index, no relays and the new rule for slow hosts, the model's cold storm took 0.83 of 0.1.0's time, with no change of
+peers or homes. On 60 machines it took [1.18 times as long](../docs/results-fleet.md#with-misses-that-go-straight-to-the-array) (30731d1, one run
+each), with 164 changes of peers and 2,851 of homes. So the model showed the earlier loss, but it can't show that the loss has gone.
+
+The cause was not found. These are the leads:
+
+- The gap is widest once the pool is warm: 59 s against 33 in the fifth minute. Cold misses don't explain that.
+- The machines were short of CPU and network. A read's p99 was 38 to 50 ms, and 19 ms in the model. There, whatever loads the links costs wait:
+  the redo log sends each write to the array twice, and 28% of what hosts fetched ahead from each other went unused.
+- The busiest host had 1.38 times the mean CPU, against 1.15. Relays were removed on the model's word, and may have been worth more here.
+- Of the 164 changes of peers, 131 were for slowness. 130 of all came in one minute, in which 0.1.0 too had half of its own.
+- d452201 leaves a lossy home sooner. In the model with harsher noise it makes two to four times the changes of homes. Try without it first.
+
 ## Seen and not followed up
 
 - With the fleet powering on in 4 s, the array is 40% busy for 7 s while every buffer is full. Destage has backed off for the
