@@ -1,0 +1,36 @@
+# Draining a disk that keeps moving
+
+**This is open, and torture's `the_promises_hold_while_a_crowd_boots_and_cells_split` fails on it** in nearly every run. The same test on files
+fails now and then. No data is lost, but a run that fails here skips its last checks. The test is right, and has not been changed.
+
+## The problem
+
+Torture now loses etcd under load, recovers, and drains while 26 guests write, and move every few seconds. That drain did not return in 90 s.
+
+There were two faults. The first: each owner drained all that *it* had acknowledged, so the goal moved with the disk. The command now also returns
+once the redo log's note starts in a later epoch than the drain did (b4466f8). `a_drain_returns_although_its_disk_leaves_every_owner_with_a_backlog`
+gave up after 50 moves without that, and takes 33 s with it.
+
+The second is that the notes don't advance. In one run with both attempts below in place, the command printed each disk's note at every move. In 90 s, and 17 to 28 moves each, not one
+of 25 notes moved. In a run without them the array was 97% busy, with 3,500 reads and 330 writes a second, and the machine was 60% idle.
+
+The likely reasons come from reading the code:
+
+- A note passes a batch only when all of that batch's blocks are applied. A new owner reads the chain from the note, and so forgets which
+  blocks its predecessor had applied, if the guest has written them again since. A batch must therefore be applied within one stay.
+- The chain only grows, and each takeover reads all of it. That takes the array's time from applying.
+
+## What was tried
+
+| | Commit | The stand-in's test, on idle machines of 8 cores |
+|---|---|---|
+| The command reads the note | b4466f8 | failed 4 of 4 |
+| And a drain keeps 32 requests at the array, from all hosts together, instead of 8 | 03ea22b | failed 9 of 9 |
+| And an owner's first rounds have 4, 8, 16 extents, so that they end before the next move | 244168d | failed 7 of 7 |
+
+The last two are taken out again. Both assumed that applying was only slow, which was a wrong guess, made before anybody had looked at the notes.
+
+## What to try next
+
+Let a handover carry each unapplied entry's `behind` (`redo/unapplied.rs`), as it carries the maps. Progress would then outlast a move, and the
+new owner would not have to read the chain. Takeovers make 85% of the array's reads in the model's `moves`, so that should help there too.
