@@ -1,8 +1,5 @@
 # Draining a disk that keeps moving
 
-**This is open, and torture's `the_promises_hold_while_a_crowd_boots_and_cells_split` fails on it** in nearly every run. The same test on files
-fails now and then. No data is lost, but a run that fails here skips its last checks. The test is right, and has not been changed.
-
 ## The problem
 
 Torture now loses etcd under load, recovers, and drains while 26 guests write, and move every few seconds. That drain did not return in 90 s.
@@ -24,13 +21,19 @@ The likely reasons come from reading the code:
 
 | | Commit | The stand-in's test, on idle machines of 8 cores |
 |---|---|---|
-| The command reads the note | b4466f8 | failed 4 of 4 |
+| The command reads the note | b4466f8 | failed 5 of 5 |
 | And a drain keeps 32 requests at the array, from all hosts together, instead of 8 | 03ea22b | failed 9 of 9 |
 | And an owner's first rounds have 4, 8, 16 extents, so that they end before the next move | 244168d | failed 7 of 7 |
+| The first, and moved disks take turns, three at a time, and are applied without pacing | ce2a2cf | the drain took 12 to 20 s |
 
-The last two are taken out again. Both assumed that applying was only slow, which was a wrong guess, made before anybody had looked at the notes.
+The second and third are taken out again. Both assumed that applying was only slow, which was a wrong guess, made before anybody had looked at the
+notes. A fair share is the wrong thing here: when all disks go at once, none finishes within a stay. The test was never changed.
+
+The cost is that guests' reads queue behind up to 2,048 requests for each disk whose turn it is. That has not been measured. It applies only to a disk that
+is drained while it has a client and a backlog from an earlier owner. Until the command has seen such a disk move, it doesn't wait for a turn, so
+a drain just after a host's failure may send all that host's disks to the array at once.
 
 ## What to try next
 
-Let a handover carry each unapplied entry's `behind` (`redo/unapplied.rs`), as it carries the maps. Progress would then outlast a move, and the
+Without a drain, such a disk's chain still only grows. Let a handover carry each unapplied entry's `behind` (`redo/unapplied.rs`), as it carries the maps. Progress would then outlast a move, and the
 new owner would not have to read the chain. Takeovers make 85% of the array's reads in the model's `moves`, so that should help there too.
