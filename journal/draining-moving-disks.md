@@ -24,7 +24,7 @@ The likely reasons come from reading the code:
 | The command reads the note | b4466f8 | failed 5 of 5 |
 | And a drain keeps 32 requests at the array, from all hosts together, instead of 8 | 03ea22b | failed 9 of 9 |
 | And an owner's first rounds have 4, 8, 16 extents, so that they end before the next move | 244168d | failed 7 of 7 |
-| The first, and moved disks take turns, three at a time, and are applied without pacing | ce2a2cf | the drain took 12 to 20 s |
+| The first, and moved disks take turns, three at a time, and are applied without pacing | ce2a2cf | in 5 of 5 runs, the drain took at most 25 s |
 
 The second and third are taken out again. Both assumed that applying was only slow, which was a wrong guess, made before anybody had looked at the
 notes. A fair share is the wrong thing here: when all disks go at once, none finishes within a stay. The test was never changed.
