@@ -44,7 +44,13 @@ pub(super) async fn update_manifest(
         {
             return Ok(());
         }
+        let_rivals_finish().await;
     }
+}
+
+/// Commands that undo each other's step and try again at once can stay in step for ever.
+pub(super) async fn let_rivals_finish() {
+    tokio::time::sleep(std::time::Duration::from_millis(rand::random_range(0..100))).await;
 }
 
 /// A damaged manifest is superseded like any other, since etcd has all that it said.
