@@ -33,6 +33,10 @@ The cost is that guests' reads queue behind up to 2,048 requests for each disk w
 is drained while it has a client and a backlog from an earlier owner. Until the command has seen such a disk move, it doesn't wait for a turn, so
 a drain just after a host's failure may send all that host's disks to the array at once.
 
+At first any disk whose applied mark was in an earlier epoch counted, and that includes one that has never been applied. The scoreboard caught it: drains
+took up to 1.9 times as long. Since 1e55ed9 the takeover must have found a backlog. Before that commit, torture on the mount once had a host use 98 MiB where 96 are
+allowed. The cause is not known, and unpaced writes may be it.
+
 ## What to try next
 
 Without a drain, such a disk's chain still only grows. Let a handover carry each unapplied entry's `behind` (`redo/unapplied.rs`), as it carries the maps. Progress would then outlast a move, and the
