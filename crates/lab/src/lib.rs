@@ -9,6 +9,7 @@ mod json_file;
 pub mod results;
 pub mod scenario;
 pub mod single_requests;
+pub mod stored;
 pub mod torture;
 
 pub use blockpool_workload::content;

@@ -18,6 +18,7 @@ fn passes(arguments: &str) -> Value {
     if report["scenario"] == "torture" {
         assert_checked(&report, &["power_cut_leaves_a_past_state", "power_cut_keeps_what_was_flushed"]);
         assert_checked(&report, &["power_cut_costs_seconds"]);
+        assert_direct_writes_throughout(&report);
         let can_cut = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off").unwrap();
         assert_eq!(report["cuts"], can_cut, "whether hosts could be cut off");
     }
@@ -27,6 +28,17 @@ fn passes(arguments: &str) -> Value {
 fn assert_checked(report: &Value, promises: &[&str]) {
     for promise in promises {
         assert!(report["checked"][promise].as_u64() > Some(0), "{promise} was never put to the test: {report}");
+    }
+}
+
+fn assert_direct_writes_throughout(report: &Value) {
+    let by_episode = report["direct_blocks_by_episode"].as_array().unwrap();
+    let (early, late) = by_episode.split_at(by_episode.len() / 2);
+    let by_cut: Vec<Value> =
+        report["power_cuts"].as_array().unwrap().iter().map(|cut| cut["direct_blocks"].clone()).collect();
+    let (calm, rough) = by_cut.split_at(1);
+    for (when, counts) in [("early faults", early), ("late faults", late), ("calm cut", calm), ("rough cuts", rough)] {
+        assert!(counts.iter().any(|blocks| blocks.as_u64() > Some(0)), "no direct write met the {when}: {report}");
     }
 }
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool::commands::{Companions, Content, Operator};
 use blockpool::config::Config;
-use blockpool_array::{ArrayConfig, RedoLogName};
+use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -18,6 +18,7 @@ use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
 use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
+use crate::stored::{Blocks, DiskManifest, Storage, StoredDisk};
 
 const CHECKS_AT_ONCE: usize = 4;
 const CLEAN_LIMIT: Duration = Duration::from_secs(60);
@@ -26,8 +27,10 @@ pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
     admin: Admin,
-    /// Where the files are, if the hosts reach the array through mounts.
-    exported_folder: Option<PathBuf>,
+    /// The hosts reach the array through mounts.
+    has_mounts: bool,
+    /// Set if the hosts are of this build, whose manifests and block maps the lab can read.
+    storage: Option<Storage>,
     runtime: Runtime,
 }
 
@@ -47,10 +50,11 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.exported_folder = (lab.spec().backend == Backend::Mount).then(|| lab.volumes_dir());
-        volumes.admin = if lab.spec().programs.is_some() && volumes.exported_folder.is_none() {
+        volumes.has_mounts = lab.spec().backend == Backend::Mount;
+        volumes.admin = if lab.spec().programs.is_some() && !volumes.has_mounts {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
+            volumes.storage = Some(Storage::of_thin_volumes(&lab.volumes_dir(), volumes.array_address));
             Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
         };
         Ok(volumes)
@@ -59,7 +63,7 @@ impl Volumes {
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, admin: Admin::Nobody, exported_folder: None, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, has_mounts: false, storage: None, runtime })
     }
 
     pub fn create_images(&self, setup: &Setup) -> Result<()> {
@@ -121,27 +125,34 @@ impl Volumes {
         let names = |desktop: &Assignment| (disk_name(desktop.desktop), image_name(desktop.image));
         let clones: Vec<(String, String)> = desktops.iter().map(names).collect();
         match &self.admin {
-            Admin::Nobody => {}
+            Admin::Nobody => clones
+                .iter()
+                .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
             Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones))?,
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
-        let lack_content = matches!(self.admin, Admin::Nobody) || self.exported_folder.is_some();
-        if lack_content {
-            clones.iter().try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?;
-        }
-        self.make_redo_logs_thin(&clones.iter().map(|(disk, _)| disk.as_str()).collect())
+        if self.has_mounts { self.make_thin(&clones) } else { Ok(()) }
     }
 
-    /// As files they would take as much of this machine's disk as the desktops write.
-    fn make_redo_logs_thin(&self, disks: &BTreeSet<&str>) -> Result<()> {
-        let Some(folder) = &self.exported_folder else { return Ok(()) };
-        for entry in std::fs::read_dir(folder)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if RedoLogName::parse(&name).is_some_and(|log| disks.contains(log.disk.as_str())) {
-                self.runtime.block_on(self.array.make_thin(&name))?;
+    /// Moves the disks' content to thin volumes. As files they would take as much space as the desktops write.
+    fn make_thin(&self, clones: &[(String, String)]) -> Result<()> {
+        let manifests = self.manifests()?;
+        self.runtime.block_on(async {
+            for (disk, image) in clones {
+                let manifest = manifests.get(disk).with_context(|| format!("{disk} has no manifest"))?;
+                if manifest.is_linked() {
+                    self.array.make_thin(disk).await?;
+                } else {
+                    self.array.clone_volume(disk, image).await?;
+                }
+                self.array.make_thin(&manifest.redo_log.name).await?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
+    }
+
+    fn manifests(&self) -> Result<BTreeMap<String, DiskManifest>> {
+        self.storage.as_ref().map_or_else(|| Ok(BTreeMap::new()), Storage::manifests)
     }
 
     /// Says whether there was a cache to drain.
@@ -190,14 +201,21 @@ impl Volumes {
         }
     }
 
-    /// Checks the volume of every desktop that has a ledger in this folder.
+    /// Checks the volume and the block map of every desktop that has a ledger in this folder.
     pub fn check(&self, ledgers: &Path) -> Result<()> {
+        let manifests = &self.manifests()?;
         let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| {
             let (address, path) = (self.array_address, Ledger::path(ledgers, desktop));
             async move {
                 let volume = disk_name(desktop);
                 let written = Control::connect(address).await?.written(&volume).await?;
-                compare(&volume, &written, &Ledger::load(&path)?)
+                let ledger = Ledger::load(&path)?;
+                if let Some(storage) = &self.storage {
+                    let manifest = manifests.get(&volume).with_context(|| format!("{volume} has no manifest"))?;
+                    let disk = StoredDisk::described_by(storage, manifest).await?;
+                    check_block_map(&volume, &disk, &written, &ledger)?;
+                }
+                compare(&volume, &written, &ledger)
             }
         });
         self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
@@ -212,8 +230,7 @@ fn clone_by_command(lab: &Lab, clones: &[(String, String)]) -> Result<()> {
     by_image.into_iter().map(clone).try_for_each(|printed| printed.map(drop))
 }
 
-/// With mounts, disks are set up behind them. There an image's file is all holes, so its copies cost nothing, and the
-/// array then gives them their content, as a file server with thin clones would have.
+/// With mounts, disks are set up behind them, where that takes no time.
 fn operators_config(lab: &Lab) -> Result<Config> {
     let mut config = Config::load(&lab.config_path())?;
     if let ArrayConfig::Files { directory, .. } = &mut config.array {
@@ -222,7 +239,23 @@ fn operators_config(lab: &Lab) -> Result<Config> {
     Ok(config)
 }
 
-/// Blocks that the array was never sent still hold the image, so only those that either side wrote can differ.
+/// A block that the map doesn't list must be right as the image has it. A listed block of a linked clone must have been
+/// sent to its volume, which began empty.
+fn check_block_map(volume: &str, disk: &StoredDisk, written: &[(u64, Written)], ledger: &Ledger) -> Result<()> {
+    let mut of_image = [0; BLOCK_BYTES];
+    for block in ledger.written_blocks().filter(|block| !disk.on_volume.contains(*block)) {
+        ledger.image().pattern(block).fill(0, &mut of_image);
+        let is_right = ledger.first_wrong(block * BLOCK_BYTES as u64, &of_image, &[]).is_none();
+        ensure!(is_right, "after the drain, block {block} of {volume} is missing from its block map");
+    }
+    let never_sent = &disk.on_volume - written.iter().map(|(block, _)| *block).collect::<Blocks>();
+    match never_sent.min().filter(|_| disk.is_linked) {
+        Some(block) => bail!("after the drain, block {block} of {volume} is listed, and was never sent to its volume"),
+        None => Ok(()),
+    }
+}
+
+/// Blocks that the array was never sent are still the image's, so only those that either side wrote can differ.
 fn compare(volume: &str, written: &[(u64, Written)], ledger: &Ledger) -> Result<()> {
     let sent: BTreeSet<u64> = written.iter().map(|(block, _)| *block).collect();
     let never_sent = ledger.written_blocks().filter(|block| !sent.contains(block));

@@ -1,12 +1,12 @@
 //! What an operator does between faults: taking a disk out and back in, and giving its name to a new one.
 
-use super::Draw;
 use super::check::Promise;
 use super::guest::Guest;
 use super::history::{Action, Via};
 use super::rig::Rig;
 use super::stamp::Stamp;
 use super::workload::SPOT_SECTORS;
+use super::{Draw, drained};
 use crate::cluster::Node;
 use anyhow::Result;
 use blockpool_block::Random;
@@ -33,12 +33,12 @@ fn replace(rig: &Rig, disk: usize, image: usize) -> Result<usize> {
     rig.clone_disk(&name, image)
 }
 
-/// Reads its volume one last time first.
+/// Reads the disk from the array one last time first.
 pub fn delete(rig: &Rig, disk: usize) -> Result<()> {
     let name = rig.name(disk);
     rig.recorder.history().exports[disk].is_deleted = true;
     rig.drain(&[disk])?;
-    rig.read_whole(&[disk], |_| Via::DrainedArray)?;
+    drained::read_from_array(rig, &[disk])?;
     rig.eventually(|| rig.operate(&["disk", "delete", &name]))
 }
 

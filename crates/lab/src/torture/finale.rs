@@ -1,13 +1,13 @@
 //! The checks that need the cluster in a known state, and so come after the faults.
 
 use super::check::Promise;
-use super::fence_agent;
 use super::guest::{Guest, Habits};
 use super::history::{Action, Via, What};
 use super::power::Silence;
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::Order;
+use super::{drained, fence_agent};
 use crate::cluster::{ArraySpec, Node};
 use anyhow::{Context, Result, ensure};
 use std::thread::sleep;
@@ -71,7 +71,7 @@ pub fn read_back(rig: &Rig, disks: &[usize], restarted_array: &ArraySpec) -> Res
         rig.lab.restart_array_as(restarted_array.clone())?;
     }
     rig.recorder.note("reading everything from the array");
-    rig.read_whole(disks, |_| Via::DrainedArray)?;
+    drained::read_from_array(rig, disks)?;
     rig.hosts().into_iter().for_each(|host| rig.lab.resume(host));
     Ok(())
 }
@@ -140,7 +140,7 @@ pub fn lose_too_many(rig: &Rig, image: usize, bystander: usize) -> Result<()> {
     }
     rig.perform(&rig.connect(careful, Via::Host(1))?, each_block(|_| Action::Read))?;
     rig.drain(&[export, careful])?;
-    rig.read_whole(&[export, careful], |_| Via::DrainedArray)
+    drained::read_from_array(rig, &[export, careful])
 }
 
 /// The disk must be listed as waiting, and no read, write or drain of it may succeed.

@@ -52,8 +52,10 @@ pub enum Via {
     Host(usize),
     /// Straight to the array, which may lag behind the disk.
     Array,
-    /// Straight to the array, with every guest stopped and the disk drained.
+    /// Straight to the array's volume, with every guest stopped and the disk drained.
     DrainedArray,
+    /// Likewise, but to the origin for the blocks that the block map doesn't list.
+    DrainedDisk,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! Guests (`guest`, `workload`) use their disks through connections (`line`) that record all they send and get
 //! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
+//! `streams` keep direct writes going throughout, and `drained` reads what the array holds of a disk.
 //! Then `power_cut` takes the whole site down under load, and judges what a reopen brings back.
 //! A run with a `crowd` adds booting desktops, `cells` that split and merge, and with files a `fence_agent`.
 //! A run on the slow mount always has that agent, and adds `mount_faults` and racing commands (`clerk`).
@@ -15,6 +16,7 @@ mod chores;
 mod clerk;
 pub mod cli;
 mod crowd;
+mod drained;
 mod episode;
 mod fault;
 mod fence_agent;
@@ -32,6 +34,7 @@ mod report;
 mod rig;
 mod run;
 mod stamp;
+mod streams;
 mod watcher;
 mod workload;
 

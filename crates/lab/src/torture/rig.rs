@@ -133,6 +133,10 @@ impl<'a> Rig<'a> {
         self.recorder.history().exports[export].name.clone()
     }
 
+    pub fn size_bytes(&self, export: usize) -> u64 {
+        u64::from(self.recorder.history().exports[export].sectors) * SECTOR_BYTES as u64
+    }
+
     /// The export that has this one's name now.
     pub fn latest_namesake(&self, export: usize) -> usize {
         let exports = &self.recorder.history().exports;

@@ -7,6 +7,7 @@ use super::fault::{Deck, Fault};
 use super::guest::{Guest, Habits};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
+use super::streams::Streams;
 use super::workload::Mix;
 use super::{Draw, ambush, chores, crowd, fence_agent, finale, power_cut, watcher};
 use crate::abilities::Ability;
@@ -119,11 +120,12 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     chores::check_domains(rig)?;
     let extras = plan.crowd.then(|| Extras::register(rig)).transpose()?;
     let office = (plan.backend == Backend::Mount).then(|| Office::open(rig)).transpose()?;
+    let mut streams = Streams::start(rig, images[1], plan.slowdown, !plan.seed)?;
     let outcome = std::thread::scope(|scope| {
         let clerks = office.as_ref().map(|office| scope.spawn(|| office.work(rig, seed.rotate_left(32), &is_over)));
         let splitter = extras.as_ref().map(|extras| scope.spawn(|| extras.come_and_go(rig, !seed, &is_over)));
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
-        let outcome = play_episodes(rig, plan, &mut guests, &images, random, report);
+        let outcome = play_episodes(rig, plan, &mut guests, &mut streams, &images, random, report);
         is_over.store(true, Ordering::Relaxed);
         report.figures["cell_splits"] = json!(splitter.and_then(|splitter| splitter.join().ok()));
         outcome.and(clerks.map_or(Ok(()), |clerks| clerks.join().expect("the clerks don't panic")))
@@ -133,12 +135,15 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     outcome?;
     report.figures["commands"] = json!(office.map(|office| office.close(rig)).transpose()?);
 
+    let (streaming, stopped) = streams.into_guests();
+    rig.stop_guests(&stopped)?;
+    guests.extend(streaming);
     cells::await_merge(rig)?;
     finale::outlast_etcd(rig, &guests)?;
     finale::lose_etcd(rig, &guests)?;
     rig.stop_guests(&guests).and_then(|()| rig.stop_guests(&readers))?;
     array_watcher.inspect(|watcher| watcher.abort());
-    let disks: Vec<usize> = guests.iter().map(|guest| guest.export).collect();
+    let disks: Vec<usize> = guests.iter().chain(&stopped).map(|guest| guest.export).collect();
     let fast_array = ArraySpec { iops: 1_000_000, ..rig.lab.spec().array.clone() };
     finale::read_back(rig, &disks, &fast_array)?;
     finale::lose_power(rig, &[&disks[..], &images].concat())?;
@@ -150,6 +155,7 @@ fn play_episodes(
     rig: &Rig,
     plan: &Plan,
     guests: &mut Vec<Guest>,
+    streams: &mut Streams,
     images: &[usize],
     random: &mut Random,
     report: &mut Report,
@@ -157,8 +163,9 @@ fn play_episodes(
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
-    let mut recoveries = Vec::new();
+    let (mut recoveries, mut direct_blocks) = (Vec::new(), Vec::new());
     while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() {
+        streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
         guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood).slowed(plan.slowdown)));
         if is_flood {
@@ -170,6 +177,7 @@ fn play_episodes(
         std::thread::sleep(random.millis(0, 700));
         let (faults, recovery) = Episode::play(rig, guests, &mut deck, random)?;
         recoveries.push(recovery);
+        direct_blocks.push(streams.count_direct_writes(rig));
         faults.into_iter().for_each(|fault| report.count_fault(fault));
         if let Some(fault) = (report.faults < 10 || random.one_in(3)).then(|| ambushes.next()).flatten() {
             ambush::play(rig, fault, bait, random)?;
@@ -185,6 +193,7 @@ fn play_episodes(
         }
     }
     report.figures["recovery_ms"] = percentiles(recoveries);
+    report.figures["direct_blocks_by_episode"] = json!(direct_blocks);
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK.slowed(plan.slowdown)));
     Ok(())
 }

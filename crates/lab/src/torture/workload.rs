@@ -30,6 +30,8 @@ pub enum Mix {
     Boot(u64),
     /// Block after block, as every other guest does at that moment.
     Stampede,
+    /// Runs of 256 to 512 KiB, one after the other, among other requests near where they have got to.
+    Stream,
 }
 
 /// What to do, from which sector, and for how many.
@@ -44,6 +46,8 @@ pub struct Workload {
     written: Vec<(u32, u32)>,
     burst_blocks: u32,
     steps: u32,
+    /// Where the next run of a stream begins.
+    stream_sector: u32,
 }
 
 impl Workload {
@@ -52,7 +56,8 @@ impl Workload {
         let mut random = Random::new(seed);
         let spots = [(); SPOTS].map(|()| random.below((export.sectors / SPOT_SECTORS).into()) as u32 * SPOT_SECTORS);
         let fresh = Stamp::series(index + 1);
-        Workload { random, sectors: export.sectors, spots, fresh, written: Vec::new(), burst_blocks: 0, steps: 0 }
+        let (written, burst_blocks, steps, stream_sector) = Default::default();
+        Workload { random, sectors: export.sectors, spots, fresh, written, burst_blocks, steps, stream_sector }
     }
 
     pub fn next(&mut self, mix: Mix) -> Order {
@@ -77,6 +82,8 @@ impl Workload {
                 self.steps += 1;
                 self.step(mix, self.steps)
             }
+            (Mix::Stream, 0..15) => self.next_run(),
+            (Mix::Stream, draw) => self.beside_stream(draw),
             (Mix::Quiet, 0..25) => {
                 let (sector, sectors) = self.hot_place(BLOCK);
                 (Action::Write(self.new_content(sector, sectors)), sector, sectors)
@@ -107,6 +114,30 @@ impl Workload {
         let step = (self.steps + self.below(96)).saturating_sub(64);
         let (_, sector, sectors) = self.step(mix, step);
         (if overwrites { Action::Write(self.new_content(sector, sectors)) } else { Action::Read }, sector, sectors)
+    }
+
+    /// Some runs leave a gap before them, which must keep the origin's content.
+    fn next_run(&mut self) -> Order {
+        let (gap, sectors) = (self.below(3) * BLOCK, (64 + self.below(65)) * BLOCK);
+        let sector = if self.stream_sector + gap + sectors <= self.sectors { self.stream_sector + gap } else { 0 };
+        self.stream_sector = sector + sectors;
+        (Action::Write(self.new_content(sector, sectors)), sector, sectors)
+    }
+
+    /// A request to the runs of the last few seconds, which may be on their way to the volume, or to the next one.
+    fn beside_stream(&mut self, draw: u64) -> Order {
+        const BEHIND: u32 = 1024 * BLOCK;
+        const AHEAD: u32 = 128 * BLOCK;
+        let first = self.stream_sector.saturating_sub(BEHIND);
+        let room = (self.stream_sector + AHEAD).min(self.sectors) - first;
+        let sectors = if self.random.one_in(4) { 1 + self.below(20) } else { (1 + self.below(32)) * BLOCK };
+        let (sector, sectors) = self.place_in(first, room, sectors);
+        let action = match draw {
+            ..20 => Action::Trim,
+            20..35 => Action::Write(self.new_content(sector, sectors)),
+            _ => Action::Read,
+        };
+        (action, sector, sectors)
     }
 
     /// A read of what the guest is most likely to overwrite next.

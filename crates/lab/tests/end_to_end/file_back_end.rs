@@ -11,7 +11,7 @@ const AGENT: &str = r#"cat >>"$0/asked"; pid=$(cat "$0/pid") && { kill -9 "-$pid
 #[track_caller]
 fn assert_file_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
     cluster.ok(&format!("drain {disk}"));
-    assert_same("the volume's file", &fs::read(cluster.volumes_dir().join(disk)).unwrap(), expected);
+    assert_same("the disk on the array", &cluster.stored(disk), expected);
 }
 
 /// Leaves `vm` dirty on host 0, which has written to the array before, and gives what it holds.

@@ -121,7 +121,7 @@ impl Register {
             _ if old.is_some_and(|write| write.abandoned < write.acked) => Promise::NoGhostWrites,
             Via::Host(_) if is_clean => Promise::CleanDataIsExpendable,
             Via::Host(_) => Promise::ReadsAreLatest,
-            Via::Array | Via::DrainedArray => Promise::WritesSurvive,
+            Via::Array | Via::DrainedArray | Via::DrainedDisk => Promise::WritesSurvive,
         };
         let why = match (old, read.stamp) {
             (Some(_), _) => "a read returned content that had been replaced".to_owned(),

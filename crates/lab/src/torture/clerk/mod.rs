@@ -17,7 +17,7 @@ use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-/// More than one, since commands on different names share the metadata volume's slots.
+/// More than one, since commands on different names share images and the array's folder.
 const CLERKS: u64 = 2;
 /// A round can then tell its clones apart by their images' sizes.
 const IMAGES: usize = 5;

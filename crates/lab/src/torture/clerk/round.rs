@@ -2,12 +2,12 @@
 
 use super::Office;
 use super::command::{Command, State, Verb};
-use crate::torture::Draw;
 use crate::torture::check::Promise;
 use crate::torture::history::{Action, Export, Via};
 use crate::torture::rig::Rig;
 use crate::torture::stamp::{SECTOR_BYTES, SECTORS_PER_BLOCK as BLOCK, Stamp};
 use crate::torture::workload::Order;
+use crate::torture::{Draw, drained};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Random;
 use serde::Deserialize;
@@ -144,11 +144,12 @@ impl<'a> Clerk<'a> {
     fn start(&mut self, verb: Verb) -> Result<Command> {
         let (rig, name) = (self.rig, &self.name.clone());
         let kind = if self.holder.is_some_and(|holder| holder.is_image) { "image" } else { "disk" };
-        let unused_image = self.office.images.iter().copied().find(|it| !self.candidates.contains_key(&size(rig, *it)));
+        let unused_image =
+            self.office.images.iter().copied().find(|it| !self.candidates.contains_key(&rig.size_bytes(*it)));
         match (verb, unused_image) {
             (Verb::Clone, Some(image)) => {
                 let initial = rig.recorder.history().exports[image].initial;
-                let export = self.add_candidate(size(rig, image), initial);
+                let export = self.add_candidate(rig.size_bytes(image), initial);
                 Command::start(rig, verb, Some(export), &["disk", "clone", name, "--from", &rig.name(image), REUSE])
             }
             (Verb::Create | Verb::Clone, _) => {
@@ -249,10 +250,12 @@ impl<'a> Clerk<'a> {
         let rig = self.rig;
         self.send(export, &rig.reads_of_all(export))?;
         if self.random.one_in(2) {
-            if !is_image {
+            if is_image {
+                rig.read_whole(&[export], |_| Via::DrainedArray)?;
+            } else {
                 rig.eventually(|| rig.drain(&[export]))?;
+                drained::read_from_array(rig, &[export])?;
             }
-            rig.read_whole(&[export], |_| Via::DrainedArray)?;
         }
         let (content, blocks) = (self.new_content(), rig.recorder.history().exports[export].sectors / BLOCK);
         let sectors = (self.random.below(97) as u32..blocks).step_by(97).map(|block| block * BLOCK);
@@ -283,10 +286,6 @@ impl<'a> Clerk<'a> {
     fn new_content(&mut self) -> Stamp {
         Stamp::series(u32::MAX / 16 + self.random.below(1 << 26) as u32)
     }
-}
-
-fn size(rig: &Rig, export: usize) -> u64 {
-    u64::from(rig.recorder.history().exports[export].sectors) * SECTOR_BYTES as u64
 }
 
 fn describe(commands: &[Command]) -> String {

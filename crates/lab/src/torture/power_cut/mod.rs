@@ -10,7 +10,7 @@ use super::history::{Time, seconds};
 use super::line::lock;
 use super::power::Silence;
 use super::rig::Rig;
-use super::{Draw, Plan};
+use super::{Draw, Plan, streams};
 use crate::array::Loss;
 use crate::cluster::{Backend, Node};
 use anyhow::{Result, ensure};
@@ -34,28 +34,58 @@ enum Weather {
     Rough,
 }
 
+struct Cut {
+    at: Time,
+    /// How many blocks the hosts had written directly since the last cut.
+    direct_blocks: u64,
+}
+
 /// The first cut is calm and the others are rough, all on the same disks. Gives the figures of each.
 pub fn play(rig: &Rig, plan: &Plan, image: usize, random: &mut Random) -> Result<Value> {
-    let writers: Vec<Writer> = Role::ALL.iter().map(|role| Writer::create(rig, *role, image)).collect::<Result<_>>()?;
+    let mut writers: Vec<Writer> =
+        Role::ALL.iter().map(|role| Writer::create(rig, *role, image)).collect::<Result<_>>()?;
     let mut figures = Vec::new();
     for cut in 0..plan.power_cuts {
         let weather = if cut == 0 { Weather::Calm } else { Weather::Rough };
-        let cut_at = write_until_cut(rig, &writers, weather, random)?;
+        for writer in writers.iter_mut().filter(|writer| writer.is_nearly_full()) {
+            remove(rig, writer)?;
+            *writer = Writer::create(rig, writer.role(), image)?;
+        }
+        let Cut { at: cut_at, direct_blocks } = write_until_cut(rig, &writers, weather, random)?;
         reopen(rig, &writers)?;
         let most_loss = (weather == Weather::Calm).then(|| MOST_LOSS * plan.slowdown);
         let losses = writers.iter().map(|writer| judge(rig, writer, cut_at, most_loss));
         let most_seconds = losses.collect::<Result<Vec<f64>>>()?.into_iter().fold(0.0, f64::max);
-        figures.push(json!({"calm": weather == Weather::Calm, "most_seconds_lost": most_seconds}));
+        figures.push(json!({"calm": weather == Weather::Calm, "most_seconds_lost": most_seconds, "direct_blocks": direct_blocks}));
     }
-    for writer in &writers {
-        rig.eventually(|| rig.operate(&["disk", "delete", writer.name()]))?;
-    }
+    writers.iter().try_for_each(|writer| remove(rig, writer))?;
     Ok(figures.into())
 }
 
-fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<Time> {
+/// A stream's disk is released first. Its volume alone must then be the disk, whatever the cuts have left in it.
+fn remove(rig: &Rig, writer: &Writer) -> Result<()> {
+    let name = writer.name();
+    if writer.role().is_stream() {
+        let disk = rig.eventually(|| writer.read_through_host(rig))?;
+        rig.eventually(|| rig.operate(&["disk", "release", name]))?;
+        let is_filled = writer.read_volume(rig)? == disk;
+        rig.expect(Promise::WritesSurvive, is_filled, || format!("the released volume of {name} is not the disk"));
+        rig.operate(&["disk", "adopt", name])?;
+    }
+    rig.eventually(|| rig.operate(&["disk", "delete", name]))
+}
+
+fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<Cut> {
     rig.recorder.note(format!("writing until a power cut: {weather:?}"));
-    let start = |writer: &Writer| rig.runtime.spawn(writer.clone().work(weather == Weather::Rough, random.next_u64()));
+    let start = |writer: &Writer| {
+        // A stream draws from a copy, so that a seed gives the same cuts with the streams as without.
+        let seed = if writer.role().is_stream() {
+            random.clone().next_u64() ^ writer.role() as u64
+        } else {
+            random.next_u64()
+        };
+        rig.runtime.spawn(writer.clone().work(weather == Weather::Rough, seed))
+    };
     let tasks: Vec<_> = writers.iter().map(start).collect();
     let outcome = await_cut(rig, writers, weather, random);
 
@@ -79,10 +109,12 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
     nodes.iter().try_for_each(|node| rig.lab.kill(*node))?;
     nodes.iter().try_for_each(|node| rig.power.start(rig.lab, *node))?;
     nodes.iter().try_for_each(|node| rig.await_serving(*node))?;
-    outcome.and(fence_agent::settle(rig)).map(|()| cut_at)
+    let direct_blocks = outcome?;
+    fence_agent::settle(rig).map(|()| Cut { at: cut_at, direct_blocks })
 }
 
-fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<()> {
+/// Gives how many blocks the hosts have written directly.
+fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<u64> {
     rig.eventually(|| {
         let idle = writers.iter().find(|writer| lock(writer.timeline()).acknowledged_rounds() == 0);
         idle.map_or(Ok(()), |writer| anyhow::bail!("{} takes no write", writer.name()))
@@ -95,6 +127,7 @@ fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Rando
     }
     sleep(end.saturating_duration_since(Instant::now()));
     rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
+    let direct_blocks = rig.hosts().into_iter().filter_map(|host| streams::blocks_written_directly(rig, host)).sum();
     if weather == Weather::Rough && random.one_in(2) {
         let host = Node::Host(random.index(rig.lab.spec().hosts));
         rig.recorder.note(format!("{host} goes first"));
@@ -102,7 +135,7 @@ fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Rando
         rig.lab.kill(host)?;
         sleep(random.millis(0, 4000));
     }
-    Ok(())
+    Ok(direct_blocks)
 }
 
 fn reopen(rig: &Rig, writers: &[Writer]) -> Result<()> {
@@ -135,7 +168,7 @@ fn judge(rig: &Rig, writer: &Writer, cut_at: Time, most_loss: Option<Duration>) 
     rig.operate(&["drain", name])?;
     let is_on_array = writer.read_from_array(rig)? == found;
     rig.expect(Promise::WritesSurvive, is_on_array, || {
-        format!("the drained volume of {name} is not the reopened disk")
+        format!("what the array holds of {name} after a drain is not the reopened disk")
     });
 
     let timeline = lock(writer.timeline()).restart_from(found.clone());

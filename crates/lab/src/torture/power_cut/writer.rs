@@ -2,6 +2,7 @@
 
 use super::timeline::{Content, Timeline};
 use crate::content::BLOCK_BYTES;
+use crate::stored::{self, Storage};
 use crate::torture::Draw;
 use crate::torture::line::{Dialler, lock};
 use crate::torture::rig::{Rig, STUCK_AFTER};
@@ -11,6 +12,7 @@ use blockpool_block::Random;
 use blockpool_nbd::{Client, Command, Pending, Request};
 use futures::future::try_join_all;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -21,7 +23,7 @@ const READ_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It has a clone, and the others have plain disks.
+    /// It has a clone. The next six have small blank disks.
     Clone,
     /// In rough weather it writes as fast as it can.
     Flood,
@@ -34,11 +36,28 @@ pub enum Role {
     /// With durable flush.
     Fua,
     WriteThrough,
+    /// It writes runs of new blocks to a clone, which go to the volume directly (R24).
+    StreamToClone,
+    /// The same on a blank disk of that size.
+    StreamToBlank,
 }
 
 impl Role {
-    pub const ALL: [Role; 7] =
-        [Role::Clone, Role::Flood, Role::Mover, Role::Drained, Role::Flusher, Role::Fua, Role::WriteThrough];
+    pub const ALL: [Role; 9] = [
+        Role::Clone,
+        Role::Flood,
+        Role::Mover,
+        Role::Drained,
+        Role::Flusher,
+        Role::Fua,
+        Role::WriteThrough,
+        Role::StreamToClone,
+        Role::StreamToBlank,
+    ];
+
+    pub fn is_stream(self) -> bool {
+        matches!(self, Role::StreamToClone | Role::StreamToBlank)
+    }
 }
 
 #[derive(Clone)]
@@ -48,6 +67,8 @@ pub struct Writer {
     blocks: usize,
     dialler: Dialler,
     timeline: Arc<Mutex<Timeline>>,
+    /// How many blocks a stream has passed, over all cuts.
+    streamed: Arc<AtomicUsize>,
 }
 
 /// [`Stamp::ZERO`] makes it a trim.
@@ -60,12 +81,14 @@ struct Write {
 impl Writer {
     pub fn create(rig: &Rig, role: Role, image: usize) -> Result<Writer> {
         let (name, image) = (format!("cut-{role:?}").to_lowercase(), rig.recorder.history().exports[image].clone());
-        let (blocks, first) = if role == Role::Clone {
+        let image_blocks = (image.sectors / SECTORS_PER_BLOCK) as usize;
+        let (blocks, first) = if matches!(role, Role::Clone | Role::StreamToClone) {
             rig.operate(&["disk", "clone", &name, "--from", &image.name])?;
-            ((image.sectors / SECTORS_PER_BLOCK) as usize, image.initial)
+            (image_blocks, image.initial)
         } else {
-            rig.operate(&["disk", "create", &name, "--size", &(SMALL_DISK_BLOCKS * BLOCK_BYTES).to_string()])?;
-            (SMALL_DISK_BLOCKS, Stamp::ZERO)
+            let blocks = if role.is_stream() { image_blocks } else { SMALL_DISK_BLOCKS };
+            rig.operate(&["disk", "create", &name, "--size", &(blocks * BLOCK_BYTES).to_string()])?;
+            (blocks, Stamp::ZERO)
         };
         match role {
             Role::Flusher | Role::Fua => rig.operate(&["disk", "durable-flush", &name, "on"])?,
@@ -74,7 +97,7 @@ impl Writer {
         }
         let initial = Write { blocks: 0..blocks, first, is_fua: false }.stamps().map(|(_, stamp)| stamp).collect();
         let timeline = Arc::new(Mutex::new(Timeline::new(initial)));
-        Ok(Writer { name, role, blocks, dialler: rig.dialler.clone(), timeline })
+        Ok(Writer { name, role, blocks, dialler: rig.dialler.clone(), timeline, streamed: Arc::default() })
     }
 
     pub fn name(&self) -> &str {
@@ -89,13 +112,19 @@ impl Writer {
         &self.timeline
     }
 
+    /// Whether a stream may run out of new blocks before another cut.
+    pub fn is_nearly_full(&self) -> bool {
+        self.streamed.load(Ordering::Relaxed) > self.blocks * 2 / 3
+    }
+
     /// Never ends. A round whose connection is lost is sent again through the next host.
     pub async fn work(self, is_rough: bool, seed: u64) {
         let mut random = Random::new(seed);
         let mut host = random.index(self.dialler.hosts.len());
         let mut client = self.connect_from(&mut host).await;
         loop {
-            let writes = self.draw_round(is_rough, &mut random);
+            let is_stream = self.role.is_stream();
+            let writes = if is_stream { self.draw_run(&mut random) } else { self.draw_round(is_rough, &mut random) };
             lock(&self.timeline).begin(writes.iter().flat_map(Write::stamps).collect());
             while try_join_all(writes.iter().map(|write| write.send(&client))).await.is_err() {
                 host += 1;
@@ -119,7 +148,9 @@ impl Writer {
                 host += 1;
                 client = self.connect_from(&mut host).await;
             }
-            if !is_rough || self.role != Role::Flood {
+            if is_stream {
+                sleep(random.millis(200, 450)).await;
+            } else if !is_rough || self.role != Role::Flood {
                 sleep(if is_rough { random.millis(0, 10) } else { random.millis(20, 100) }).await;
             }
         }
@@ -134,7 +165,12 @@ impl Writer {
         self.read(rig, &self.dialler.hosts[self.role as usize % self.dialler.hosts.len()])
     }
 
+    /// The origin, overlaid by the listed blocks of the volume. The others may hold direct writes that a cut has lost.
     pub fn read_from_array(&self, rig: &Rig) -> Result<Content> {
+        stored::read_reopened(&Storage::of_lab(rig.lab), &self.name).map(|bytes| stamps_in(&bytes).collect())
+    }
+
+    pub fn read_volume(&self, rig: &Rig) -> Result<Content> {
         self.read(rig, &self.dialler.array)
     }
 
@@ -143,10 +179,7 @@ impl Writer {
             let (client, mut content) = (self.connect(uri).await?, Content::new());
             for offset in (0..(self.blocks * BLOCK_BYTES) as u64).step_by(READ_BYTES as usize) {
                 let bytes = client.read(offset, READ_BYTES as u32).await?;
-                content.extend(bytes.chunks(BLOCK_BYTES).map(|block| match recognise(block)[..] {
-                    [Stretch { first, .. }] => first,
-                    _ => Stamp::GARBAGE,
-                }));
+                content.extend(stamps_in(&bytes));
             }
             anyhow::Ok(content)
         };
@@ -177,11 +210,36 @@ impl Writer {
         let draw = |index: usize| {
             let length = 1 + random.index(longest);
             let start = index * part + random.index(part - length + 1);
-            let first = if random.one_in(10) { Stamp::ZERO } else { Stamp(random.next_u64() >> 1 | 1 << 62) };
+            let first = if random.one_in(10) { Stamp::ZERO } else { new_content(random) };
             Write { blocks: start..start + length, first, is_fua }
         };
         (0..count).map(draw).collect()
     }
+
+    /// A run of 256 KiB or more, and a small write or a trim among the earlier runs, which the last cut may have lost.
+    fn draw_run(&self, random: &mut Random) -> Vec<Write> {
+        const LONGEST_BLOCKS: usize = 96;
+        const BEHIND_BLOCKS: usize = 2048;
+        let length = 64 + random.index(LONGEST_BLOCKS - 63);
+        let passed = self.streamed.fetch_add(length + random.index(3), Ordering::Relaxed);
+        let start = passed % (self.blocks - LONGEST_BLOCKS);
+        let run = Write { blocks: start..start + length, first: new_content(random), is_fua: false };
+        let earlier_end = start.saturating_sub(random.index(BEHIND_BLOCKS));
+        let blocks = earlier_end.saturating_sub(1 + random.index(24))..earlier_end;
+        let first = if random.one_in(3) { Stamp::ZERO } else { new_content(random) };
+        [run, Write { blocks, first, is_fua: false }].into_iter().filter(|write| !write.blocks.is_empty()).collect()
+    }
+}
+
+fn new_content(random: &mut Random) -> Stamp {
+    Stamp(random.next_u64() >> 1 | 1 << 62)
+}
+
+fn stamps_in(bytes: &[u8]) -> impl Iterator<Item = Stamp> {
+    bytes.chunks(BLOCK_BYTES).map(|block| match recognise(block)[..] {
+        [Stretch { first, .. }] => first,
+        _ => Stamp::GARBAGE,
+    })
 }
 
 impl Write {

@@ -77,14 +77,6 @@ impl Site {
         assert_same(&format!("the exported file {volume}"), &fs::read(self.exported(volume)).unwrap(), expected);
     }
 
-    /// Checks the disk through a host, then drains it and checks its file.
-    #[track_caller]
-    pub fn assert_holds(&self, host: usize, disk: &str, expected: &[u8]) {
-        self.assert_serves(host, disk, expected);
-        self.ok(&format!("drain {disk}"));
-        self.assert_exports(disk, expected);
-    }
-
     /// By the server's count, which includes files that have been removed but that a client still holds open.
     pub fn used_bytes(&self) -> u64 {
         rustix::fs::syncfs(fs::File::open(EXPORT).unwrap()).unwrap();
