@@ -48,7 +48,9 @@ def play(rig, arguments):
         print(f"{now():6.1f} s  {episode.__name__}", file=sys.stderr)
         episode(rig)
         rig.settle()
+        rig.renew_streams()
         played += 1
+    rig.record.add("faults-over")
     episodes.finish(rig)
 
 
@@ -76,6 +78,7 @@ def report(events):
     verdict = check(events)
     faults = collections.Counter(event["fault"] for event in events if event["kind"] == "fault")
     print(f"{sum(faults.values())} faults: " + ", ".join(f"{count} {fault}" for fault, count in faults.most_common()))
+    print(f"{sum(event['blocks'] for event in events if event['kind'] == 'direct-writes')} blocks were written directly")
     print(f"{'Promise':<56}{'Checks':>9}{'Broken':>8}")
     for promise, title in PROMISES.items():
         print(f"{title:<56}{verdict.checks[promise]:>9}{len(verdict.violations.get(promise, [])):>8}")

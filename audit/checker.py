@@ -2,16 +2,18 @@
 
 Times are seconds on one clock. `got` holds runs of values (content.py). The events that are judged:
 
-    disk         a disk, its `setting` and its first content
+    disk         a disk, its `setting`, and its first content, which is its *origin*. A linked clone's `volume` differs from that
     request      one attempt by a guest. It has `done` and `error` if it was answered. A write keeps its `id` when it is sent again
     drain        a drain that succeeded
-    look         what a volume held
+    look         what a volume held. Of its blocks, the array says that the `unlisted` are the origin's, and that those
+                 `in_ring` are the volume's once they are applied
     array-crash  the array has lost what wasn't flushed
     too-few      for a time, some hosts could reach fewer than N others
     probe        a read of a whole disk, for the `promise` that it names. `got` is null if it wasn't served
-    reopened     a disk's content after `disk reopen`. Later events are judged from that content
+    reopened     a disk's content after `disk reopen`, and its `volume`. Later events are judged from those
     restored     the content of a disk that was restored from a snapshot
     observation  something that the fault driver saw for itself
+    direct-writes  a host has counted more of them. Some must come in each half of the time until `faults-over`
 """
 
 import collections
@@ -20,7 +22,7 @@ import errno
 from bisect import bisect_left
 from math import inf
 
-from content import UNKNOWN, ZEROS, from_runs
+from content import BLOCK, UNKNOWN, ZEROS, from_runs
 
 PROMISES = {
     "1": "1. Drained and write-through writes are on the volume",
@@ -38,6 +40,7 @@ PROMISES = {
     "recover": "Losing etcd alone loses no write",
     "snapshot": "A restored snapshot is such a moment too",
     "old-copy": "An old copy of the array is not served",
+    "direct": "The faults have met direct writes",
 }
 
 
@@ -67,8 +70,10 @@ class Write:
 class History:
     """The writes to each sector of one disk, in order, from its creation or a reopen until the next reopen."""
 
-    def __init__(self, content, setting, events):
-        self.writes = [[Write(sector, value, -inf, -inf)] for sector, value in enumerate(from_runs(content))]
+    def __init__(self, creation, start, events):
+        setting, self.origin = creation["setting"], from_runs(creation["got"])
+        self.first_volume = from_runs(start.get("volume", start["got"]))
+        self.writes = [[Write(sector, value, -inf, -inf)] for sector, value in enumerate(from_runs(start["got"]))]
         self.drains = [event for event in events if event["kind"] == "drain"]
         self.barriers = list(self.drains)  # each makes durable all that was acknowledged before it was sent
         by_id = {}
@@ -100,6 +105,14 @@ class History:
             if writes[index].value_at(sector) == value:
                 return index
         return None
+
+    def sectors_of(self, block):
+        return range(block * BLOCK, min((block + 1) * BLOCK, len(self.origin)))
+
+    def may_be_origin(self, block, since, until):
+        """Whether every sector of the block may have had the origin's content at some time from `since` to `until`."""
+        sectors = self.sectors_of(block)
+        return all(self.find(sector, self.origin[sector], self.latest(sector, since), until) is not None for sector in sectors)
 
     def last_moment(self, values, until):
         """The last time up to `until` at which the disk may have held `values`, or None.
@@ -135,15 +148,19 @@ def check(events):
     _check_errors(verdict, requests)
     for window in (event for event in events if event["kind"] == "too-few"):
         _check_too_few_peers(verdict, window, requests)
+    for end in (event["at"] for event in events if event["kind"] == "faults-over"):
+        times = [event["at"] for event in events if event["kind"] == "direct-writes"]
+        for since, until in [(0, end / 2), (end / 2, end)]:
+            verdict.judge("direct", not any(since <= time <= until for time in times) and f"none from {since} to {until}")
     crashes = [event["at"] for event in events if event["kind"] == "array-crash"]
     for first, *later in by_disk.values():
-        content, since_reopen = first["got"], []
+        start, since_reopen = first, []
         for event in later:
             since_reopen.append(event)
             if event["kind"] == "reopened":
-                _check_disk(verdict, content, first["setting"], since_reopen, crashes)
-                content, since_reopen = event["got"], []
-        _check_disk(verdict, content, first["setting"], since_reopen, crashes)
+                _check_disk(verdict, first, start, since_reopen, crashes)
+                start, since_reopen = event, []
+        _check_disk(verdict, first, start, since_reopen, crashes)
     return verdict
 
 
@@ -160,14 +177,15 @@ def _check_too_few_peers(verdict, window, requests):
             verdict.judge("4", request.get("error") == 0 and request["done"] < window["until"] and f"{request}")
 
 
-def _check_disk(verdict, content, setting, events, crashes):
-    history = History(content, setting, events)
+def _check_disk(verdict, creation, start, events, crashes):
+    history, setting = History(creation, start, events), creation["setting"]
     reads = [event for event in events if event["kind"] == "probe" or event["kind"] == "request" and "got" in event]
     _check_reads(verdict, history, reads, "5" if setting == "read-only" else "2")
     _check_looks(verdict, history, [event for event in events if event["kind"] == "look"], setting, crashes)
     for event in events:
         if event["kind"] == "reopened":
             moment = _check_moment(verdict, history, event, "moment", "durable")
+            _check_leftovers(verdict, history, event)
             if event["no_older_than"] is not None:
                 is_too_old = moment is None or moment < event["no_older_than"]
                 verdict.judge(event["promise"], is_too_old and f"{_name(event)} is as at {moment}, before {event['no_older_than']}")
@@ -197,21 +215,40 @@ def _check_looks(verdict, history, looks, setting, crashes):
         if bisect_left(crashes, look["sent"]) != crashes_before:
             shown, crashes_before = {}, bisect_left(crashes, look["sent"])
         drained = look["sent"] if setting == "write-through" else _last_sent(history.drains, look["sent"])
-        lost = gone_back = None
+        # A block that the map doesn't list may be as the volume began, as long as no drained write has changed it.
+        unlisted = look.get("unlisted", [])
+        excused = {block for block in unlisted + look.get("in_ring", []) if history.may_be_origin(block, drained, look["done"])}
+        missing = next((block for block in unlisted if block not in excused), None)
+        lost, gone_back = missing is not None and f"{_name(look)}: the map lacks block {missing}, which has a drained write", None
         for sector, value in enumerate(from_runs(look["got"]), look["sector"]):
             if value == UNKNOWN:
+                continue
+            is_as_at_first = value == history.first_volume[sector] != history.writes[sector][0].value and sector // BLOCK in excused
+            if is_as_at_first and sector not in shown:
                 continue
             required = history.latest(sector, drained)
             oldest = max(required, shown.get(sector, 0))
             index = history.find(sector, value, oldest, look["done"])
             if index is not None:
                 shown[sector] = index
-            elif history.find(sector, value, required, look["done"]) is None:
+            elif not is_as_at_first and history.find(sector, value, required, look["done"]) is None:
                 lost = lost or _mismatch(history, look, sector, value, required)
             else:
                 gone_back = gone_back or _mismatch(history, look, sector, value, oldest)
         verdict.judge(look.get("promise", "1"), lost)
         verdict.judge(look.get("promise", "3"), gone_back)
+
+
+def _check_leftovers(verdict, history, reopened):
+    """Only where a block of the disk is the origin's may the volume differ: by being as it began, or by a lost write."""
+    disk, violation = from_runs(reopened["got"]), None
+    for sector, value in enumerate(from_runs(reopened.get("volume", reopened["got"]))):
+        if value != disk[sector]:
+            is_origins = all(disk[other] == history.origin[other] for other in history.sectors_of(sector // BLOCK))
+            is_explained = value == history.first_volume[sector] or history.find(sector, value, 0, inf) is not None
+            if not (is_origins and is_explained):
+                violation = violation or f"{_name(reopened)}: sector {sector} has {disk[sector]}, but {value} on the volume"
+    verdict.judge("1", violation)
 
 
 def _check_moment(verdict, history, event, real_promise, durable_promise):

@@ -3,6 +3,7 @@
 import random
 
 SECTOR = 512
+BLOCK = 8  # sectors
 ZEROS = 0
 GARBAGE = -1  # bytes that no guest has written
 UNKNOWN = -2  # a sector of a volume that changed while it was being read

@@ -6,7 +6,8 @@ import signal
 import subprocess
 import time
 
-from guest import MOVE_CHANCE
+from content import to_runs
+from guest import MOVE_CHANCE, SECTORS
 from lab import ARRAY, ETCD, CommandFailed
 from record import now
 
@@ -14,7 +15,7 @@ from record import now
 def crashes(rig):
     """Up to N holders of one disk crash, among up to two faults that may only cost time."""
     lab, draw = rig.lab, rig.random
-    disk = draw.choice([disk for disk in lab.disks() if disk["owner"]])
+    disk = draw.choice(rig.owned_disks())
     holders = [disk["owner"], *disk["peers"]]
     victims = draw.sample(holders, min(len(holders), draw.choice([1, lab.replicas, lab.replicas])))
     daemon_only = lab.backend != "stand-in" and draw.random() < 0.3
@@ -29,7 +30,7 @@ def crashes(rig):
         time.sleep(draw.uniform(0, 3))
     if not daemon_only and draw.random() < 0.5:
         for host in victims if lab.backend != "stand-in" else []:
-            rig.wait_for(f"the fence of {host}", lambda: _succeeds(lab, "fence", host, "--powered-off"))
+            rig.repeat_until_done("fence", host, "--powered-off")
         rig.await_guests()
     for host in victims:
         lab.command("restart", host, "--kill", *(["--daemon-only"] if daemon_only else []))
@@ -51,7 +52,7 @@ def orderly_restart(rig):
 def too_few_peers(rig):
     """N hosts are cut off from the others, and still reach etcd and the array."""
     lab = rig.lab
-    disk = rig.random.choice([disk for disk in lab.disks() if disk["owner"]])
+    disk = rig.random.choice(rig.owned_disks())
     few = [disk["owner"], *disk["peers"]][: lab.replicas]
     _note(rig, "partition", few)
     with contextlib.ExitStack() as cuts:
@@ -102,10 +103,10 @@ def snapshot(rig):
     lab = rig.lab
     _note(rig, "snapshot")
     with _copy_of_array(rig, "snapshot") as (folder, since, until):
-        for disk in rig.random.sample(rig.disks, 6):
+        for disk in rig.random.sample(rig.disks, 6) + rig.stream_disks:
             lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored")
             rig.record.add("restored", disk=disk, since=since, until=until, got=rig.read_disk("restored"))
-            rig.wait_for("the delete", lambda: _succeeds(lab, "disk", "delete", "restored"))
+            rig.repeat_until_done("disk", "delete", "restored")
 
 
 def old_copy(rig):
@@ -118,15 +119,15 @@ def old_copy_under_running_hosts(rig):
 
 
 def finish(rig):
-    """After a drain the volumes are the disks, even if the whole site then loses power."""
+    """After a drain the array has the disks, even if the whole site then loses power."""
     lab = rig.lab
     rig.shut_down_guests()
-    rig.drain(rig.disks)
+    rig.drain(rig.all_disks)
     with rig.watching:
         for host in lab.hosts:
             lab.command("power-off", host)
         _cut_power_of_array(rig)
-        for disk in rig.disks:
+        for disk in rig.all_disks:
             rig.look(disk)
     for host in lab.hosts:
         lab.command("restart", host, "--kill")
@@ -143,13 +144,9 @@ def _note(rig, fault, subject=None):
 
 
 def _busiest_owner(rig):
-    disks = rig.lab.disks()
+    disks = rig.owned_disks()
     owned = {host: [disk["name"] for disk in disks if disk["owner"] == host] for host in rig.lab.hosts}
     return max(owned.items(), key=lambda item: len(item[1]))
-
-
-def _succeeds(lab, *arguments):
-    lab.operate(*arguments)
 
 
 @contextlib.contextmanager
@@ -246,9 +243,11 @@ def _reopen(rig, lost_at, promise, may_lose_seconds):
     rig.wait_for("takeovers", lambda: [disk["name"] for disk in rig.lab.disks() if disk["state"] == "recovering"])
     since = now()
     rig.lab.operate("disk", "reopen", "--all", "--accept-data-loss")
-    for disk in rig.disks:
+    rig.find_redo_logs()
+    for disk in rig.all_disks:
         no_older_than = None if may_lose_seconds is None else lost_at - may_lose_seconds
-        rig.record.add("reopened", disk=disk, since=since, promise=promise, no_older_than=no_older_than, got=rig.read_disk(disk))
+        got, volume = rig.read_disk(disk), to_runs(rig.lab.read_volume(disk, 0, SECTORS, 30))
+        rig.record.add("reopened", disk=disk, since=since, promise=promise, no_older_than=no_older_than, got=got, volume=volume)
     rig.boot_guests()
 
 
@@ -259,7 +258,7 @@ def _go_back(rig, hosts_run):
         time.sleep(3)
         rig.settle()
         rig.shut_down_guests()
-        rig.drain(rig.disks)
+        rig.drain(rig.all_disks)
         for host in restarted:
             lab.command("power-off", host)
         with rig.watching, _copy_of_array(rig, "current") as (current, _, _):

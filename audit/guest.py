@@ -11,12 +11,11 @@ import random
 import threading
 import time
 
-from content import IMAGE_VALUE, VALUES_PER_WRITE, ZEROS
+from content import BLOCK, IMAGE_VALUE, VALUES_PER_WRITE, ZEROS
 from nbd_client import Connection
 
 SECTORS = 16384  # of every disk, and of the image
 HOT_SECTORS = 512
-BLOCK = 8  # sectors
 MOVE_CHANCE = 0.01  # for each round
 LOOK_BACK_CHANCE = 0.01
 
@@ -24,6 +23,8 @@ _serials = itertools.count(2)
 
 
 class Guest(threading.Thread):
+    REST_SECONDS = 0.01  # between rounds, on average
+
     def __init__(self, disk, hosts, record, seed, read_only=False):
         """`hosts` maps each host's name to its NBD address."""
         super().__init__(daemon=True)
@@ -64,7 +65,7 @@ class Guest(threading.Thread):
             with self._busy:
                 if self._may_run.is_set():
                     self._play_round()
-            time.sleep(self._random.expovariate(1 / 0.01))
+            time.sleep(self._random.expovariate(1 / self.REST_SECONDS))
 
     def _play_round(self):
         if self.move_chance and self._former and self._random.random() < LOOK_BACK_CHANCE:
@@ -145,6 +146,37 @@ class Guest(threading.Thread):
             # Content from the image's start is already in the pool, under another address.
             value = IMAGE_VALUE + draw.randrange(0, HOT_SECTORS, BLOCK)
         return {**request, "id": serial, "value": value, "fua": draw.random() < 0.02}
+
+
+class Stream(Guest):
+    """Fills its disk with runs of 256 KiB and more, which go to the volume directly, and uses what it has just written."""
+
+    REST_SECONDS = 0.1
+    RUN_CHANCE = 0.1  # for each round
+    NEAR_SECTORS = 256 * BLOCK
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.next_sector = 0  # where the next run may begin
+
+    def _draw_round(self):
+        draw = self._random
+        sector, count = self.next_sector + draw.randint(0, 2) * BLOCK, draw.randint(64, 72) * BLOCK
+        if self.next_sector == 0 or draw.random() < self.RUN_CHANCE:
+            self.next_sector = sector + count
+            if self.next_sector <= SECTORS:
+                return [self._change("write", sector, count)]
+        end = min(self.next_sector, SECTORS)
+        start = max(end - self.NEAR_SECTORS, 0)
+        # Most small writes keep to the disk's first blocks, or they would leave no run whole.
+        sector = draw.randrange(start, end - 2 * BLOCK) if draw.random() < 0.2 else draw.randrange(BLOCK)
+        change = self._change(draw.choices(["write", "trim"], [5, 1])[0], sector, draw.randint(1, 2 * BLOCK))
+        return [change, {"op": "read", "sector": draw.randrange(start, end - 8 * BLOCK), "count": 8 * BLOCK}]
+
+    def _change(self, op, sector, count):
+        serial = next(_serials)
+        value = serial * VALUES_PER_WRITE if op == "write" else ZEROS
+        return {"op": op, "sector": sector, "count": count, "id": serial, "value": value, "fua": False}
 
 
 def _overlap(one, other):

@@ -2,15 +2,18 @@
 
 import contextlib
 import ctypes
+import http.client
 import json
 import os
 import shutil
 import signal
 import subprocess
 import time
+from urllib.parse import urlsplit
 
+from block_map import read_block_map
 from content import SECTOR, decode, from_runs
-from nbd_client import read_once
+from nbd_client import Connection, read_once
 
 ETCD, ARRAY = "etcd-0", "array"
 COMMAND_SECONDS = 90
@@ -110,6 +113,23 @@ class Lab:
             return from_runs(read_once(self._manifest()["array"]["nbd"], disk, sector, count, timeout))
         with open(self.volumes / disk, "rb") as volume:
             return decode(os.pread(volume.fileno(), count * SECTOR, sector * SECTOR))
+
+    def read_block_map(self, redo_log, timeout):
+        """Returns the listed blocks, and those with an entry in the ring."""
+        if self.backend == "stand-in":
+            with contextlib.closing(Connection(self._manifest()["array"]["nbd"], redo_log, timeout)) as connection:
+                return read_block_map(lambda offset, length: connection.read_bytes(offset, length, timeout), connection.size)
+        with open(self.volumes / redo_log, "rb") as file:
+            return read_block_map(lambda offset, length: os.pread(file.fileno(), length, offset), file.seek(0, os.SEEK_END))
+
+    def read_counter(self, host, name):
+        """Returns the pid of the host's daemon, and what that daemon has counted."""
+        entry = self._entry(host)
+        url = urlsplit(entry["metrics"])
+        with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=0.2)) as connection:
+            connection.request("GET", url.path)
+            lines = connection.getresponse().read().decode().splitlines()
+        return entry["pid"], sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
 
     def _run(self, program, arguments, timeout):
         words = [str(argument) for argument in arguments]

@@ -12,6 +12,7 @@ from record import now
 COMMANDS = {"read": 0, "write": 1, "flush": 3, "trim": 4, "zero": 6}
 FLAG_FUA = 1
 FIXED_NEWSTYLE, OPTION_GO, REPLY_ACK, REPLY_INFO = 1, 7, 1, 3
+INFO_EXPORT = bytes(2)
 REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
 REPLY = struct.Struct(">IIQ")
 
@@ -33,6 +34,14 @@ class Connection:
 
     def close(self):
         self._socket.close()
+
+    def read_bytes(self, offset, length, timeout):
+        """Reads whole sectors, and returns them as they are."""
+        request = {"op": "read", "sector": offset // SECTOR, "count": length // SECTOR, "bytes": None}
+        self.exchange([request], timeout)
+        if request["error"]:
+            raise OSError(request["error"], "the read failed")
+        return request["bytes"]
 
     def exchange(self, requests, timeout, give_up=lambda: False):
         """Sends all requests at once. Sets `sent` on each, and `done`, `error` and a read's `got` as it is answered."""
@@ -62,6 +71,8 @@ class Connection:
                 return
             if reply != REPLY_INFO:
                 raise ConnectionRefusedError(message.decode(errors="replace"))
+            if message.startswith(INFO_EXPORT):
+                self.size = int.from_bytes(message[2:10], "big")
 
     def _receive_some(self, most):
         data = self._socket.recv(most)
@@ -106,6 +117,9 @@ def _take_replies(incoming, open_requests):
         if len(incoming) < REPLY.size + length:
             return
         request.update(done=now(), error=error)
-        if length:
-            request["got"] = to_runs(decode(bytes(incoming[REPLY.size : REPLY.size + length])))
+        data = bytes(incoming[REPLY.size : REPLY.size + length])
+        if "bytes" in request:
+            request["bytes"] = data
+        elif length:
+            request["got"] = to_runs(decode(data))
         del incoming[: REPLY.size + length], open_requests[cookie]

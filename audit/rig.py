@@ -1,12 +1,14 @@
 """A lab under load: its guests, an operator who drains disks, and a watcher who reads the array."""
 
 import contextlib
+import http.client
+import itertools
 import random
 import threading
 import time
 
-from content import IMAGE_VALUE, UNKNOWN, ZEROS, encode, to_runs
-from guest import HOT_SECTORS, SECTORS, Guest
+from content import BLOCK, IMAGE_VALUE, SECTOR, UNKNOWN, ZEROS, encode, to_runs
+from guest import HOT_SECTORS, SECTORS, Guest, Stream
 from lab import CommandFailed
 from nbd_client import Connection, read_once
 from record import now
@@ -24,7 +26,9 @@ class Stuck(Exception):
 class Rig:
     def __init__(self, lab, record, seed):
         self.lab, self.record, self.random = lab, record, random.Random(seed)
-        self.disks = []
+        self.disks = []  # those that faults are aimed at, which leaves out the streams'
+        self._streams, self._stream_numbers = [], itertools.count()
+        self._redo_logs = {}  # by disk
         self.watching = threading.Lock()  # held to keep the watcher away from the array
         self._seed, self._guests, self._threads, self._stopping = seed, [], [], threading.Event()
 
@@ -41,10 +45,47 @@ class Rig:
                     self.lab.operate("disk", setting, disk, "on")
                 self.disks.append(disk)
                 self._add_guest(disk, first_value, setting)
-        self._threads = [threading.Thread(target=target, daemon=True) for target in (self._drain_at_times, self._watch)]
-        for thread in self._guests + self._threads:
+        self.renew_streams()
+        targets = [self._drain_at_times, self._watch, self._watch_streams, self._count_direct_writes]
+        self._threads = [threading.Thread(target=target, daemon=True) for target in targets]
+        for thread in self._threads:
             thread.start()
         self.boot_guests()
+
+    @property
+    def stream_disks(self):
+        return [stream.disk for stream in self._streams]
+
+    @property
+    def all_disks(self):
+        return self.disks + self.stream_disks
+
+    def renew_streams(self):
+        """Starts two new streams once the latest have half filled their disks, and deletes the disks that are full."""
+        if all(stream.next_sector > SECTORS // 2 for stream in self._streams[-2:]):
+            number = next(self._stream_numbers)
+            clone, blank = f"stream-clone-{number}", f"stream-blank-{number}"
+            self.lab.operate("disk", "clone", clone, "--from", IMAGE)
+            self.lab.operate("disk", "create", blank, "--size", SECTORS * SECTOR)
+            for disk, first_value in [(clone, IMAGE_VALUE), (blank, ZEROS)]:
+                self._streams.append(self._add_guest(disk, first_value, "stream"))
+                self._streams[-1].boot()
+        for stream in [stream for stream in self._streams[:-2] if stream.next_sector > SECTORS]:
+            self._shut_down(stream)
+            self.drain([stream.disk])
+            with self.watching:
+                self.look(stream.disk)
+                self._streams.remove(stream)
+                self._guests.remove(stream)
+            self.repeat_until_done("disk", "delete", stream.disk)
+
+    def owned_disks(self):
+        """The listing's rows of the disks that faults are aimed at, if they have an owner."""
+        return [disk for disk in self.lab.disks() if disk["owner"] and disk["name"] in self.disks]
+
+    def find_redo_logs(self):
+        """A reopen may give a disk a new one."""
+        self._redo_logs = {disk["name"]: disk["redo_log"] for disk in self.lab.disks()}
 
     def stop(self):
         self._stopping.set()
@@ -58,8 +99,7 @@ class Rig:
 
     def shut_down_guests(self):
         for guest in self._guests:
-            if not guest.shut_down(RECOVERY_SECONDS):
-                raise Stuck(f"the guest of {guest.disk} got no answer")
+            self._shut_down(guest)
 
     def power_off_guests(self):
         for guest in self._guests:
@@ -96,6 +136,14 @@ class Rig:
                 raise Stuck(f"after {RECOVERY_SECONDS} s, still waiting for {subject}: {left}")
             time.sleep(0.2)
 
+    def repeat_until_done(self, *arguments):
+        """Runs an operator's command until it succeeds."""
+
+        def attempt():
+            self.lab.operate(*arguments)
+
+        self.wait_for(f"`{' '.join(arguments)}`", attempt)
+
     def observe(self, promise, held, otherwise=""):
         self.record.add("observation", promise=promise, held=held, otherwise=otherwise)
 
@@ -119,7 +167,7 @@ class Rig:
 
     def read_back(self, promise):
         """Records all of every disk. The guests must be off."""
-        for disk in self.disks:
+        for disk in self.all_disks:
             sent = now()
             self.record.add("probe", promise=promise, disk=disk, sent=sent, got=self.read_disk(disk), done=now())
 
@@ -135,7 +183,7 @@ class Rig:
                 self.drain([disk], timeout=2)
                 self.look(disk, promise=promise)
 
-        with _in_threads(probe_disk, self.disks):
+        with _in_threads(probe_disk, self.all_disks):
             pass
 
     @contextlib.contextmanager
@@ -158,8 +206,11 @@ class Rig:
                 is_over.set()
 
     def look(self, disk, sector=0, count=SECTORS, timeout=30, **fields):
-        """Records a part of a volume. It is read twice, since a read that meets a write may be torn."""
+        """Records a part of a volume and of its block map. The volume is read twice, since a read may meet a write."""
         sent = now()
+        listed, in_ring = self.lab.read_block_map(self._redo_logs[disk], timeout)
+        unlisted = set(range(sector // BLOCK, (sector + count) // BLOCK)) - listed
+        fields.update(unlisted=sorted(unlisted - in_ring), in_ring=sorted(unlisted & in_ring))
         first, second = (self.lab.read_volume(disk, sector, count, timeout) for _ in range(2))
         got = to_runs(one if one == other else UNKNOWN for one, other in zip(first, second))
         self.record.add("look", disk=disk, sector=sector, sent=sent, got=got, done=now(), **fields)
@@ -168,8 +219,20 @@ class Rig:
         return read_once(random.choice(list(self.lab.hosts.values())), disk, 0, SECTORS, timeout)
 
     def _add_guest(self, disk, first_value, setting):
-        self.record.add("disk", disk=disk, setting=setting, got=[[first_value, SECTORS]])
-        self._guests.append(Guest(disk, self.lab.hosts, self.record, self._seed, read_only=setting == "read-only"))
+        row = next((row for row in self.lab.disks() if row["name"] == disk), {})
+        self._redo_logs[disk] = row.get("redo_log")
+        # The stand-in array can clone, so nothing that the listing says excuses an empty volume there.
+        is_linked = row.get("linked") and self.lab.backend != "stand-in"
+        volume = [[ZEROS if is_linked else first_value, SECTORS]]
+        self.record.add("disk", disk=disk, setting=setting, got=[[first_value, SECTORS]], volume=volume)
+        guest = (Stream if setting == "stream" else Guest)(disk, self.lab.hosts, self.record, self._seed, setting == "read-only")
+        self._guests.append(guest)
+        guest.start()
+        return guest
+
+    def _shut_down(self, guest):
+        if not guest.shut_down(RECOVERY_SECONDS):
+            raise Stuck(f"the guest of {guest.disk} got no answer")
 
     def _drain_at_times(self):
         # The other disks are left alone, or drains would hide what the timer and durable flush achieve.
@@ -183,6 +246,24 @@ class Rig:
         while not self._stopping.wait(0.05):
             with self.watching, contextlib.suppress(OSError):
                 self.look(draw.choice(self.disks), draw.choice([0, draw.randrange(0, SECTORS, WINDOW)]), WINDOW, timeout=1)
+
+    def _watch_streams(self):
+        draw = random.Random(self._seed)
+        while not self._stopping.wait(0.3):
+            with self.watching, contextlib.suppress(OSError):
+                stream = draw.choice(self._streams)
+                window = min(max(stream.next_sector - draw.randrange(4 * WINDOW), 0), SECTORS - 1) // WINDOW
+                self.look(stream.disk, window * WINDOW, WINDOW, timeout=1)
+
+    def _count_direct_writes(self):
+        counted = {}  # by the daemon's pid
+        while not self._stopping.wait(1):
+            for host in self.lab.hosts:
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    pid, blocks = self.lab.read_counter(host, "blockpool_directly_written_blocks_total")
+                    if blocks > counted.get(pid, 0):
+                        self.record.add("direct-writes", host=host, blocks=int(blocks - counted.get(pid, 0)))
+                        counted[pid] = blocks
 
 
 @contextlib.contextmanager

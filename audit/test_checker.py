@@ -24,8 +24,8 @@ def read(values, sent, **fields):
     return {**flush(sent), "op": "read", "sector": 0, "got": to_runs(values), **fields}
 
 
-def look(values, sent):
-    return {"kind": "look", "sector": 0, "got": to_runs(values), "sent": sent, "done": sent + 0.1}
+def look(values, sent, **fields):
+    return {"kind": "look", "sector": 0, "got": to_runs(values), "sent": sent, "done": sent + 0.1, **fields}
 
 
 def probe(values, promise):
@@ -48,8 +48,11 @@ def restored(values, since):
 WRITES = [write(0, 10, 1, 2), write(1, 20, 3, 4), write(0, 30, 5, 6)]
 
 
-def broken(*events, setting=None, writes=WRITES, others=()):
-    disk = {"kind": "disk", "setting": setting, "got": [[0, 2]]}
+LINKED_CLONE = {"got": [[100, 2]], "volume": [[0, 2]]}
+
+
+def broken(*events, setting=None, writes=WRITES, others=(), **fields):
+    disk = {"kind": "disk", "setting": setting, "got": [[0, 2]], **fields}
     return sorted(check([*({"at": 0, "disk": "d", **event} for event in [disk, *writes, *events]), *others]).violations)
 
 
@@ -100,6 +103,39 @@ class Volumes(unittest.TestCase):
         self.assertEqual(broken(*looks), ["3"])
         self.assertEqual(broken(*looks, others=crash), [])
         self.assertEqual(broken(drain(6.5, 7.5), *looks, others=crash), ["1"])
+
+
+class BlockMaps(unittest.TestCase):
+    def test_a_drained_write_is_listed_or_in_the_ring_and_on_the_volume_either_way(self):
+        for disk in [{}, LINKED_CLONE]:
+            self.assertEqual(broken(drain(6.5, 7), look([30, 20], 8), look([30, 20], 9, in_ring=[0]), **disk), [])
+            self.assertEqual(broken(drain(6.5, 7), look([30, 20], 8, unlisted=[0]), **disk), ["1"])
+            self.assertEqual(broken(drain(6.5, 7), look([0, 0], 8, in_ring=[0]), **disk), ["1"])
+
+    def test_only_a_linked_clones_volume_lacks_the_image_and_only_where_nothing_is_listed_or_drained(self):
+        self.assertEqual(broken(look([0, 0], 7, unlisted=[0]), look([0, 0], 8, in_ring=[0]), **LINKED_CLONE), [])
+        self.assertEqual(broken(look([0, 0], 7, unlisted=[0]), got=[[100, 2]]), ["1"])
+        self.assertEqual(broken(look([10, 101], 7), **LINKED_CLONE), [])
+        self.assertEqual(broken(look([10, 0], 7), **LINKED_CLONE), ["1"])
+        self.assertEqual(broken(drain(2.5, 2.6), look([10, 0], 7, in_ring=[0]), **LINKED_CLONE), ["1"])
+
+    def test_a_linked_clones_volume_never_goes_back_to_being_empty(self):
+        self.assertEqual(broken(look([10, 101], 7, unlisted=[0]), look([0, 0], 8, unlisted=[0]), **LINKED_CLONE), ["3"])
+
+    def test_a_reopen_leaves_lost_writes_only_in_unlisted_blocks(self):
+        def with_volume(disk, volume):
+            return {**reopened(disk), "volume": to_runs(volume)}
+
+        self.assertEqual(broken(with_volume([0, 0], [30, 20]), look([30, 20], 30, unlisted=[0])), [])
+        self.assertEqual(broken(with_volume([0, 0], [30, 20]), look([30, 20], 30)), ["1"])
+        self.assertEqual(broken(with_volume([0, 0], [30, 20]), look([10, 20], 30, unlisted=[0])), ["1"])
+        self.assertEqual(broken(with_volume([0, 0], [GARBAGE, 20])), ["1"])
+        self.assertEqual(broken(with_volume([10, 0], [10, 20])), ["1"])
+
+    def test_direct_writes_must_go_on_throughout(self):
+        early, late, end = [{"kind": kind, "at": at} for kind, at in [("direct-writes", 1), ("direct-writes", 9), ("faults-over", 10)]]
+        self.assertEqual(broken(others=[early, late, end]), [])
+        self.assertEqual(broken(others=[early, end]), ["direct"])
 
 
 class Answers(unittest.TestCase):
