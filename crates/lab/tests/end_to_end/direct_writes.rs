@@ -1,0 +1,168 @@
+//! New data goes to the array once, and a linked clone costs no more than a whole one (R24). Ops are counted, never timed.
+
+use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
+use std::fs;
+use std::path::Path;
+
+const BLOCK: usize = 4096;
+/// The array charges one op for each of these.
+const OP_BYTES: usize = 64 << 10;
+
+fn total(cluster: &Cluster, name: &str, label: &str) -> usize {
+    (0..3).map(|host| cluster.metrics(host).get(name, label) as usize).sum()
+}
+
+fn blocks_written_directly(cluster: &Cluster) -> usize {
+    total(cluster, "blockpool_directly_written_blocks_total", "")
+}
+
+/// Counts ops of every kind until the stream is drained, flushes and reads included.
+fn a_stream_is_written_once(backend: Backend) {
+    const STREAM_BYTES: usize = 192 * MIB;
+    let cluster = Cluster::with(|spec| spec.backend = backend);
+    cluster.import("golden", &vec![1; STREAM_BYTES]);
+    cluster.ok("disk clone clone --from golden");
+    cluster.ok(&format!("disk create blank --size {STREAM_BYTES}"));
+    let spent = || ["array_ops_total", "array_bytes_total"].map(|name| cluster.array_metrics().sum(name));
+    for (seed, disk) in [(1, "clone"), (2, "blank")] {
+        let (content, before) = (random_bytes(seed, STREAM_BYTES), spent());
+        cluster.connect(0, disk).write(0, &content);
+        cluster.ok(&format!("drain {disk}"));
+        let after = spent();
+        let ops = (after[0] - before[0]) / (STREAM_BYTES / OP_BYTES) as f64;
+        let bytes = (after[1] - before[1]) / STREAM_BYTES as f64;
+        let cost = format!("{disk} took {ops:.3} times the ops and {bytes:.3} times the bytes of writing in place");
+        eprintln!("{cost}");
+        assert!(ops <= 1.1 && bytes <= 1.1, "{cost}");
+        cluster.assert_holds(1, disk, &content);
+    }
+}
+
+#[test]
+fn a_stream_of_new_data_costs_the_stand_in_little_more_than_writing_in_place() {
+    a_stream_is_written_once(Backend::StandIn);
+}
+
+#[test]
+fn a_stream_of_new_data_costs_a_mount_little_more_than_writing_in_place() {
+    if Ability::Fuse.is_here_or_skip() {
+        a_stream_is_written_once(Backend::Mount);
+    }
+}
+
+#[test]
+fn new_data_is_still_written_directly_after_mkfs_has_trimmed_a_blank_disk() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    for backend in [Backend::StandIn, Backend::Files] {
+        let cluster = Cluster::with(|spec| spec.backend = backend);
+        cluster.ok("disk create vm --size 128MiB");
+        let said = make_file_system(&cluster, "vm");
+        assert!(said.contains("Discarding device blocks") && !said.contains("failed"), "{said}");
+        cluster.ok("drain");
+
+        // The file system has nothing of its own in the disk's second half.
+        let (mut content, before) = (cluster.content(&cluster.uri(0, "vm")), blocks_written_directly(&cluster));
+        let data = random_bytes(1, 16 * MIB);
+        cluster.connect(0, "vm").write(96 * MIB, &data);
+        content[96 * MIB..][..data.len()].copy_from_slice(&data);
+        cluster.assert_holds(1, "vm", &content);
+        assert_eq!(blocks_written_directly(&cluster) - before, data.len() / BLOCK);
+        tool("e2fsck").args(["-fn", &cluster.file("stored.raw", &cluster.stored("vm"))]).succeeds();
+    }
+}
+
+/// Runs `mkfs.ext4` through host 0, and gives what it printed.
+fn make_file_system(cluster: &Cluster, disk: &str) -> String {
+    let folder = cluster.path("fuse");
+    fs::create_dir(&folder).unwrap();
+    let device = format!("{folder}/nbd");
+    let mut fuse = tool("nbdfuse").args([&device, &cluster.uri(0, disk)]).start();
+    wait_until("nbdfuse has mounted the disk", || Path::new(&device).exists());
+    let mkfs = tool("mkfs.ext4").env("LC_ALL", "C").args(["-F", "-b", "4096", &device]).start().finish();
+    tool("umount").arg(&folder).succeeds();
+    fuse.succeeds();
+    assert!(mkfs.status.success(), "{mkfs:?}");
+    mkfs.stdout
+}
+
+#[test]
+fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    let (image, lost) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB));
+    cluster.import("golden", &image);
+    cluster.ok("disk clone clone --from golden");
+    cluster.ok("disk create blank --size 4MiB");
+    let mut disks = [("clone", image), ("blank", vec![0; 4 * MIB])];
+    let volume = |disk: &str| fs::read(cluster.volumes_dir().join(disk)).unwrap();
+    let mut guests = Vec::new();
+    for (disk, content) in &mut disks {
+        let mut guest = cluster.connect(0, disk);
+        guest.write(0, &[7; BLOCK]);
+        content[..BLOCK].fill(7);
+        cluster.ok(&format!("drain {disk}"));
+        guests.push(guest);
+    }
+    for ((disk, _), guest) in disks.iter().zip(&mut guests) {
+        let redo_log = cluster.disk(disk)["redo_log"].as_str().unwrap().to_owned();
+        cluster.break_mount(MountFault::Full, Scope::volume(&redo_log)).unwrap();
+        guest.write(MIB, &lost);
+        wait_until("the write is on the volume", || volume(disk)[MIB..2 * MIB] == lost);
+    }
+    cluster.cut_power();
+
+    for (disk, content) in &disks {
+        cluster.wait_for_state(disk, "waiting");
+        cluster.ok(&format!("disk reopen {disk} --accept-data-loss"));
+        assert_same("the reopened disk", &cluster.content(&cluster.uri(1, disk)), content);
+        cluster.ok(&format!("drain {disk}"));
+        assert_same("the disk on the array", &cluster.stored_after_loss(disk), content);
+        assert_same("what was left over", &volume(disk)[MIB..2 * MIB], &lost);
+        cluster.ok(&format!("disk release {disk}"));
+        assert_same("the released volume", &volume(disk), content);
+    }
+}
+
+/// The hosts' reads of the array for a clone's first boot, and for its second after every host has restarted.
+fn reads_to_boot(backend: Backend) -> [usize; 2] {
+    const STRETCHES: usize = 128;
+    const STRETCH_BYTES: usize = MIB / 2;
+    let cluster = Cluster::with(|spec| spec.backend = backend);
+    let mut content = random_bytes(1, STRETCHES * STRETCH_BYTES);
+    cluster.ok(&format!("image import golden {} --no-index", cluster.file("golden.raw", &content)));
+    cluster.ok("disk clone vm --from golden");
+    assert_eq!(cluster.disk("vm")["linked"], backend == Backend::Files);
+    [0, 1].map(|boot| {
+        let mut guest = cluster.connect(boot, "vm");
+        for step in 0..STRETCHES {
+            let offset = (step * 37 + boot) % STRETCHES * STRETCH_BYTES;
+            assert_same("a read", &guest.read(offset, 8 * BLOCK), &content[offset..][..8 * BLOCK]);
+            // Whole blocks, and parts of blocks, both among those that are read and apart from them.
+            let (within, length) = [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
+            let data = random_bytes((boot * STRETCHES + step) as u64 + 2, length);
+            guest.write(offset + within, &data);
+            content[offset + within..][..length].copy_from_slice(&data);
+        }
+        drop(guest);
+        cluster.ok("drain");
+        cluster.wait_for_state("vm", "clean");
+        let reads = total(&cluster, "blockpool_array_ops_total", "read");
+        (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+        (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
+        reads
+    })
+}
+
+#[test]
+fn a_linked_clone_boots_with_no_more_reads_than_a_whole_one() {
+    let (whole, linked) = (reads_to_boot(Backend::StandIn), reads_to_boot(Backend::Files));
+    eprintln!("{linked:?} reads, and {whole:?} for a whole clone");
+    assert!(linked[0] <= whole[0] && linked[1] <= whole[1], "{linked:?} reads, and {whole:?} for a whole clone");
+}
