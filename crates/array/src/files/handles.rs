@@ -23,6 +23,7 @@ pub(super) struct Handle {
     pinned_by: PinKind,
     directory: Arc<Directory>,
     name_may_be_unflushed: AtomicBool,
+    flushing: Mutex<()>,
 }
 
 /// Opening a file costs an NFS server as much as reading it, so handles are kept.
@@ -33,8 +34,8 @@ impl Handle {
         let (file, pinned_by) = Pin::new(directory, &volume.name, volume.id).open()?;
         // Only a redo log is named in a record before it is made, so only it can be found while its maker is at work.
         let name_may_be_unflushed = AtomicBool::new(RedoLogName::parse(&volume.name).is_some());
-        let handle =
-            Handle { file, volume: volume.clone(), pinned_by, directory: directory.clone(), name_may_be_unflushed };
+        let (volume, directory, flushing) = (volume.clone(), directory.clone(), Mutex::default());
+        let handle = Handle { file, volume, pinned_by, directory, name_may_be_unflushed, flushing };
         handle.check_cheaply().map(|()| handle)
     }
 
@@ -48,6 +49,11 @@ impl Handle {
 
     pub fn generation(&self) -> u64 {
         self.directory.generation
+    }
+
+    /// Linux reports a lost write to only one flush. So flushes take turns, and each learns how the earlier ones ended.
+    pub fn turn_to_flush(&self) -> MutexGuard<'_, ()> {
+        self.flushing.lock().expect("no holder of the lock has panicked")
     }
 
     /// Flushes the name of a redo log, once. Its maker may have died between giving that name and flushing it (R18).

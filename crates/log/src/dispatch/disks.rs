@@ -141,7 +141,7 @@ impl Disks {
             owner.shrink_map_to(room / (count - done));
             let maps = owner.contents().maps();
             room -= maps.own.bytes();
-            map_bytes += maps.own.bytes() + maps.diverged.bytes();
+            map_bytes += maps.own.bytes() + owner.contents().listed().bytes();
         }
         self.map_bytes = map_bytes;
     }

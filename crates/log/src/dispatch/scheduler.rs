@@ -11,7 +11,7 @@ use crate::shared::Shared;
 use blockpool_block::{DiskId, Time};
 use std::cmp::Reverse;
 
-/// The next pass begins while this many seconds' work is left before it, so that its bitmap is flushed by its turn.
+/// The next pass begins while this many seconds' work is left before it, so that it has read back its blocks by its turn.
 const LOOKAHEAD_SECONDS: f64 = 0.1;
 
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl Scheduler {
             scheduled.awaits_first_answer = pass.awaits_first_answer();
             scheduled.unsent_ops = destage.unsent_ops(scheduled.work);
             if scheduled.is_hung {
-                destage.cut_short(scheduled.work);
+                destage.cut_short(shared.io.now(), scheduled.work);
             }
             true
         });

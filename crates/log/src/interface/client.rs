@@ -179,6 +179,8 @@ pub struct Stats {
     pub blocks_mirrored_whole: u64,
     pub blocks_mirrored_by_fingerprint: u64,
     pub blocks_logged: u64,
+    /// Written to their volumes without going through the ring (R24).
+    pub blocks_written_directly: u64,
     /// Applied to their volumes.
     pub blocks_destaged: u64,
     pub takeovers: u64,

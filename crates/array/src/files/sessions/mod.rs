@@ -113,6 +113,7 @@ impl Sessions {
         if !is_flush {
             self.state().written.insert(key);
         }
+        let _turn = is_flush.then(|| handle.turn_to_flush());
         let result = writer.change(WriterId::of(session).1, volume, handle, change).ok_or(Error::Fenced)?;
         let mut state = self.state();
         match result {

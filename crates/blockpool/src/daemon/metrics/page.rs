@@ -111,6 +111,8 @@ impl Snapshot {
         page.counters("mirrored_blocks", "Blocks sent to peers", "by", mirrored)?;
         page.counter("written_blocks", "Blocks that clients wrote", log.blocks_written)?;
         page.counter("logged_blocks", "Blocks written to redo logs", log.blocks_logged)?;
+        let help = "Blocks written to their volumes without going through a redo log";
+        page.counter("directly_written_blocks", help, log.blocks_written_directly)?;
         page.counter("destaged_blocks", "Blocks written to their volumes", log.blocks_destaged)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
         page.counter("takeovers", "Disks taken over", log.takeovers)?;

@@ -1,16 +1,13 @@
 //! The tables, each against a model that is too simple to be wrong.
 
-use super::bitmap::{self, Diverged};
 use super::entries::{Entries, Entry};
 use super::maps::FingerprintMap;
 use crate::interface::ids::{Epoch, Version};
 use crate::policy::backpressure::usage::Usage;
-use blockpool_block::{Block, BlockAddr, DiskId, Store};
-use proptest::collection::{btree_set, vec};
+use blockpool_block::{Block, BlockAddr, Store};
+use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-
-const DISK: DiskId = DiskId(7);
 
 fn version(sequence: u64) -> Version {
     Version { epoch: Epoch(1), sequence }
@@ -80,43 +77,6 @@ proptest! {
         let held = log.starting_at(0).flat_map(|(run, version, _)| run.map(move |addr| (addr, version.sequence)));
         prop_assert_eq!(BTreeMap::from_iter(held), newest);
         prop_assert_eq!(log.size().entries, log.oldest_first(Default::default()).count());
-    }
-
-    #[test]
-    fn a_stored_bitmap_marks_exactly_the_regions_that_were_written(
-        written in btree_set(0..3000u64, 0..60),
-        spare_blocks in 1..40u64,
-    ) {
-        let disk_blocks = written.last().unwrap_or(&0) + spare_blocks;
-        let stored = bitmap::decode(DISK, &bitmap::encode(DISK, written.iter().copied()), disk_blocks).unwrap();
-        let regions = BTreeSet::from_iter(written.iter().map(|addr| addr / 16));
-        for addr in 0..disk_blocks + 20 {
-            prop_assert_eq!(stored.contains(addr), addr < disk_blocks && regions.contains(&(addr / 16)), "{}", addr);
-        }
-    }
-
-    #[test]
-    fn a_damaged_bitmap_is_refused_or_unchanged(
-        written in btree_set(0..3000u64, 1..60),
-        byte in 0..200usize,
-        flipped in 1..=255u8,
-    ) {
-        let runs = |slot: &[u8]| bitmap::decode(DISK, slot, 3000).map(|it| Vec::from_iter(it.runs_from(0)));
-        let mut slot = bitmap::encode(DISK, written.into_iter());
-        let before = runs(&slot);
-        slot[byte] ^= flipped;
-        prop_assert!(runs(&slot).is_none() || runs(&slot) == before);
-    }
-
-    #[test]
-    fn a_bitmaps_runs_are_the_ranges_that_were_inserted(ranges in vec((0..500u64, 0..40u64), 0..20), start in 0..500u32) {
-        let (mut diverged, mut model) = (Diverged::default(), BTreeSet::new());
-        for (first, length) in ranges {
-            diverged.insert_range(first..first + length);
-            model.extend(first..first + length);
-        }
-        let listed = Vec::from_iter(diverged.runs_from(start).flatten().map(u64::from));
-        prop_assert_eq!(listed, Vec::from_iter(model.range(u64::from(start)..).copied()));
     }
 
     #[test]

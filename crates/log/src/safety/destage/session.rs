@@ -85,9 +85,11 @@ impl Session {
         self.may_land().all(|(written_for, _)| *written_for != disk)
     }
 
-    /// The same for just one of the volumes that the disk uses.
-    pub fn is_quiet_on(&self, disk: DiskId, volume: VolumeId) -> bool {
-        self.may_land().all(|target| *target != (disk, volume))
+    /// The same for just one of the volumes that the disk uses, apart from this many writes that a pass still awaits.
+    pub fn is_quiet_on(&self, disk: DiskId, volume: VolumeId, awaited_writes: usize) -> bool {
+        let target = (disk, volume);
+        let is_in_doubt = self.unknown.contains(&target) || self.lingering_writes().any(|it| *it == target);
+        !is_in_doubt && self.in_flight.get(&target).is_none_or(|count| *count <= awaited_writes)
     }
 
     /// Whether a write to the disk has outlasted its session.

@@ -1,5 +1,6 @@
 //! Where things are in a redo log's volume.
 
+use super::block_map::MAPPED_BLOCKS;
 use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange};
 use std::ops::Range;
 
@@ -22,34 +23,63 @@ const USUAL_RING_BYTES: u64 = 1536 << 20;
 const TINY_DISK_BYTES: u64 = 6 << 20;
 const TINY_RING_BYTES: u64 = 24 << 20;
 
+/// A roaring bitmap takes at most a bit for each block, and a few bytes more for each of its chunks.
+const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
+const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
+const MOST_MAP_BYTES_IN_NOTE: u64 = 3584;
+/// A run of direct writes takes at least this share of a stripe, which is 64 KiB in the usual ring.
+const DIRECT_RUN_SHARE: u64 = 6;
+const LEAST_DIRECT_RUNS: usize = 4;
+
 /// The ring is cut into *stripes*, and no part crosses from one into the next. So every stripe of the chain begins
 /// with a header, and a reader can follow many at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     ring_blocks: u64,
     stripe_blocks: u64,
+    map_slot_blocks: u64,
 }
 
 impl Layout {
     /// For a new redo log.
     pub fn for_disk(disk_bytes: u64) -> Layout {
         let ring_bytes = if disk_bytes <= TINY_DISK_BYTES { TINY_RING_BYTES } else { USUAL_RING_BYTES };
-        Layout::with_ring(ring_bytes / BLOCK_BYTES as u64).expect("the usual rings are long enough")
+        let layout = Layout::with_ring(ring_bytes / BLOCK_BYTES as u64, disk_bytes.div_ceil(BLOCK_BYTES as u64));
+        layout.expect("the usual rings are long enough")
     }
 
     /// Rounds down to whole stripes. None if that is too short a ring.
-    pub fn with_ring(blocks: u64) -> Option<Layout> {
+    pub fn with_ring(blocks: u64, disk_blocks: u64) -> Option<Layout> {
         let stripe_blocks = (blocks / LEAST_STRIPES).min(LONGEST_STRIPE_BLOCKS);
-        (blocks >= SHORTEST_RING_BLOCKS).then(|| Layout { ring_blocks: blocks - blocks % stripe_blocks, stripe_blocks })
+        let ring_blocks = (blocks >= SHORTEST_RING_BLOCKS).then(|| blocks - blocks % stripe_blocks)?;
+        Some(Layout { ring_blocks, stripe_blocks, map_slot_blocks: map_slot_blocks(disk_blocks) })
     }
 
     /// Of an existing redo log.
-    pub fn of_volume(size_bytes: u64) -> Option<Layout> {
-        Layout::with_ring((size_bytes / BLOCK_BYTES as u64).checked_sub(RING_START)?)
+    pub fn of_volume(size_bytes: u64, disk_blocks: u64) -> Option<Layout> {
+        let beside_ring = RING_START + 2 * map_slot_blocks(disk_blocks);
+        Layout::with_ring((size_bytes / BLOCK_BYTES as u64).checked_sub(beside_ring)?, disk_blocks)
     }
 
     pub fn volume_bytes(self) -> u64 {
-        (RING_START + self.ring_blocks) * BLOCK_BYTES as u64
+        self.map_slot(true).end * BLOCK_BYTES as u64
+    }
+
+    /// The slots for the block map follow the ring.
+    pub fn map_slot(self, is_second: bool) -> BlockRange {
+        let start = RING_START + self.ring_blocks + u64::from(is_second) * self.map_slot_blocks;
+        start..start + self.map_slot_blocks
+    }
+
+    /// How much of the block map a note holds itself. With a short ring it is less, so that tests use the slots often.
+    pub(super) fn map_bytes_in_note(self) -> usize {
+        (self.ring_blocks * 3 / 4).min(MOST_MAP_BYTES_IN_NOTE) as usize
+    }
+
+    /// The shortest run that is written directly, and the fewest blocks in all of a batch's runs (R24).
+    pub fn least_direct_blocks(self) -> (usize, usize) {
+        let run = (self.stripe_blocks / DIRECT_RUN_SHARE).max(1) as usize;
+        (run, LEAST_DIRECT_RUNS * run)
     }
 
     pub fn ring_blocks(self) -> u64 {
@@ -86,4 +116,10 @@ impl Layout {
     pub(super) fn stripe_end(self, position: Position) -> Position {
         (position + 1).next_multiple_of(self.stripe_blocks)
     }
+}
+
+/// Room for the largest snapshot of a disk's block map, and as much again for additions.
+fn map_slot_blocks(disk_blocks: u64) -> u64 {
+    let chunks = disk_blocks.clamp(1, MAPPED_BLOCKS).div_ceil(MAP_CHUNK_BLOCKS);
+    2 * (chunks * MAP_CHUNK_BYTES).div_ceil(BLOCK_BYTES as u64)
 }

@@ -5,7 +5,6 @@ use crate::policy::backpressure::limits::{MESSAGE_BLOCKS, MESSAGE_ENTRIES};
 use crate::safety::contents::entries::Entries;
 use crate::safety::contents::maps::DiskMaps;
 
-const PAGE_RUNS: usize = 32_768;
 const PAGE_FINGERPRINTS: usize = 8_192;
 
 /// The page that begins at the cursor. A small disk's log and maps fit in one page, so its handover takes one round trip.
@@ -13,7 +12,7 @@ pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, curs
     let next = Some(cursor).filter(|cursor| *cursor != SealCursor::END);
     let mut page = SealPage { watermark: entries.watermark(), age, next, ..SealPage::default() };
     if let Some(SealCursor::Entries(start)) = page.next {
-        page.next = maps.map(|_| SealCursor::Diverged(0));
+        page.next = maps.map(|_| SealCursor::Fingerprints(0));
         let mut blocks = 0;
         for (range, version, block) in entries.starting_at(start) {
             if blocks == MESSAGE_BLOCKS || page.entries.len() == MESSAGE_ENTRIES {
@@ -25,11 +24,6 @@ pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, curs
         }
     }
     let Some(maps) = maps else { return page };
-    if let Some(SealCursor::Diverged(start)) = page.next {
-        let mut runs = maps.diverged.runs_from(start);
-        page.diverged = runs.by_ref().take(PAGE_RUNS).collect();
-        page.next = Some(runs.next().map_or(SealCursor::Fingerprints(0), |run| SealCursor::Diverged(*run.start())));
-    }
     if let Some(SealCursor::Fingerprints(start)) = page.next {
         let mut fingerprints = maps.own.starting_at(start);
         page.fingerprints = fingerprints.by_ref().take(PAGE_FINGERPRINTS).collect();

@@ -11,7 +11,7 @@ use crate::policy::members::hosts::Hosts;
 use crate::policy::members::membership::Liveness;
 use crate::safety::destage::session::Session;
 use crate::safety::metadata::record::{Record, Revised};
-use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, Volume, VolumeId};
+use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, VolumeId};
 use std::time::Duration;
 
 /// A fence that fails waits for the session's host, a power-off (R20) or the operator, none of which is quick.
@@ -172,7 +172,6 @@ fn is_changed_by_writes_to(record: &Record, volumes: &[VolumeId]) -> bool {
     if planted!(IgnoreUnfinishedWrites) {
         return false;
     }
-    let changes_bitmap = record.origin.is_some() && volumes.contains(&Volume::metadata().id);
     let changes_redo_log = record.redo_log.as_ref().is_some_and(|redo_log| volumes.contains(&redo_log.id));
-    volumes.contains(&record.volume.id) || changes_redo_log || changes_bitmap
+    volumes.contains(&record.volume.id) || changes_redo_log
 }

@@ -1,0 +1,44 @@
+//! Divides what a batch stands for into direct writes (R24) and entries of the ring (R14).
+
+use crate::safety::contents::disk_contents::DiskContents;
+use crate::safety::redo::Layout;
+use blockpool_block::{Block, BlockAddr, BlockRange};
+
+/// All that is committed and not logged, in order of address.
+pub(super) struct Cut<'a> {
+    /// Runs of fresh blocks, each with its first address. They go to the volume before the batch is written.
+    pub direct: Vec<(BlockAddr, Vec<Block>)>,
+    pub through_ring: Vec<(BlockRange, &'a Block)>,
+}
+
+impl<'a> Cut<'a> {
+    /// A fresh block goes directly if `may_write` agrees, and it has enough neighbours to fill a request. Shorter runs
+    /// cost less in the ring at a peak, and a small total isn't worth a flush of the volume.
+    pub fn new(contents: &'a DiskContents, layout: Layout, may_write: impl Fn(BlockAddr) -> bool) -> Cut<'a> {
+        let (least_run, least_total) = layout.least_direct_blocks();
+        let entries = Vec::from_iter(contents.log().starting_at(0).map(|(range, _, block)| {
+            let may_go_directly = !block.is_zero() && contents.is_fresh(range.start) && may_write(range.start);
+            (range, &**block, may_go_directly)
+        }));
+        let runs = || entries.chunk_by(|(one, _, first), (next, _, second)| *first && *second && one.end == next.start);
+        let is_direct = |run: &[(_, _, bool)]| run[0].2 && run.len() >= least_run;
+        let has_enough = runs().filter(|run| is_direct(run)).map(<[_]>::len).sum::<usize>() >= least_total;
+
+        let mut cut = Cut { direct: Vec::new(), through_ring: Vec::new() };
+        for run in runs() {
+            if has_enough && is_direct(run) {
+                cut.direct.push((run[0].0.start, run.iter().map(|(_, block, _)| (*block).clone()).collect()));
+                continue;
+            }
+            for (range, block, _) in run {
+                let range = if block.is_zero() { contents.changed_by_trim(range) } else { range.clone() };
+                cut.through_ring.extend((!range.is_empty()).then_some((range, *block)));
+            }
+        }
+        cut
+    }
+
+    pub fn in_place(&self) -> Vec<BlockRange> {
+        self.direct.iter().map(|(start, blocks)| *start..start + blocks.len() as u64).collect()
+    }
+}
