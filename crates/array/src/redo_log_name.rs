@@ -27,7 +27,7 @@ impl RedoLogName {
     }
 
     /// Its name once it has been given up. The disk's name is cut short enough for this to be a volume's name.
-    pub(crate) fn aside(&self) -> String {
+    pub fn aside(&self) -> String {
         format!("damaged-redo.{:.160}.{}", self.disk, self.id)
     }
 

@@ -10,11 +10,6 @@ pub type VolumeName = Arc<str>;
 
 /// The names of the volumes that blockpool makes for itself begin with this.
 pub const OWN_VOLUME_PREFIX: &str = "_blockpool-";
-/// The name of the volume that holds every clone's diverged bitmap.
-pub const METADATA_VOLUME: &str = "_blockpool-metadata";
-/// How many bitmaps the metadata volume has room for. It is sparse, so unused slots cost nothing.
-pub const METADATA_SLOTS: u64 = 1 << 18;
-const METADATA_SLOT_BYTES: u64 = 64 << 10;
 
 /// The size of an image's [`Volume::boot_trace`]. It is sparse, and a heavy boot fills a fifth of it.
 pub const BOOT_TRACE_BYTES: u64 = 20 << 20;
@@ -47,11 +42,6 @@ impl Volume {
 
     pub fn is_boot_trace(&self) -> bool {
         self.name.starts_with(BOOT_TRACE_PREFIX)
-    }
-
-    /// An array has one, for as long as it has its marker, so its identity is fixed.
-    pub fn metadata() -> Volume {
-        Volume::new(METADATA_VOLUME, VolumeId(u64::MAX), METADATA_SLOTS * METADATA_SLOT_BYTES)
     }
 }
 

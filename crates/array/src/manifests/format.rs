@@ -34,7 +34,8 @@ pub struct DiskManifest {
 pub struct Origin {
     pub image: ImageId,
     pub volume: Volume,
-    pub bitmap_slot: u32,
+    /// The clone's volume began empty, so it holds only the blocks that the block map lists (R24).
+    pub linked: bool,
 }
 
 /// Why a manifest can't be used. Each message completes a sentence whose subject is the file.

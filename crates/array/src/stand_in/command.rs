@@ -1,7 +1,7 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
-use crate::Error;
 use crate::manifests::ManifestName;
+use crate::{Draft, Error};
 use blockpool_block::{SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,8 @@ pub enum Command {
         folder: String,
         after: String,
     },
+    /// Does nothing if the draft or its volume is gone.
+    ReplaceWith(Draft),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ pub mod command;
 mod connections;
 
 use crate::manifests::ManifestName;
-use crate::{Access, Adoption, Change, Error, RedoLogName, marker, until_reachable, within};
-use blockpool_block::{ClusterId, SessionId, Volume, VolumeId};
+use crate::{Access, Adoption, Change, Draft, Error, RedoLogName, marker, until_reachable, within};
+use blockpool_block::{ClusterId, Image, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
 use command::{Command, Reply};
@@ -113,23 +113,40 @@ impl StandIn {
         self.close(&[volume.to_string()]).await
     }
 
-    /// The stand-in can't rename a volume, so a clone takes its place.
     pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
+        let kept = self.keep_aside(redo_log).await?;
+        self.delete(&redo_log.to_string(), redo_log.id).await.map(|()| kept)
+    }
+
+    /// The stand-in can't give a volume a second name, so it makes a clone.
+    pub async fn keep_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
         let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
         let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
-        match self.create_unnamed(&aside, Some(from.clone())).await {
+        match self.create_unnamed(&aside, Some(from)).await {
             Err(Error::Gone(_)) => return Ok(Vec::new()),
             Err(Error::Exists(_)) => {}
             cloned => cloned?,
         }
-        self.release(&aside.name, aside.id).await?;
-        self.delete(&from.name, from.id).await.map(|()| vec![redo_log.aside()])
+        self.release(&aside.name, aside.id).await.map(|_| vec![redo_log.aside()])
     }
 
     /// The stand-in gives the name at once.
     pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
         let Some(from) = from else { return self.create(volume).await };
         self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)
+    }
+
+    pub async fn create_clone(&self, volume: &Volume, image: &Image) -> Result<bool, Error> {
+        self.create_unnamed(volume, Some(image.volume.clone())).await.map(|()| false)
+    }
+
+    pub async fn replace_with(&self, _: &str, draft: Draft) -> Result<(), Error> {
+        self.command(Command::ReplaceWith(draft)).await.map(drop)
+    }
+
+    /// The stand-in replaces a volume in one step.
+    pub async fn finish_replacing(&self, _: &str, _: Draft) -> Result<(), Error> {
+        Ok(())
     }
 
     pub async fn give_name(&self, _: &Volume) -> Result<(), Error> {

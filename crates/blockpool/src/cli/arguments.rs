@@ -9,7 +9,7 @@ use std::path::PathBuf;
 ///
 /// Every hypervisor runs `blockpool host`, and offers every image and disk as an NBD export of that name. Reads come
 /// from the memory of all hosts, and writes are acknowledged once they are in the memory of this host and N others.
-/// A disk is a plain volume on the array, and after `blockpool drain` that volume holds all that was written.
+/// After `blockpool drain` the array holds all that was written, and `blockpool disk release` leaves a plain volume.
 #[derive(Parser)]
 #[command(name = "blockpool", version)]
 pub struct Cli {
@@ -98,6 +98,13 @@ pub enum ClusterCommand {
         /// Go ahead although it has clients, and close their connections
         #[arg(long)]
         disconnect: bool,
+    },
+    /// Adopt the images and disks of a cluster of version 0.1.0, without reading them through
+    ///
+    /// Follow "Upgrading from 0.1.0" in the operator's guide. If it is interrupted, run it again.
+    Upgrade {
+        /// The names and records that the old cluster had in etcd after its last drain
+        file: PathBuf,
     },
     /// Stop missing a host that is gone for good
     Forget {
@@ -225,6 +232,9 @@ pub enum DiskCommand {
         reuse: ReuseName,
     },
     /// Make disks that begin as an image
+    ///
+    /// Where the storage can't clone, a clone is linked: nothing is copied, and its volume holds only what is written.
+    /// Such a volume is never the disk by itself, until `blockpool disk release` has filled it in.
     Clone {
         /// The new disks' names
         #[arg(value_name = "NAME", required = true)]
@@ -243,9 +253,6 @@ pub enum DiskCommand {
     Adopt {
         /// The volume's name
         name: String,
-        /// Read the volume and this image, and serve from the image what is the same in both
-        #[arg(long, value_name = "IMAGE")]
-        scan_against: Option<String>,
         /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
         #[arg(long)]
         volume_only: bool,
@@ -271,13 +278,17 @@ pub enum DiskCommand {
         /// The snapshot of a volume that is not a file in the folder, such as a LUN. It must be of the same instant
         #[arg(long, value_name = "PATH")]
         volume: Option<PathBuf>,
+        /// The disk's image, if that is gone and is not a file in the folder. It must have exactly the content that it had
+        #[arg(long, value_name = "PATH")]
+        image: Option<PathBuf>,
         /// The identity of the disk's volume, if the snapshot describes several disks of that name
         #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
         identity: Option<u64>,
         /// The name of the disk's redo log in the folder, for a disk whose manifest is damaged or gone
         #[arg(long, value_name = "FILE", conflicts_with = "identity")]
         redo_log: Option<String>,
-        /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks
+        /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks.
+        /// Refused for a linked clone
         #[arg(long)]
         volume_only: bool,
         #[command(flatten)]
@@ -301,6 +312,8 @@ pub enum DiskCommand {
         names: Vec<String>,
     },
     /// Drain a disk, forget it, and leave its plain volume; refused while it has clients
+    ///
+    /// A linked clone is filled in from its image first, which takes as much room on the array as the whole disk.
     Release {
         /// The disk's name
         name: String,
@@ -331,6 +344,7 @@ pub enum DiskCommand {
     /// was at its last logged moment, as a physical one does after a power cut. If its redo log is damaged or gone,
     /// the command says so, moves it aside and starts a new one. The disk may then hold a mix of older and newer blocks.
     /// If the array has gone back to an old copy, the command says so, and the disk goes back too.
+    /// A linked clone is refused if its redo log has lost the list of the blocks that its guest has written.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]

@@ -88,6 +88,7 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
     let is_served = matches!(row.state, DiskState::Clean | DiskState::Dirty);
     let notes = [
+        row.linked.then(|| "linked".to_owned()),
         row.write_through.then(|| "write-through".to_owned()),
         row.durable_flush.then(|| "durable flush".to_owned()),
         row.redo_log_damage.clone(),

@@ -3,14 +3,14 @@
 use super::notice;
 use super::recover::take_array;
 use crate::config::Config;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::{Notices, Request};
 use blockpool_array::{Access, Adoption, Array, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use blockpool_cluster::etcd::{Etcd, Succession};
 
-/// Writes the marker. Where it is already, this only restores a metadata volume that is missing. It never gives
-/// another cluster's images and disks to this one, which is for `blockpool recover` to do.
+/// Writes the marker. It never gives another cluster's images and disks to this one, which is for
+/// `blockpool recover` to do.
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
     let ours = etcd.cluster().await?;
@@ -39,7 +39,6 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     if ours.is_none() {
         ensure_no_manifests(&array).await?;
     }
-    ensure_metadata(&array).await.context("can't make the metadata volume")?;
     if take_over {
         etcd.forget_visits().await?;
     }
@@ -67,18 +66,6 @@ async fn ensure_no_manifests(array: &Array) -> Result<()> {
          with an empty etcd, as docs/recovery.md says"
     );
     Ok(())
-}
-
-async fn ensure_metadata(array: &Array) -> Result<(), Error> {
-    let metadata = Volume::metadata();
-    let has_name = array.has(&metadata.name).await?;
-    match array.sync(&metadata).await {
-        // A clone without a bitmap only loses the sharing with its image (R11).
-        Err(error) if matches!(error, Error::Gone(_)) || !has_name => make_anew(array, &metadata).await,
-        Err(error) => Err(error),
-        // An interrupted run may have given it its name, and not flushed that.
-        Ok(()) => array.flush_names().await,
-    }
 }
 
 /// Makes one of blockpool's own volumes, in the place of whatever has its identity. Another file that has its name is

@@ -8,15 +8,13 @@ use super::notice;
 use super::redo_logs::{read_chain, redo_log_of};
 use anyhow::{Result, anyhow, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
-use blockpool_array::{Array, RedoLogName};
-use blockpool_block::{BLOCK_BYTES, Volume, VolumeId};
+use blockpool_array::{Array, Draft, RedoLogName};
+use blockpool_block::{BLOCK_BYTES, Image, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Claimed, Etcd, Named};
-use blockpool_log::{Version, bitmap};
+use blockpool_log::{CloneOrigin, Version};
 use blockpool_pool::index;
 use std::collections::BTreeSet;
 use std::fmt;
-
-pub(super) const SLOT_BYTES: u64 = bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Claims<'a> {
@@ -77,14 +75,41 @@ impl Claims<'_> {
         Ok(())
     }
 
-    /// Makes the claim's volume, blank or as a copy. It gets its name only if the claim still stands once the volume
-    /// has its identity. Whoever takes the claim later therefore finds the volume, and none is left in the name's way.
-    pub async fn make_volume(&self, claimed: &Claimed, size_bytes: u64, from: Option<&Volume>) -> Result<Volume> {
+    /// Like [`Claims::take`], for a disk whose origin is this image. The image can't be removed from then on.
+    pub async fn take_for_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Claimed> {
+        loop {
+            if let Some(claimed) = self.etcd.claim_clone(name, claim, image).await? {
+                return Ok(claimed);
+            }
+            self.make_way(name, claim).await?;
+            let now = self.etcd.name(&image.volume.name).await?.map(|found| found.named);
+            ensure!(
+                now == Some(Named::Image(image.clone())),
+                "image {} has just been removed or indexed",
+                image.volume
+            );
+        }
+    }
+
+    /// Makes the claim's volume, which reads as zeros.
+    pub async fn make_volume(&self, claimed: &Claimed, size_bytes: u64) -> Result<Volume> {
         let volume = claimed.volume(size_bytes);
-        self.array.create_unnamed(&volume, from).await?;
+        self.array.create_unnamed(&volume, None).await?;
+        self.give_name(claimed, &volume).await.map(|()| volume)
+    }
+
+    /// Makes the claim's volume as a clone, which is linked if the storage can't clone (R24).
+    pub async fn make_clone(&self, claimed: &Claimed, image: &Image) -> Result<(Volume, CloneOrigin)> {
+        let volume = claimed.volume(image.volume.size_bytes);
+        let linked = self.array.create_clone(&volume, image).await?;
+        self.give_name(claimed, &volume).await.map(|()| (volume, CloneOrigin { image: image.clone(), linked }))
+    }
+
+    /// A volume gets its name only if the claim still stands once the volume has its identity. Whoever takes the claim
+    /// later therefore finds the volume, and none is left in the name's way.
+    async fn give_name(&self, claimed: &Claimed, volume: &Volume) -> Result<()> {
         self.ensure_held(claimed).await?;
-        self.array.give_name(&volume).await?;
-        Ok(volume)
+        Ok(self.array.give_name(volume).await?)
     }
 
     pub async fn ensure_held(&self, claimed: &Claimed) -> Result<()> {
@@ -136,6 +161,13 @@ impl Claims<'_> {
         Ok(self.array.delete(&trace.name, trace.id).await?)
     }
 
+    pub async fn delete_drafts(&self, of: VolumeId, drafts: impl IntoIterator<Item = VolumeId>) -> Result<()> {
+        for id in drafts {
+            self.array.delete(&Draft { of, id }.to_string(), id).await?;
+        }
+        Ok(())
+    }
+
     /// Whether the redo log may hold writes that its volume lacks. None if it is damaged.
     pub async fn holds_writes(&self, redo_log: &Volume, disk_bytes: u64) -> Result<Option<bool>> {
         let blocks = disk_bytes.div_ceil(BLOCK_BYTES as u64);
@@ -158,7 +190,7 @@ impl Claims<'_> {
         })
     }
 
-    /// Touches only the claim's own volumes and slot, so it does no harm however late it comes (R19).
+    /// Touches only the claim's own volumes, so it does no harm however late it comes (R19).
     /// Gives the name of a released volume that could not keep its own.
     async fn clear_on_array(&self, claimed: &Claimed) -> Result<Option<String>> {
         let Claimed { name, claim } = claimed;
@@ -167,23 +199,23 @@ impl Claims<'_> {
             Ok(Some(Newest { content: Ok(Manifest::Disk(disk)), .. })) => Some(disk.redo_log.id),
             _ => None,
         };
+        if let Some(id) = claim.filled_draft {
+            // `blockpool recover` deletes the drafts that it finds after it has taken the marker.
+            self.array.probe().await?;
+            self.array.replace_with(name, Draft { of: claim.volume, id }).await?;
+        }
         self.retire(claim.volume).await?;
+        self.delete_drafts(claim.volume, self.etcd.drafts_of(claim.volume).await?).await?;
         for id in BTreeSet::from_iter(described.into_iter().chain(claim.redo_log)) {
             self.clear_redo_log(claimed, id).await?;
         }
-        // A claim with a slot is a clone's.
-        if claim.slot.is_none() {
+        if claim.image.is_none() {
             self.remove_hints(claim.volume).await?;
         }
-        let kept_as = match claim.delete_volume {
+        Ok(match claim.delete_volume {
             true => self.array.delete(name, claim.volume).await.map(|()| None)?,
             false => self.array.release(name, claim.volume).await?,
-        };
-        // This only gives space back: the bitmap names a disk that no record will lead to again.
-        if let Some(slot) = claim.slot {
-            _ = self.array.erase(&Volume::metadata(), slot_offset(slot), SLOT_BYTES).await;
-        }
-        Ok(kept_as)
+        })
     }
 
     /// A release has drained the disk, but the array may have been set back since, so the chain is read once more.
@@ -209,8 +241,4 @@ pub(super) fn busy(name: &str, claim: &Claim) -> anyhow::Error {
 
 fn taken_over(claimed: &Claimed) -> anyhow::Error {
     anyhow!("another command has taken the name {} over before this one had finished", claimed.name)
-}
-
-pub(super) fn slot_offset(slot: u32) -> u64 {
-    u64::from(slot) * SLOT_BYTES
 }

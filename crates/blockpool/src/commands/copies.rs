@@ -114,7 +114,7 @@ mod tests {
             owner: Some(OWNER),
             writer: Some(Writer { host: OWNER, epoch: Epoch(1) }),
             segments: segments.collect(),
-            ..Record::new(DISK, Volume::metadata(), None)
+            ..Record::new(DISK, Volume::new("vm", blockpool_block::VolumeId(1), 4096), None)
         };
         let by_owner = DiskStatus { whole_segment: owners_segment.map(segment), ..DiskStatus::new(DISK, Epoch(1)) };
         let mirrored = mirrors.iter().map(|(peer, index)| (*peer, DISK, segment(*index))).collect();

@@ -9,7 +9,7 @@ use blockpool_log::{CloneOrigin, Record};
 
 /// What the array must say of the disk with this record.
 pub(super) fn describe(record: &Record) -> Result<Manifest> {
-    let origin = |CloneOrigin { image, bitmap_slot }| Origin { image: image.id, volume: image.volume, bitmap_slot };
+    let origin = |CloneOrigin { image, linked }| Origin { image: image.id, volume: image.volume, linked };
     Ok(Manifest::Disk(DiskManifest {
         id: record.id,
         volume: record.volume.clone(),

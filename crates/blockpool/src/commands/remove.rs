@@ -1,10 +1,12 @@
 //! Removing an image, and releasing a disk: take the name away first, then clear up on the array, then free the name.
 
 use super::claims::busy;
+use super::filling::fill_draft;
 use super::{Operator, Overlays, notice};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::{DiskId, Image, VolumeId};
-use blockpool_cluster::etcd::{Claimed, Name, Named};
+use blockpool_cluster::etcd::{Claimed, Fate, Name, Named};
+use blockpool_log::Revised;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -37,7 +39,7 @@ impl Operator {
         self.remove(Kind::Image, found, removal).await
     }
 
-    /// Drains the disk, and leaves its volume. Refused while it has clients.
+    /// Drains the disk, and leaves a volume that holds all of it. Refused while it has clients.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
         self.ensure_array_is_there().await?;
         if self.etcd.name(name).await?.is_none() && self.etcd.has_tombstone(name).await? && self.array.has(name).await?
@@ -124,7 +126,7 @@ impl Operator {
             if disk.record.deleted {
                 return Ok(None);
             } else if self.is_drained(&disk.record).await? {
-                return self.retire(&disk, false, &*self.contacts.members().await?).await;
+                return self.claim_whole_disk(disk).await;
             }
             self.drain_disk(disk).await?;
             let waited = drained_at.get_or_insert_with(Instant::now).elapsed();
@@ -136,10 +138,33 @@ impl Operator {
         }
     }
 
+    /// The volume of a disk that needs filling is replaced by a draft. The draft is the disk only at the revision for
+    /// which it was made, so the same swap that guards against a client guards against a draft that is out of date.
+    async fn claim_whole_disk(&self, disk: Revised) -> Result<Option<Claimed>> {
+        let members = self.contacts.members().await?;
+        if !disk.record.needs_filling() {
+            return self.retire(&disk, Fate::Kept, &members).await;
+        }
+        let (volume, draft) = (&disk.record.volume, VolumeId(rand::random()));
+        let earlier = self.etcd.drafts_of(volume.id).await?;
+        let Some(disk) = self.etcd.begin_draft(&disk, draft).await? else { return Ok(None) };
+        self.claims().delete_drafts(volume.id, earlier).await?;
+        let filled = fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
+        // Whoever changes the record after this check finds the draft on the array. One that came earlier may not have.
+        let is_current = self.etcd.record(disk.record.id).await?.is_some_and(|now| now.revision == disk.revision);
+        match filled {
+            Ok(fate) if is_current => self.retire(&disk, fate, &members).await,
+            _ => {
+                self.claims().delete_drafts(volume.id, [draft]).await?;
+                let failure = filled.err().filter(|_| is_current);
+                failure.map_or(Ok(None), Err).with_context(|| format!("can't fill {volume} in, so it stays a disk"))
+            }
+        }
+    }
+
     /// Hosts count a client before they look its export up, so the second check sees every one that found the image.
     async fn claim_image(&self, name: &Name, image: &Image, delete_volume: bool) -> Result<Option<Claimed>> {
-        let slots = self.etcd.slots().await?;
-        match slots.used.values().filter(|origin| **origin == image.id).count() {
+        match self.etcd.count_clones(image.id).await? {
             0 => {}
             clones => bail!("image {} is in use by {clones} clones; delete or release them first", name.name),
         }
@@ -147,7 +172,7 @@ impl Operator {
             self.ensure_in_sight(&name.name).await?;
         }
         self.ensure_no_clients(Kind::Image, &name.name).await?;
-        let Some(claimed) = self.etcd.claim_image(name, delete_volume, &slots).await? else { return Ok(None) };
+        let Some(claimed) = self.etcd.claim_image(name, delete_volume).await? else { return Ok(None) };
         if let Err(in_use) = self.ensure_no_clients(Kind::Image, &name.name).await {
             self.etcd.publish_image(&claimed, image.clone()).await?;
             return Err(in_use);

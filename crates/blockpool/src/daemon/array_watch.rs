@@ -170,7 +170,7 @@ mod tests {
         while watch.health(now) == ArrayHealth::default() {
             now = now + STEP;
             assert!(now.since(onset) < Duration::from_secs(60), "it goes unnoticed");
-            for probe in watch.poll_probes(now, || vec![Volume::metadata(); 2]) {
+            for probe in watch.poll_probes(now, || vec![volume(); 2]) {
                 match probe == *hanging && now >= onset {
                     true => unanswered += 1,
                     false => watch.handle_probed(now, &probe, None),
@@ -181,9 +181,13 @@ mod tests {
         now.since(onset)
     }
 
+    fn volume() -> Volume {
+        Volume::new("vm", blockpool_block::VolumeId(1), 4096)
+    }
+
     #[test]
     fn an_idle_host_notices_a_hang_within_11_seconds_whenever_it_begins() {
-        for hanging in [Probe::Marker, Probe::Volume(Volume::metadata())] {
+        for hanging in [Probe::Marker, Probe::Volume(volume())] {
             for steps in 0..150 {
                 assert!(time_to_notice(&hanging, Time::default() + STEP * steps) <= Duration::from_secs(11));
             }
@@ -202,10 +206,10 @@ mod tests {
     #[test]
     fn a_volume_in_use_is_not_probed_and_is_judged_by_its_requests() {
         let (mut watch, mut now) = (ArrayWatch::new(true), Time::default());
-        let read = ArrayOp::Read { volume: Volume::metadata(), range: 0..1 };
+        let read = ArrayOp::Read { volume: volume(), range: 0..1 };
         let mut second = |watch: &mut ArrayWatch, error: Option<&Error>| {
             now = now + Duration::from_secs(1);
-            for probe in watch.poll_probes(now, || vec![Volume::metadata()]) {
+            for probe in watch.poll_probes(now, || vec![volume()]) {
                 assert_eq!(probe, Probe::Marker);
                 watch.handle_probed(now, &probe, None);
             }

@@ -1,9 +1,9 @@
-//! The names of images and disks, and the slots of the metadata volume.
+//! The names of images and disks, and what depends on them: an image's clones, and a disk's drafts.
 //!
 //! A command first claims a name, then works on the array, then publishes the name or frees it. So a command that is
 //! interrupted leaves a claim, and never an export that is half made.
 
-use super::client::{decode, delete, encode, get, get_all, put, unchanged};
+use super::client::{count_all, decode, delete, delete_all, encode, get, get_all, put, unchanged};
 use super::records::decode_record;
 use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, keys};
@@ -12,7 +12,6 @@ use blockpool_host::Export;
 use blockpool_log::{Record, Revised};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, SortOrder, SortTarget, TxnOp};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// What a name stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +36,10 @@ pub struct Claim {
     /// The redo log that is made or removed under this claim. Whoever clears the claim deletes it.
     #[serde(default)]
     pub redo_log: Option<VolumeId>,
-    pub slot: Option<u32>,
+    /// The image of the clone that is made or removed under this claim.
+    pub image: Option<ImageId>,
+    /// The draft that holds the whole disk. Whoever clears the claim puts it in the volume's place.
+    pub filled_draft: Option<VolumeId>,
 }
 
 impl Claim {
@@ -49,7 +51,8 @@ impl Claim {
     /// For a command that gives a new identity to a volume that exists.
     pub fn to_adopt(command: String) -> Claim {
         let (token, volume, redo_log) = (rand::random(), VolumeId(rand::random()), Some(VolumeId(rand::random())));
-        Claim { token, command, published_bytes: None, volume, delete_volume: false, redo_log, slot: None }
+        let (published_bytes, image, filled_draft) = (None, None, None);
+        Claim { token, command, published_bytes, volume, delete_volume: false, redo_log, image, filled_draft }
     }
 
     pub fn command_line(&self, name: &str) -> String {
@@ -63,9 +66,20 @@ impl Claim {
 
     fn to_remove(kind: &str, volume: &Volume, delete_volume: bool) -> Claim {
         let command = format!("{kind} {} NAME", if delete_volume { "delete" } else { "release" });
-        let (token, published_bytes) = (rand::random(), Some(volume.size_bytes));
-        Claim { token, command, published_bytes, volume: volume.id, delete_volume, redo_log: None, slot: None }
+        let published_bytes = Some(volume.size_bytes);
+        Claim { published_bytes, volume: volume.id, delete_volume, redo_log: None, ..Claim::to_adopt(command) }
     }
+}
+
+/// What becomes of the volume of a disk that is removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Deleted,
+    Kept,
+    /// It is kept with the content of this draft.
+    Replaced {
+        draft: VolumeId,
+    },
 }
 
 /// A name as it was read.
@@ -81,13 +95,6 @@ pub struct Name {
 pub struct Claimed {
     pub name: String,
     pub claim: Claim,
-}
-
-/// The metadata volume's slots as they were read.
-pub struct Slots {
-    /// Each with the image that its disk began as.
-    pub used: BTreeMap<u32, ImageId>,
-    revision: i64,
 }
 
 impl Claimed {
@@ -162,9 +169,24 @@ impl Etcd {
         self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
-    pub async fn slots(&self) -> Result<Slots, EtcdError> {
-        let outcome = self.read(vec![get_all(keys::SLOTS)]).await?;
-        Ok(Slots { used: outcome.all(0).iter().map(decode).collect::<Result<_, _>>()?, revision: outcome.revision })
+    /// Those that are half made or half removed count too.
+    pub async fn count_clones(&self, image: ImageId) -> Result<usize, EtcdError> {
+        Ok(self.read(vec![count_all(&keys::clones_of(image))]).await?.count(0))
+    }
+
+    /// Notes a draft of the disk's volume before it is made, so that it is found if its command is killed. This raises
+    /// the record's revision, so no earlier draft can be claimed any more. Gives `None` if the record has changed.
+    pub async fn begin_draft(&self, disk: &Revised, draft: VolumeId) -> Result<Option<Revised>, EtcdError> {
+        let key = keys::record(disk.record.id);
+        let note = put(&format!("{}{draft}", keys::drafts_of(disk.record.volume.id)), encode(&draft));
+        let then = vec![put(&key, encode(&disk.record)), note, get(&key)];
+        let outcome = self.txn(vec![unchanged(&key, disk.revision.0.cast_signed())], then, vec![get(&key)]).await?;
+        outcome.first(0).filter(|_| outcome.held).map(decode_record).transpose()
+    }
+
+    /// Every draft of this volume that has been begun. The array need not have them.
+    pub async fn drafts_of(&self, volume: VolumeId) -> Result<Vec<VolumeId>, EtcdError> {
+        self.read(vec![get_all(&keys::drafts_of(volume))]).await?.all(0).iter().map(decode).collect()
     }
 
     /// Gives `None` if the name is taken.
@@ -172,31 +194,19 @@ impl Etcd {
         self.claim_when(name, claim.clone(), vec![unchanged(&keys::name(name), 0)], vec![]).await
     }
 
-    /// Claims a slot too, which keeps the image from being deleted. Gives `None` if the name or the slot is taken, or
-    /// the image is gone.
-    pub async fn claim_with_slot(
-        &self,
-        name: &str,
-        claim: &Claim,
-        slot: u32,
-        image: &Image,
-    ) -> Result<Option<Claimed>, EtcdError> {
-        let when = vec![unchanged(&keys::name(name), 0), unchanged(&keys::slot(slot), 0), is_published(image)];
-        let take_slot = put(&keys::slot(slot), encode(&(slot, image.id)));
-        self.claim_when(name, Claim { slot: Some(slot), ..claim.clone() }, when, vec![take_slot]).await
+    /// Also keeps the image from being removed. Gives `None` if the name is taken, or the image is gone.
+    pub async fn claim_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Option<Claimed>, EtcdError> {
+        let when = vec![unchanged(&keys::name(name), 0), is_published(image)];
+        let count_it = put(&keys::clone(image.id, claim.volume), Vec::new());
+        self.claim_when(name, Claim { image: Some(image.id), ..claim.clone() }, when, vec![count_it]).await
     }
 
-    /// Takes an image's name. Gives `None` if that has changed since it was read, or a slot has been claimed.
-    pub async fn claim_image(
-        &self,
-        name: &Name,
-        delete_volume: bool,
-        slots: &Slots,
-    ) -> Result<Option<Claimed>, EtcdError> {
+    /// Takes an image's name. Gives `None` if that has changed since it was read, or the image has a clone.
+    pub async fn claim_image(&self, name: &Name, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let Named::Image(image) = &name.named else { return Ok(None) };
         let claim = Claim::to_remove("image", &image.volume, delete_volume);
-        let no_new_slot = Compare::mod_revision(keys::SLOTS, CompareOp::Less, slots.revision + 1).with_prefix();
-        self.claim_when(&name.name, claim, vec![name.is_unchanged(), no_new_slot], vec![]).await
+        let has_no_clone = unchanged(&keys::clones_of(image.id), 0).with_prefix();
+        self.claim_when(&name.name, claim, vec![name.is_unchanged(), has_no_clone], vec![]).await
     }
 
     /// Takes another command's claim. Gives `None` if it has changed since it was read.
@@ -206,13 +216,19 @@ impl Etcd {
     }
 
     /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
-    pub async fn claim_disk(&self, disk: &Revised, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
+    pub async fn claim_disk(&self, disk: &Revised, fate: Fate) -> Result<Option<Claimed>, EtcdError> {
         let key = keys::record(disk.record.id);
         let tombstone = put(&key, encode(&disk.record.tombstone()));
         let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
-        let slot = disk.record.origin.as_ref().map(|origin| origin.bitmap_slot);
+        let image = disk.record.origin.as_ref().map(|origin| origin.image.id);
+        let filled_draft = if let Fate::Replaced { draft } = fate { Some(draft) } else { None };
         let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
-        let claim = Claim { redo_log, slot, ..Claim::to_remove("disk", &disk.record.volume, delete_volume) };
+        let claim = Claim {
+            redo_log,
+            image,
+            filled_draft,
+            ..Claim::to_remove("disk", &disk.record.volume, fate == Fate::Deleted)
+        };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
     }
@@ -238,10 +254,11 @@ impl Etcd {
         Ok(self.txn(vec![claimed.is_held()], vec![], vec![]).await?.held)
     }
 
-    /// Frees the name and its slot, if the claim still stands.
+    /// Frees the name, if the claim still stands.
     pub async fn free(&self, claimed: &Claimed) -> Result<(), EtcdError> {
-        let mut deletes = vec![delete(&keys::name(&claimed.name))];
-        deletes.extend(claimed.claim.slot.map(|slot| delete(&keys::slot(slot))));
+        let Claimed { name, claim } = claimed;
+        let mut deletes = vec![delete(&keys::name(name)), delete_all(&keys::drafts_of(claim.volume))];
+        deletes.extend(claim.image.map(|image| delete(&keys::clone(image, claim.volume))));
         self.txn(vec![claimed.is_held()], deletes, vec![]).await.map(drop)
     }
 

@@ -14,7 +14,7 @@ mod rebuild;
 mod records;
 mod registry;
 
-pub use catalog::{Claim, Claimed, Name, Named, Slots};
+pub use catalog::{Claim, Claimed, Fate, Name, Named};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};

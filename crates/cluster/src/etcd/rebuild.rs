@@ -3,12 +3,11 @@
 //! A run first claims etcd, and every write of the run holds only while that claim stands. The cluster's name is
 //! written last, by the transaction that ends the claim, and no host or command does anything without that name.
 
-use super::client::{GETS_PER_TXN, decode, delete, encode, get, put, unchanged};
-
+use super::client::{GETS_PER_TXN, decode, delete, delete_all, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, HostEntry, Named, keys};
 use blockpool_block::{ClusterId, Image, Incarnation, SessionId};
 use blockpool_log::Record;
-use etcd_client::{Compare, CompareOp, DeleteOptions, KeyValue, TxnOp};
+use etcd_client::{Compare, CompareOp, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -57,12 +56,11 @@ impl Vacancy {
     pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
         let claim = Claim { token: rand::random(), succession };
         let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
-        let delete_all = |prefix| TxnOp::delete(prefix, Some(DeleteOptions::new().with_prefix()));
-        let mut then = Vec::from([keys::NAMES, keys::RECORDS, keys::SLOTS, keys::SESSIONS].map(delete_all));
+        let mut then = Vec::from([keys::NAMES, keys::RECORDS, keys::CLONES, keys::SESSIONS].map(delete_all));
         then.push(put(keys::RECOVERY, encode(&claim)));
         self.etcd.txn(when, then, vec![]).await?;
         let rebuild = Rebuild { etcd: self.etcd, claim };
-        rebuild.write(vec![]).await.map(|()| rebuild)
+        rebuild.confirm().await.map(|()| rebuild)
     }
 }
 
@@ -78,21 +76,23 @@ impl Rebuild {
         self.write(puts.into_iter().map(|(key, value)| put(&key, value)).collect()).await.map(|()| id)
     }
 
-    /// No two of these may have the same name, id or slot.
+    /// No two of these may have the same name or id.
     pub async fn add(&self, images: &[Image], disks: &[Record]) -> Result<(), EtcdError> {
         let name = |name: &str, named| put(&keys::name(name), encode(&named));
         let mut puts: Vec<_> = images.iter().map(|it| name(&it.volume.name, Named::Image(it.clone()))).collect();
         for disk in disks {
             puts.extend([name(&disk.volume.name, Named::Disk(disk.id)), put(&keys::record(disk.id), encode(disk))]);
+            puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.image.id, disk.volume.id), Vec::new())));
         }
-        let origins = || disks.iter().filter_map(|disk| disk.origin.as_ref());
-        puts.extend(origins().map(|it| put(&keys::slot(it.bitmap_slot), encode(&(it.bitmap_slot, it.image.id)))));
-        let next_slot = origins().map(|origin| u64::from(origin.bitmap_slot) + 1).max().unwrap_or(0);
-        puts.push(put(keys::NEXT_SLOT, encode(&next_slot)));
         for puts in puts.chunks(GETS_PER_TXN) {
             self.write(puts.to_vec()).await?;
         }
         Ok(())
+    }
+
+    /// Fails unless the claim still stands.
+    pub async fn confirm(&self) -> Result<(), EtcdError> {
+        self.write(vec![]).await
     }
 
     /// Lets hosts and commands in.

@@ -80,7 +80,8 @@ impl Visitor {
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
             AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, ListNotices, NextData, OpenSession,
-            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
+            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, ReplaceWith,
+            WriteMarker,
         };
         let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -111,6 +112,7 @@ impl Visitor {
             ReadManifest(name) => return Ok(Reply::Manifest(volumes.read_manifest(name))),
             RemoveManifest(name) => volumes.remove_manifest(name)?,
             Delete(id) => volumes.delete(id)?,
+            ReplaceWith(draft) => volumes.replace_with(draft)?,
             Release(id) => volumes.release(id)?,
             NextData { volume, offset } => {
                 let data = volumes.get(&command::export_name(volume))?.view(|volume| Ok(volume.next_data(offset)));

@@ -5,7 +5,7 @@ use super::Options;
 use super::layer::{Base, Header, Layer};
 use super::volume::Volume;
 use blockpool_array::manifests::ManifestName;
-use blockpool_array::{Error, check_name, command};
+use blockpool_array::{Draft, Error, check_name, command};
 use blockpool_block::VolumeId;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
@@ -194,6 +194,18 @@ impl Volumes {
         self.add(name, id, Header { base: Base::Layer(parent.id), ..parent.header }, Some(parent))
     }
 
+    /// The volume gets a new top layer, which rests on the draft's.
+    pub fn replace_with(&self, draft: Draft) -> Result<(), Error> {
+        let catalog = self.catalog();
+        let find = |id| catalog.identities.get(&id).and_then(|name| catalog.by_name.get_key_value(name));
+        let (Some((name, shared)), Some((_, draft))) = (find(draft.of), find(draft.id)) else { return Ok(()) };
+        let parent = draft.change(|volume| volume.flush().map(|()| volume.top.clone())).map_err(failed)?;
+        let header = Header { base: Base::Layer(parent.id), ..parent.header };
+        let top = self.shelf.add_layer(name, header, Some(parent)).map_err(failed)?;
+        let new = Volume::new(name, self.shelf.clone(), top);
+        self.remove_layers(shared.volume.write().expect("not poisoned").replace(new))
+    }
+
     /// Gives the volume's size, and its other identities.
     pub fn adopt(&self, name: &str, id: VolumeId) -> Result<(u64, Vec<VolumeId>), Error> {
         let mut catalog = self.catalog();
@@ -207,15 +219,20 @@ impl Volumes {
         self.forget(&mut self.catalog(), id)
     }
 
-    /// Layers stay for as long as a clone rests on them.
     pub fn delete(&self, id: VolumeId) -> Result<(), Error> {
         let mut catalog = self.catalog();
         let Some(name) = catalog.identities.get(&id).cloned() else { return Ok(()) };
         let Some(shared) = catalog.by_name.remove(&name) else { return Ok(()) };
         _ = shared.deleted.set(());
-        let mut next = shared.volume.write().expect("not poisoned").take().map(|volume| volume.top);
+        let volume = shared.volume.write().expect("not poisoned").take();
         fs::remove_file(self.shelf.dir.join(&name)).map_err(failed)?;
         catalog.identities_of(&name).into_iter().try_for_each(|id| self.forget(&mut catalog, id))?;
+        self.remove_layers(volume)
+    }
+
+    /// Layers stay for as long as a clone rests on them.
+    fn remove_layers(&self, volume: Option<Volume>) -> Result<(), Error> {
+        let mut next = volume.map(|volume| volume.top);
         while let Some(layer) = next.and_then(Arc::into_inner) {
             fs::remove_file(self.shelf.dir.join(Layer::file_name(layer.id))).map_err(failed)?;
             next = layer.parent;

@@ -4,7 +4,7 @@ use super::{Backend, Lab, Node};
 use anyhow::{Context, Result, ensure};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
-use blockpool_block::METADATA_VOLUME;
+use blockpool_block::OWN_VOLUME_PREFIX;
 use serde::{Deserialize, Serialize};
 use std::process::{Command, Stdio};
 
@@ -58,7 +58,7 @@ impl Lab {
         }
         let path = self.layout.host_config(host);
         let ArrayConfig::Files { directory, .. } = Config::load(&path)?.array else { return Ok(()) };
-        let is_blockpools_own = |name: &str| name.starts_with('.') || name == METADATA_VOLUME;
+        let is_blockpools_own = |name: &str| name.starts_with('.') || name.starts_with(OWN_VOLUME_PREFIX);
         let has_no_volume = std::fs::read_dir(self.volumes_dir()).is_ok_and(|entries| {
             entries.flatten().all(|entry| is_blockpools_own(&entry.file_name().to_string_lossy()))
         });

@@ -1,17 +1,17 @@
-//! What the array's manifests describe, made fit for etcd. Nothing here removes anything, or reads a volume.
+//! What the array's manifests describe, made fit for etcd. Nothing here reads a volume, or removes
+//! anything but the drafts of interrupted releases.
 
+use crate::commands::limits::KEPT_NAME_CHARS;
 use crate::commands::volumes::trouble_with;
 use anyhow::{Result, bail};
-use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Origin, Unreadable};
-use blockpool_array::{Array, Error};
-use blockpool_block::{Image, METADATA_SLOTS, Volume};
+use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Unreadable};
+use blockpool_array::{Array, Draft, Error};
+use blockpool_block::Image;
 use blockpool_log::{CloneOrigin, Record};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 
 const ENTRIES_AT_ONCE: usize = 128;
-/// Leaves room for a dot and an identity in the longest name that a volume may have.
-const KEPT_NAME_CHARS: usize = 183;
 
 #[derive(Default)]
 pub struct Inventory {
@@ -29,6 +29,17 @@ struct Entry {
     trouble: Option<String>,
     /// The manifest differs from the one on the array.
     is_changed: bool,
+}
+
+/// Keeps a release of the old cluster that was paused from replacing a volume that is in use again.
+pub async fn settle_drafts(array: &Array, drafts: &[Draft]) -> Result<()> {
+    for draft in drafts {
+        if let Some(Newest { content: Ok(manifest), .. }) = manifests::newest(array, draft.of).await? {
+            array.finish_replacing(&manifest.volume().name, *draft).await?;
+        }
+        array.delete(&draft.to_string(), draft.id).await?;
+    }
+    Ok(())
 }
 
 /// A disk whose files this machine can't find is listed all the same, since hosts may find them (R26).
@@ -52,8 +63,7 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     }
     let checks: Vec<_> = entries.iter_mut().map(|entry| entry.check(array)).collect();
     stream::iter(checks).buffer_unordered(ENTRIES_AT_ONCE).collect::<()>().await;
-    let mut entries = separate_names(array, entries, &mut inventory.problems).await?;
-    separate_slots(&mut entries);
+    let entries = separate_names(array, entries, &mut inventory.problems).await?;
     let writes: Vec<_> = entries.iter().map(|entry| entry.write_again(array)).collect();
     let written: Vec<bool> = stream::iter(writes).buffer_unordered(ENTRIES_AT_ONCE).try_collect().await?;
     if written.contains(&false) {
@@ -71,22 +81,19 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     }
     inventory.problems.extend(check_redo_logs(array, &disks).await?);
     disks.into_iter().for_each(|disk| inventory.add_disk(disk));
-    if let Some(why) = trouble_with(array, &Volume::metadata()).await {
-        inventory.problems.push(format!("clones' bitmaps can't be used ({why}); run `blockpool array init`"));
-    }
     Ok(Some(inventory))
 }
 
 impl Inventory {
     fn add_disk(&mut self, disk: DiskManifest) {
         let DiskManifest { id, volume, redo_log, origin, write_through, durable_flush } = disk;
-        // A clone keeps its origin even without the image, so that its bitmap stays as true as its manifest says.
+        // A clone keeps its origin even without the image, since it reads there all that its block map doesn't list.
         let origin = origin.map(|origin| {
             let image = self.images.iter().find(|image| image.id == origin.image).cloned().unwrap_or_else(|| {
                 self.problems.push(format!("{volume}: its image {} has no usable manifest", origin.volume));
                 Image::new(origin.image, origin.volume)
             });
-            CloneOrigin { image, bitmap_slot: origin.bitmap_slot }
+            CloneOrigin { image, linked: origin.linked }
         });
         let new = Record::new(id, volume, origin);
         self.disks.push(Record { redo_log: Some(redo_log), write_through, durable_flush, ..new });
@@ -116,10 +123,6 @@ impl Entry {
             result => result,
         }
     }
-
-    fn origin(&mut self) -> Option<&mut Origin> {
-        if let Manifest::Disk(disk) = &mut self.manifest { disk.origin.as_mut() } else { None }
-    }
 }
 
 /// Of several with one name, the one whose volume has that name on the array keeps it.
@@ -142,21 +145,6 @@ async fn separate_names(array: &Array, entries: Vec<Entry>, problems: &mut Vec<S
         separate.append(&mut rivals);
     }
     Ok(separate)
-}
-
-/// A clone whose command outlived an earlier etcd may have a slot that was then given to another. Its new slot doesn't
-/// hold its bitmap, which only costs it the sharing with its image (R11).
-fn separate_slots(entries: &mut [Entry]) {
-    let used: BTreeSet<u32> = entries.iter_mut().filter_map(|entry| Some(entry.origin()?.bitmap_slot)).collect();
-    let (mut free, mut seen) = ((0..METADATA_SLOTS as u32).filter(|slot| !used.contains(slot)), BTreeSet::new());
-    for entry in entries {
-        if let Some(origin) = entry.origin().filter(|origin| !seen.insert(origin.bitmap_slot))
-            && let Some(slot) = free.next()
-        {
-            origin.bitmap_slot = slot;
-            entry.is_changed = true;
-        }
-    }
 }
 
 async fn check_redo_logs(array: &Array, disks: &[DiskManifest]) -> Result<Vec<String>> {
