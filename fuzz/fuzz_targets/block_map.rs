@@ -1,2 +1,2 @@
 #![no_main]
-libfuzzer_sys::fuzz_target!(|input: &[u8]| blockpool_fuzz::bitmap(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| blockpool_fuzz::block_map(input));

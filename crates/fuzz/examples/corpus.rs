@@ -8,7 +8,7 @@ fn main() -> std::io::Result<()> {
         ("nbd_client", samples::nbd_client()),
         ("index", samples::index()),
         ("manifest", samples::manifest()),
-        ("bitmap", samples::bitmap()),
+        ("block_map", samples::block_map()),
         ("boot_trace", samples::boot_trace()),
     ];
     for (target, samples) in targets {

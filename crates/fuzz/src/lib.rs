@@ -2,32 +2,19 @@
 //!
 //! `fuzz/` runs them under libFuzzer, and this crate's test runs them on seeded mutations with a stable compiler.
 
+mod block_map;
 mod index;
 mod nbd;
 mod redo;
 pub mod samples;
 
+pub use block_map::block_map;
 pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
 pub use redo::redo_log;
 
 use blockpool_array::manifests::Manifest;
-use blockpool_block::DiskId;
-use blockpool_log::bitmap;
 use blockpool_pool::boot_trace;
-
-/// The input is tried as a bitmap's slot, as a body under a true checksum, and as the gaps between diverged blocks.
-pub fn bitmap(input: &[u8]) {
-    let disk = DiskId(1);
-    let checksummed = [blake3::hash(input).as_bytes(), &(input.len() as u32).to_le_bytes()[..], input].concat();
-    for disk_blocks in [1, 10 << 20, 1 << 40] {
-        _ = (bitmap::decode(disk, input, disk_blocks), bitmap::decode(disk, &checksummed, disk_blocks));
-    }
-    let gaps = input.iter().map(|byte| 1 + u64::from(*byte).pow(3));
-    let blocks = gaps.scan(0, |block, gap| Some(std::mem::replace(block, *block + gap)));
-    let decoded = bitmap::decode(disk, &bitmap::encode(disk, blocks.clone()), 1 << 40).expect("it was just encoded");
-    assert!(blocks.into_iter().all(|block| decoded.contains(block)), "the bitmap says too little");
-}
 
 /// The input is tried as a slot of a trace volume, and as a body under true checksums. What decodes is merged.
 pub fn boot_trace(input: &[u8]) {

@@ -37,9 +37,14 @@ pub fn nbd_client() -> Vec<Vec<u8>> {
     vec![session, b"nbd://[::1]:10809/a%20b".into(), b"nbd+unix:///disk?socket=/run/nbd".into()]
 }
 
-/// Bodies: disk 1, a shift, and three runs.
-pub fn bitmap() -> Vec<Vec<u8>> {
-    [4, 16, 31].map(|shift| vec![1, shift, 3, 0, 2, 0xff, 0xff, 0x7f, 9, 5, 0xff, 0xff, 0xff, 0xff, 0x0f]).into()
+/// Roaring bitmaps in the portable format: two containers that are arrays, two that have runs, and one that has bits.
+pub fn block_map() -> Vec<Vec<u8>> {
+    let arrays = vec![12_346, 0, 2, 0, 0, 2, 9, 0, 24, 0, 30, 0, 0, 5, 700, 65_535];
+    let bits = [&[12_346, 0, 1, 0, 3, 32_767, 16, 0][..], &[0x5555; 4096]].concat();
+    let bytes = |words: Vec<u16>| words.into_iter().flat_map(u16::to_le_bytes).collect::<Vec<u8>>();
+    let runs =
+        [bytes(vec![12_347, 1]), vec![0b11], bytes(vec![0, 19, 7, 65_535, 2, 0, 9, 50, 9, 1, 0, 65_535])].concat();
+    vec![bytes(arrays), runs, bytes(bits)]
 }
 
 /// Bodies: one boot and four, each with a reader, three steps, and whether it is complete.

@@ -74,8 +74,8 @@ fn nbd_client() {
 }
 
 #[test]
-fn bitmap() {
-    fuzz(blockpool_fuzz::bitmap, &samples::bitmap(), 3000, 16 << 20);
+fn block_map() {
+    fuzz(blockpool_fuzz::block_map, &samples::block_map(), 3000, 16 << 20);
 }
 
 #[test]

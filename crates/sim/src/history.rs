@@ -116,6 +116,15 @@ impl History {
             || versions.any(|version| version.value == value && version.effective_by >= sent)
     }
 
+    /// Whether every write of `value` had surely taken effect before the one write of `than` was sent.
+    pub fn is_older(&self, cell: Cell, value: Value, than: Value) -> bool {
+        let writes_of =
+            |value| self.cells.get(&cell).into_iter().flatten().filter(move |version| version.value == value);
+        let effective_by = writes_of(value).map(|version| version.effective_by).max();
+        let sent = writes_of(than).map(|version| version.sent).min().filter(|_| matches!(than, Value::Unique { .. }));
+        effective_by.zip(sent).is_some_and(|(effective_by, sent)| effective_by < sent)
+    }
+
     /// Whether each cell of this content has been written to the block at some time.
     pub fn has_had(&self, addr: BlockAddr, block: &Block) -> bool {
         let has_had = |cell, versions: &Vec<Version>| versions.iter().any(|it| it.value == Value::of(block, cell));
@@ -265,6 +274,15 @@ mod tests {
         assert_eq!(last_moment(A, B), Some(Moment::MAX));
         assert_eq!(last_moment(OLD, B), None);
         assert_eq!(last_moment(B, B), None);
+    }
+
+    #[test]
+    fn a_value_is_older_only_if_it_can_not_have_come_later() {
+        let (mut history, unique) = (after_sending_a(), Value::Unique { write: 2, index: 0 });
+        history.write(0, unique, 1, 2);
+        assert!(history.is_older(0, OLD, unique) && !history.is_older(0, A, unique));
+        history.write(0, OLD, 1, 3);
+        assert!(!history.is_older(0, OLD, unique));
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod history;
 #[cfg(debug_assertions)]
 pub mod planted;
 mod queue;
+mod redo_format;
 pub mod scale;
 pub mod storm;
 pub mod suite;
@@ -19,5 +20,6 @@ mod trial;
 
 pub use trial::{
     DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, Failure, Findings, GOING_BACK_SEEDS, IDENTITY_SEEDS,
-    INDEX_SEEDS, Outcome, POWER_CUT_SEEDS, Scene, SeedDigest, Symptom, Violation, digests, run, run_tampered, search,
+    INDEX_SEEDS, NEW_DATA_SEEDS, Outcome, POWER_CUT_SEEDS, Scene, SeedDigest, Situation, Symptom, Violation, digests,
+    run, run_tampered, search,
 };

@@ -93,6 +93,7 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
     for failure in &findings.failures {
         println!("seed {}: {}", failure.seed, failure.why.to_string().lines().next().unwrap_or_default());
     }
+    println!("seeds that reached each situation: {:?}", findings.reached);
     println!(
         "{} of {} seeds failed; {} requests answered, {} power cuts, {} events, {:.1?}",
         findings.failures.len(),

@@ -7,11 +7,10 @@ use crate::content;
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
 use blockpool_block::{
-    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, METADATA_VOLUME, Map, Volume,
-    VolumeId, mix,
+    BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, Map, Volume, VolumeId, mix,
 };
 use blockpool_host::{Export, Input};
-use blockpool_log::{CloneOrigin, ConnectionId, Reply, Request, RequestId, bitmap, redo};
+use blockpool_log::{CloneOrigin, ConnectionId, Record, Reply, Request, RequestId, redo};
 use std::rc::Rc;
 
 const DESKTOPS_PER_HOST: usize = 33;
@@ -139,20 +138,16 @@ impl Fleet {
     }
 
     fn create_clones(&mut self) {
-        let count = self.desktops.len() as u64;
-        let mut bitmaps = Blocks::default();
-        for number in 0..count {
+        for number in 0..self.desktops.len() as u64 {
             let (id, volume) = (DiskId(number), format!("desktop-{number}"));
             let image = ImageId(number % IMAGES);
             let image = Image::new(image, Volume::new(format!("image-{}", image.0), VolumeId(image.0), IMAGE_BYTES));
             let base = &self.images[image.id.0 as usize];
             self.cluster.array.create(&image.volume.name, IMAGE_BYTES, base.clone());
             let volume = self.cluster.array.create(&volume, IMAGE_BYTES, base.clone());
-            bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(Block::split(&bitmap::encode(id, std::iter::empty()))));
-            let origin = CloneOrigin { image, bitmap_slot: number as u32 };
-            self.cluster.publish_disk(id, volume, Some(origin), redo::Layout::for_disk(IMAGE_BYTES));
+            let record = Record::new(id, volume, Some(CloneOrigin { image, linked: false }));
+            self.cluster.publish_disk(record, redo::Layout::for_disk(IMAGE_BYTES), &redo::BlockMap::default());
         }
-        self.cluster.array.create(METADATA_VOLUME, count * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64, Rc::new(bitmaps));
     }
 
     fn run(&mut self) -> Result<(), String> {

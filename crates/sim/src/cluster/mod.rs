@@ -15,7 +15,7 @@ mod tamper;
 mod traces;
 mod trap;
 
-pub use array::{Array, Blocks, StoredVolume};
+pub use array::{Array, Blocks, Fate, Landing, StoredVolume, key_of};
 pub use digest::Digest;
 pub use etcd::Etcd;
 pub use members::Membership;
@@ -68,6 +68,8 @@ pub struct Weather {
     pub late_members: u64,
     pub array_errors: u64,
     pub array_read_errors: u64,
+    /// Reads of a block map's slot that return a wrong bit.
+    pub garbled_map_reads: u64,
     /// Writes that the array turns down after taking a part, as when it is full.
     pub refused_writes: u64,
     pub late_array_ops: u64,
@@ -100,7 +102,11 @@ pub enum Notice {
     ArrayChanged {
         volume: VolumeName,
         blocks: BlockRange,
+        /// None if the array has restarted, and has kept or lost what was not flushed.
+        write: Option<Landing>,
     },
+    /// The array has read the notes of this redo log for a host.
+    NotesRead(VolumeName),
     /// A host has just been given the error.
     ReadFailed {
         volume: VolumeName,

@@ -28,7 +28,7 @@ pub enum Purpose {
     RingForGuest,
     /// Of a redo log, to apply it to the disk's volume.
     RingToApply,
-    /// Of a redo log or a clone's bitmap, to open a disk or take it over.
+    /// Of a redo log, to open a disk or take it over.
     Takeover,
 }
 

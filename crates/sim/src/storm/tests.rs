@@ -57,8 +57,7 @@ fn reads_for_merges_and_of_own_files_are_told_apart() {
 fn a_wrong_block_of_an_image_fails_the_run() {
     let plan = Row { desktops: 1, ..tiny("hot-blocks") }.plan(0);
     let mut run = Run::new(&plan);
-    // The first volume is the one for bitmaps.
-    let image = Volume::new("image-0", VolumeId(1), IMAGE_BYTES);
+    let image = Volume::new("image-0", VolumeId(0), IMAGE_BYTES);
     run.site.volumes.write(&image, Image::new(plan.setup.seed, 0).place(FREE_START) / 4096 + 7, [Block::ZERO]);
     assert!(run.play().unwrap_err().contains("a wrong reply"));
 }

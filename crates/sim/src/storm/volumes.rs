@@ -13,7 +13,6 @@ pub enum Role {
     Image(Image),
     Index,
     Trace,
-    Bitmaps,
     Disk { desktop: usize },
     RedoLog { desktop: usize },
 }

@@ -5,7 +5,7 @@ use super::{Checked, Symptom, Trial};
 use crate::cluster::machine_of;
 use crate::content::{self, CELLS_PER_BLOCK, Value};
 use crate::history::Moment;
-use blockpool_block::{Block, BlockRange, METADATA_VOLUME, VolumeName};
+use blockpool_block::{Block, BlockRange, VolumeName};
 use blockpool_log::{Reply, RequestId};
 
 impl Trial {
@@ -35,13 +35,17 @@ impl Trial {
     }
 
     /// A host has just been told that the array can't read these blocks. That excuses the failure of the requests that
-    /// are open now and need one of them. A clone that can't read its image has its own volume to fall back on.
+    /// are open now and need one of them. A clone that can't read its image has its own volume to fall back on,
+    /// unless that needs filling.
     pub(super) fn excuse_readers(&mut self, volume: &VolumeName, blocks: &BlockRange) {
+        let needs_filling = Vec::from_iter((0..self.disks.len()).map(|disk| self.needs_filling(disk)));
         for open in self.open.values_mut() {
             let disk = &self.disks[open.disk];
             let image = disk.image.as_ref().filter(|_| open.socket.is_to_image);
             let source = image.map_or(&disk.volume, |image| &image.volume.name);
-            open.may_fail |= source == volume && open.blocks_to_read().any(|addr| blocks.contains(&addr));
+            let is_its_image = disk.image.as_ref().is_some_and(|image| image.volume.name == *volume);
+            let is_needed = source == volume || is_its_image && needs_filling[open.disk];
+            open.may_fail |= is_needed && open.blocks_to_read().any(|addr| blocks.contains(&addr));
             let is_its_redo_log = image.is_none() && *volume == disk.redo_log.name;
             let in_ring = || disk.ever_logged.iter().filter(|(place, _)| blocks.contains(place));
             let lay_there = |addr| in_ring().any(|(_, block)| disk.history.has_had(addr, block));
@@ -73,8 +77,16 @@ impl Trial {
         let volume = &self.cluster.array.volumes[&disk.volume];
         let is_write_through = disk.write_through_known.is_some_and(|known| known < open.sent);
         for (index, cell) in open.cells.clone().enumerate() {
-            let on_array = || Value::of(&volume.read_flushed(cell / CELLS_PER_BLOCK), cell);
-            let is_flushed = || disk.history.is_as_new_as(cell, on_array(), open.sent);
+            let addr = cell / CELLS_PER_BLOCK;
+            let is_new_enough = |block: Block| disk.history.is_as_new_as(cell, Value::of(&block, cell), open.sent);
+            // A trim may leave a block unlisted. The volume counts only where a power cut would not pass it over.
+            let is_flushed = || match self.needs_filling(open.disk) {
+                false => is_new_enough(volume.read_flushed(addr)),
+                true => {
+                    (is_new_enough(volume.read_flushed(addr)) || is_new_enough(disk.origin(addr)))
+                        && self.is_logged(open.disk, cell, open.sent)
+                }
+            };
             if is_write_through && !is_flushed() {
                 return Err(
                     Symptom::EarlyAcknowledgement.because(format!("with write-through, cell {cell} is not flushed"))
@@ -102,52 +114,6 @@ impl Trial {
                 *machines |= 1 << machine;
             }
         }
-    }
-
-    /// The array may lag, but it never holds what was not written there, or what a drain had replaced.
-    pub(super) fn check_array_change(&mut self, name: &VolumeName, blocks: BlockRange) -> Checked {
-        self.check_write_is_not_late(name, &blocks)?;
-        let now = self.next_moment();
-        if let Some(disk) = self.disks.iter_mut().find(|disk| disk.redo_log.name == *name) {
-            let written = blocks.map(|place| (place, self.cluster.array.volumes[name].read(place)));
-            disk.ever_logged.extend(written.filter(|(_, block)| !block.is_zero()));
-            return Ok(());
-        }
-        let Some(disk) = self.disks.iter().find(|disk| disk.volume == *name) else {
-            return if **name == *METADATA_VOLUME {
-                Ok(())
-            } else {
-                Err(Symptom::WrongArray.because(format!("{name} was written")))
-            };
-        };
-        if self.going_back.is_under_way() {
-            return Ok(());
-        }
-        let volume = &self.cluster.array.volumes[name];
-        content::cells_of(blocks).try_for_each(|cell| {
-            let value = Value::of(&volume.read(cell / CELLS_PER_BLOCK), cell);
-            disk.history
-                .check(cell, value, disk.drained, now)
-                .map_err(|why| Symptom::WrongArray.because(format!("on {name}, {why}")))
-        })
-    }
-
-    /// The array must have flushed all that was acknowledged before `since`.
-    pub(super) fn check_drained(&mut self, disk: usize, since: Moment) -> Checked {
-        let now = self.next_moment();
-        let disk = &mut self.disks[disk];
-        disk.drained = disk.drained.max(since);
-        if disk.deleted.is_some() || self.going_back.has_displaced(since) {
-            return Ok(());
-        }
-        let volume = &self.cluster.array.volumes[&disk.volume];
-        disk.extents.iter().cloned().flatten().try_for_each(|cell| {
-            let addr = cell / CELLS_PER_BLOCK;
-            [volume.read_flushed(addr), volume.read(addr)]
-                .iter()
-                .try_for_each(|block| disk.history.check(cell, Value::of(block, cell), since, now))
-                .map_err(|why| Symptom::NotDrained.because(format!("on {}, {why}", disk.volume)))
-        })
     }
 
     /// Rests on the hosts' own accounts. The lab measures real memory.

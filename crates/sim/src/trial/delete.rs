@@ -1,7 +1,7 @@
 //! `disk delete` (R22), in the command's own rounds, while guests come back and hosts fail.
 //!
 //! A delete that is refused or interrupted is checked like any other run: nothing may be lost. After one that
-//! succeeds, no client may be served, and nothing may land on the volume or in the bitmap's slot.
+//! succeeds, no client may be served, and nothing may land on the volume or in the redo log.
 
 use super::faults::Fault;
 use super::guest::Open;
@@ -9,9 +9,8 @@ use super::{Checked, Phase, Step, Symptom, Trial};
 use crate::cluster::machine_of;
 use crate::history::Moment;
 use crate::queue::{MICROSECOND, MILLISECOND, SECOND};
-use blockpool_block::{BlockRange, Incarnation, METADATA_VOLUME, VolumeName};
+use blockpool_block::{Incarnation, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::bitmap::SLOT_BLOCKS;
 use blockpool_log::{Epoch, QuiesceError, Revised};
 
 /// Disks are deleted in the seeds that have this bit set.
@@ -127,7 +126,6 @@ impl Trial {
         // What has landed by now is settled, so any later change is a write.
         self.cluster.array.flush(&self.disks[disk].volume);
         self.cluster.array.flush(&self.disks[disk].redo_log.name);
-        self.cluster.array.flush(&METADATA_VOLUME.into());
         if self.plan.reuses_names {
             self.cluster.reuse_name(&self.disks[disk].volume, None);
         }
@@ -149,11 +147,10 @@ impl Trial {
         Ok(())
     }
 
-    /// The volume's name and the slot may belong to another disk by now.
-    pub(super) fn check_write_is_not_late(&self, volume: &VolumeName, blocks: &BlockRange) -> Checked {
+    /// The volume's name may belong to another disk by now.
+    pub(super) fn check_write_is_not_late(&self, volume: &VolumeName) -> Checked {
         for (number, disk) in self.disks.iter().enumerate().filter(|(_, disk)| disk.deleted.is_some()) {
-            let is_in_slot = **volume == *METADATA_VOLUME && blocks.start / SLOT_BLOCKS == number as u64;
-            if is_in_slot || *volume == disk.volume || *volume == disk.redo_log.name {
+            if *volume == disk.volume || *volume == disk.redo_log.name {
                 return Err(Symptom::WrongArray.because(format!("{volume} was written for deleted disk {number}")));
             }
         }

@@ -1,5 +1,6 @@
 //! The images and disks that a trial begins with.
 
+use super::coverage::Sightings;
 use super::delete::{Deleted, Deletion};
 use super::plan::Plan;
 use super::power_cut::Remains;
@@ -7,22 +8,46 @@ use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, METADATA_VOLUME, Volume, VolumeName};
-use blockpool_log::{CloneOrigin, Record, Revised, bitmap, redo};
+use crate::redo_format::Listing;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Set, Volume, VolumeName};
+use blockpool_log::{CloneOrigin, Record, Revised, redo};
 use std::ops::Range;
 use std::rc::Rc;
 
 /// How many different blocks recur in images and writes.
 pub const COMMON_BLOCKS: u64 = 24;
 
+/// What a disk's origin is, and what its volume begins with (R24).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// The volume has all of the content, and every block is listed.
+    Adopted,
+    Blank,
+    /// The array has cloned the image.
+    WholeClone,
+    LinkedClone,
+    /// A linked clone on storage that has been used before.
+    LinkedCloneOnGarbage,
+}
+
+impl Kind {
+    pub fn is_linked(self) -> bool {
+        matches!(self, Kind::LinkedClone | Kind::LinkedCloneOnGarbage)
+    }
+}
+
 pub struct Disk {
     pub id: DiskId,
+    pub kind: Kind,
     pub volume: VolumeName,
     pub redo_log: Volume,
     pub image: Option<Image>,
     /// The parts that guests use. Disks are large and sparse, so that these fall in different pages and regions.
     pub extents: Vec<Range<Cell>>,
-    pub first_content: Rc<Blocks>,
+    first_content: Rc<Blocks>,
+    pub first_listed: Listing,
+    /// The blocks that guests have sent writes for.
+    pub written: Set<BlockAddr>,
     pub history: History,
     /// For handshakes while etcd is down, and drains that were long on their way.
     pub earlier_record: Box<Revised>,
@@ -39,6 +64,7 @@ pub struct Disk {
     pub write_through_known: Option<Moment>,
     pub deletion: Option<Deletion>,
     pub deleted: Option<Deleted>,
+    pub seen: Sightings,
 }
 
 #[derive(Clone)]
@@ -71,43 +97,94 @@ impl Layout {
         }
         Layout { size_bytes, extents, blocks: Rc::new(blocks) }
     }
+
+    /// Makes the content end somewhere in an extent, often within a block. Returns its new size.
+    fn shorten_content(&mut self, dice: &mut Dice) -> u64 {
+        let extent = &self.extents[dice.index(self.extents.len())];
+        let size_bytes = content::byte_offset(dice.between(extent.start + 1, extent.end));
+        let (last, kept_bytes) = (size_bytes / BLOCK_BYTES as u64, size_bytes as usize % BLOCK_BYTES);
+        let blocks = Rc::make_mut(&mut self.blocks);
+        let cut = blocks.remove(&last).and_then(|block| Block::split(&block[..kept_bytes]).pop());
+        blocks.retain(|addr, _| *addr < last);
+        blocks.extend(cut.map(|block| (last, block)));
+        size_bytes
+    }
+
+    fn used_blocks(&self) -> impl Iterator<Item = BlockAddr> {
+        self.extents.iter().flat_map(content::blocks_of)
+    }
+
+    /// Scattered blocks that no guest uses, and that are zeros in the origin and on the volume alike. Listing them
+    /// gives a disk a map of several blocks from the start.
+    fn scattered_blocks(&self, dice: &mut Dice) -> Vec<Range<BlockAddr>> {
+        let (used, step) = (Set::from_iter(self.used_blocks()), dice.pick(&[2, 50]));
+        let blocks = (0..self.size_bytes / BLOCK_BYTES as u64).step_by(step).take(2500);
+        blocks.filter(|addr| !used.contains(addr)).map(|addr| addr..addr + 1).collect()
+    }
 }
 
 pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
-    let (mut disks, mut bitmaps) = (Vec::new(), Blocks::default());
+    let mut disks = Vec::new();
     let mut last_image: Option<(Image, Layout)> = None;
     for number in 0..plan.disks as u64 {
-        let is_clone = cluster.dice.percent(60);
-        let (image, layout) = match last_image.clone().filter(|_| is_clone && cluster.dice.percent(60)) {
+        use Kind::*;
+        let is_adopted = cluster.dice.percent(plan.adopted_percent);
+        let kinds =
+            [Blank, Blank, WholeClone, WholeClone, WholeClone, LinkedClone, LinkedCloneOnGarbage, LinkedCloneOnGarbage];
+        let kind = if is_adopted { Adopted } else { cluster.dice.pick(&kinds) };
+        let is_clone = !matches!(kind, Adopted | Blank);
+        let (image, mut layout) = match last_image.clone().filter(|_| is_clone && cluster.dice.percent(60)) {
             Some((image, layout)) => (Some(image), layout),
             None => {
-                let layout = Layout::new(&mut cluster.dice, plan.extent_blocks);
-                (is_clone.then(|| create_image(cluster, plan, number, &layout)), layout)
+                let mut layout = Layout::new(&mut cluster.dice, plan.extent_blocks);
+                (is_clone.then(|| create_image(cluster, plan, number, &mut layout)), layout)
             }
         };
         last_image = image.clone().map(|image| (image, layout.clone()));
-        let id = DiskId(number);
-        if is_clone && cluster.dice.percent(95) {
-            let bitmap = Block::split(&bitmap::encode(id, std::iter::empty()));
-            bitmaps.extend((number * bitmap::SLOT_BLOCKS..).zip(bitmap));
+        if kind == Blank {
+            layout.blocks = Rc::default();
         }
         let image = image.map(|image| cluster.perhaps_from_before_its_index(image));
-        let origin = image.map(|image| CloneOrigin { image, bitmap_slot: number as u32 });
-        let volume = cluster.array.create(&format!("disk-{number}"), layout.size_bytes, layout.blocks.clone());
-        let ring = redo::Layout::with_ring(plan.ring_blocks).expect("plans have rings that are long enough");
-        cluster.publish_disk(id, volume, origin, ring);
-        if plan.has_durable_flush {
-            cluster.etcd.put(Record { durable_flush: true, ..cluster.etcd.get(id).record });
-        }
-        disks.push(Disk::new(cluster.etcd.get(id), layout));
+        disks.push(create_disk(cluster, plan, (DiskId(number), kind), image, layout));
     }
-    let metadata_bytes = plan.disks as u64 * bitmap::SLOT_BLOCKS * BLOCK_BYTES as u64;
-    cluster.array.create(METADATA_VOLUME, metadata_bytes, Rc::new(bitmaps));
     disks
 }
 
-fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &Layout) -> Image {
-    let volume = cluster.array.create(&format!("image-{number}"), layout.size_bytes, layout.blocks.clone());
+fn create_disk(
+    cluster: &mut Cluster,
+    plan: &Plan,
+    (id, kind): (DiskId, Kind),
+    image: Option<Image>,
+    layout: Layout,
+) -> Disk {
+    // A read of a volume's last block gives zeros beyond the volume's end.
+    let bytes_in = |addr: BlockAddr| (layout.size_bytes - addr * BLOCK_BYTES as u64).min(BLOCK_BYTES as u64) as usize;
+    let garbage = |addr| (addr, Block::split(&[0xa5; BLOCK_BYTES][..bytes_in(addr)]).remove(0));
+    let on_volume = match kind {
+        Kind::Adopted | Kind::Blank | Kind::WholeClone => layout.blocks.clone(),
+        Kind::LinkedClone => Rc::default(),
+        Kind::LinkedCloneOnGarbage => Rc::new(layout.used_blocks().map(garbage).collect()),
+    };
+    let volume = cluster.array.create(&format!("disk-{}", id.0), layout.size_bytes, on_volume);
+    let origin = image.map(|image| CloneOrigin { image, linked: kind.is_linked() });
+    let record = Record { durable_flush: plan.has_durable_flush, ..Record::new(id, volume, origin) };
+    let first_listed = Listing::new(match kind {
+        Kind::Adopted => std::iter::once(0..record.blocks()).collect(),
+        _ if plan.append_percent > 0 && cluster.dice.percent(5) => layout.scattered_blocks(&mut cluster.dice),
+        _ => Vec::new(),
+    });
+    let mut map = redo::BlockMap::default();
+    first_listed.ranges().iter().for_each(|range| map.insert(range.clone()));
+    let ring =
+        redo::Layout::with_ring(plan.ring_blocks, record.blocks()).expect("plans have rings that are long enough");
+    cluster.publish_disk(record, ring, &map);
+    Disk::new(cluster.etcd.get(id), kind, layout, first_listed)
+}
+
+fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &mut Layout) -> Image {
+    let is_shorter = cluster.dice.percent(20);
+    let size_bytes = if is_shorter { layout.shorten_content(&mut cluster.dice) } else { layout.size_bytes };
+    let volume = cluster.array.create(&format!("image-{number}"), size_bytes, layout.blocks.clone());
     if cluster.dice.percent(50) {
         let starts: Vec<_> = layout.extents.iter().map(|extent| content::blocks_of(extent).start).collect();
         cluster.make_up_trace(volume.id, &starts);
@@ -117,14 +194,17 @@ fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &Layout
 }
 
 impl Disk {
-    fn new(revised: Box<Revised>, layout: Layout) -> Disk {
+    fn new(revised: Box<Revised>, kind: Kind, layout: Layout, first_listed: Listing) -> Disk {
         let mut disk = Disk {
             id: revised.record.id,
+            kind,
             volume: revised.record.volume.name.clone(),
             redo_log: revised.record.redo_log.clone().expect("every disk is published with one"),
             image: revised.record.origin.clone().map(|origin| origin.image),
             extents: layout.extents.clone(),
             first_content: layout.blocks,
+            first_listed,
+            written: Set::default(),
             earlier_record: revised,
             history: History::default(),
             drained: 0,
@@ -136,11 +216,17 @@ impl Disk {
             write_through_known: None,
             deletion: None,
             deleted: None,
+            seen: Sightings::default(),
         };
         for cell in layout.extents.iter().cloned().flatten() {
             disk.history.begin_with(cell, disk.first_value(cell));
         }
         disk
+    }
+
+    /// What a block is for as long as it is not listed.
+    pub fn origin(&self, addr: BlockAddr) -> Block {
+        self.first_content.get(&addr).filter(|_| self.kind != Kind::Adopted).cloned().unwrap_or(Block::ZERO)
     }
 
     pub fn first_value(&self, cell: Cell) -> Value {

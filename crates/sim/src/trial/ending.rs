@@ -2,6 +2,7 @@
 
 use super::faults::LONGEST_FAULT;
 use super::guest::Errand;
+use super::power_cut::Survivors;
 use super::{Checked, Symptom, Trial};
 use crate::cluster::Weather;
 use crate::queue::{Nanos, SECOND};
@@ -132,7 +133,12 @@ impl Trial {
                 {
                     self.restart_site();
                 }
-                disks.for_each(|disk| self.read_everything(disk));
+                for disk in disks {
+                    if let Ok((_, listed)) = self.read_redo_log(disk, Survivors::None) {
+                        self.see_settled_disk(disk, &listed);
+                    }
+                    self.read_everything(disk);
+                }
                 Phase::ReadBack
             }
             Phase::ReadBack | Phase::Done => Phase::Done,

@@ -91,6 +91,7 @@ impl Trial {
         self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
         self.cluster.etcd.put(record);
         let (now, state) = (self.next_moment(), &mut self.disks[disk]);
+        state.seen.was_reopened_after_power_cut |= remains.is_some();
         match remains {
             Some(remains) => state.history.accept_loss_leaving(&remains.cells, state.drained, remains.cut),
             None => state.history.accept_loss(state.drained, now),

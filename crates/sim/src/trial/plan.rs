@@ -9,6 +9,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 use blockpool_log::FenceAgent;
 
+/// The seeds in which guests format their disks, and write runs of new data (R24).
+pub const NEW_DATA_SEEDS: std::ops::Range<u64> = 1 << 25..1 << 26;
 /// The seeds in which images have indexes, which are damaged (R13).
 pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
 /// The seeds in which the array or a redo log is set back to an earlier copy (R25).
@@ -52,6 +54,14 @@ pub struct Plan {
     /// Nothing goes wrong before the first power cut, so the array keeps up.
     pub is_calm: bool,
     pub disks: usize,
+    /// The chance that a disk is an adopted volume, which has no direct writes.
+    pub adopted_percent: u64,
+    /// The chance that a guest begins by trimming all that it will use, as `mkfs` does.
+    pub format_percent: u64,
+    /// How often a write goes on from the last such write, as when files are copied to a disk.
+    pub append_percent: u64,
+    /// A disk with this many blocks in use has a power cut imagined at every change of the array, and a larger one less often.
+    pub blocks_always_checked: u64,
     pub extent_blocks: u64,
     /// The shortest are lapped many times in a run, and often full.
     pub ring_blocks: u64,
@@ -75,6 +85,7 @@ impl Plan {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
             FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            _ if NEW_DATA_SEEDS.contains(&seed) => plan.with_new_data(dice),
             _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
         }
@@ -108,6 +119,10 @@ impl Plan {
             has_durable_flush: false,
             is_calm: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
+            adopted_percent: 20,
+            format_percent: 10,
+            append_percent: 0,
+            blocks_always_checked: 4,
             extent_blocks,
             ring_blocks,
             longest_request_blocks: dice.pick(&[1, 3, extent_blocks]),
@@ -127,6 +142,35 @@ impl Plan {
             12..16 => self.churning(dice),
             16..19 => self.unreadable(dice),
             _ => self,
+        }
+    }
+
+    /// Disks have enough blocks for some to be fresh throughout the faults, and rings so short that a few blocks go
+    /// directly and the block map soon outgrows its note.
+    fn with_new_data(self, dice: &mut Dice) -> Plan {
+        let faults_end = self.faults_end.min(12 * SECOND);
+        let (refused_writes, garbled_map_reads) = (dice.pick(&[0, 0, 0, 10]), dice.pick(&[0, 0, 40]));
+        let plan = Plan {
+            weather: Weather { refused_writes, garbled_map_reads, ..self.weather },
+            faults_end,
+            fault_gap: faults_end / dice.pick(&[4, 10, 20]),
+            drain_percent: dice.pick(&[0, 20, 70]),
+            disks: 1,
+            adopted_percent: 0,
+            format_percent: 40,
+            append_percent: dice.pick(&[30, 70]),
+            blocks_always_checked: 32,
+            extent_blocks: dice.pick(&[24, 48, 96]),
+            ring_blocks: dice.pick(&[32, 32, 64, 128]),
+            longest_request_blocks: dice.pick(&[2, 4, 12]),
+            write_percent: dice.pick(&[50, 80]),
+            burst_gap: faults_end / dice.pick(&[15, 40]),
+            ..self
+        };
+        match dice.below(100) {
+            0..30 => Plan { is_calm: false, ..plan.with_power_cuts(dice) },
+            30..45 => plan.going_back(dice),
+            _ => plan,
         }
     }
 
@@ -321,6 +365,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         late_members: chance(80),
         array_errors: chance(25),
         array_read_errors: chance(12) / 4,
+        garbled_map_reads: 0,
         refused_writes: 0,
         late_array_ops: chance(25),
         hiccups: chance(20),

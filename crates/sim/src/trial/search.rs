@@ -1,6 +1,7 @@
 //! Runs many seeds on many threads.
 
-use super::Violation;
+use super::{Situation, Violation};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,6 +21,8 @@ pub struct Findings {
     pub requests_answered: u64,
     /// By the fence agent.
     pub power_cuts: u64,
+    /// How many seeds have reached each.
+    pub reached: BTreeMap<Situation, u64>,
 }
 
 /// Stops early after `enough` failures. There is a thread for each core, unless told. Each calls `prepare` first.
@@ -46,6 +49,7 @@ pub fn search_for(
             findings.events += outcome.events;
             findings.requests_answered += outcome.requests_answered;
             findings.power_cuts += outcome.power_cuts;
+            outcome.reached.into_iter().for_each(|situation| *findings.reached.entry(situation).or_default() += 1);
             findings.failures.extend(outcome.verdict.err().filter(&wanted).map(|why| Failure { seed, why }));
             if findings.failures.len() >= enough {
                 break;

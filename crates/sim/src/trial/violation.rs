@@ -11,12 +11,14 @@ pub enum Symptom {
     WrongReply,
     /// A write was acknowledged before it was safe.
     EarlyAcknowledgement,
-    /// The array holds what was never written there, or has gone back to before a drain.
+    /// The array holds what was never written there, or has gone back to an older version.
     WrongArray,
     /// An acknowledged write is missing from the array after a drain.
     NotDrained,
     /// A power cut would leave a redo log that can't be read.
     DamagedRedoLog,
+    /// The block map lists a block that the volume lacks, or that no guest has written.
+    WrongMap,
     /// A power cut would leave a disk in a state that it never had.
     NeverHad,
     /// A power cut would lose what was drained or flushed, or is too old to lose.
