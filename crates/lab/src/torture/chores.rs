@@ -19,7 +19,7 @@ pub fn renew(rig: &Rig, guest: &mut Guest, images: &[usize], random: &mut Random
     let export = if random.one_in(2) {
         replace(rig, guest.export, image)?
     } else {
-        release_and_adopt(rig, guest.export, image, random).map(|()| guest.export)?
+        release_and_adopt(rig, guest.export, random).map(|()| guest.export)?
     };
     *guest = guest.start_again(&rig.dialler, export, random.index(rig.lab.spec().hosts), random.next_u64());
     Ok(())
@@ -43,7 +43,7 @@ pub fn delete(rig: &Rig, disk: usize) -> Result<()> {
 }
 
 /// A released volume is the disk, and may be written directly. Once it is adopted again, no host may remember it.
-fn release_and_adopt(rig: &Rig, disk: usize, image: usize, random: &mut Random) -> Result<()> {
+fn release_and_adopt(rig: &Rig, disk: usize, random: &mut Random) -> Result<()> {
     let name = rig.name(disk);
     rig.recorder.note(format!("releasing {name}, changing it, and adopting it"));
     rig.eventually(|| rig.operate(&["disk", "release", &name]))?;
@@ -55,7 +55,7 @@ fn release_and_adopt(rig: &Rig, disk: usize, image: usize, random: &mut Random) 
     let line = rig.connect(disk, Via::DrainedArray)?;
     rig.perform(&line, sectors.map(|sector| (Action::Write(content.after(sector)), sector, SPOT_SECTORS)))?;
     rig.perform(&line, [(Action::Flush, 0, 0)])?;
-    rig.operate(&["disk", "adopt", &name, "--scan-against", &rig.name(image)])
+    rig.operate(&["disk", "adopt", &name])
 }
 
 /// With every host up, no two copies of a disk's log may share a failure domain.

@@ -171,13 +171,7 @@ impl<'a> Clerk<'a> {
                 std::fs::write(&file, content.generate((bytes / SECTOR_BYTES as u64) as u32))?;
                 Command::start(rig, verb, Some(export), &["image", "import", name, &file.display().to_string(), REUSE])
             }
-            (Verb::Adopt, _) if self.random.one_in(2) => {
-                Command::start(rig, verb, None, &["disk", "adopt", name, REUSE])
-            }
-            (Verb::Adopt, _) => {
-                let image = rig.name(self.office.images[0]);
-                Command::start(rig, verb, None, &["disk", "adopt", name, "--scan-against", &image, REUSE])
-            }
+            (Verb::Adopt, _) => Command::start(rig, verb, None, &["disk", "adopt", name, REUSE]),
             (Verb::Delete, _) => Command::start(rig, verb, None, &[kind, "delete", name]),
             (Verb::Release, _) => Command::start(rig, verb, None, &[kind, "release", name]),
         }
