@@ -7,6 +7,7 @@ use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::members::membership::Liveness;
+use crate::safety::metadata::record::Record;
 use crate::safety::metadata::view::{RecordView, Ticket};
 use blockpool_block::Incarnation;
 
@@ -19,11 +20,14 @@ struct Drain {
     ticket: Ticket,
     /// The last write that the present owner must flush.
     through: Option<Version>,
+    /// The mark of the record that the asker had, if that was clean. The asker has compared it with the array (R25).
+    checked_mark: Option<Version>,
 }
 
 impl Drains {
-    pub fn push(&mut self, view: &mut RecordView, tag: u64) {
-        self.0.push(Drain { tag, ticket: view.read_again(), through: None });
+    pub fn push(&mut self, view: &mut RecordView, tag: u64, asked_with: &Record) {
+        let checked_mark = asked_with.is_clean().then_some(asked_with.logged);
+        self.0.push(Drain { tag, ticket: view.read_again(), through: None, checked_mark });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,7 +74,10 @@ impl Drain {
         } else if !is_record_fresh {
             return None;
         } else if record.is_clean() {
-            return Some(Ok(()));
+            // Another host has made the record clean since the asker read it, and nobody here has seen that the array
+            // agrees. Sending the asker to that host makes it read the record again, and check.
+            let other = record.owner.filter(|owner| *owner != me && self.checked_mark != Some(record.logged));
+            return Some(other.map_or(Ok(()), |owner| Err(DrainError::OwnedBy(owner))));
         }
         match ownership {
             Ownership::Owner(owner) if !record.is_recovering() => {
