@@ -122,7 +122,8 @@ impl History {
             |value| self.cells.get(&cell).into_iter().flatten().filter(move |version| version.value == value);
         let effective_by = writes_of(value).map(|version| version.effective_by).max();
         let sent = writes_of(than).map(|version| version.sent).min().filter(|_| matches!(than, Value::Unique { .. }));
-        effective_by.zip(sent).is_some_and(|(effective_by, sent)| effective_by < sent)
+        let is_ordered = !self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK));
+        is_ordered && effective_by.zip(sent).is_some_and(|(effective_by, sent)| effective_by < sent)
     }
 
     /// Whether each cell of this content has been written to the block at some time.

@@ -113,6 +113,7 @@ impl Fleet {
             cell_hosts: CELL_HOSTS,
             replicas: 1,
             memory_bytes: 64 << 20,
+            small_memory_bytes: None,
             sharing: true,
             domains: (hosts / 20).max(4),
             drift_ppm: 100,

@@ -25,7 +25,7 @@ pub use trap::Trap;
 
 use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
-use blockpool_block::{BlockRange, Incarnation, Map, VolumeName};
+use blockpool_block::{BlockAddr, BlockRange, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
 use blockpool_log::{ConnectionId, DrainError, Epoch, FenceAgent, QuiesceError, Reply, RequestId};
 use std::collections::VecDeque;
@@ -38,6 +38,8 @@ pub struct Setup {
     pub cell_hosts: usize,
     pub replicas: usize,
     pub memory_bytes: usize,
+    /// With this, every third host has only that much memory.
+    pub small_memory_bytes: Option<usize>,
     pub sharing: bool,
     pub domains: usize,
     /// The most that a clock runs fast or slow, in parts per million.
@@ -55,6 +57,12 @@ pub struct Setup {
     pub fence_agent: Option<FenceAgent>,
 }
 
+impl Setup {
+    pub fn memory_of(&self, machine: usize) -> usize {
+        self.small_memory_bytes.filter(|_| machine % 3 == 2).unwrap_or(self.memory_bytes)
+    }
+}
+
 /// Faults that strike single messages and operations, each with its chance in percent.
 #[derive(Clone, Debug, Default)]
 pub struct Weather {
@@ -70,6 +78,8 @@ pub struct Weather {
     pub array_read_errors: u64,
     /// Reads of a block map's slot that return a wrong bit.
     pub garbled_map_reads: u64,
+    /// Writes that fill a gap in a whole clone, and land late. Half of them are reported to have failed.
+    pub slow_gap_fills: u64,
     /// Writes that the array turns down after taking a part, as when it is full.
     pub refused_writes: u64,
     pub late_array_ops: u64,
@@ -105,8 +115,13 @@ pub enum Notice {
         /// None if the array has restarted, and has kept or lost what was not flushed.
         write: Option<Landing>,
     },
-    /// The array has read the notes of this redo log for a host.
-    NotesRead(VolumeName),
+    /// A write that fills this gap has just been sent, and will be slow.
+    SlowGapFill {
+        volume: VolumeName,
+        gap: BlockAddr,
+    },
+    /// A host has flushed a volume that had no unflushed write.
+    FlushedNothing(VolumeName),
     /// A host has just been given the error.
     ReadFailed {
         volume: VolumeName,

@@ -123,7 +123,7 @@ impl Trial {
             let pool = &status.pool;
             let blocks = status.log.pinned_bytes + pool.kept_bytes + pool.local_copy_bytes;
             let used = blocks + pool.map_bytes + pool.directory_bytes;
-            if used > self.plan.setup.memory_bytes as u64 {
+            if used > self.plan.setup.memory_of(index) as u64 {
                 return Err(Symptom::TooMuchMemory.because(format!("machine {index} uses {used} bytes: {status:?}")));
             }
         }

@@ -30,7 +30,17 @@ pub enum Kind {
     LinkedCloneOnGarbage,
 }
 
+use Kind::*;
+
 impl Kind {
+    /// Those listed twice are twice as likely.
+    #[rustfmt::skip]
+    pub const ALL: &[Kind] = &[
+        Adopted, Adopted, Blank, Blank, WholeClone, WholeClone, WholeClone, LinkedClone, LinkedCloneOnGarbage,
+        LinkedCloneOnGarbage,
+    ];
+    pub const WITH_ORIGIN: &[Kind] = Kind::ALL.split_at(2).1;
+
     pub fn is_linked(self) -> bool {
         matches!(self, Kind::LinkedClone | Kind::LinkedCloneOnGarbage)
     }
@@ -127,12 +137,8 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
     let mut disks = Vec::new();
     let mut last_image: Option<(Image, Layout)> = None;
     for number in 0..plan.disks as u64 {
-        use Kind::*;
-        let is_adopted = cluster.dice.percent(plan.adopted_percent);
-        let kinds =
-            [Blank, Blank, WholeClone, WholeClone, WholeClone, LinkedClone, LinkedCloneOnGarbage, LinkedCloneOnGarbage];
-        let kind = if is_adopted { Adopted } else { cluster.dice.pick(&kinds) };
-        let is_clone = !matches!(kind, Adopted | Blank);
+        let kind = cluster.dice.pick(plan.kinds);
+        let is_clone = !matches!(kind, Kind::Adopted | Kind::Blank);
         let (image, mut layout) = match last_image.clone().filter(|_| is_clone && cluster.dice.percent(60)) {
             Some((image, layout)) => (Some(image), layout),
             None => {
@@ -141,7 +147,7 @@ pub fn create_disks(cluster: &mut Cluster, plan: &Plan) -> Vec<Disk> {
             }
         };
         last_image = image.clone().map(|image| (image, layout.clone()));
-        if kind == Blank {
+        if kind == Kind::Blank {
             layout.blocks = Rc::default();
         }
         let image = image.map(|image| cluster.perhaps_from_before_its_index(image));

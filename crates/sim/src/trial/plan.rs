@@ -1,6 +1,7 @@
 //! What a seed chooses before anything runs. Each kind of fault is left out of many seeds, since a few kinds at full
 //! strength reach states that a little of everything doesn't.
 
+use super::disk::Kind;
 use super::faults::{Fault, LONGEST_FAULT};
 use super::scene::Scene;
 use crate::cluster::{Setup, Weather};
@@ -54,12 +55,14 @@ pub struct Plan {
     /// Nothing goes wrong before the first power cut, so the array keeps up.
     pub is_calm: bool,
     pub disks: usize,
-    /// The chance that a disk is an adopted volume, which has no direct writes.
-    pub adopted_percent: u64,
+    /// What its disks are drawn from.
+    pub kinds: &'static [Kind],
     /// The chance that a guest begins by trimming all that it will use, as `mkfs` does.
     pub format_percent: u64,
     /// How often a write goes on from the last such write, as when files are copied to a disk.
     pub append_percent: u64,
+    /// How often a write or a trim goes to blocks that those writes have lately covered or skipped.
+    pub replace_percent: u64,
     /// A disk with this many blocks in use has a power cut imagined at every change of the array, and a larger one less often.
     pub blocks_always_checked: u64,
     pub extent_blocks: u64,
@@ -119,9 +122,10 @@ impl Plan {
             has_durable_flush: false,
             is_calm: false,
             disks: dice.pick(&[1, 1, 1, 2, 3]),
-            adopted_percent: 20,
+            kinds: Kind::ALL,
             format_percent: 10,
             append_percent: 0,
+            replace_percent: 0,
             blocks_always_checked: 4,
             extent_blocks,
             ring_blocks,
@@ -156,9 +160,10 @@ impl Plan {
             fault_gap: faults_end / dice.pick(&[4, 10, 20]),
             drain_percent: dice.pick(&[0, 20, 70]),
             disks: 1,
-            adopted_percent: 0,
+            kinds: Kind::WITH_ORIGIN,
             format_percent: 40,
             append_percent: dice.pick(&[30, 70]),
+            replace_percent: dice.pick(&[0, 25]),
             blocks_always_checked: 32,
             extent_blocks: dice.pick(&[24, 48, 96]),
             ring_blocks: dice.pick(&[32, 32, 64, 128]),
@@ -339,6 +344,7 @@ fn choose_setup(dice: &mut Dice) -> Setup {
         cell_hosts: CELL_HOSTS,
         replicas,
         memory_bytes: dice.pick(&[256 << 10, 256 << 10, 1 << 20, 64 << 20]),
+        small_memory_bytes: None,
         sharing: dice.percent(90),
         domains: dice.pick(&[1, 2, hosts]),
         drift_ppm: dice.pick(&[0, 20_000]),
@@ -366,6 +372,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         array_errors: chance(25),
         array_read_errors: chance(12) / 4,
         garbled_map_reads: 0,
+        slow_gap_fills: 0,
         refused_writes: 0,
         late_array_ops: chance(25),
         hiccups: chance(20),

@@ -17,7 +17,7 @@ pub enum Symptom {
     NotDrained,
     /// A power cut would leave a redo log that can't be read.
     DamagedRedoLog,
-    /// The block map lists a block that the volume lacks, or that no guest has written.
+    /// The block map lists a block that the volume lacks, or that no guest has written. Or hosts would misread it.
     WrongMap,
     /// A power cut would leave a disk in a state that it never had.
     NeverHad,

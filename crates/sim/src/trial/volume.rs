@@ -7,6 +7,7 @@ use crate::content::{self, CELLS_PER_BLOCK, Value};
 use crate::history::Moment;
 use crate::redo_format::Listing;
 use blockpool_block::{Block, BlockAddr, BlockRange, VolumeName};
+use blockpool_log::redo::Chain;
 
 impl Trial {
     pub(super) fn check_array_change(
@@ -90,8 +91,10 @@ impl Trial {
             if is_plain || listed.contains(addr) {
                 check_volume().map_err(failure)?;
             }
-            // A block that the chain has may be applied, and be waiting for the note that lists it.
-            let is_applied = || chain.unapplied.get(addr).is_some() && check_volume().is_ok();
+            // A block that the chain has may be applied, and be waiting for the note that lists it. And a takeover that
+            // has read a redo log doesn't notice that an old copy overwrites it (R25).
+            let may_be_unlisted = chain.unapplied.get(addr).is_some() || self.going_back.has_overwritten_ring();
+            let is_applied = || may_be_unlisted && check_volume().is_ok();
             if !listed.contains(addr) && !is_applied() {
                 check(disk.origin(addr)).map_err(|why| failure(format!("which doesn't list block {addr}, {why}")))?;
             }
@@ -99,8 +102,16 @@ impl Trial {
         Ok(())
     }
 
-    /// A block is listed only once a guest has written it, and the volume has flushed a write of it.
-    pub(super) fn check_listing(&self, disk: usize, listed: &Listing) -> Result<(), String> {
+    /// A block is listed only once a guest has written it, and the volume has flushed a write of it. A host that took
+    /// the disk over must find the same blocks listed.
+    pub(super) fn check_listing(&self, disk: usize, chain: &Chain, listed: &Listing) -> Result<(), String> {
+        if !chain.listed.runs().eq(listed.ranges().iter().cloned()) {
+            return Err(format!(
+                "hosts would list {:?}, and not {:?}",
+                Vec::from_iter(chain.listed.runs()),
+                listed.ranges()
+            ));
+        }
         let (disk, volumes) = (&self.disks[disk], &self.cluster.array.volumes);
         let is_sound = |addr: &BlockAddr| {
             disk.first_listed.contains(*addr)

@@ -1,0 +1,21 @@
+//! R24 in the simulator.
+
+use blockpool_sim::{Scene, Situation, search, suite};
+use clap::ValueEnum;
+
+/// Any change to the code reshuffles what each seed does, so one lucky seed isn't enough.
+const ENOUGH_SEEDS: u64 = 10;
+
+#[test]
+fn guests_that_write_new_data_keep_the_promises_and_reach_every_situation() {
+    let scenes = [Scene::FailedBatches, Scene::SmallHeir].map(suite::scene);
+    let runs = [suite::NEW_DATA, suite::ORDINARY.start..suite::ORDINARY.start + 200].into_iter().chain(scenes);
+    let runs = Vec::from_iter(runs.map(|seeds| search(seeds, None, 3, || ())));
+    for findings in &runs {
+        assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
+    }
+    for situation in Situation::value_variants() {
+        let seeds: u64 = runs.iter().filter_map(|findings| findings.reached.get(situation)).sum();
+        assert!(seeds >= ENOUGH_SEEDS, "only {seeds} seeds have reached {situation:?}");
+    }
+}
