@@ -69,7 +69,7 @@ pub fn manifest() -> Vec<Vec<u8>> {
         id: DiskId(3),
         volume: volume("vm.1"),
         redo_log: volume("_redo.vm.1.0000000000000001.0000000000000001"),
-        origin: Some(Origin { image: image.id, volume: image.volume.clone(), bitmap_slot: 4 }),
+        origin: Some(Origin { image: image.id, volume: image.volume.clone(), linked: true }),
         write_through: false,
         durable_flush: true,
     };

@@ -13,7 +13,7 @@ fn manifest(volume: &Volume, write_through: bool) -> Manifest {
         id: DiskId(u64::MAX),
         volume: volume.clone(),
         redo_log: Volume::new(redo_log.to_string(), redo_log.id, u64::MAX),
-        origin: Some(Origin { image: ImageId(u64::MAX), volume: volume.clone(), bitmap_slot: u32::MAX }),
+        origin: Some(Origin { image: ImageId(u64::MAX), volume: volume.clone(), linked: true }),
         write_through,
         durable_flush: false,
     })

@@ -149,15 +149,19 @@ impl Operator {
         let earlier = self.etcd.drafts_of(volume.id).await?;
         let Some(disk) = self.etcd.begin_draft(&disk, draft).await? else { return Ok(None) };
         self.claims().delete_drafts(volume.id, earlier).await?;
-        let filled = fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
+        let fill = async {
+            let fate = fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
+            let fate = fate.with_context(|| format!("can't fill {volume} in, so it stays a disk"))?;
+            self.ensure_no_clients(Kind::Disk, &volume.name).await.map(|()| fate)
+        };
+        let filled = fill.await;
         // Whoever changes the record after this check finds the draft on the array. One that came earlier may not have.
         let is_current = self.etcd.record(disk.record.id).await?.is_some_and(|now| now.revision == disk.revision);
         match filled {
             Ok(fate) if is_current => self.retire(&disk, fate, &members).await,
             _ => {
                 self.claims().delete_drafts(volume.id, [draft]).await?;
-                let failure = filled.err().filter(|_| is_current);
-                failure.map_or(Ok(None), Err).with_context(|| format!("can't fill {volume} in, so it stays a disk"))
+                filled.err().filter(|_| is_current).map_or(Ok(None), Err)
             }
         }
     }

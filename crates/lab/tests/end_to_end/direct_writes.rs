@@ -145,7 +145,8 @@ fn reads_to_boot(backend: Backend) -> [usize; 2] {
             let offset = (step * 37 + boot) % STRETCHES * STRETCH_BYTES;
             assert_same("a read", &guest.read(offset, 8 * BLOCK), &content[offset..][..8 * BLOCK]);
             // Whole blocks, and parts of blocks, both among those that are read and apart from them.
-            let (within, length) = [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
+            let (within, length) =
+                [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
             let data = random_bytes((boot * STRETCHES + step) as u64 + 2, length);
             guest.write(offset + within, &data);
             content[offset + within..][..length].copy_from_slice(&data);

@@ -73,27 +73,6 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
 }
 
 #[test]
-fn a_scan_finds_what_a_volume_shares_with_an_image() {
-    let cluster = Cluster::start();
-    let image = random_bytes(1, 16 * MIB + 512);
-    cluster.import("golden", &image);
-    let mut longer = [image.clone(), random_bytes(2, MIB)].concat();
-    longer[4095] ^= 1;
-    longer[8 * MIB..9 * MIB].fill(0);
-    let shorter = &image[..MIB + 1024];
-    plain_volume(&cluster, "longer", &longer);
-    plain_volume(&cluster, "shorter", shorter);
-    assert!(cluster.ok("disk adopt longer --scan-against golden").contains("15.0 MiB"));
-    cluster.ok("disk adopt shorter --scan-against golden");
-
-    cluster.content(&cluster.uri(0, "golden"));
-    let read = array_bytes(&cluster, "read");
-    assert_same("the longer disk", &cluster.content(&cluster.uri(0, "longer")), &longer);
-    assert!(array_bytes(&cluster, "read") - read < 8 * MIB, "what is shared should come from the pool");
-    cluster.assert_holds(1, "shorter", shorter);
-}
-
-#[test]
 fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     let cluster = Cluster::start();
     cluster.import("golden", &random_bytes(1, MIB));
@@ -177,7 +156,7 @@ fn an_interrupted_import_is_never_served_and_can_be_cleared() {
 }
 
 #[test]
-fn commands_that_run_at_once_share_no_name_and_no_bitmap() {
+fn commands_that_run_at_once_share_no_name() {
     let cluster = Cluster::start();
     let image = random_bytes(1, MIB);
     cluster.import("golden", &image);

@@ -135,7 +135,7 @@ fn long_commands_draw_a_bar_on_a_terminal_and_nowhere_else() {
     assert!(on_terminal(&format!("image import golden {file}")).contains("importing ["));
     assert_eq!(cluster.command(&["image", "import", "vm", &file]).start().finish().stderr, "");
     cluster.ok("image release vm");
-    assert!(on_terminal("disk adopt vm --scan-against golden --reuse-name").contains("scanning ["));
+    cluster.ok("disk adopt vm --reuse-name");
     let mut client = cluster.connect(0, "vm");
     client.write(0, &[1; 4096]);
     assert!(on_terminal("drain").contains("draining ["));

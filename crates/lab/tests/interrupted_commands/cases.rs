@@ -4,9 +4,12 @@ use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content};
 use anyhow::{Context, Result, ensure};
 use blockpool_array::RedoLogName;
+use blockpool_block::{BLOCK_BYTES, Block, BlockRange};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
-use serde_json::Value;
+use blockpool_log::Version;
+use blockpool_log::redo::{Chain, Layout, read_chain};
+use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
@@ -112,13 +115,28 @@ pub const CASES: &[Case] = &[
         remark: "with a damaged redo log",
         ..case("disk reopen NAME --accept-data-loss", disk_with_damaged_redo_log, Kind::Waiting, Kind::DISK)
     },
+    Case {
+        remark: "of a linked clone",
+        content: half_written,
+        ..case("disk reopen NAME --accept-data-loss", clone_with_damaged_chain, Kind::Waiting, Kind::CLONE)
+    },
+    Case {
+        remark: "of a linked clone",
+        content: half_written,
+        ..case("disk restore NAME --from NAME.snapshot", snapshot_of_deleted_clone, Kind::Nothing, Kind::CLONE)
+    },
+    Case {
+        remark: "of a linked clone",
+        content: half_written,
+        ..case("disk release NAME", half_written_clone, Kind::CLONE, Kind::Volume)
+    },
     case("disk restore NAME --from NAME.snapshot", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
     Case {
         content: |_| content(DRAINED),
         ..case("disk adopt NAME --volume-only", volume_with_redo_log, Kind::Volume, Kind::DISK)
     },
     case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
-    case("disk adopt NAME --scan-against golden", volume, Kind::Volume, Kind::CLONE),
+    case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::CLONE),
     case("image import NAME NAME.raw", raw_file, Kind::Nothing, Kind::IMAGE),
     case("image adopt NAME", volume, Kind::Volume, Kind::IMAGE),
     case("image index NAME", unindexed_image, UNINDEXED, Kind::IMAGE),
@@ -181,6 +199,61 @@ fn disk_in_use(site: &Site, name: &str) -> Result<()> {
 pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
     write_and_hang_up(site, name)
+}
+
+/// The first half is the subject's own, and the second the image's.
+fn half_written(name: &str) -> Vec<u8> {
+    [&content(name)[..SIZE_BYTES / 2], &content(GOLDEN)[SIZE_BYTES / 2..]].concat()
+}
+
+fn half_written_clone(site: &Site, name: &str) -> Result<()> {
+    site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
+    drop(site.write(LAST_HOST, name, &content(name)[..SIZE_BYTES / 2])?);
+    wait_until("the disk is clean", || {
+        site.run(&format!("drain {name}"))?;
+        Ok(row(site, name)?["state"] == "clean")
+    })
+}
+
+/// The note's block map is sound, but the note claims a batch that the ring doesn't have.
+fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
+    half_written_clone(site, name)?;
+    let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
+    let file = fs::File::options().read(true).write(true).open(redo_log)?;
+    let (layout, disk_blocks) = (Layout::for_disk(SIZE_BYTES as u64), (SIZE_BYTES / BLOCK_BYTES) as u64);
+    let read = |range: BlockRange| {
+        let mut bytes = vec![0; (range.end - range.start) as usize * BLOCK_BYTES];
+        file.read_exact_at(&mut bytes, range.start * BLOCK_BYTES as u64).expect("the redo log is there");
+        Block::split(&bytes)
+    };
+    let write = |addr: u64, block: &[u8]| file.write_all_at(block, addr * BLOCK_BYTES as u64);
+    let ring = read_chain(layout, disk_blocks, read)?.ring;
+    let through = Version { sequence: ring.end().version.sequence + 1, ..ring.end().version };
+    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, true);
+    (batch.start..).zip(&batch.blocks).try_for_each(|(position, block)| write(layout.address(position), &block[..]))?;
+    let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
+    write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
+    write(layout.address(batch.start), &[0; BLOCK_BYTES])?;
+    // The damage comes to light when a host takes the disk over.
+    let _guest = site.start_write(name, &half_written(name)[..BLOCK_BYTES])?;
+    wait_until_waiting(site, name)
+}
+
+fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
+    half_written_clone(site, name)?;
+    copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
+    site.run(&format!("disk delete {name}"))
+}
+
+/// A volume, the metadata volume, and in `NAME.json` the values that version 0.1.0 had in etcd.
+fn clone_of_version_0_1_0(site: &Site, name: &str) -> Result<()> {
+    volume(site, name)?;
+    fs::File::create(site.volume("_blockpool-metadata"))?.set_len(64 << 10)?;
+    let image = json!({"id": 1, "volume": GOLDEN, "size_bytes": SIZE_BYTES});
+    let record = json!({"id": 1, "volume": name, "size_bytes": SIZE_BYTES, "origin": {"image": image, "bitmap_slot": 0},
+        "write_through": false, "deleted": false, "epoch": 0, "writer": null, "segments": []});
+    let values = [json!({"Image": image}), json!({"Disk": 1}), json!({"identity": 1, "value": record})];
+    Ok(fs::write(site.path(&format!("{name}.json")), values.map(|value| value.to_string()).join("\n"))?)
 }
 
 fn write_and_hang_up(site: &Site, name: &str) -> Result<()> {
@@ -285,7 +358,7 @@ pub fn replace_old_daemons(site: &Site) -> Result<()> {
 }
 
 fn volume_has_every_write(site: &Site, name: &str) -> Result<()> {
-    ensure!(fs::read(site.volume(name))? == content(name), "the volume of {name} lacks acknowledged writes");
+    ensure!(site.stored(name)? == content(name), "the volume of {name} lacks acknowledged writes");
     Ok(())
 }
 

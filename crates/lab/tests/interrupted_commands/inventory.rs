@@ -21,7 +21,6 @@ const NOT_COUNTED: &[&str] = &[
     "/blockpool/last-change/",
     "/blockpool/tombstones/",
     "/blockpool/records/",
-    "/blockpool/next-slot",
 ];
 
 #[derive(Clone, Debug, Default)]

@@ -9,6 +9,7 @@ use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_lab::array::{Loss, Lost};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};
+use blockpool_lab::stored::{Storage, read_drained};
 use blockpool_nbd::Client;
 use etcd_client::{Certificate, ConnectOptions, GetOptions, Identity, TlsOptions};
 use rustix::process::{Pid, Signal};
@@ -99,6 +100,13 @@ impl Site {
     /// A file on the array, past the mounts.
     pub fn volume(&self, name: &str) -> PathBuf {
         self.lab.volumes_dir().join(name)
+    }
+
+    /// What the array holds under a name, past the mounts. Only a linked clone's file is longer than its disk, and that
+    /// is read through its image and its block map.
+    pub fn stored(&self, name: &str) -> Result<Vec<u8>> {
+        let file = fs::read(self.volume(name))?;
+        if file.len() <= SIZE_BYTES { Ok(file) } else { read_drained(&Storage::of_lab(&self.lab), name) }
     }
 
     pub fn note(&self, line: impl Into<String>) {

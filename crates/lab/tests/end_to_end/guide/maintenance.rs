@@ -4,6 +4,7 @@ use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, st
 use super::page::Procedure;
 use super::running_vms::{assert_overlay_shows, make_overlay};
 use super::site::{ANY, HOSTS, Site};
+use serde_json::{Value, json};
 
 pub fn hosts_are_upgraded_under_their_guests(guide: &Procedure) {
     let site = Site::install();
@@ -22,7 +23,7 @@ const ETCDCTL: &str = "etcdctl --endpoints https://192.0.2.1:2379 --cacert /etc/
 
 /// With `BLOCKPOOL_TEST_OLD_PACKAGE` set to a package of 0.1.0, this upgrades a real cluster of that version.
 /// Otherwise this version runs step 1, and the cluster is then reduced to what 0.1.0 leaves: plain volumes, and its
-/// identity in etcd.
+/// keys in etcd.
 pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
     let site = Site::install();
     let old_package = std::env::var_os("BLOCKPOOL_TEST_OLD_PACKAGE");
@@ -36,6 +37,7 @@ pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
 
     site.run(guide.next("blockpool drain"));
     if old_package.is_none() {
+        site.sh(ANY, "blockpool disk list --json >disks.json");
         site.sh(ANY, "for disk in vm1 vm2 vm3 overlay; do blockpool disk release $disk; done");
         site.sh(ANY, "blockpool image release desktop");
     }
@@ -44,16 +46,34 @@ pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
     if old_package.is_none() {
         remove_all_but_volumes(&site);
         site.sh(ANY, &format!(r#"{ETCDCTL} put /blockpool/identity '{{"cluster_id":1,"number":1}}'"#));
+        put_old_names_and_records(&site);
     }
     assert!(site.start(ANY, "blockpool disk list").finish().stderr.contains("Upgrading from 0.1.0"));
+    site.run(guide.next("get --prefix"));
     site.run(guide.next("del --prefix"));
-    site.run(guide.next("disk adopt"));
+    site.run(guide.next("blockpool upgrade"));
+    site.run(guide.quoted("image index").with("NAME", "desktop"));
 
     let settings = |name| ["image", "write_through"].map(|key| site.disk(name)[key].to_string()).join(" ");
     assert_eq!(["vm1", "vm2", "vm3"].map(settings), ["\"desktop\" false", "\"desktop\" true", "null false"]);
     site.assert_holds("hv3", "desktop", &desktop_image());
     assert_overlay_shows(&site, "nbd+unix:///overlay?socket=/run/blockpool/nbd.sock", &overlay);
     assert_nothing_lost(&site, "array", restart_guests(&site, disks));
+}
+
+/// For the image `desktop` and the disks in `disks.json`.
+fn put_old_names_and_records(site: &Site) {
+    let put = |key: String, value: Value| site.sh(ANY, &format!("{ETCDCTL} put /blockpool/{key} '{value}'"));
+    let image = json!({"id": 1, "volume": "desktop", "size_bytes": desktop_image().len()});
+    put("names/desktop".into(), json!({"Image": image}));
+    let disks: Vec<Value> = serde_json::from_str(&site.sh(ANY, "cat disks.json")).unwrap();
+    for (id, disk) in disks.iter().enumerate() {
+        let origin = disk["image"].is_string().then(|| json!({"image": image, "bitmap_slot": id}));
+        let record = json!({"id": id, "volume": disk["name"], "size_bytes": disk["size_bytes"], "origin": origin,
+            "write_through": disk["write_through"], "deleted": false, "epoch": 0, "writer": null, "segments": []});
+        put(format!("names/{}", disk["name"].as_str().unwrap()), json!({"Disk": id}));
+        put(format!("records/{id}"), json!({"identity": 1, "value": record}));
+    }
 }
 
 fn remove_all_but_volumes(site: &Site) {

@@ -39,12 +39,12 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     let [vm1, vm2, vm3] = start_guests(&site);
     let (drained, history) = (vm1.acknowledged(), vm1.history.clone());
     site.run(guide.quoted("blockpool drain").with("NAME", "vm1"));
-    site.run(guide.quoted("write-through NAME on").with("NAME", "vm2"));
+    site.run(guide.quoted("write-through NAME on").with("NAME", "vm3"));
     vm1.goes_on();
-    let written_through = vm2.acknowledged();
+    let written_through = vm3.acknowledged();
     site.snapshot_array();
-    site.run(guide.quoted("write-through NAME off").with("NAME", "vm2"));
-    vm2.history.assert_had("the volume alone", &fs::read(site.path("snapshot/vm2")).unwrap(), written_through);
+    site.run(guide.quoted("write-through NAME off").with("NAME", "vm3"));
+    vm3.history.assert_had("the volume alone", &fs::read(site.path("snapshot/vm3")).unwrap(), written_through);
 
     let in_flight = vm1.acknowledged() + 1;
     site.run(guide.next("--as vm1-old"));

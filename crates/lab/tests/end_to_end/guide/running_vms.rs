@@ -123,12 +123,13 @@ pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
     content[..DISK_BYTES / 2].copy_from_slice(&random_bytes(2, DISK_BYTES / 2));
     put_on_array(&site, "desktop", &desktop_image());
     site.run(guide.quoted("image adopt").with("NAME", "desktop"));
-    for (disk, option) in [("plain", ""), ("scanned", "--scan-against desktop")] {
-        put_on_array(&site, disk, &content);
-        site.run(guide.quoted("disk adopt").with("NAME", disk).with("[--scan-against IMAGE]", option));
+    put_on_array(&site, "plain", &content);
+    site.run(guide.quoted("disk adopt").with("NAME", "plain"));
+    site.sh(ANY, "blockpool disk clone clone --from desktop");
+    for (disk, content) in [("plain", content), ("clone", desktop_image())] {
         site.assert_holds("hv3", disk, &content);
 
-        let (_, written) = Guest::start(&site, "hv1", disk, content.clone()).stop();
+        let (_, written) = Guest::start(&site, "hv1", disk, content).stop();
         site.run(guide.quoted("nbdcopy").with("NAME", disk).with("FILE", "backup"));
         assert_same("the backup", &fs::read(site.home(ANY).join("backup")).unwrap(), &written);
 

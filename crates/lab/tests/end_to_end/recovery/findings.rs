@@ -57,7 +57,7 @@ fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
 }
 
 #[test]
-fn disks_with_one_name_or_one_slot_both_come_back() {
+fn disks_with_one_name_both_come_back() {
     let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
     cluster.import("golden", &image);
     cluster.ok("disk clone vm other --from golden");
@@ -69,7 +69,7 @@ fn disks_with_one_name_or_one_slot_both_come_back() {
     else {
         panic!("both are disks")
     };
-    (second.volume.name, second.origin) = (first.volume.name, first.origin);
+    second.volume.name = first.volume.name;
     fs::write(path, Manifest::Disk(second).encode()).unwrap();
     fs::rename(cluster.volumes_dir().join("other"), cluster.volumes_dir().join("vm")).unwrap();
 

@@ -2,7 +2,7 @@
 
 mod damage;
 mod going_back;
-mod restoring;
+pub mod restoring;
 mod space;
 
 use crate::harness::{Cluster, MIB, nbd, random_bytes};
@@ -31,20 +31,25 @@ fn redo_logs(cluster: &Cluster) -> Vec<String> {
 }
 
 /// A disk's redo log on the file back end, for a test to read and write while no host does.
-struct RedoFile {
-    path: PathBuf,
+pub struct RedoFile {
+    pub path: PathBuf,
     layout: Layout,
+    disk_blocks: u64,
     file: File,
 }
 
 impl RedoFile {
-    fn of(cluster: &Cluster, disk: &str) -> RedoFile {
-        RedoFile::at(cluster.volumes_dir().join(cluster.disk(disk)["redo_log"].as_str().unwrap()))
+    pub fn of(cluster: &Cluster, disk: &str) -> RedoFile {
+        let row = cluster.disk(disk);
+        let path = cluster.volumes_dir().join(row["redo_log"].as_str().unwrap());
+        RedoFile::at(path, row["size_bytes"].as_u64().unwrap() as usize)
     }
 
-    fn at(path: PathBuf) -> RedoFile {
+    fn at(path: PathBuf, disk_bytes: usize) -> RedoFile {
         let file = File::options().read(true).write(true).open(&path).unwrap();
-        RedoFile { path, layout: Layout::of_volume(file.metadata().unwrap().len()).unwrap(), file }
+        let disk_blocks = disk_bytes.div_ceil(BLOCK_BYTES) as u64;
+        let layout = Layout::of_volume(file.metadata().unwrap().len(), disk_blocks).unwrap();
+        RedoFile { path, layout, disk_blocks, file }
     }
 
     fn chain(&self) -> Chain {
@@ -53,14 +58,14 @@ impl RedoFile {
             self.file.read_exact_at(&mut bytes, range.start * BLOCK).unwrap();
             Block::split(&bytes)
         };
-        read_chain(self.layout, 1 << 32, read).unwrap()
+        read_chain(self.layout, self.disk_blocks, read).unwrap()
     }
 
     /// The batch that would come next, with this content from the disk's start.
     fn next_batch(&self, content: &[u8]) -> Encoded {
         let (ring, blocks) = (self.chain().ring, Block::split(content));
         let through = Version { epoch: Epoch(ring.end().version.epoch.0 + 100), sequence: 1 };
-        ring.encode((0..).map(|addr| addr..addr + 1).zip(&blocks), through, true)
+        ring.encode(&[], (0..).map(|addr| addr..addr + 1).zip(&blocks), through, true)
     }
 
     fn write(&self, batch: &Encoded) {
@@ -70,7 +75,18 @@ impl RedoFile {
         self.file.sync_all().unwrap();
     }
 
-    fn overwrite_notes(&self) {
+    /// Logs this content, with a note that vouches for it so that a reader checks only headers, and spoils one block.
+    pub fn log_with_bad_block(&self, content: &[u8], bad: u64) {
+        self.write(&self.next_batch(content));
+        let chain = self.chain();
+        let (note, _) = chain.ring.next_note(Default::default(), &chain.listed);
+        self.file.write_all_at(&note.encode()[..], chain.ring.next_note_address() * BLOCK).unwrap();
+        let (_, place) = chain.unapplied.get(bad).unwrap();
+        self.file.write_all_at(b"rot", self.layout.address(place.position) * BLOCK).unwrap();
+        self.file.sync_all().unwrap();
+    }
+
+    pub fn overwrite_notes(&self) {
         self.file.write_all_at(&vec![0xee; (self.layout.address(0) * BLOCK) as usize], 0).unwrap();
         self.file.sync_all().unwrap();
     }

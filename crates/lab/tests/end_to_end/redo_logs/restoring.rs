@@ -2,6 +2,7 @@
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use blockpool_cluster::etcd::Fate;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, OPERATORS_MOUNT};
@@ -17,7 +18,7 @@ fn log(cluster: &Cluster, disk: &str, content: &[u8]) -> RedoFile {
 }
 
 /// Copies only the visible files, as `cp FOLDER/* SNAPSHOT` does.
-fn snapshot(cluster: &Cluster) -> String {
+pub fn snapshot(cluster: &Cluster) -> String {
     let snapshot = cluster.path("snapshot");
     fs::create_dir(&snapshot).unwrap();
     let files = names_in(cluster, ".").into_iter().filter(|name| !name.starts_with('.'));
@@ -27,7 +28,7 @@ fn snapshot(cluster: &Cluster) -> String {
 
 /// Leaves files on the array that etcd doesn't know, as a command does that was paused across `blockpool recover`.
 fn forget_all(cluster: &Cluster) {
-    for prefix in ["names", "records", "slots"] {
+    for prefix in ["names", "records", "clones"] {
         cluster.etcdctl().args(["del", "--prefix", &format!("/blockpool/{prefix}/")]).succeeds();
     }
 }
@@ -45,7 +46,7 @@ fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
 fn assert_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
     assert_same(disk, &cluster.content(&cluster.uri(1, disk)), expected);
     cluster.ok(&format!("drain {disk}"));
-    assert_same(disk, &fs::read(cluster.volumes_dir().join(disk)).unwrap(), expected);
+    assert_same(disk, &cluster.stored(disk), expected);
 }
 
 fn in_snapshot(snapshot: &str, file: &Path) -> PathBuf {
@@ -96,24 +97,14 @@ fn a_damaged_redo_log_is_never_applied_and_the_volume_alone_must_be_asked_for() 
     let disks = ["rotten", "unreadable", "missing"];
     let [rotten, unreadable, missing] = disks.map(|disk| {
         cluster.ok(&format!("disk create {disk} --size 1MiB"));
-        fs::File::options()
-            .write(true)
-            .open(cluster.volumes_dir().join(disk))
-            .unwrap()
-            .write_all_at(&[5; MIB], 0)
-            .unwrap();
-        log(&cluster, disk, &random_bytes(1, MIB)).path
+        write_and_drain(&cluster, disk, &[5; MIB]);
+        cluster.wait_for_state(disk, "clean");
+        RedoFile::of(&cluster, disk).path
     });
     let snapshot = snapshot(&cluster);
     cluster.ok("disk delete rotten unreadable missing");
-    let rotten = RedoFile::at(in_snapshot(&snapshot, &rotten));
-    // A note vouches for the batch, so following the chain reads only its headers.
-    let chain = rotten.chain();
-    let note = chain.ring.next_note(Default::default()).encode();
-    rotten.file.write_all_at(&note[..], chain.ring.next_note_address() * BLOCK).unwrap();
-    let (_, place) = chain.unapplied.get(5).unwrap();
-    rotten.file.write_all_at(b"rot", rotten.layout.address(place.position) * BLOCK).unwrap();
-    RedoFile::at(in_snapshot(&snapshot, &unreadable)).overwrite_notes();
+    RedoFile::at(in_snapshot(&snapshot, &rotten), MIB).log_with_bad_block(&random_bytes(1, MIB), 5);
+    RedoFile::at(in_snapshot(&snapshot, &unreadable), MIB).overwrite_notes();
     fs::remove_file(in_snapshot(&snapshot, &missing)).unwrap();
 
     for (disk, reason) in disks.into_iter().zip(["not what was logged", "no readable note", "can't read"]) {
@@ -186,6 +177,13 @@ fn an_image_that_is_gone_is_restored_with_its_clone_or_the_clone_is_refused() {
     cluster.import_anew("golden", &random_bytes(2, MIB));
     cluster.ok(&format!("disk restore vm --from {snapshot}"));
     assert_holds(&cluster, "vm", &content);
+
+    // The image that has just been restored beside it serves the next clone too.
+    fs::rename(&image, &hidden).unwrap();
+    assert!(cluster.fails(&format!("disk restore vm --from {snapshot} --as next")).contains("--image"));
+    cluster.ok(&format!("disk restore vm --from {snapshot} --as next --image {hidden}"));
+    assert_holds(&cluster, "next", &content);
+    assert_eq!(cluster.disk("next")["image"], cluster.disk("vm")["image"]);
 }
 
 #[test]
@@ -235,7 +233,10 @@ fn adoption_refuses_a_volume_that_a_manifest_or_a_redo_log_claims_and_never_appl
     let cluster = on_files();
     let (folder, image, logged) = (cluster.volumes_dir(), random_bytes(1, MIB), random_bytes(2, MIB));
     cluster.import("golden", &image);
-    cluster.ok("disk clone idle renamed copied bare unreadable --from golden");
+    for disk in ["idle", "renamed", "copied", "bare", "unreadable"] {
+        fs::write(folder.join(disk), &image).unwrap();
+        cluster.ok(&format!("disk adopt {disk}"));
+    }
     let logs = ["renamed", "copied", "bare", "unreadable"].map(|disk| log(&cluster, disk, &logged));
     logs[3].overwrite_notes();
     for disk in ["bare", "unreadable"] {
@@ -268,7 +269,7 @@ fn adoption_refuses_a_volume_that_a_manifest_or_a_redo_log_claims_and_never_appl
     for redo_log in &logs[..3] {
         let id = redo_log.path.extension().unwrap().to_str().unwrap();
         let kept = names_in(&cluster, ".").into_iter().find(|name| name.ends_with(id)).expect("it should be kept");
-        assert!(!RedoFile::at(folder.join(kept)).chain().ring.is_empty());
+        assert!(!RedoFile::at(folder.join(kept), MIB).chain().ring.is_empty());
     }
 }
 
@@ -308,15 +309,15 @@ async fn a_release_reads_the_chain_whatever_the_record_says() {
     log(&cluster, "half", &content);
     let etcd = cluster.connect_etcd().await;
     let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("half").await.unwrap() else { panic!("it is gone") };
-    etcd.claim_disk(&disk, false).await.unwrap().unwrap();
+    etcd.claim_disk(&disk, Fate::Kept).await.unwrap().unwrap();
     let said = cluster.ok("disk release half");
-    assert!(!RedoFile::at(folder.join(said.split_whitespace().last().unwrap())).chain().ring.is_empty(), "{said}");
+    assert!(!RedoFile::at(folder.join(said.split_whitespace().last().unwrap()), MIB).chain().ring.is_empty(), "{said}");
 
     // And after one has been killed when it had emptied the redo log's file, and not yet removed its hidden name.
     cluster.ok("disk create emptied --size 1MiB");
     let redo_log = RedoFile::of(&cluster, "emptied");
     let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("emptied").await.unwrap() else { panic!("it is gone") };
-    etcd.claim_disk(&disk, false).await.unwrap().unwrap();
+    etcd.claim_disk(&disk, Fate::Kept).await.unwrap().unwrap();
     fs::remove_file(&redo_log.path).and_then(|()| redo_log.file.set_len(0)).unwrap();
     assert_eq!(cluster.ok("disk release emptied"), "");
 }
@@ -343,10 +344,10 @@ fn a_machine_that_cannot_see_a_lun_deletes_neither_its_link_nor_its_redo_log() {
 async fn status_never_advises_one_names_interrupted_delete_for_another_name() {
     let cluster = on_files();
     let etcd = cluster.connect_etcd().await;
-    for (name, delete_volume) in [("doomed", true), ("kept", false)] {
+    for (name, fate) in [("doomed", Fate::Deleted), ("kept", Fate::Kept)] {
         cluster.ok(&format!("disk create {name} --size 1MiB"));
         let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup(name).await.unwrap() else { panic!("it is gone") };
-        etcd.claim_disk(&disk, delete_volume).await.unwrap().unwrap();
+        etcd.claim_disk(&disk, fate).await.unwrap().unwrap();
     }
     let status = cluster.command(&["status"]).start().finish().stdout;
     for (name, command) in [("doomed", "disk delete"), ("kept", "disk release")] {
