@@ -118,7 +118,7 @@ async fn a_disk_that_is_being_deleted_is_not_released() {
     // What a delete leaves if it is killed after its swap, which gives up the dirty data.
     let etcd = cluster.connect_etcd().await;
     let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
-    etcd.claim_disk(&disk, true).await.unwrap().unwrap();
+    etcd.claim_disk(&disk, blockpool_cluster::etcd::Fate::Deleted).await.unwrap().unwrap();
     assert!(cluster.fails("disk release vm").contains("blockpool disk delete vm"));
     cluster.ok("disk delete vm");
     assert!(!cluster.volumes_dir().join("vm").exists());
