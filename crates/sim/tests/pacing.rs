@@ -1,7 +1,7 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 //!
-//! A host whose backlog has room doesn't slow its writers, so shares can be equal only once every backlog is full. The
-//! tests of equal shares give hosts little memory to get there soon. Until then, no writer may get less than that share.
+//! Each host has its own room for a backlog, and slows no writer while that lasts. So the tests of equal shares come in
+//! pairs: one while only the busiest hosts have filled their room, and one with so little memory that all have.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
@@ -12,24 +12,27 @@ fn burst(options: &str) -> Figures {
 
 #[test]
 fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_reads() {
+    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+        let figures = burst(options);
+        assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
+        assert!(figures.least_share >= 1.0, "{figures:?}");
+    }
+}
+
+#[test]
+fn they_do_so_once_every_backlog_is_full_too() {
     for options in ["--memory-mib 16 --seconds 60", "--memory-mib 16 --seconds 60 --jitter"] {
         let figures = burst(options);
         assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
     }
 }
 
+/// Max-min fairness: a writer gets either all that it offers, or as much as the others that don't.
 #[test]
-fn while_backlogs_fill_no_writer_gets_less_than_an_equal_share_of_the_array() {
-    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
-        let figures = burst(options);
-        assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0 && figures.read_p99_ms < 15.0, "{figures:?}");
-    }
-}
-
-#[test]
-fn while_backlogs_fill_that_holds_for_hosts_that_each_get_few_ops_too() {
+fn hosts_that_each_get_few_ops_share_equally_among_the_writers_that_they_slow() {
     let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
-    assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0, "{figures:?}");
+    assert!(figures.array_busy > 0.9 && figures.fairness_among_slowed > 0.95, "{figures:?}");
+    assert!(figures.least_share >= 1.0, "{figures:?}");
 }
 
 #[test]
