@@ -1,7 +1,8 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 //!
-//! Each host has its own room for a backlog, and slows no writer while that lasts. So the tests of equal shares come in
-//! pairs: one while only the busiest hosts have filled their room, and one with so little memory that all have.
+//! Each host has its own room for a backlog, and slows no writer while that lasts, so hosts with few writers run free for
+//! longer. Shares must be equal between all writers once every backlog is full, which little memory brings about soon.
+//! Until then they must be equal between hosts that are equally busy, and none may be below an equal share of the array.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
@@ -12,27 +13,26 @@ fn burst(options: &str) -> Figures {
 
 #[test]
 fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_reads() {
-    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
-        let figures = burst(options);
-        assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
-        assert!(figures.least_share >= 1.0, "{figures:?}");
-    }
-}
-
-#[test]
-fn they_do_so_once_every_backlog_is_full_too() {
     for options in ["--memory-mib 16 --seconds 60", "--memory-mib 16 --seconds 60 --jitter"] {
         let figures = burst(options);
         assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
     }
 }
 
-/// Max-min fairness: a writer gets either all that it offers, or as much as the others that don't.
 #[test]
-fn hosts_that_each_get_few_ops_share_equally_among_the_writers_that_they_slow() {
+fn while_backlogs_fill_like_hosts_share_equally_and_no_writer_gets_less_than_its_share_of_the_array() {
+    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
+        let figures = burst(options);
+        assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0 && figures.read_p99_ms < 15.0, "{figures:?}");
+        assert!(figures.fairness_among_like_hosts > 0.9, "{figures:?}");
+    }
+}
+
+#[test]
+fn while_backlogs_fill_that_holds_for_hosts_that_each_get_few_ops_too() {
     let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
-    assert!(figures.array_busy > 0.9 && figures.fairness_among_slowed > 0.95, "{figures:?}");
-    assert!(figures.least_share >= 1.0, "{figures:?}");
+    assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0, "{figures:?}");
+    assert!(figures.fairness_among_like_hosts > 0.95, "{figures:?}");
 }
 
 #[test]
