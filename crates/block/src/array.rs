@@ -16,8 +16,8 @@ pub enum ArrayOp {
     /// Never retried by the driver: after any error but [`ArrayError::Refused`], the outcome is unknown until the
     /// session is fenced (R6).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
-    /// A write after which the range reads as zeros, and may take no space.
-    Discard { session: SessionId, volume: Volume, range: BlockRange },
+    /// A write that gives up the range's content.
+    Discard { session: SessionId, volume: Volume, range: BlockRange, mode: DiscardMode },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
     /// Writes to the [`Volume::boot_trace`] of this image, and flushes it. That needs no session, since a late or torn
@@ -32,6 +32,17 @@ pub enum ArrayOp {
     Fence { session: SessionId },
     /// Records that the session's host has been powered off, after which `Fence` succeeds for everyone.
     MarkFenced { session: SessionId },
+}
+
+/// What a discard leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiscardMode {
+    /// The range reads as zeros. Storage that can't punch holes has them written.
+    Zeros,
+    /// The range takes no space. Storage that can't punch holes leaves it as it is.
+    Deallocate,
+    /// The range takes space, so that it can be written on a full array. It reads as zeros or as before.
+    Allocate,
 }
 
 #[derive(Clone, Debug)]

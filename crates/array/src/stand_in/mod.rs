@@ -70,7 +70,7 @@ impl StandIn {
             Change::Write { offset, bytes } => pieces(offset, within(size_bytes, offset, bytes.len() as u64)?)
                 .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
                 .collect(),
-            Change::Discard { offset, length } => pieces(offset, within(size_bytes, offset, length)?)
+            Change::Discard { offset, length, .. } => pieces(offset, within(size_bytes, offset, length)?)
                 .map(|(at, length)| client.write_zeroes(at, length))
                 .collect(),
             Change::Flush => vec![client.flush()],

@@ -79,6 +79,14 @@ impl OpenFile {
         rustix::fs::seek(&self.file, SeekFrom::Hole(offset)).map_or(true, |hole| hole < offset + length)
     }
 
+    /// Allocates by writing, since [`OpenFile::needs_space`] would take blocks that are only allocated for a hole.
+    pub fn fill_holes(&self, offset: u64, length: u64) -> io::Result<()> {
+        let length = u32::try_from(length).map_err(|_| rustix::io::Errno::FBIG)?;
+        let mut bytes = self.read(offset, length, |_, _| ())?;
+        bytes.resize(length as usize, 0);
+        self.write(offset, &bytes)
+    }
+
     pub fn allocate(&self, mode: FallocateFlags, offset: u64, length: u64) -> io::Result<()> {
         match &self.generated {
             Some(volume) if mode.intersects(FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE) => {

@@ -331,6 +331,9 @@ impl Filesystem for Protocol {
             if !mode.contains(rustix::fs::FallocateFlags::PUNCH_HOLE) {
                 client.check_space(Some(id.0))?;
             }
+            if mode.is_empty() {
+                return Ok(client.edit(&file.inode, Edit::Write(offset..offset + length), || file.fill_holes(offset, length))?);
+            }
             Ok(client.edit(&file.inode, Edit::Free(offset..offset + length), || file.allocate(mode, offset, length))?)
         };
         self.ask_of_file(request, handle, Work { command: Command::Trim, length: 0 }, allocate, send_nothing(reply));

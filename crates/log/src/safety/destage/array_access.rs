@@ -31,7 +31,7 @@ impl ArrayAccess {
 
     /// Call for every result of destage, even if the disk has another owner by now.
     pub fn handle_result(&mut self, now: Time, op: DestageOp, result: &ArrayResult) {
-        let is_write = matches!(op.kind, OpKind::Write | OpKind::Discard);
+        let is_write = matches!(op.kind, OpKind::Write | OpKind::Discard(_));
         match result {
             Ok(_) => {}
             Err(_) if op.kind == OpKind::Read => {}

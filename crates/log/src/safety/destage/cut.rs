@@ -38,6 +38,11 @@ impl<'a> Cut<'a> {
         cut
     }
 
+    /// How many its batch has.
+    pub fn entries(&self) -> u64 {
+        (self.direct.len() + self.through_ring.len()) as u64
+    }
+
     pub fn in_place(&self) -> Vec<BlockRange> {
         self.direct.iter().map(|(start, blocks)| *start..start + blocks.len() as u64).collect()
     }

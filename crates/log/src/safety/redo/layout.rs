@@ -23,6 +23,12 @@ const USUAL_RING_BYTES: u64 = 1536 << 20;
 const TINY_DISK_BYTES: u64 = 6 << 20;
 const TINY_RING_BYTES: u64 = 24 << 20;
 
+/// The ring's first blocks stay allocated, so that a batch this large can be logged on a full array. A tiny disk's
+/// reserve holds the whole disk.
+const RESERVE_BYTES: u64 = 1 << 20;
+/// With the short rings of tests, the reserve is no more than this share of the ring.
+const MOST_RESERVE_SHARE: u64 = 3;
+
 /// A roaring bitmap takes at most a bit for each block, and a few bytes more for each of its chunks.
 const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
 const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
@@ -38,6 +44,7 @@ pub struct Layout {
     ring_blocks: u64,
     stripe_blocks: u64,
     map_slot_blocks: u64,
+    reserve_entries: u64,
 }
 
 impl Layout {
@@ -52,7 +59,9 @@ impl Layout {
     pub fn with_ring(blocks: u64, disk_blocks: u64) -> Option<Layout> {
         let stripe_blocks = (blocks / LEAST_STRIPES).min(LONGEST_STRIPE_BLOCKS);
         let ring_blocks = (blocks >= SHORTEST_RING_BLOCKS).then(|| blocks - blocks % stripe_blocks)?;
-        Some(Layout { ring_blocks, stripe_blocks, map_slot_blocks: map_slot_blocks(disk_blocks) })
+        let is_tiny = disk_blocks <= TINY_DISK_BYTES / BLOCK_BYTES as u64;
+        let reserve_entries = if is_tiny { disk_blocks } else { RESERVE_BYTES / BLOCK_BYTES as u64 };
+        Some(Layout { ring_blocks, stripe_blocks, map_slot_blocks: map_slot_blocks(disk_blocks), reserve_entries })
     }
 
     /// Of an existing redo log.
@@ -63,6 +72,11 @@ impl Layout {
 
     pub fn volume_bytes(self) -> u64 {
         self.map_slot(true).end * BLOCK_BYTES as u64
+    }
+
+    /// The beginning of the ring, which is allocated with the first batch and never given back.
+    pub fn reserve(self) -> BlockRange {
+        RING_START..RING_START + self.batch_blocks(self.reserve_entries).min(self.ring_blocks / MOST_RESERVE_SHARE)
     }
 
     /// The slots for the block map follow the ring.
@@ -107,6 +121,10 @@ impl Layout {
         let lap_end = (positions.start + 1).next_multiple_of(self.ring_blocks).min(positions.end);
         let pieces = [positions.start..lap_end, lap_end..positions.end].into_iter().filter(|piece| !piece.is_empty());
         pieces.map(move |piece| self.address(piece.start)..self.address(piece.end - 1) + 1)
+    }
+
+    pub(super) fn lap_start(self, position: Position) -> Position {
+        position - position % self.ring_blocks
     }
 
     pub(super) fn stripe_start(self, position: Position) -> Position {
