@@ -41,7 +41,8 @@ impl StandIn {
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
         let client = self.client(volume, None).await?;
         let present = within(volume.size_bytes, offset, length as u64)?;
-        let reads: Vec<Pending> = pieces(offset, present).map(|(at, length)| client.read(at, length)).collect();
+        let reads: Vec<Pending> =
+            pieces(offset, present, MAX_PAYLOAD_BYTES).map(|(at, length)| client.read(at, length)).collect();
         let mut all = Vec::new();
         for read in reads {
             match read.await {
@@ -67,12 +68,16 @@ impl StandIn {
         let client = until_reachable(|| self.client(volume, session)).await?;
         let size_bytes = volume.size_bytes;
         let requests: Vec<Pending> = match change {
-            Change::Write { offset, bytes } => pieces(offset, within(size_bytes, offset, bytes.len() as u64)?)
-                .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
-                .collect(),
-            Change::Discard { offset, length, .. } => pieces(offset, within(size_bytes, offset, length)?)
-                .map(|(at, length)| client.write_zeroes(at, length))
-                .collect(),
+            Change::Write { offset, bytes } => {
+                pieces(offset, within(size_bytes, offset, bytes.len() as u64)?, MAX_PAYLOAD_BYTES)
+                    .map(|(at, length)| client.write(at, &bytes[(at - offset) as usize..][..length as usize]))
+                    .collect()
+            }
+            Change::Discard { offset, length, .. } => {
+                pieces(offset, within(size_bytes, offset, length)?, MOST_ZEROS_BYTES)
+                    .map(|(at, length)| client.write_zeroes(at, length))
+                    .collect()
+            }
             Change::Flush => vec![client.flush()],
         };
         for request in requests {
@@ -284,8 +289,11 @@ fn unexpected(reply: &Reply) -> Error {
     Error::Failed(format!("the array gave the wrong kind of answer: {reply:?}"))
 }
 
+/// A request for zeros has no payload, so it may be this long.
+const MOST_ZEROS_BYTES: u32 = 1 << 31;
+
 /// Cuts a range into the offsets and lengths of requests.
-fn pieces(offset: u64, length: u64) -> impl Iterator<Item = (u64, u32)> {
-    let starts = (0..length).step_by(MAX_PAYLOAD_BYTES as usize);
-    starts.map(move |done| (offset + done, (length - done).min(MAX_PAYLOAD_BYTES.into()) as u32))
+fn pieces(offset: u64, length: u64, most_bytes: u32) -> impl Iterator<Item = (u64, u32)> {
+    let starts = (0..length).step_by(most_bytes as usize);
+    starts.map(move |done| (offset + done, (length - done).min(most_bytes.into()) as u32))
 }
