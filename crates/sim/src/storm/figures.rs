@@ -54,7 +54,7 @@ pub struct Observed {
     pub length: Nanos,
     pub drain: Nanos,
     pub counts: Counts,
-    pub reads: Map<Purpose, u64>,
+    pub ops: Map<Purpose, u64>,
     pub perfect_reads: u64,
 }
 
@@ -92,8 +92,8 @@ impl Observed {
         if shares.is_empty() { 0.0 } else { 1.0 - sum * sum / (shares.len() as f64 * squares) }
     }
 
-    fn reads(&self, purpose: Purpose) -> f64 {
-        self.reads.get(&purpose).map_or(0.0, |ops| *ops as f64)
+    fn ops(&self, purpose: Purpose) -> f64 {
+        self.ops.get(&purpose).map_or(0.0, |ops| *ops as f64)
     }
 }
 
@@ -138,10 +138,15 @@ const fn part(name: &'static str, value: fn(&Observed) -> f64) -> Column {
     Column { name, floor: Floor { least: OPS_FLOOR, share_of: Some((0.1, "read ops")) }, value }
 }
 
+/// The same for the write ops.
+const fn write_part(name: &'static str, value: fn(&Observed) -> f64) -> Column {
+    Column { name, floor: Floor { least: OPS_FLOOR, share_of: Some((0.1, "write ops")) }, value }
+}
+
 const OPS_FLOOR: f64 = 500.0;
 
 /// The scoreboard's tables, each with its title.
-pub const TABLES: [(&str, &[Column]); 3] = [
+pub const TABLES: [(&str, &[Column]); 4] = [
     (
         "Waits",
         &[
@@ -179,17 +184,32 @@ pub const TABLES: [(&str, &[Column]); 3] = [
         "What the array's read ops were for",
         &[
             column("perfect cache", OPS_FLOOR, |seen| seen.perfect_reads as f64),
-            part("miss", |seen| seen.reads(Purpose::Miss)),
-            part("ahead, used", |seen| seen.reads(Purpose::AheadUsed)),
-            part("ahead, unused", |seen| seen.reads(Purpose::AheadUnused)),
-            part("again", |seen| seen.reads(Purpose::Again)),
-            part("index", |seen| seen.reads(Purpose::Index)),
-            part("trace", |seen| seen.reads(Purpose::Trace)),
-            part("own volume", |seen| seen.reads(Purpose::OwnVolume)),
-            part("merge", |seen| seen.reads(Purpose::Merge)),
-            part("ring, guest", |seen| seen.reads(Purpose::RingForGuest)),
-            part("ring, apply", |seen| seen.reads(Purpose::RingToApply)),
-            part("takeover", |seen| seen.reads(Purpose::Takeover)),
+            part("miss", |seen| seen.ops(Purpose::Miss)),
+            part("ahead, used", |seen| seen.ops(Purpose::AheadUsed)),
+            part("ahead, unused", |seen| seen.ops(Purpose::AheadUnused)),
+            part("again", |seen| seen.ops(Purpose::Again)),
+            part("index", |seen| seen.ops(Purpose::Index)),
+            part("trace", |seen| seen.ops(Purpose::Trace)),
+            part("own volume", |seen| seen.ops(Purpose::OwnVolume)),
+            part("merge", |seen| seen.ops(Purpose::Merge)),
+            part("ring, guest", |seen| seen.ops(Purpose::RingForGuest)),
+            part("ring, apply", |seen| seen.ops(Purpose::RingToApply)),
+            part("takeover", |seen| seen.ops(Purpose::Takeover)),
+            part("map read", |seen| seen.ops(Purpose::MapRead)),
+        ],
+    ),
+    (
+        "What the array's write ops were for",
+        &[
+            write_part("direct", |seen| seen.ops(Purpose::Direct)),
+            write_part("ring", |seen| seen.ops(Purpose::Ring)),
+            write_part("apply", |seen| seen.ops(Purpose::Apply)),
+            write_part("note", |seen| seen.ops(Purpose::Note)),
+            write_part("map write", |seen| seen.ops(Purpose::MapWrite)),
+            write_part("flush, other", |seen| {
+                let writes = [Purpose::Direct, Purpose::Ring, Purpose::Apply, Purpose::Note, Purpose::MapWrite];
+                seen.counts.array.write_ops as f64 - writes.map(|purpose| seen.ops(purpose)).iter().sum::<f64>()
+            }),
         ],
     ),
 ];

@@ -1,11 +1,14 @@
-//! What each read of the array was for, and how few a perfect cache would make.
+//! What each read and write of the array was for, and how few reads a perfect cache would make.
 //!
 //! Purposes are judged from outside the hosts, by what guests were waiting for when the read was sent. That keeps the
 //! counts comparable between designs. It can't tell a guess from a read along a boot trace: both are read-ahead.
 
+use super::blocks;
 use super::desktop::{Desktop, Flight};
 use super::hardware::OP_BLOCKS;
+use crate::redo_format::{Header, NOTE_ADDRESSES};
 use blockpool_block::{Block, BlockAddr, BlockRange, Map, Set};
+use blockpool_log::redo::{BlockMap, Layout};
 use blockpool_workload::content::{Image, Pattern};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +33,17 @@ pub enum Purpose {
     RingToApply,
     /// Of a redo log, to open a disk or take it over.
     Takeover,
+    /// Of the slots that hold a block map, for the same.
+    MapRead,
+
+    /// A write to a disk's volume of blocks that have never been in its ring (R24).
+    Direct,
+    Ring,
+    /// A write to a disk's volume of blocks from its ring.
+    Apply,
+    Note,
+    /// A write to the slots that hold a block map.
+    MapWrite,
 }
 
 /// Sets of images' blocks, by the image and its window of 64 KiB.
@@ -68,6 +82,8 @@ pub struct Purposes {
     /// One for each op of read-ahead.
     ahead: Vec<(Image, BlockRange)>,
     perfect: PerfectCache,
+    /// By desktop, the blocks that a batch has taken through the ring.
+    logged: Map<usize, BlockMap>,
 }
 
 /// Never forgets, knows all content by its hash, and fills the window of 64 KiB around each miss with one op.
@@ -82,7 +98,7 @@ struct PerfectCache {
 impl Purposes {
     /// All hosts have lost their memory.
     pub fn forget<'a>(&mut self, desktops: impl Iterator<Item = &'a Desktop>) {
-        *self = Purposes::default();
+        *self = Purposes { logged: std::mem::take(&mut self.logged), ..Purposes::default() };
         let windows = |desktop: &Desktop| desktop.ledger().written_blocks().map(|addr| addr / OP_BLOCKS).collect();
         self.perfect.lost = desktops.map(windows).enumerate().collect();
     }
@@ -143,6 +159,29 @@ impl Purposes {
         self.count(purpose, range);
     }
 
+    /// A write that applies the ring begins with a block from there, whatever gaps it fills.
+    pub fn note_volume_write(&mut self, desktop: usize, range: BlockRange) {
+        let is_logged = self.logged.get(&desktop).is_some_and(|logged| logged.contains(range.start));
+        self.count(if is_logged { Purpose::Apply } else { Purpose::Direct }, range);
+    }
+
+    pub fn note_redo_log_write(&mut self, desktop: usize, layout: Layout, start: BlockAddr, blocks: &[Block]) {
+        let range = start..start + blocks.len() as u64;
+        if NOTE_ADDRESSES.contains(&start) {
+            return self.count(Purpose::Note, range);
+        } else if start >= layout.map_slot(false).start {
+            return self.count(Purpose::MapWrite, range);
+        }
+        // In the ring, only a header is not made of patterns.
+        let headers = blocks.iter().filter(|block| blocks::patterns(block).is_none()).filter_map(Header::parse);
+        let logged = self.logged.entry(desktop).or_default();
+        headers
+            .flat_map(|header| header.entries)
+            .filter(|it| !it.is_in_place())
+            .for_each(|it| logged.insert(it.range()));
+        self.count(Purpose::Ring, range);
+    }
+
     pub fn count(&mut self, purpose: Purpose, range: BlockRange) {
         *self.ops.entry(purpose).or_default() += ops(range).count() as u64;
     }
@@ -161,7 +200,7 @@ fn needs_any(flight: &Flight, range: &BlockRange) -> bool {
     flight.needs().iter().any(|needed| needed.start.max(range.start) < needed.end.min(range.end))
 }
 
-/// Cuts a read into the ops that the array charges for it.
+/// Cuts a read or a write into the ops that the array charges for it.
 fn ops(range: BlockRange) -> impl Iterator<Item = BlockRange> {
     range.clone().step_by(OP_BLOCKS as usize).map(move |start| start..range.end.min(start + OP_BLOCKS))
 }

@@ -4,10 +4,10 @@ use super::blocks::block;
 use super::desktop::{Desktop, Next};
 use super::figures::{Figures, TABLES, columns};
 use super::play::Run;
-use super::rows::{self, Row};
+use super::rows::{self, Plan, Row};
 use super::scoreboard::Scoreboard;
 use blockpool_block::{Block, DiskId, Volume, VolumeId};
-use blockpool_log::{Reply, Request};
+use blockpool_log::{Reply, Request, redo};
 use blockpool_workload::content::{IMAGE_BYTES, Image};
 use blockpool_workload::load::FREE_START;
 use blockpool_workload::script::{Script, Step};
@@ -54,6 +54,14 @@ fn reads_for_merges_and_of_own_files_are_told_apart() {
 }
 
 #[test]
+fn new_data_is_written_directly_to_a_clone_and_through_the_ring_to_an_adopted_volume() {
+    let play = |uses_clones| Run::new(&Plan { uses_clones, ..tiny("patch").plan(0) }).play().unwrap();
+    let [clones, adopted] = [true, false].map(play);
+    assert!(clones.0["direct"] > 0.0 && clones.0["ring"] < adopted.0["ring"], "{clones:?} {adopted:?}");
+    assert!(adopted.0["direct"] == 0.0 && adopted.0["apply"] > clones.0["apply"], "{clones:?} {adopted:?}");
+}
+
+#[test]
 fn a_wrong_block_of_an_image_fails_the_run() {
     let plan = Row { desktops: 1, ..tiny("hot-blocks") }.plan(0);
     let mut run = Run::new(&plan);
@@ -71,6 +79,19 @@ fn a_wrong_block_after_the_drain_fails_the_check() {
     let addr = run.site.volumes.written_addresses(&volume).next().unwrap();
     run.site.volumes.write(&volume, addr, [Block::ZERO]);
     assert!(run.check_volume(0).is_err());
+}
+
+#[test]
+fn a_block_map_that_lacks_a_written_block_fails_the_check() {
+    let plan = Row { desktops: 1, ..tiny("office") }.plan(0);
+    let mut run = Run::new(&plan);
+    let layout = redo::Layout::for_disk(IMAGE_BYTES);
+    run.play_stage(&plan.stages[0]).unwrap();
+    let redo_log = run.site.etcd.get(DiskId(0)).record.redo_log.unwrap();
+    for (addr, block) in redo::first_blocks(layout, redo::Key([9; 32]), &redo::BlockMap::default()) {
+        run.site.volumes.write(&redo_log, addr, [block]);
+    }
+    assert!(run.check_volume(0).unwrap_err().contains("unlisted"));
 }
 
 #[test]
