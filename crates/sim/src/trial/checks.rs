@@ -79,7 +79,7 @@ impl Trial {
         for (index, cell) in open.cells.clone().enumerate() {
             let addr = cell / CELLS_PER_BLOCK;
             let is_new_enough = |block: Block| disk.history.is_as_new_as(cell, Value::of(&block, cell), open.sent);
-            // A trim may leave a block unlisted. The volume counts only where a power cut would not pass it over.
+            // Where the disk needs filling, a trim may leave a block the origin's, and the volume alone proves nothing.
             let is_flushed = || match self.needs_filling(open.disk) {
                 false => is_new_enough(volume.read_flushed(addr)),
                 true => {

@@ -63,7 +63,8 @@ pub struct Plan {
     pub append_percent: u64,
     /// How often a write or a trim goes to blocks that those writes have lately covered or skipped.
     pub replace_percent: u64,
-    /// A disk with this many blocks in use has a power cut imagined at every change of the array, and a larger one less often.
+    /// A disk with this many blocks in use has a power cut imagined at every change of the array, and a larger one
+    /// less often.
     pub blocks_always_checked: u64,
     pub extent_blocks: u64,
     /// The shortest are lapped many times in a run, and often full.
