@@ -1,5 +1,6 @@
 //! The back end for files. Several `Array`s on one folder stand for several hosts.
 
+mod drafts;
 mod identity;
 mod manifests;
 mod sessions;

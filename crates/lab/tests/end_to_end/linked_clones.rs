@@ -263,8 +263,9 @@ fn a_release_whose_draft_has_been_removed_keeps_all_that_the_disk_is_restored_fr
     drop(change);
     assert!(!run.finish().status.success());
     let draft = drafts(&cluster).remove(0);
-    fs::remove_file(file_of(&cluster, &format!(".blockpool/volumes/{}", draft.rsplit('-').next().unwrap()))).unwrap();
-    fs::remove_file(file_of(&cluster, &draft)).unwrap();
+    for name in [format!(".blockpool/volumes/{}", draft.rsplit('-').next().unwrap()), draft] {
+        fs::remove_file(cluster.mount_point(None).join(name)).unwrap();
+    }
     assert!(cluster.fails("disk release vm").contains("restore it under another name"));
     cluster.ok(&format!("disk restore vm --from {} --as saved", cluster.volumes_dir().display()));
     cluster.assert_holds(0, "saved", &content);

@@ -81,7 +81,7 @@ fn a_clone_that_waited_on_an_old_copy_has_its_own_blocks_once_the_files_are_put_
     cluster.kill_all_hosts().unwrap();
     copy(&cluster.volumes_dir(), cluster.path("right").as_ref());
     let put_in_place = |folder| {
-        for file in ["_blockpool-metadata", "vm", &redo_log] {
+        for file in ["vm", &redo_log] {
             copy(&Path::new(&cluster.path(folder)).join(file), &cluster.volumes_dir().join(file));
         }
     };

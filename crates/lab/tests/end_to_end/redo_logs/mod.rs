@@ -127,7 +127,7 @@ fn a_redo_log_that_has_lost_its_bin_does_not_block_its_disks_name() {
     let path = RedoFile::of(&cluster, "vm").path;
     fs::remove_dir(cluster.volumes_dir().join(".blockpool/bins").join(path.extension().unwrap())).unwrap();
     cluster.ok("disk release vm");
-    assert_eq!((redo_logs(&cluster), names_in(&cluster, ".blockpool/volumes").len()), (vec![], 1));
+    assert_eq!((redo_logs(&cluster), names_in(&cluster, ".blockpool/volumes").len()), (vec![], 0));
 }
 
 /// A guest chooses what its blocks in the ring hold, and they may still lie where the next header goes a lap later.

@@ -135,7 +135,9 @@ fn a_disk_whose_manifest_is_damaged_or_gone_is_restored_by_naming_its_redo_log()
     let cluster = on_files();
     let (folder, disks) = (cluster.volumes_dir(), ["vm", "vm.data"]);
     cluster.import("golden", &[5; 2 * MIB]);
-    cluster.ok("disk clone vm vm.data --from golden");
+    cluster.ok("disk clone vm --from golden");
+    fs::write(folder.join("vm.data"), [5; 2 * MIB]).unwrap();
+    cluster.ok("disk adopt vm.data");
     let logged = [1, 2].map(|seed| random_bytes(seed, MIB));
     let logs = [0, 1].map(|it| log(&cluster, disks[it], &logged[it]).path.file_name().unwrap().display().to_string());
     let manifests = disks.map(|disk| folder.join(format!("_manifest.{}.0", identity_of(&cluster, disk))));
