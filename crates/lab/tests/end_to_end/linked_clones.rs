@@ -1,18 +1,15 @@
 //! Volumes that are not the whole disk (R24): linked clones, and volumes with leftovers of lost writes.
 
-use crate::harness::{Background, Cluster, MIB, Run, assert_same, program, random_bytes, tool, wait_until};
+use crate::harness::{Cluster, Held, MIB, Run, assert_same, program, random_bytes, tool, wait_until};
 use crate::redo_logs::RedoFile;
 use crate::redo_logs::restoring::snapshot;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, OPERATORS_MOUNT};
+use blockpool_lab::cluster::Backend;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::mpsc;
 
 /// A cluster with the image `golden` and its linked clone `vm`, whose guest has written and set to zeros some of the
 /// image's blocks. Gives what the guest sees. None on storage that can clone.
@@ -63,35 +60,9 @@ fn assert_released(cluster: &Cluster, content: &[u8]) {
     assert_eq!(drafts(cluster), [""; 0]);
 }
 
-/// A `disk release vm` that waits in the operator's mount, with one change sent and not yet made.
-struct HeldRelease {
-    run: Background,
-    change: UnixStream,
-}
-
-impl HeldRelease {
-    /// Holds the first change whose description begins like this, after `skipped` such.
-    fn at(cluster: &Cluster, lead: &'static str, skipped: usize) -> HeldRelease {
-        let socket = cluster.path(&format!("supervisor-{}", rand::random::<u16>()));
-        let (supervisor, (hold, held)) = (UnixListener::bind(&socket).unwrap(), mpsc::channel());
-        cluster.supervise_mount(OPERATORS_MOUNT, socket.as_ref()).unwrap();
-        std::thread::spawn(move || {
-            let mut seen = 0;
-            for mut mount in supervisor.incoming().flatten() {
-                let is_meant = BufReader::new(&mount).lines().next().unwrap().unwrap().starts_with(lead);
-                seen += usize::from(is_meant);
-                if is_meant && seen == skipped + 1 { _ = hold.send(mount) } else { _ = mount.write_all(b"y") }
-            }
-        });
-        let run = cluster.command(&["disk", "release", "vm"]).start();
-        HeldRelease { run, change: held.recv_timeout(crate::harness::PATIENCE).expect(lead) }
-    }
-
-    /// Gives the command's complaint, which is empty if it succeeds.
-    fn resume(mut self) -> String {
-        self.change.write_all(b"y").unwrap();
-        self.run.finish().stderr
-    }
+/// Holds a release at its second write, when its draft is partly filled.
+fn release_at_a_write(cluster: &Cluster) -> Held {
+    Held::at(cluster, "disk release vm", "write ", 1)
 }
 
 #[test]
@@ -203,26 +174,26 @@ fn leftovers_of_lost_writes_are_neither_served_nor_restored_nor_released() {
 #[test]
 fn a_guest_that_comes_during_the_filling_loses_nothing() {
     let Some((cluster, mut content)) = with_linked_clone(Backend::Mount) else { return };
-    let (release, guest) = (HeldRelease::at(&cluster, "write ", 1), cluster.connect(2, "vm"));
-    assert!(release.resume().contains("in use on host-2"));
+    let (release, guest) = (release_at_a_write(&cluster), cluster.connect(2, "vm"));
+    assert!(release.resume().finish().stderr.contains("in use on host-2"));
     assert_eq!(drafts(&cluster), [""; 0]);
     drop(guest);
 
-    let release = HeldRelease::at(&cluster, "write ", 1);
+    let release = release_at_a_write(&cluster);
     write(&cluster, &mut content, 0, &random_bytes(3, 2 * MIB));
-    assert_eq!(release.resume(), "");
+    assert_eq!(release.resume().finish().stderr, "");
     assert_released(&cluster, &content);
 }
 
 #[test]
 fn a_late_write_of_the_filling_lands_on_nothing_that_a_guest_has_written() {
     let Some((cluster, mut content)) = with_linked_clone(Backend::Mount) else { return };
-    let first = HeldRelease::at(&cluster, "write ", 1);
+    let first = release_at_a_write(&cluster);
     on_host(&cluster, "disk release vm");
     on_host(&cluster, "disk adopt vm");
     let newer = random_bytes(3, content.len());
     write(&cluster, &mut content, 0, &newer);
-    assert_ne!(first.resume(), "");
+    assert_ne!(first.resume().finish().stderr, "");
     cluster.assert_holds(1, "vm", &newer);
     assert_eq!(drafts(&cluster), [""; 0]);
 }
@@ -232,13 +203,13 @@ fn a_release_that_wakes_after_a_recovery_replaces_nothing() {
     // The draft takes first the volume's name, and then its identity.
     for renames_done in 0..2 {
         let Some((cluster, mut content)) = with_linked_clone(Backend::Mount) else { return };
-        let release = HeldRelease::at(&cluster, "rename ", renames_done);
+        let release = Held::at(&cluster, "disk release vm", "rename ", renames_done);
         cluster.kill_all_hosts().unwrap();
         cluster.lose_etcd();
         on_host(&cluster, "recover --abandon-hosts --accept-data-loss");
         cluster.start_all_hosts().unwrap();
         write(&cluster, &mut content, 0, &random_bytes(3, MIB));
-        assert_ne!(release.resume(), "");
+        assert_ne!(release.resume().finish().stderr, "");
         cluster.assert_holds(1, "vm", &content);
         cluster.ok("disk release vm");
         assert_released(&cluster, &content);
@@ -248,9 +219,9 @@ fn a_release_that_wakes_after_a_recovery_replaces_nothing() {
 #[test]
 fn a_release_that_finds_no_room_leaves_the_disk_as_it_was() {
     let Some((cluster, content)) = with_linked_clone(Backend::Mount) else { return };
-    let release = HeldRelease::at(&cluster, "write ", 1);
+    let release = release_at_a_write(&cluster);
     cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
-    assert!(release.resume().contains("stays a disk"));
+    assert!(release.resume().finish().stderr.contains("stays a disk"));
     assert_eq!(drafts(&cluster), [""; 0]);
     cluster.heal_mounts(None).unwrap();
     cluster.assert_holds(1, "vm", &content);
@@ -259,9 +230,7 @@ fn a_release_that_finds_no_room_leaves_the_disk_as_it_was() {
 #[test]
 fn a_release_whose_draft_has_been_removed_keeps_all_that_the_disk_is_restored_from() {
     let Some((cluster, content)) = with_linked_clone(Backend::Mount) else { return };
-    let HeldRelease { mut run, change } = HeldRelease::at(&cluster, "rename ", 0);
-    drop(change);
-    assert!(!run.finish().status.success());
+    assert!(!Held::at(&cluster, "disk release vm", "rename ", 0).refuse().finish().status.success());
     let draft = drafts(&cluster).remove(0);
     for name in [format!(".blockpool/volumes/{}", draft.rsplit('-').next().unwrap()), draft] {
         fs::remove_file(cluster.mount_point(None).join(name)).unwrap();

@@ -3,8 +3,8 @@
 use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content};
 use anyhow::{Context, Result, ensure};
-use blockpool_array::RedoLogName;
-use blockpool_block::{BLOCK_BYTES, Block, BlockRange};
+use blockpool_array::{RedoLogName, identity_link};
+use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
 use blockpool_log::Version;
@@ -248,6 +248,8 @@ fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
 /// A volume, the metadata volume, and in `NAME.json` the values that version 0.1.0 had in etcd.
 fn clone_of_version_0_1_0(site: &Site, name: &str) -> Result<()> {
     volume(site, name)?;
+    // A real array has one metadata volume for good, and this must not pass for a replacement of an earlier trial's.
+    _ = fs::remove_file(identity_link(&site.volume("."), VolumeId(u64::MAX)));
     fs::File::create(site.volume("_blockpool-metadata"))?.set_len(64 << 10)?;
     let image = json!({"id": 1, "volume": GOLDEN, "size_bytes": SIZE_BYTES});
     let record = json!({"id": 1, "volume": name, "size_bytes": SIZE_BYTES, "origin": {"image": image, "bitmap_slot": 0},

@@ -2,11 +2,13 @@
 
 mod cluster;
 mod etcd;
+mod held;
 pub mod nbd;
 mod programs;
 mod workload;
 
 pub use cluster::Cluster;
+pub use held::Held;
 pub use programs::{Background, Run, libnbd, program, repository, target_dir, tool};
 pub use workload::{Workload, random_bytes};
 

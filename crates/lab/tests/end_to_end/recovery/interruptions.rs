@@ -1,7 +1,7 @@
 //! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
 
 use super::{REOPEN, SpareEtcd, keys, never_logging, on_mount, stop_site};
-use crate::harness::{Background, Cluster, MIB, Run, random_bytes, tool, wait_until};
+use crate::harness::{Background, Cluster, Held, MIB, Run, random_bytes, tool, wait_until};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
@@ -71,11 +71,10 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
     let Some(cluster) = on_mount() else { return };
     let image = random_bytes(1, MIB);
     cluster.import("golden", &image);
-    cluster.break_mount(MountFault::Hang, Scope::volume("golden")).unwrap();
-    let mut clone = cluster.command(&["disk", "clone", "vm", "--from", "golden"]).start();
-    wait_until("the name is claimed", || !keys(&cluster, "/blockpool/names/vm").is_empty());
-    clone.signal(Signal::STOP);
-    cluster.heal_mounts(None).unwrap();
+    let held = Held::at(&cluster, "disk clone vm --from golden", "create .blockpool/volumes/", 0);
+    assert!(!keys(&cluster, "/blockpool/names/vm").is_empty());
+    held.run.signal(Signal::STOP);
+    let mut clone = held.resume();
     stop_site(&cluster);
 
     // The old etcd lives on, and still tells the command that its claim stands.

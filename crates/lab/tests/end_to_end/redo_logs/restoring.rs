@@ -136,7 +136,7 @@ fn a_disk_whose_manifest_is_damaged_or_gone_is_restored_by_naming_its_redo_log()
     let (folder, disks) = (cluster.volumes_dir(), ["vm", "vm.data"]);
     cluster.import("golden", &[5; 2 * MIB]);
     cluster.ok("disk clone vm --from golden");
-    fs::write(folder.join("vm.data"), [5; 2 * MIB]).unwrap();
+    fs::write(folder.join("vm.data"), vec![5; 2 * MIB]).unwrap();
     cluster.ok("disk adopt vm.data");
     let logged = [1, 2].map(|seed| random_bytes(seed, MIB));
     let logs = [0, 1].map(|it| log(&cluster, disks[it], &logged[it]).path.file_name().unwrap().display().to_string());
