@@ -151,6 +151,7 @@ fn a_disk_whose_manifest_is_damaged_or_gone_is_restored_by_naming_its_redo_log()
             cluster.fails(&format!("{restore} --redo-log {}", logs[1 - it])).contains("not the name of a redo log")
         );
         cluster.ok(&format!("{restore} --redo-log {}", logs[it]));
+        _ = fs::remove_file(&manifests[it]);
         assert_holds(&cluster, &format!("saved{it}"), &[&logged[it][..], &[5; MIB]].concat());
     }
 }
