@@ -116,6 +116,19 @@ fn no_copy_of_a_linked_clones_volume_is_taken_for_a_disk_or_an_image() {
 }
 
 #[test]
+fn a_linked_clone_is_restored_whole_on_an_array_that_can_clone() {
+    let Some((old, content)) = with_linked_clone(Backend::Files) else { return };
+    let kept = tempfile::tempdir().unwrap();
+    fs::rename(snapshot(&old), kept.path()).unwrap();
+    drop(old);
+    let cluster = Cluster::start();
+    cluster.ok(&format!("disk restore vm --from {}", kept.path().display()));
+    assert_eq!(cluster.disk("vm")["linked"], false);
+    assert_same("the volume", &cluster.content(&cluster.array_uri("vm")), &content);
+    cluster.assert_holds(0, "vm", &content);
+}
+
+#[test]
 fn a_recovered_linked_clone_is_still_linked_and_still_holds_its_image() {
     let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
     cluster.kill_all_hosts().unwrap();

@@ -65,6 +65,8 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
 pub fn damaged_and_old_redo_logs_are_given_up(guide: &Procedure) {
     let site = Site::install();
     let earlier = start_guests(&site).map(Guest::stop);
+    // The first row of the table is for a volume that holds the whole disk, which a linked clone's doesn't.
+    site.sh(ANY, "blockpool disk release vm1; blockpool disk adopt vm1");
     site.sh(ANY, "blockpool drain");
     site.snapshot_array();
     let [vm1, _, vm3] = restart_guests(&site, earlier.clone()).map(Guest::stop);
