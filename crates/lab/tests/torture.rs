@@ -32,8 +32,7 @@ fn assert_checked(report: &Value, promises: &[&str]) {
 }
 
 fn assert_direct_writes_throughout(report: &Value) {
-    let by_episode = report["direct_blocks_by_episode"].as_array().unwrap();
-    let (early, late) = by_episode.split_at(by_episode.len() / 2);
+    let (early, late) = report["direct_blocks_by_half"].as_array().unwrap().split_at(1);
     let by_cut: Vec<Value> =
         report["power_cuts"].as_array().unwrap().iter().map(|cut| cut["direct_blocks"].clone()).collect();
     let (calm, rough) = by_cut.split_at(1);

@@ -7,7 +7,7 @@ use super::fault::{Deck, Fault};
 use super::guest::{Guest, Habits};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
-use super::streams::Streams;
+use super::streams::{Streams, count_direct_writes};
 use super::workload::Mix;
 use super::{Draw, ambush, chores, crowd, fence_agent, finale, power_cut, watcher};
 use crate::abilities::Ability;
@@ -125,8 +125,10 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
         let clerks = office.as_ref().map(|office| scope.spawn(|| office.work(rig, seed.rotate_left(32), &is_over)));
         let splitter = extras.as_ref().map(|extras| scope.spawn(|| extras.come_and_go(rig, !seed, &is_over)));
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
+        let counter = scope.spawn(|| count_direct_writes(rig, &is_over));
         let outcome = play_episodes(rig, plan, &mut guests, &mut streams, &images, random, report);
         is_over.store(true, Ordering::Relaxed);
+        report.figures["direct_blocks_by_half"] = json!(counter.join().ok());
         report.figures["cell_splits"] = json!(splitter.and_then(|splitter| splitter.join().ok()));
         outcome.and(clerks.map_or(Ok(()), |clerks| clerks.join().expect("the clerks don't panic")))
     });
@@ -163,7 +165,7 @@ fn play_episodes(
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
-    let (mut recoveries, mut direct_blocks) = (Vec::new(), Vec::new());
+    let mut recoveries = Vec::new();
     while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
@@ -177,7 +179,6 @@ fn play_episodes(
         std::thread::sleep(random.millis(0, 700));
         let (faults, recovery) = Episode::play(rig, guests, &mut deck, random)?;
         recoveries.push(recovery);
-        direct_blocks.push(streams.count_direct_writes(rig));
         faults.into_iter().for_each(|fault| report.count_fault(fault));
         if let Some(fault) = (report.faults < 10 || random.one_in(3)).then(|| ambushes.next()).flatten() {
             ambush::play(rig, fault, bait, random)?;
@@ -193,7 +194,6 @@ fn play_episodes(
         }
     }
     report.figures["recovery_ms"] = percentiles(recoveries);
-    report.figures["direct_blocks_by_episode"] = json!(direct_blocks);
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK.slowed(plan.slowdown)));
     Ok(())
 }

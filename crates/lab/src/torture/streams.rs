@@ -10,7 +10,7 @@ use super::workload::Mix;
 use crate::cluster::Node;
 use anyhow::Result;
 use blockpool_block::Random;
-use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 /// About 0.7 MB of new blocks a second.
@@ -33,15 +33,12 @@ pub struct Streams {
     at_work: Vec<Guest>,
     /// Their disks stay, and are read back with all the others.
     stopped: Vec<Guest>,
-    /// The latest reading of each daemon's counter, by its pid.
-    written_directly: BTreeMap<u32, u64>,
 }
 
 impl Streams {
     pub fn start(rig: &Rig, image: usize, slowdown: u32, seed: u64) -> Result<Streams> {
-        let (random, started, (at_work, stopped, written_directly)) =
-            (Random::new(seed), Instant::now(), Default::default());
-        let mut streams = Streams { image, slowdown, random, started, at_work, stopped, written_directly };
+        let (random, started, (at_work, stopped)) = (Random::new(seed), Instant::now(), Default::default());
+        let mut streams = Streams { image, slowdown, random, started, at_work, stopped };
         streams.start_on_new_disks(rig).map(|()| streams)
     }
 
@@ -53,15 +50,6 @@ impl Streams {
         self.at_work.iter().for_each(Guest::stop);
         self.stopped.append(&mut self.at_work);
         self.start_on_new_disks(rig)
-    }
-
-    /// How many blocks the running daemons have written directly since the last call.
-    pub fn count_direct_writes(&mut self, rig: &Rig) -> u64 {
-        let since_last_reading = |host: Node| {
-            let total = blocks_written_directly(rig, host)?;
-            Some(total.saturating_sub(self.written_directly.insert(rig.lab.pid(host), total).unwrap_or(0)))
-        };
-        rig.hosts().into_iter().filter_map(since_last_reading).sum()
     }
 
     /// Gives the guests that are at work, and those that have been told to stop.
@@ -80,6 +68,31 @@ impl Streams {
         self.started = Instant::now();
         Ok(())
     }
+}
+
+/// Gives how many blocks the hosts wrote directly in each half of the time until `is_over`. Faults end daemons, and
+/// their counters with them, so every host is asked each second.
+pub fn count_direct_writes(rig: &Rig, is_over: &AtomicBool) -> [u64; 2] {
+    let began = Instant::now();
+    let follow = |host: Node| {
+        let (mut last_pid, mut last_total, mut increases) = (0, 0, Vec::new());
+        while !is_over.load(Ordering::Relaxed) {
+            let pid = rig.lab.pid(host);
+            if let Some(total) = blocks_written_directly(rig, host).filter(|_| rig.lab.pid(host) == pid) {
+                increases.push((began.elapsed(), total.saturating_sub(if pid == last_pid { last_total } else { 0 })));
+                (last_pid, last_total) = (pid, total);
+            }
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        increases
+    };
+    let increases: Vec<(Duration, u64)> = std::thread::scope(|scope| {
+        let threads: Vec<_> = rig.hosts().into_iter().map(|host| scope.spawn(move || follow(host))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("reading metrics doesn't panic")).collect()
+    });
+    let (middle, mut halves) = (began.elapsed() / 2, [0; 2]);
+    increases.into_iter().for_each(|(time, blocks)| halves[usize::from(time > middle)] += blocks);
+    halves
 }
 
 /// Since the host's daemon started. None if it doesn't answer.

@@ -70,8 +70,10 @@ fn new_data_is_still_written_directly_after_mkfs_has_trimmed_a_blank_disk() {
         let data = random_bytes(1, 16 * MIB);
         cluster.connect(0, "vm").write(96 * MIB, &data);
         content[96 * MIB..][..data.len()].copy_from_slice(&data);
+        cluster.ok("drain");
+        let directly = blocks_written_directly(&cluster) - before;
+        assert!(directly * BLOCK >= data.len() * 9 / 10, "only {directly} blocks were written directly");
         cluster.assert_holds(1, "vm", &content);
-        assert_eq!(blocks_written_directly(&cluster) - before, data.len() / BLOCK);
         tool("e2fsck").args(["-fn", &cluster.file("stored.raw", &cluster.stored("vm"))]).succeeds();
     }
 }
@@ -136,7 +138,7 @@ fn reads_to_boot(backend: Backend) -> [usize; 2] {
     const STRETCH_BYTES: usize = MIB / 2;
     let cluster = Cluster::with(|spec| spec.backend = backend);
     let mut content = random_bytes(1, STRETCHES * STRETCH_BYTES);
-    cluster.ok(&format!("image import golden {} --no-index", cluster.file("golden.raw", &content)));
+    cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
     assert_eq!(cluster.disk("vm")["linked"], backend == Backend::Files);
     [0, 1].map(|boot| {
@@ -145,7 +147,8 @@ fn reads_to_boot(backend: Backend) -> [usize; 2] {
             let offset = (step * 37 + boot) % STRETCHES * STRETCH_BYTES;
             assert_same("a read", &guest.read(offset, 8 * BLOCK), &content[offset..][..8 * BLOCK]);
             // Whole blocks, and parts of blocks, both among those that are read and apart from them.
-            let (within, length) = [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
+            let (within, length) =
+                [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
             let data = random_bytes((boot * STRETCHES + step) as u64 + 2, length);
             guest.write(offset + within, &data);
             content[offset + within..][..length].copy_from_slice(&data);

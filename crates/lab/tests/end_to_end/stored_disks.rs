@@ -59,7 +59,8 @@ fn one_wrong_bit_of_a_volume_an_image_or_a_block_map_is_noticed() {
     for ((disk, content), redo_log) in disks.iter().zip(redo_logs) {
         assert_same(disk, &cluster.stored(disk), content);
         assert_eq!(blocks_by_the_audit(&redo_log), written);
-        let is_noticed = |file: &Path, offset| read_with_wrong_bit(&cluster, disk, file, offset).ok().as_ref() != Some(content);
+        let is_noticed =
+            |file: &Path, offset| read_with_wrong_bit(&cluster, disk, file, offset).ok().as_ref() != Some(content);
         let (volume, image) = (cluster.volumes_dir().join(disk), cluster.volumes_dir().join("golden"));
         let is_linked = cluster.disk(disk)["linked"] == true;
         assert!(is_noticed(&volume, 2 * BLOCK), "a listed block of {disk}");
