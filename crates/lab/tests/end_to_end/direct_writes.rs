@@ -19,14 +19,18 @@ fn blocks_written_directly(cluster: &Cluster) -> usize {
     total(cluster, "blockpool_directly_written_blocks_total", "")
 }
 
-/// Counts ops of every kind until the stream is drained, flushes and reads included.
+/// Counts writes, reads, flushes and discards until the stream is drained. Ops on names are left out, since idle hosts
+/// on a mount make 15 a second, and counting those would time the test.
 fn a_stream_is_written_once(backend: Backend) {
     const STREAM_BYTES: usize = 192 * MIB;
     let cluster = Cluster::with(|spec| spec.backend = backend);
     cluster.import("golden", &vec![1; STREAM_BYTES]);
     cluster.ok("disk clone clone --from golden");
     cluster.ok(&format!("disk create blank --size {STREAM_BYTES}"));
-    let spent = || ["array_ops_total", "array_bytes_total"].map(|name| cluster.array_metrics().sum(name));
+    let spent = || {
+        let metrics = cluster.array_metrics();
+        ["array_ops_total", "array_bytes_total"].map(|name| metrics.sum(name) - metrics.get(name, "other"))
+    };
     for (seed, disk) in [(1, "clone"), (2, "blank")] {
         let (content, before) = (random_bytes(seed, STREAM_BYTES), spent());
         cluster.connect(0, disk).write(0, &content);
