@@ -16,7 +16,7 @@ use super::indexes::indexing;
 use super::{Setup, start};
 use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
-use crate::content::{BLOCK_BYTES, IMAGES, Image, REGION_BYTES};
+use crate::content::{BLOCK_BYTES, IMAGE_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
 use crate::stored::{Blocks, DiskManifest, Storage, StoredDisk};
 
@@ -208,11 +208,13 @@ impl Volumes {
             let (address, path) = (self.array_address, Ledger::path(ledgers, desktop));
             async move {
                 let volume = disk_name(desktop);
-                let written = Control::connect(address).await?.written(&volume).await?;
+                let mut written = Control::connect(address).await?.written(&volume).await?;
                 let ledger = Ledger::load(&path)?;
                 if let Some(storage) = &self.storage {
                     let manifest = manifests.get(&volume).with_context(|| format!("{volume} has no manifest"))?;
                     let disk = StoredDisk::described_by(storage, manifest).await?;
+                    // A linked clone's label follows the disk.
+                    written.pop_if(|(block, _)| disk.is_linked && *block == IMAGE_BYTES / BLOCK_BYTES as u64);
                     check_block_map(&volume, &disk, &written, &ledger)?;
                 }
                 compare(&volume, &written, &ledger)

@@ -1,6 +1,6 @@
 //! Images' indexes (R13): the commands that write them, and what hosts gain from them.
 
-use crate::harness::{Cluster, MIB, assert_same, nbd, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
 use crate::in_and_out::{array_bytes, on_array};
 use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::Backend;
@@ -30,6 +30,14 @@ fn overwrite(path: &Path, offset: usize, bytes: &[u8]) {
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(bytes, offset as u64).unwrap();
     file.sync_all().unwrap();
+}
+
+fn overwrite_volume(cluster: &Cluster, name: &str, offset: usize, bytes: &[u8]) {
+    if cluster.spec().backend == Backend::Files {
+        return overwrite(&cluster.volumes_dir().join(name), offset, bytes);
+    }
+    let write = format!("write -s {} {offset} {}", cluster.file("change", bytes), bytes.len());
+    tool("qemu-io").args(["-f", "raw", "-c", &write, &cluster.array_uri(name)]).succeeds();
 }
 
 #[test]
@@ -72,8 +80,8 @@ fn a_huge_sparse_file_is_imported_or_adopted_at_once_and_its_index_goes_with_the
     assert_eq!(index_files(&cluster), [] as [PathBuf; 0]);
     assert_eq!(
         fs::read_dir(cluster.volumes_dir().join(".blockpool/volumes")).unwrap().count(),
-        3,
-        "the metadata's, and those that remember the two names"
+        2,
+        "those that remember the two names"
     );
 }
 
@@ -123,7 +131,8 @@ fn load_pieces(cluster: &Cluster, image: &str) {
     let trace = fs::read_dir(cluster.volumes_dir()).unwrap().map(|entry| entry.unwrap().path()).find(is_trace).unwrap();
     let volume = VolumeId(u64::from_str_radix(trace.to_string_lossy().rsplit('-').next().unwrap(), 16).unwrap());
     let steps = (1..=8).flat_map(|page| Step::of(page * 128 - 1..page * 128)).collect();
-    overwrite(&trace, 0, &boot_trace::encode(volume, 0, &[Boot { reader: 0, steps, is_complete: true }]));
+    let bytes = boot_trace::encode(volume, 0, &[Boot { reader: 0, steps, is_complete: true }]);
+    overwrite_volume(cluster, &trace.file_name().unwrap().to_string_lossy(), 0, &bytes);
     cluster.ok(&format!("image warm {image}"));
 }
 
@@ -152,29 +161,52 @@ fn a_damaged_foreign_or_missing_index_changes_no_read() {
     cluster.ok("status");
 }
 
-#[test]
-fn a_changed_image_fails_the_read_and_raises_the_alarm_but_a_clone_has_its_own_volume() {
-    let (cluster, content) = (on_files(), random_bytes(1, 4 * MIB));
+/// Leaves the block at 1 MiB of `golden` changed and noticed, with `vm` a clone from before. Then calls `read_clone`,
+/// and mends the image.
+fn with_changed_image(backend: Backend, read_clone: impl FnOnce(nbd::Client, &[u8])) {
+    let (cluster, content) = (Cluster::with(|spec| spec.backend = backend), random_bytes(1, 4 * MIB));
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
-    let image = cluster.volumes_dir().join("golden");
-    overwrite(&image, MIB, b"change");
+    overwrite_volume(&cluster, "golden", MIB, b"change");
     load_pieces(&cluster, "golden");
 
     let mut client = cluster.connect(0, "golden");
-    client.send(&nbd::request(nbd::READ, MIB as u64, BLOCK as u32)).unwrap();
-    assert_eq!(client.reply().unwrap(), libc::EIO as u32);
+    assert_read_fails(&mut client, MIB);
     assert_same("the block after it", &client.read(MIB + BLOCK, BLOCK), &content[MIB + BLOCK..][..BLOCK]);
     wait_until("it is counted", || total(&cluster, "blockpool_image_blocks_mismatched_total") > 0);
     let status = cluster.command(&["status"]).output().unwrap();
     assert!(String::from_utf8_lossy(&status.stdout).contains("golden: the image's volume no longer matches"));
     assert_eq!(status.status.code(), Some(2));
-    assert_same("the clone", &cluster.connect(1, "vm").read(0, content.len()), &content);
+    read_clone(cluster.connect(1, "vm"), &content);
 
-    overwrite(&image, MIB, &content[MIB..][..BLOCK]);
+    overwrite_volume(&cluster, "golden", MIB, &content[MIB..][..BLOCK]);
     cluster.ok("image index golden");
     assert_same("the image", &client.read(0, content.len()), &content);
+    assert_same("the clone", &cluster.connect(1, "vm").read(0, content.len()), &content);
     cluster.ok("status");
+}
+
+#[track_caller]
+fn assert_read_fails(client: &mut nbd::Client, offset: usize) {
+    client.send(&nbd::request(nbd::READ, offset as u64, BLOCK as u32)).unwrap();
+    assert_eq!(client.reply().unwrap(), libc::EIO as u32);
+}
+
+#[test]
+fn a_changed_image_fails_the_read_and_raises_the_alarm_but_a_whole_clone_has_its_own_volume() {
+    with_changed_image(Backend::StandIn, |mut clone, content| {
+        assert_same("the clone", &clone.read(0, content.len()), content)
+    });
+}
+
+#[test]
+fn a_changed_image_fails_a_linked_clones_read_of_that_block_and_no_other() {
+    with_changed_image(Backend::Files, |mut clone, content| {
+        assert_read_fails(&mut clone, MIB);
+        for part in [0..MIB, MIB + BLOCK..content.len()] {
+            assert_same("the clone", &clone.read(part.start, part.len()), &content[part]);
+        }
+    });
 }
 
 /// Reads 16 KiB at every 256 KiB from `start` on, in a scrambled order, and checks it.
