@@ -11,12 +11,8 @@ const BLOCK: usize = 4096;
 /// The array charges one op for each of these.
 const OP_BYTES: usize = 64 << 10;
 
-fn total(cluster: &Cluster, name: &str, label: &str) -> usize {
-    (0..3).map(|host| cluster.metrics(host).get(name, label) as usize).sum()
-}
-
 fn blocks_written_directly(cluster: &Cluster) -> usize {
-    total(cluster, "blockpool_directly_written_blocks_total", "")
+    (0..3).map(|host| cluster.metrics(host).sum("blockpool_directly_written_blocks_total") as usize).sum()
 }
 
 /// Counts writes, reads, flushes and discards until the stream is drained. Ops on names are left out, since idle hosts
@@ -39,7 +35,6 @@ fn a_stream_is_written_once(backend: Backend) {
         let ops = (after[0] - before[0]) / (STREAM_BYTES / OP_BYTES) as f64;
         let bytes = (after[1] - before[1]) / STREAM_BYTES as f64;
         let cost = format!("{disk} took {ops:.3} times the ops and {bytes:.3} times the bytes of writing in place");
-        eprintln!("{cost}");
         assert!(ops <= 1.1 && bytes <= 1.1, "{cost}");
         cluster.assert_holds(1, disk, &content);
     }
@@ -136,40 +131,40 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
     }
 }
 
-/// The hosts' reads of the array for a clone's first boot, and for its second after every host has restarted.
-fn reads_to_boot(backend: Backend) -> [usize; 2] {
-    const STRETCHES: usize = 128;
-    const STRETCH_BYTES: usize = MIB / 2;
+/// The array's read ops for a cold boot of a clone that has blocks of its own. The guest reads all of its disk, in a
+/// scrambled order. How far the hosts read ahead depends on timing, and so would the count if any of that were wasted.
+fn reads_to_boot(backend: Backend) -> usize {
+    const STRETCHES: usize = 1024;
     let cluster = Cluster::with(|spec| spec.backend = backend);
-    let mut content = random_bytes(1, STRETCHES * STRETCH_BYTES);
+    let mut content = random_bytes(1, STRETCHES * OP_BYTES);
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
-    assert_eq!(cluster.disk("vm")["linked"], backend == Backend::Files);
-    [0, 1].map(|boot| {
-        let mut guest = cluster.connect(boot, "vm");
-        for step in 0..STRETCHES {
-            let offset = (step * 37 + boot) % STRETCHES * STRETCH_BYTES;
-            assert_same("a read", &guest.read(offset, 8 * BLOCK), &content[offset..][..8 * BLOCK]);
-            // Whole blocks, and parts of blocks, both among those that are read and apart from them.
-            let (within, length) =
-                [(BLOCK, BLOCK), (512, 1024), (64 * BLOCK, 2 * BLOCK), (64 * BLOCK + 512, 512)][step % 4];
-            let data = random_bytes((boot * STRETCHES + step) as u64 + 2, length);
-            guest.write(offset + within, &data);
-            content[offset + within..][..length].copy_from_slice(&data);
-        }
-        drop(guest);
-        cluster.ok("drain");
-        cluster.wait_for_state("vm", "clean");
-        let reads = total(&cluster, "blockpool_array_ops_total", "read");
-        (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
-        (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
-        reads
-    })
+    assert_eq!(cluster.disk("vm")["linked"], backend == Backend::Mount);
+    let stretches = || (0..STRETCHES).map(|step| step * 37 % STRETCHES * OP_BYTES);
+
+    let mut guest = cluster.connect(0, "vm");
+    for offset in stretches().step_by(4).map(|stretch| stretch + BLOCK) {
+        content[offset..][..BLOCK].copy_from_slice(&random_bytes(offset as u64, BLOCK));
+        guest.write(offset, &content[offset..][..BLOCK]);
+    }
+    drop(guest);
+    cluster.ok("drain");
+    cluster.wait_for_state("vm", "clean");
+    (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+    (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
+
+    let reads = || cluster.array_metrics().get("array_ops_total", "read") as usize;
+    let (before, mut guest) = (reads(), cluster.connect(1, "vm"));
+    stretches().for_each(|offset| assert_same("a read", &guest.read(offset, OP_BYTES), &content[offset..][..OP_BYTES]));
+    reads() - before
 }
 
 #[test]
 fn a_linked_clone_boots_with_no_more_reads_than_a_whole_one() {
-    let (whole, linked) = (reads_to_boot(Backend::StandIn), reads_to_boot(Backend::Files));
-    eprintln!("{linked:?} reads, and {whole:?} for a whole clone");
-    assert!(linked[0] <= whole[0] && linked[1] <= whole[1], "{linked:?} reads, and {whole:?} for a whole clone");
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (whole, linked) = (reads_to_boot(Backend::StandIn), reads_to_boot(Backend::Mount));
+    // On a mount even idle hosts read about once a second.
+    assert!(linked <= whole + whole / 50, "{linked} reads, and {whole} for a whole clone");
 }
