@@ -13,7 +13,7 @@ Times are seconds on one clock. `got` holds runs of values (content.py). The eve
     reopened     a disk's content after `disk reopen`, and its `volume`. Later events are judged from those
     restored     the content of a disk that was restored from a snapshot
     observation  something that the fault driver saw for itself
-    direct-writes  a host has counted more of them. Some must come in each half of the time until `faults-over`
+    direct-writes  a host has counted more of them. Some must come in every minute or two until `faults-over`
 """
 
 import collections
@@ -23,6 +23,9 @@ from bisect import bisect_left
 from math import inf
 
 from content import BLOCK, UNKNOWN, ZEROS, from_runs
+
+# Longer than the guests are off in any episode.
+DIRECT_WRITES_SECONDS = 60
 
 PROMISES = {
     "1": "1. Drained and write-through writes are on the volume",
@@ -150,7 +153,8 @@ def check(events):
         _check_too_few_peers(verdict, window, requests)
     for end in (event["at"] for event in events if event["kind"] == "faults-over"):
         times = [event["at"] for event in events if event["kind"] == "direct-writes"]
-        for since, until in [(0, end / 2), (end / 2, end)]:
+        parts = max(int(end // DIRECT_WRITES_SECONDS), 1)
+        for since, until in ((end * part / parts, end * (part + 1) / parts) for part in range(parts)):
             verdict.judge("direct", not any(since <= time <= until for time in times) and f"none from {since} to {until}")
     crashes = [event["at"] for event in events if event["kind"] == "array-crash"]
     for first, *later in by_disk.values():

@@ -133,7 +133,7 @@ class BlockMaps(unittest.TestCase):
         self.assertEqual(broken(with_volume([10, 0], [10, 20])), ["1"])
 
     def test_direct_writes_must_go_on_throughout(self):
-        early, late, end = [{"kind": kind, "at": at} for kind, at in [("direct-writes", 1), ("direct-writes", 9), ("faults-over", 10)]]
+        early, late, end = [{"kind": kind, "at": at} for kind, at in [("direct-writes", 1), ("direct-writes", 90), ("faults-over", 120)]]
         self.assertEqual(broken(others=[early, late, end]), [])
         self.assertEqual(broken(others=[early, end]), ["direct"])
 
