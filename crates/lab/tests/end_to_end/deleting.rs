@@ -164,7 +164,6 @@ fn with_a_stuck_clone(fault: MountFault, scope: Scope) -> Cluster {
     cluster.import("golden", &vec![0; 16 * MIB]);
     cluster.ok("disk clone hog --from golden");
     cluster.ok("disk create calm --size 4MiB");
-    cluster.allocate_redo_log("calm");
     let (mut hog, mut calm) = (cluster.connect(0, "hog"), cluster.connect(0, "calm"));
     hog.write(0, &[1; 4096]);
     calm.write(0, &random_bytes(1, 4 * MIB));
@@ -197,21 +196,21 @@ fn a_full_array_costs_no_session_and_the_disk_that_filled_it_is_deleted() {
 }
 
 #[test]
-fn on_a_full_array_even_overwrites_wait_for_room_in_the_redo_log_and_a_delete_needs_none() {
+fn on_a_full_array_overwrites_beyond_the_reserve_wait_for_room_and_a_delete_needs_none() {
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
-    cluster.ok("disk create vm --size 1MiB");
+    cluster.ok("disk create vm --size 8MiB");
     cluster.ok("disk create spare --size 1MiB");
-    let (mut client, content) = (cluster.connect(0, "vm"), random_bytes(2, MIB));
-    client.write(0, &random_bytes(1, MIB));
+    let (mut client, content) = (cluster.connect(0, "vm"), random_bytes(2, 8 * MIB));
+    client.write(0, &random_bytes(1, 8 * MIB));
     cluster.ok("drain");
     cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
     client.write(0, &content);
     let status = || cluster.command(&["status"]).start().finish().stdout;
     wait_until("status says so", || status().contains("vm: its redo log fails on host-0 ("));
-    assert_eq!(cluster.disk("vm")["unlogged_bytes"], MIB);
+    assert!(cluster.disk("vm")["unlogged_bytes"].as_u64() > Some(MIB as u64));
     cluster.ok("disk delete spare");
     cluster.heal_mounts(None).unwrap();
     cluster.ok("drain");

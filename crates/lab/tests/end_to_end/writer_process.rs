@@ -36,7 +36,6 @@ fn assert_no_agent_ran(cluster: &Cluster) {
 /// A disk that its owner has written to the array before, and that stays connected.
 fn used_disk(cluster: &Cluster, name: &str) -> nbd::Client {
     cluster.ok(&format!("disk create {name} --size 1MiB"));
-    cluster.allocate_redo_log(name);
     let mut client = cluster.connect(0, name);
     client.write(0, &random_bytes(1, MIB));
     cluster.ok(&format!("drain {name}"));

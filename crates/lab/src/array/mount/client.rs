@@ -180,6 +180,10 @@ impl Client {
         if self.server.faults.has(MountFault::Full, &self.name, inode) { Err(Errno::ENOSPC) } else { Ok(()) }
     }
 
+    pub fn lacks_fallocate(&self, inode: u64) -> bool {
+        self.server.faults.has(MountFault::NoFallocate, &self.name, Some(inode))
+    }
+
     pub fn has_vanished(&self, inode: u64) -> bool {
         self.is_severed.load(Ordering::Relaxed) || self.server.faults.has(MountFault::Vanish, &self.name, Some(inode))
     }

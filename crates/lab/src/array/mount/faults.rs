@@ -15,6 +15,8 @@ pub enum MountFault {
     Fail,
     /// Whatever needs new space fails with ENOSPC. Overwriting works
     Full,
+    /// Punching holes and allocating are not supported, as on NFS 3
+    NoFallocate,
     /// The mount point is bare, or the volume missing, and whatever was open is stale for good
     Vanish,
     /// The mount point is bare, but whatever was open still works, as after `umount --lazy`

@@ -328,6 +328,9 @@ impl Filesystem for Protocol {
     ) {
         let mode = rustix::fs::FallocateFlags::from_bits_retain(mode.bits().cast_unsigned());
         let allocate = move |client: &Client, file: &OpenFile| {
+            if client.lacks_fallocate(id.0) {
+                return Err(Errno::EOPNOTSUPP);
+            }
             if !mode.contains(rustix::fs::FallocateFlags::PUNCH_HOLE) {
                 client.check_space(Some(id.0))?;
             }

@@ -5,7 +5,6 @@ use blockpool_lab::cluster::{Lab, LabSpec, Metrics, scrape};
 use blockpool_lab::stored::{self, Storage};
 use serde_json::Value;
 use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -151,13 +150,6 @@ impl Cluster {
 
     pub fn array_metrics(&self) -> Metrics {
         scrape(&self.lab.array().expect("the lab has a stand-in array").metrics).unwrap()
-    }
-
-    /// Allocates the whole of a new disk's redo log, so that one lap of it needs no room on a full array.
-    pub fn allocate_redo_log(&self, disk: &str) {
-        let path = self.lab.volumes_dir().join(self.disk(disk)["redo_log"].as_str().unwrap());
-        let content = std::fs::read(&path).unwrap();
-        File::options().write(true).open(path).unwrap().write_all(&content).unwrap();
     }
 
     /// Kills every process at the same moment, and starts them again.

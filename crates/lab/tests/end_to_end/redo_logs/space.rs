@@ -1,10 +1,14 @@
-//! A redo log must not fill the array and then wait for room that only it could give back.
+//! What a redo log takes on the array. It keeps a reserve for overwrites, gives the rest back, and never waits for room
+//! that only it could give back.
 
+use super::{RedoFile, on_files};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Backend;
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::PathBuf;
 use tempfile::TempDir;
 
@@ -40,6 +44,16 @@ impl SmallFileSystem {
         let excess = space.f_bavail * space.f_frsize - bytes;
         tool("fallocate").arg(format!("--length={excess}")).arg(self.path().join("filler")).succeeds();
     }
+
+    fn fill(&self) {
+        let mut filler = fs::File::create(self.path().join("filler")).unwrap();
+        // Blocks are allocated late, so a flush can make room again.
+        for _ in 0..3 {
+            while filler.write_all(&[1; 4096]).is_ok() {}
+            filler.sync_all().unwrap();
+        }
+        assert_eq!(rustix::fs::statvfs(self.path()).unwrap().f_bavail, 0);
+    }
 }
 
 impl Drop for SmallFileSystem {
@@ -72,4 +86,76 @@ fn overwrites_of_more_than_the_arrays_free_space_reach_the_volume() {
     }
     cluster.ok("drain vm");
     assert_same("the volume", &fs::read(volume).unwrap(), &content);
+}
+
+fn without_fallocate() -> Option<Cluster> {
+    let cluster = Ability::Fuse.is_here_or_skip().then(|| Cluster::with(|spec| spec.backend = Backend::Mount))?;
+    cluster.break_mount(MountFault::NoFallocate, Scope::default()).unwrap();
+    Some(cluster)
+}
+
+fn bytes_taken(cluster: &Cluster, disk: &str) -> usize {
+    RedoFile::of(cluster, disk).file.metadata().unwrap().blocks() as usize * 512
+}
+
+/// The disk's first write is a small one, so most of the reserve has never been written when the array fills up.
+fn overwrite_on_a_full_array(cluster: &Cluster, volume: PathBuf, fill: impl FnOnce()) {
+    let mut content = random_bytes(1, 8 * MIB);
+    fs::write(&volume, &content).unwrap();
+    cluster.ok("disk adopt vm");
+    cluster.connect(0, "vm").write(0, &content[..4096]);
+    cluster.ok("drain");
+    fill();
+    for (seed, length) in (2..).zip([MIB, 4096, MIB, MIB / 2, MIB]) {
+        content[MIB..][..length].copy_from_slice(&random_bytes(seed, length));
+        cluster.connect(seed as usize % 2, "vm").write(MIB, &content[MIB..][..length]);
+        cluster.ok("drain");
+        assert_same("the volume", &fs::read(&volume).unwrap(), &content);
+    }
+}
+
+#[test]
+fn overwrites_that_fit_the_reserve_are_drained_on_a_full_array() {
+    if !Ability::LoopDevices.is_here_or_skip() {
+        return;
+    }
+    let small = SmallFileSystem::new();
+    let cluster = Cluster::with(|spec| (spec.backend, spec.mounts) = (Backend::Files, Some(small.mounts())));
+    overwrite_on_a_full_array(&cluster, small.path().join("array/vm"), || small.fill());
+}
+
+#[test]
+fn storage_that_cannot_allocate_gets_the_reserve_written() {
+    let Some(cluster) = without_fallocate() else { return };
+    let fill = || cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    overwrite_on_a_full_array(&cluster, cluster.volumes_dir().join("vm"), fill);
+}
+
+#[test]
+fn without_hole_punching_a_redo_log_grows_no_larger_than_its_peak() {
+    let Some(cluster) = without_fallocate() else { return };
+    cluster.ok("disk create vm --size 8MiB");
+    for seed in 0..8 {
+        cluster.connect(0, "vm").write(0, &random_bytes(seed, 2 * MIB));
+        cluster.ok("drain");
+    }
+    assert!(bytes_taken(&cluster, "vm") < 5 * MIB / 2, "{} bytes", bytes_taken(&cluster, "vm"));
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, 2 * MIB), &random_bytes(7, 2 * MIB));
+}
+
+#[test]
+fn a_disk_that_has_moved_between_bursts_keeps_only_its_reserve() {
+    let cluster = on_files();
+    cluster.ok("disk create vm --size 32MiB");
+    cluster.ok("disk durable-flush vm on");
+    for seed in 0..6 {
+        let mut client = cluster.connect(seed as usize % 2, "vm");
+        client.write(0, &random_bytes(seed, 12 * MIB));
+        cluster.ok("drain");
+        // A running guest goes on writing, so the redo log doesn't come to rest before the move.
+        client.write(31 * MIB, &[1; 4096]);
+        client.flush();
+    }
+    cluster.ok("drain");
+    wait_until("the redo log has shrunk", || bytes_taken(&cluster, "vm") < 2 * MIB);
 }

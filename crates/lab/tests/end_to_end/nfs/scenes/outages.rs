@@ -125,8 +125,7 @@ fn the_export_fills_up() {
     let site = Site::start();
     site.ok("disk create junk --size 16MiB");
     site.ok("disk create vm --size 4MiB");
-    // Deleting it has to free what the other disk needs: 4 MiB in its redo log, as much in its volume, and the headers.
-    site.connect(1, "junk").write(0, &random_bytes(1, 9 * MIB));
+    site.connect(1, "junk").write(0, &random_bytes(1, 8 * MIB));
     let mut guest = site.connect(0, "vm");
     guest.write(0, &[1; 4096]);
     site.ok("drain");
@@ -134,7 +133,7 @@ fn the_export_fills_up() {
     nfsctl("fill");
     let content = random_bytes(2, 4 * MIB);
     guest.write(0, &content);
-    site.connect(1, "junk").write(9 * MIB, &random_bytes(3, MIB));
+    site.connect(1, "junk").write(8 * MIB, &random_bytes(3, MIB));
     let mut drain = site.command(&["drain", "vm"]).start();
     site.fails(&format!("image import golden {}", site.file("golden.raw", &content)));
     thread::sleep(A_WHILE);
