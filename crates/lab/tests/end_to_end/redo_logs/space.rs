@@ -151,10 +151,14 @@ fn a_disk_that_has_moved_between_bursts_keeps_only_its_reserve() {
     for seed in 0..6 {
         let mut client = cluster.connect(seed as usize % 2, "vm");
         client.write(0, &random_bytes(seed, 12 * MIB));
-        cluster.ok("drain");
         // A running guest goes on writing, so the redo log doesn't come to rest before the move.
-        client.write(31 * MIB, &[1; 4096]);
-        client.flush();
+        let mut drain = cluster.command(&["drain"]).start();
+        let mut writes_after_drain = 0..3;
+        while drain.is_running() || writes_after_drain.next().is_some() {
+            client.write(31 * MIB, &[1; 4096]);
+            client.flush();
+        }
+        drain.succeeds();
     }
     cluster.ok("drain");
     wait_until("the redo log has shrunk", || bytes_taken(&cluster, "vm") < 2 * MIB);
