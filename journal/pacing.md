@@ -105,7 +105,8 @@ met 0.95. The last row does meet both limits. It was told the busiest host's num
 host would slow the whole cell. It makes the mean write three times as long. The slowest writers lose 9% by it in one load, and gain 35% in the other.
 
 So the index over all writers rewards slowing a writer whose host has room, and is the wrong measure for that stretch. The old loads now meet the old limits
-between hosts that have equally many writers (1.000 and 0.999), beside the check of the slowest share. **That is less than the old tests asked,** since it lets
+between hosts that have equally many writers (1.000 and 0.999), beside the check of the slowest share. A throttle that pauses every other disk four times as long
+as the rest gets 0.82 and 0.85 there, and the check of the slowest share alone misses it in the first load. **That is less than the old tests asked,** since it lets
 unlike hosts differ for as long as some have room.
 
 The 35% shows something that is still wrong. An old backlog counts for up to 9 writers, so a host that slows nobody can get more of the array than one
