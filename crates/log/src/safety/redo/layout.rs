@@ -123,7 +123,7 @@ impl Layout {
         pieces.map(move |piece| self.address(piece.start)..self.address(piece.end - 1) + 1)
     }
 
-    pub(super) fn lap_start(self, position: Position) -> Position {
+    pub fn lap_start(self, position: Position) -> Position {
         position - position % self.ring_blocks
     }
 
