@@ -1,6 +1,5 @@
 //! Where things are in a redo log's volume.
 
-use super::block_map::MAPPED_BLOCKS;
 use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange};
 use std::ops::Range;
 
@@ -29,6 +28,8 @@ const RESERVE_BYTES: u64 = 1 << 20;
 /// With the short rings of tests, the reserve is no more than this share of the ring.
 const MOST_RESERVE_SHARE: u64 = 3;
 
+/// Blocks from here on, which is 16 TiB, always count as listed.
+pub const MAPPED_BLOCKS: BlockAddr = 1 << 32;
 /// A roaring bitmap takes at most a bit for each block, and a few bytes more for each of its chunks.
 const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
 const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
