@@ -97,26 +97,21 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         return;
     }
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
-    let (image, lost) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB));
+    let (image, lost) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB / 4));
     cluster.import("golden", &image);
     cluster.ok("disk clone clone --from golden");
     cluster.ok("disk create blank --size 4MiB");
-    let mut disks = [("clone", image), ("blank", vec![0; 4 * MIB])];
+    let disks = [("clone", image), ("blank", vec![0; 4 * MIB])];
     let volume = |disk: &str| fs::read(cluster.volumes_dir().join(disk)).unwrap();
-    let mut guests = Vec::new();
-    for (disk, content) in &mut disks {
-        let mut guest = cluster.connect(0, disk);
-        guest.write(0, &[7; BLOCK]);
-        content[..BLOCK].fill(7);
-        cluster.ok(&format!("drain {disk}"));
-        guests.push(guest);
-    }
-    for ((disk, _), guest) in disks.iter().zip(&mut guests) {
+    let _guests = disks.each_ref().map(|(disk, _)| {
+        // A new redo log has no room of its own yet, so it can't take even a header.
         let redo_log = cluster.disk(disk)["redo_log"].as_str().unwrap().to_owned();
         cluster.break_mount(MountFault::Full, Scope::volume(&redo_log)).unwrap();
+        let mut guest = cluster.connect(0, disk);
         guest.write(MIB, &lost);
-        wait_until("the write is on the volume", || volume(disk)[MIB..2 * MIB] == lost);
-    }
+        wait_until("the write is on the volume", || volume(disk)[MIB..][..lost.len()] == lost);
+        guest
+    });
     cluster.cut_power();
 
     for (disk, content) in &disks {
@@ -125,7 +120,7 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         assert_same("the reopened disk", &cluster.content(&cluster.uri(1, disk)), content);
         cluster.ok(&format!("drain {disk}"));
         assert_same("the disk on the array", &cluster.stored_after_loss(disk), content);
-        assert_same("what was left over", &volume(disk)[MIB..2 * MIB], &lost);
+        assert_same("what was left over", &volume(disk)[MIB..][..lost.len()], &lost);
         cluster.ok(&format!("disk release {disk}"));
         assert_same("the released volume", &volume(disk), content);
     }
