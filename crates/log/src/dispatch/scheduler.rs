@@ -29,6 +29,7 @@ struct Scheduled {
     rank: Rank,
     /// As of this run of the scheduler.
     unsent_ops: usize,
+    in_flight_bytes: usize,
     is_hung: bool,
     awaits_first_answer: bool,
 }
@@ -59,11 +60,14 @@ impl Scheduler {
         } else {
             self.begin_passes(shared, disks, images, another_hangs);
         }
-        let Shared { io, array, .. } = shared;
+        let Shared { io, array, memory, .. } = shared;
+        // A hung pass must not keep the room from other disks. While it hangs, each new pass risks only one request.
+        let in_flight_bytes = self.passes.iter().filter(|pass| !pass.is_hung).map(|pass| pass.in_flight_bytes).sum();
+        let mut room_bytes = memory.limits().in_flight_bytes.saturating_sub(in_flight_bytes);
         let mut sent_all = true;
         for scheduled in self.passes.iter().filter(|pass| !pass.is_hung) {
             if let Some(pass) = destage_of(disks, scheduled.disk).and_then(|it| it.pass_mut(scheduled.work)) {
-                sent_all &= pass.send(io, array, another_hangs);
+                sent_all &= pass.send(io, array, another_hangs, &mut room_bytes);
             }
         }
         self.wake_at = if sent_all { None } else { array.pacer.next_send() };
@@ -77,6 +81,7 @@ impl Scheduler {
             let Some(pass) = destage.pass(scheduled.work) else { return false };
             scheduled.is_hung = pass.is_hung(shared.io.now(), &shared.array.pacer);
             scheduled.awaits_first_answer = pass.awaits_first_answer();
+            scheduled.in_flight_bytes = pass.in_flight_bytes();
             scheduled.unsent_ops = destage.unsent_ops(scheduled.work);
             if scheduled.is_hung {
                 destage.cut_short(scheduled.work);
@@ -108,8 +113,15 @@ impl Scheduler {
             let Some((owner, view)) = disk.as_owner() else { continue };
             if owner.begin_pass(shared, view, images, work, turn) {
                 let (rank, unsent_ops) = (turn.rank, owner.destage_mut().unsent_ops(work));
-                let scheduled =
-                    Scheduled { disk: id, work, rank, unsent_ops, is_hung: false, awaits_first_answer: true };
+                let scheduled = Scheduled {
+                    disk: id,
+                    work,
+                    rank,
+                    unsent_ops,
+                    in_flight_bytes: 0,
+                    is_hung: false,
+                    awaits_first_answer: true,
+                };
                 self.passes.insert(self.passes.partition_point(|pass| pass.rank <= rank), scheduled);
             }
             disk.step_view(shared);

@@ -14,6 +14,8 @@ const READ_RECORD_EVERY: Duration = Duration::from_secs(600);
 pub(crate) struct Demand {
     pub clients: usize,
     pub is_draining: bool,
+    /// A drain waits for writes that are not logged yet.
+    pub drain_needs_logging: bool,
 }
 
 pub(crate) struct Idleness {

@@ -35,6 +35,8 @@ pub(crate) struct Limits {
     pub entry_bytes: usize,
     /// The most that one pass applies. It holds those blocks in memory until they are written.
     pub pass_bytes: usize,
+    /// For all requests of passes that the array has yet to answer. Each has a copy of its bytes, outside the cache.
+    pub in_flight_bytes: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
@@ -54,6 +56,7 @@ impl Limits {
             slice_bytes: memory_bytes * 95 / 100,
             entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
+            in_flight_bytes: (memory_bytes / 32).clamp(1 << 20, 16 << 20),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }

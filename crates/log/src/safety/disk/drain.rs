@@ -7,6 +7,7 @@ use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::policy::members::hosts::Hosts;
 use crate::policy::members::membership::Liveness;
+use crate::safety::contents::disk_contents::DiskContents;
 use crate::safety::metadata::view::{RecordView, Ticket};
 use blockpool_block::Incarnation;
 
@@ -33,6 +34,11 @@ impl Drains {
     /// Whether one is still unanswered although the record has been read for it.
     pub fn need_an_owner(&self, view: &RecordView) -> bool {
         self.0.iter().any(|drain| view.has_read(drain.ticket))
+    }
+
+    /// Whether all the writes that they wait for are logged.
+    pub fn are_logged(&self, contents: &DiskContents) -> bool {
+        self.0.iter().all(|drain| drain.through.is_some_and(|through| contents.has_logged(through)))
     }
 
     /// An ownership has ended. If this host owns the disk again, each must wait for all that is committed by then.
