@@ -29,7 +29,7 @@ struct Scheduled {
     rank: Rank,
     /// As of this run of the scheduler.
     unsent_ops: usize,
-    in_flight_bytes: usize,
+    awaited_ops: usize,
     is_hung: bool,
     awaits_first_answer: bool,
 }
@@ -61,13 +61,13 @@ impl Scheduler {
             self.begin_passes(shared, disks, images, another_hangs);
         }
         let Shared { io, array, memory, .. } = shared;
-        // A hung pass must not keep the room from other disks. While it hangs, each new pass risks only one request.
-        let in_flight_bytes = self.passes.iter().filter(|pass| !pass.is_hung).map(|pass| pass.in_flight_bytes).sum();
-        let mut room_bytes = memory.limits().in_flight_bytes.saturating_sub(in_flight_bytes);
+        // A hung pass must not keep the slots from other disks. While it hangs, each new pass risks only one request.
+        let in_flight = self.passes.iter().filter(|pass| !pass.is_hung).map(|pass| pass.awaited_ops).sum();
+        let mut free_slots = memory.limits().requests_in_flight.saturating_sub(in_flight);
         let mut sent_all = true;
         for scheduled in self.passes.iter().filter(|pass| !pass.is_hung) {
             if let Some(pass) = destage_of(disks, scheduled.disk).and_then(|it| it.pass_mut(scheduled.work)) {
-                sent_all &= pass.send(io, array, another_hangs, &mut room_bytes);
+                sent_all &= pass.send(io, array, another_hangs, &mut free_slots);
             }
         }
         self.wake_at = if sent_all { None } else { array.pacer.next_send() };
@@ -81,7 +81,7 @@ impl Scheduler {
             let Some(pass) = destage.pass(scheduled.work) else { return false };
             scheduled.is_hung = pass.is_hung(shared.io.now(), &shared.array.pacer);
             scheduled.awaits_first_answer = pass.awaits_first_answer();
-            scheduled.in_flight_bytes = pass.in_flight_bytes();
+            scheduled.awaited_ops = pass.awaited_ops();
             scheduled.unsent_ops = destage.unsent_ops(scheduled.work);
             if scheduled.is_hung {
                 destage.cut_short(scheduled.work);
@@ -118,7 +118,7 @@ impl Scheduler {
                     work,
                     rank,
                     unsent_ops,
-                    in_flight_bytes: 0,
+                    awaited_ops: 0,
                     is_hung: false,
                     awaits_first_answer: true,
                 };

@@ -14,6 +14,9 @@ pub(crate) const MESSAGE_BLOCKS: usize = 256;
 /// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.
 pub(crate) const MESSAGE_ENTRIES: usize = 4096;
 
+/// Keeps the copies that requests to the array hold within a 32nd of a host's memory.
+const MEMORY_BYTES_PER_REQUEST: usize = 2 << 20;
+
 /// Shares of a host's memory. They are ceilings: whatever the log doesn't use is the read cache's.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -35,8 +38,9 @@ pub(crate) struct Limits {
     pub entry_bytes: usize,
     /// The most that one pass applies. It holds those blocks in memory until they are written.
     pub pass_bytes: usize,
-    /// For all requests of passes that the array has yet to answer. Each has a copy of its bytes, outside the cache.
-    pub in_flight_bytes: usize,
+    /// How many requests all passes together may have at the array. Each takes memory outside the cache: a copy of up to
+    /// 64 KiB, and on files a thread.
+    pub requests_in_flight: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
@@ -56,7 +60,7 @@ impl Limits {
             slice_bytes: memory_bytes * 95 / 100,
             entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
-            in_flight_bytes: (memory_bytes / 32).clamp(1 << 20, 16 << 20),
+            requests_in_flight: (memory_bytes / MEMORY_BYTES_PER_REQUEST).clamp(16, 256),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }
