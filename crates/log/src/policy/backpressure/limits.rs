@@ -38,8 +38,8 @@ pub(crate) struct Limits {
     pub entry_bytes: usize,
     /// The most that one pass applies. It holds those blocks in memory until they are written.
     pub pass_bytes: usize,
-    /// How many requests all passes together may have at the array. Each takes memory outside the cache: a copy of up to
-    /// 64 KiB, and on files a thread.
+    /// How many requests all passes together may have at the array, and how many each takeover may. A request takes
+    /// memory outside the cache: its bytes, and on files a thread.
     pub requests_in_flight: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,

@@ -2,9 +2,10 @@
 
 use super::Position;
 use blockpool_block::Fingerprint;
+use serde::{Deserialize, Serialize};
 
 /// Where a logged block is, and what must be found there (R16).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// For zeros, that of the header which lists them.
     pub position: Position,

@@ -6,7 +6,7 @@ use crate::safety::contents::entries::Entries;
 use crate::safety::contents::maps::DiskMaps;
 
 const PAGE_RUNS: usize = 32_768;
-const PAGE_UNAPPLIED: usize = 8_192;
+const PAGE_UNAPPLIED: usize = 2_048;
 const PAGE_FINGERPRINTS: usize = 8_192;
 
 /// The page that begins at the cursor. A small disk's log and maps fit in one page, so its handover takes one round trip.
@@ -29,15 +29,12 @@ pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, curs
     if let Some(SealCursor::Diverged(start)) = page.next {
         let mut runs = maps.diverged.runs_from(start);
         page.diverged = runs.by_ref().take(PAGE_RUNS).collect();
-        page.next = Some(runs.next().map_or(SealCursor::Unapplied(0), |run| SealCursor::Diverged(*run.start())));
+        page.next = Some(runs.next().map_or(SealCursor::Bookmark(0), |run| SealCursor::Diverged(*run.start())));
     }
-    if let Some(SealCursor::Unapplied(start)) = page.next {
-        let runs = maps.applied.as_ref().and_then(|marks| marks.behind.get(start..)).unwrap_or_default();
-        page.chain_end = maps.applied.as_ref().map(|marks| marks.end);
-        page.unapplied = runs[..runs.len().min(PAGE_UNAPPLIED)].to_vec();
-        let is_last = runs.len() <= PAGE_UNAPPLIED;
-        page.next =
-            Some(if is_last { SealCursor::Fingerprints(0) } else { SealCursor::Unapplied(start + PAGE_UNAPPLIED) });
+    if let Some(SealCursor::Bookmark(start)) = page.next {
+        let (bookmark, next) = maps.bookmark.as_ref().map(|bookmark| bookmark.page(start, PAGE_UNAPPLIED)).unzip();
+        page.bookmark = bookmark;
+        page.next = Some(next.flatten().map_or(SealCursor::Fingerprints(0), SealCursor::Bookmark));
     }
     if let Some(SealCursor::Fingerprints(start)) = page.next {
         let mut fingerprints = maps.own.starting_at(start);
