@@ -1,6 +1,7 @@
 //! How memory is shared out, and how long things may take.
 
 use super::usage::FULL_ENTRY_BYTES;
+use blockpool_block::BLOCK_BYTES;
 pub(crate) use blockpool_block::TICK;
 use std::time::Duration;
 
@@ -14,8 +15,8 @@ pub(crate) const MESSAGE_BLOCKS: usize = 256;
 /// The most entries in one message, of which those beyond `MESSAGE_BLOCKS` are zeros.
 pub(crate) const MESSAGE_ENTRIES: usize = 4096;
 
-/// Keeps the copies that requests to the array hold within a 32nd of a host's memory.
-const MEMORY_BYTES_PER_REQUEST: usize = 2 << 20;
+/// What a request to the array usually reads or writes at most.
+pub(crate) const REQUEST_BLOCKS: usize = 16;
 
 /// Shares of a host's memory. They are ceilings: whatever the log doesn't use is the read cache's.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +39,7 @@ pub(crate) struct Limits {
     pub entry_bytes: usize,
     /// The most that one pass applies. It holds those blocks in memory until they are written.
     pub pass_bytes: usize,
-    /// How many requests all passes together may have at the array, and how many each takeover may. A request takes
+    /// How many requests all passes together may have at the array, and how many all takeovers may. A request takes
     /// memory outside the cache: its bytes, and on files a thread.
     pub requests_in_flight: usize,
     /// For disks' own fingerprints.
@@ -60,7 +61,7 @@ impl Limits {
             slice_bytes: memory_bytes * 95 / 100,
             entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
-            requests_in_flight: (memory_bytes / MEMORY_BYTES_PER_REQUEST).clamp(16, 256),
+            requests_in_flight: (memory_bytes / 32 / (REQUEST_BLOCKS * BLOCK_BYTES)).clamp(16, 256),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }
