@@ -5,7 +5,6 @@ use crate::policy::backpressure::limits::{MESSAGE_BLOCKS, MESSAGE_ENTRIES};
 use crate::safety::contents::entries::Entries;
 use crate::safety::contents::maps::DiskMaps;
 
-const PAGE_RUNS: usize = 32_768;
 const PAGE_UNAPPLIED: usize = 2_048;
 const PAGE_FINGERPRINTS: usize = 8_192;
 
@@ -14,7 +13,7 @@ pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, curs
     let next = Some(cursor).filter(|cursor| *cursor != SealCursor::END);
     let mut page = SealPage { watermark: entries.watermark(), age, next, ..SealPage::default() };
     if let Some(SealCursor::Entries(start)) = page.next {
-        page.next = maps.map(|_| SealCursor::Diverged(0));
+        page.next = maps.map(|_| SealCursor::Bookmark(0));
         let mut blocks = 0;
         for (range, version, block) in entries.starting_at(start) {
             if blocks == MESSAGE_BLOCKS || page.entries.len() == MESSAGE_ENTRIES {
@@ -26,11 +25,6 @@ pub(crate) fn page(entries: &Entries, age: LogAge, maps: Option<&DiskMaps>, curs
         }
     }
     let Some(maps) = maps else { return page };
-    if let Some(SealCursor::Diverged(start)) = page.next {
-        let mut runs = maps.diverged.runs_from(start);
-        page.diverged = runs.by_ref().take(PAGE_RUNS).collect();
-        page.next = Some(runs.next().map_or(SealCursor::Bookmark(0), |run| SealCursor::Diverged(*run.start())));
-    }
     if let Some(SealCursor::Bookmark(start)) = page.next {
         let (bookmark, next) = maps.bookmark.as_ref().map(|bookmark| bookmark.page(start, PAGE_UNAPPLIED)).unzip();
         page.bookmark = bookmark;
