@@ -1,12 +1,12 @@
 //! What an operator does between faults: taking a disk out and back in, and giving its name to a new one.
 
-use super::Draw;
 use super::check::Promise;
 use super::guest::Guest;
 use super::history::{Action, Via};
 use super::rig::Rig;
 use super::stamp::Stamp;
 use super::workload::SPOT_SECTORS;
+use super::{Draw, drained};
 use crate::cluster::Node;
 use anyhow::Result;
 use blockpool_block::Random;
@@ -19,7 +19,7 @@ pub fn renew(rig: &Rig, guest: &mut Guest, images: &[usize], random: &mut Random
     let export = if random.one_in(2) {
         replace(rig, guest.export, image)?
     } else {
-        release_and_adopt(rig, guest.export, image, random).map(|()| guest.export)?
+        release_and_adopt(rig, guest.export, random).map(|()| guest.export)?
     };
     *guest = guest.start_again(&rig.dialler, export, random.index(rig.lab.spec().hosts), random.next_u64());
     Ok(())
@@ -33,17 +33,17 @@ fn replace(rig: &Rig, disk: usize, image: usize) -> Result<usize> {
     rig.clone_disk(&name, image)
 }
 
-/// Reads its volume one last time first.
+/// Reads the disk from the array one last time first.
 pub fn delete(rig: &Rig, disk: usize) -> Result<()> {
     let name = rig.name(disk);
     rig.recorder.history().exports[disk].is_deleted = true;
     rig.drain(&[disk])?;
-    rig.read_whole(&[disk], |_| Via::DrainedArray)?;
+    drained::read_from_array(rig, &[disk])?;
     rig.eventually(|| rig.operate(&["disk", "delete", &name]))
 }
 
 /// A released volume is the disk, and may be written directly. Once it is adopted again, no host may remember it.
-fn release_and_adopt(rig: &Rig, disk: usize, image: usize, random: &mut Random) -> Result<()> {
+fn release_and_adopt(rig: &Rig, disk: usize, random: &mut Random) -> Result<()> {
     let name = rig.name(disk);
     rig.recorder.note(format!("releasing {name}, changing it, and adopting it"));
     rig.eventually(|| rig.operate(&["disk", "release", &name]))?;
@@ -55,7 +55,7 @@ fn release_and_adopt(rig: &Rig, disk: usize, image: usize, random: &mut Random) 
     let line = rig.connect(disk, Via::DrainedArray)?;
     rig.perform(&line, sectors.map(|sector| (Action::Write(content.after(sector)), sector, SPOT_SECTORS)))?;
     rig.perform(&line, [(Action::Flush, 0, 0)])?;
-    rig.operate(&["disk", "adopt", &name, "--scan-against", &rig.name(image)])
+    rig.operate(&["disk", "adopt", &name])
 }
 
 /// With every host up, no two copies of a disk's log may share a failure domain.
