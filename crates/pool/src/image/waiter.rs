@@ -39,7 +39,6 @@ pub struct Waiter {
     /// Whose use of the blocks this is, for eviction.
     user: u64,
     began: Time,
-    pub hosts_ahead: u8,
     wanted: Mask,
     /// The wanted blocks that have neither come nor been given up on.
     missing: Mask,
@@ -62,7 +61,7 @@ impl Waiter {
         };
         let mut blocks = Vec::with_capacity(wanted.count_ones() as usize);
         blocks.extend(indices(wanted).map(find));
-        Waiter { client, user, began: now, hosts_ahead: 0, wanted, missing, from_array: 0, blocks }
+        Waiter { client, user, began: now, wanted, missing, from_array: 0, blocks }
     }
 
     pub fn client(&self) -> Client {
