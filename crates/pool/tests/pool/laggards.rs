@@ -79,3 +79,13 @@ fn an_array_that_stops_for_all_is_read_at_most_twice_for_a_block() {
     assert_eq!(cluster.next_found().1, [content(0, 0)]);
     assert_eq!(cluster.bed.array.blocks_read, 2);
 }
+
+#[test]
+fn in_a_large_cell_only_a_far_slower_home_is_passed_by() {
+    for (lag, is_passed_by) in [(15 * MILLISECOND, false), (150 * MILLISECOND, true)] {
+        let mut cluster = Cluster::new(100, 8192);
+        cluster.bed.hosts[1].lag = lag;
+        cluster.cold_reads(0, 2, 0..1000);
+        assert_eq!(cluster.bed.hosts[0].pool.stats().homes_passed_by > 0, is_passed_by, "{lag:?}");
+    }
+}
