@@ -151,7 +151,12 @@ impl Operator {
         self.claims().delete_drafts(volume.id, earlier).await?;
         let fill = async {
             let fate = fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
-            let fate = fate.with_context(|| format!("can't fill {volume} in, so it stays a disk"))?;
+            let cannot_fill = || format!("can't fill {volume} in, so it stays a disk");
+            let fate = fate.with_context(cannot_fill)?;
+            // The block map goes with the release, and then nothing says which blocks came from a changed image.
+            if let (Fate::Replaced { .. }, Some(origin)) = (&fate, &disk.record.origin) {
+                self.ensure_unchanged(&origin.image).await.with_context(cannot_fill)?;
+            }
             self.ensure_no_clients(Kind::Disk, &volume.name).await.map(|()| fate)
         };
         let filled = fill.await;

@@ -241,6 +241,18 @@ fn a_release_that_finds_no_room_leaves_the_disk_as_it_was() {
 }
 
 #[test]
+fn a_release_does_not_fill_a_clone_in_from_an_image_that_has_changed() {
+    let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
+    let image = File::options().write(true).open(file_of(&cluster, "golden")).unwrap();
+    image.write_all_at(b"change", 6 * MIB as u64).unwrap();
+    assert!(cluster.fails("disk release vm").contains("golden has changed"));
+    assert_eq!(drafts(&cluster), [""; 0]);
+    image.write_all_at(&content[6 * MIB..][..4096], 6 * MIB as u64).unwrap();
+    cluster.ok("disk release vm");
+    assert_released(&cluster, &content);
+}
+
+#[test]
 fn a_release_whose_draft_has_been_removed_keeps_all_that_the_disk_is_restored_from() {
     let Some((cluster, content)) = with_linked_clone(Backend::Mount) else { return };
     assert!(!Held::at(&cluster, "disk release vm", "rename ", 0).refuse().finish().status.success());
