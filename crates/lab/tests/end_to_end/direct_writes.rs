@@ -121,8 +121,15 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         cluster.ok(&format!("drain {disk}"));
         assert_same("the disk on the array", &cluster.stored_after_loss(disk), content);
         assert_same("what was left over", &volume(disk)[MIB..][..lost.len()], &lost);
+
+        // A backup of the volume alone must have the zeros that a guest writes over leftovers.
+        let (zeros, mut content) = (MIB..MIB + 2 * BLOCK, content.clone());
+        content[zeros.clone()].fill(0);
+        cluster.connect(1, disk).write(zeros.start, &content[zeros.clone()]);
+        cluster.ok(&format!("drain {disk}"));
+        assert_same("the zeros on the volume", &volume(disk)[zeros.clone()], &content[zeros]);
         cluster.ok(&format!("disk release {disk}"));
-        assert_same("the released volume", &volume(disk), content);
+        assert_same("the released volume", &volume(disk), &content);
     }
 }
 
