@@ -4,6 +4,7 @@ use crate::harness::{Cluster, MIB, assert_same, random_bytes};
 use blockpool_lab::cluster::Backend;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 /// It has the image `gold` of 4 MiB, its clones `vm1` to `vm3`, the disk `blank`, and the deleted clone `gone`.
 const OLD_ETCD: &str = include_str!("upgrading/etcd-0.1.0.json");
@@ -78,6 +79,19 @@ fn a_bitmap_is_not_used_again_for_a_disk_that_has_been_released_since() {
     cluster.ok("disk release vm1");
     fs::rename(cluster.path("blank"), cluster.volumes_dir().join("blank")).unwrap();
     cluster.ok(&upgrade);
+    assert_same("the disk", &served(&cluster, "vm1"), &volume);
+}
+
+#[tokio::test]
+async fn a_bitmap_is_used_only_once_even_if_etcd_has_forgotten_the_release() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let (_, volume) = old_array(&cluster, &OLD_SLOTS);
+    let upgrade = format!("upgrade {}", cluster.file("old.json", OLD_ETCD.as_bytes()));
+    fs::remove_file(cluster.volumes_dir().join("blank")).unwrap();
+    assert!(cluster.fails(&upgrade).contains("blank"));
+    cluster.ok("disk release vm1");
+    cluster.connect_etcd().await.prune_tombstones(Duration::ZERO).await.unwrap();
+    assert!(cluster.fails(&upgrade).contains("blank"));
     assert_same("the disk", &served(&cluster, "vm1"), &volume);
 }
 
