@@ -55,7 +55,7 @@ fn reads_for_merges_and_of_own_files_are_told_apart() {
 
 #[test]
 fn new_data_is_written_directly_to_a_clone_and_through_the_ring_to_an_adopted_volume() {
-    let play = |uses_clones| Run::new(&Plan { uses_clones, ..tiny("patch").plan(0) }).play().unwrap();
+    let play = |uses_clones| Run::new(&Plan { uses_clones, ..tiny("stream").plan(0) }).play().unwrap();
     let [clones, adopted] = [true, false].map(play);
     assert!(clones.0["direct"] > 0.0 && clones.0["ring"] < adopted.0["ring"], "{clones:?} {adopted:?}");
     assert!(adopted.0["direct"] == 0.0 && adopted.0["apply"] > clones.0["apply"], "{clones:?} {adopted:?}");
