@@ -81,6 +81,8 @@ hosts, and demands ten seeds for each. 26 bugs are planted against R24.
 - The small host of that scene first had 32 KiB. The pool's maps didn't fit in that, nor one piece of a long write, nor one block of a
   slice beside a full mirror. It has 64 KiB, no pool, and short writes.
 - The check that the volume never goes back first failed for writes that were open during a reopen, which have no order.
+- Two of 70,000 seeds with new data ended their faults while every host was down and a reopen was still to be finished. The ending took
+  that for a drained disk. It now waits for the reopen, and fails if that never ends.
 
 **Two changes to the seeds of R25,** each for a seed that the new disks reshuffled into failing:
 

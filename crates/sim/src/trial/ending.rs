@@ -72,6 +72,7 @@ impl Trial {
                 self.settle_copy();
                 Some("a copy of the array is neither refused nor drained")
             }
+            Phase::Settle if self.disks.iter().any(|disk| disk.is_reopening) => Some("a reopen has not ended"),
             Phase::Settle if self.cluster.has_needless_order() => Some("a power-off order stands"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")
