@@ -149,7 +149,7 @@ class Guest(threading.Thread):
 
 
 class Stream(Guest):
-    """Fills its disk with runs of 256 KiB and more, which go to the volume directly, and uses what it has just written."""
+    """Fills its disk with long runs, most of which go to the volume directly, and uses what it has just written."""
 
     REST_SECONDS = 0.1
     RUN_CHANCE = 0.1  # for each round

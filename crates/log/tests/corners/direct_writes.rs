@@ -52,11 +52,11 @@ fn written(addr: u64) -> Block {
 #[test]
 fn only_long_runs_of_blocks_that_were_never_written_go_directly() {
     let mut guest = Guest::new(Rig::new(2, MEMORY));
-    assert_eq!(guest.write(0..63), 0, "too few in all");
-    assert_eq!(guest.write((1000..1160).filter(|addr| addr % 16 != 0)), 0, "no run is long enough");
-    assert_eq!(guest.write((2000..2048).chain(3000..3016).chain(4000..4015)), 64);
-    assert_eq!(guest.write(2000..2200), 152, "48 of them are overwritten");
-    for addr in [0, 2000, 2199, 3015, 4014] {
+    assert_eq!(guest.write(0..255), 0, "too few in all");
+    assert_eq!(guest.write((1000..1600).filter(|addr| addr % 16 != 0)), 0, "no run is long enough");
+    assert_eq!(guest.write((2000..2240).chain(3000..3020).chain(4000..4015)), 256);
+    assert_eq!(guest.write(2000..2560), 320, "240 of them are overwritten");
+    for addr in [0, 2000, 2559, 3015, 3019, 4014] {
         assert_eq!(guest.read_elsewhere(addr), written(addr));
     }
 }
@@ -66,9 +66,9 @@ fn a_blank_disk_that_was_trimmed_whole_is_still_fresh_beyond_what_it_had_written
     let mut guest = Guest::new(Rig::new(2, MEMORY));
     guest.write([3, 9]);
     guest.trim(0..500_000);
-    assert_eq!(guest.write(1000..1100), 100);
+    assert_eq!(guest.write(780..1100), 320);
     guest.trim(1050..2000);
-    assert_eq!(guest.write((1060..1070).chain(1100..1200)), 100);
+    assert_eq!(guest.write((1060..1070).chain(1100..1420)), 320);
     assert_eq!([9, 1049, 1099].map(|addr| guest.read_elsewhere(addr)), [Block::ZERO, written(1049), Block::ZERO]);
 }
 
@@ -81,7 +81,7 @@ fn a_volume_that_hangs_or_fails_leaves_its_writes_to_the_ring() {
         assert_eq!(guest.write(0..500) + guest.write(1000..1500), 0);
         (guest.rig.volumes_hang, guest.rig.failing_volume) = (false, None);
         guest.rig.run(120);
-        assert_eq!(guest.write(2000..2500), 500);
+        assert_eq!(guest.write(2000..2512), 512);
         assert_eq!(guest.read_elsewhere(499), written(499));
     }
 }

@@ -12,25 +12,25 @@ pub(super) struct Cut<'a> {
 }
 
 impl<'a> Cut<'a> {
-    /// A fresh block goes directly if `may_write` agrees, and it has enough neighbours to fill a request. Shorter runs
-    /// cost less in the ring at a peak, and a small total isn't worth a flush of the volume.
+    /// Fresh blocks go directly if `may_write` agrees, and only as whole requests. A short request would cost more than
+    /// the ring does at a peak, and a small total isn't worth a flush of the volume.
     pub fn new(contents: &'a DiskContents, layout: Layout, may_write: impl Fn(BlockAddr) -> bool) -> Cut<'a> {
-        let (least_run, least_total) = layout.least_direct_blocks();
+        let (request_blocks, least_total) = layout.direct_blocks();
         let entries = Vec::from_iter(contents.log().starting_at(0).map(|(range, _, block)| {
             let may_go_directly = !block.is_zero() && contents.is_fresh(range.start) && may_write(range.start);
             (range, &**block, may_go_directly)
         }));
         let runs = || entries.chunk_by(|(one, _, first), (next, _, second)| *first && *second && one.end == next.start);
-        let is_direct = |run: &[(_, _, bool)]| run[0].2 && run.len() >= least_run;
-        let has_enough = runs().filter(|run| is_direct(run)).map(<[_]>::len).sum::<usize>() >= least_total;
+        let direct_blocks = |run: &[(_, _, bool)]| if run[0].2 { run.len() - run.len() % request_blocks } else { 0 };
+        let has_enough = runs().map(direct_blocks).sum::<usize>() >= least_total;
 
         let mut cut = Cut { direct: Vec::new(), through_ring: Vec::new() };
         for run in runs() {
-            if has_enough && is_direct(run) {
-                cut.direct.push((run[0].0.start, run.iter().map(|(_, block, _)| (*block).clone()).collect()));
-                continue;
+            let (direct, rest) = run.split_at(if has_enough { direct_blocks(run) } else { 0 });
+            if let Some((first, ..)) = direct.first() {
+                cut.direct.push((first.start, direct.iter().map(|(_, block, _)| (*block).clone()).collect()));
             }
-            for (range, block, _) in run {
+            for (range, block, _) in rest {
                 let range = if block.is_zero() { contents.changed_by_trim(range) } else { range.clone() };
                 cut.through_ring.extend((!range.is_empty()).then_some((range, *block)));
             }

@@ -34,9 +34,9 @@ pub const MAPPED_BLOCKS: BlockAddr = 1 << 32;
 const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
 const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
 const MOST_MAP_BYTES_IN_NOTE: u64 = 3584;
-/// A run of direct writes takes at least this share of a stripe, which is 64 KiB in the usual ring.
-const DIRECT_RUN_SHARE: u64 = 6;
-const LEAST_DIRECT_RUNS: usize = 4;
+/// A direct write takes this share of a stripe, which is 64 KiB in the usual ring.
+const DIRECT_WRITE_SHARE: u64 = 6;
+const LEAST_DIRECT_BLOCKS: usize = 4;
 
 /// The ring is cut into *stripes*, and no part crosses from one into the next. So every stripe of the chain begins
 /// with a header, and a reader can follow many at once.
@@ -91,10 +91,10 @@ impl Layout {
         (self.ring_blocks * 3 / 4).min(MOST_MAP_BYTES_IN_NOTE) as usize
     }
 
-    /// The shortest run that is written directly, and the fewest blocks in all of a batch's runs (R24).
-    pub fn least_direct_blocks(self) -> (usize, usize) {
-        let run = (self.stripe_blocks / DIRECT_RUN_SHARE).max(1) as usize;
-        (run, LEAST_DIRECT_RUNS * run)
+    /// The blocks in one direct write, and the fewest that a batch writes directly: 1 MiB with the usual ring (R24).
+    pub fn direct_blocks(self) -> (usize, usize) {
+        let request = (self.stripe_blocks / DIRECT_WRITE_SHARE).max(1) as usize;
+        (request, (request * request).max(LEAST_DIRECT_BLOCKS))
     }
 
     pub fn ring_blocks(self) -> u64 {
