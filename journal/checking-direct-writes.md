@@ -64,6 +64,8 @@ Disks are now adopted, blank, whole clones, or linked clones that start empty or
 clones do. Seeds from 2²⁵ on format their disks and write new data. `tests/direct_writes.rs` counts twenty situations from outside the
 hosts, and demands ten seeds for each. 26 bugs are planted against R24.
 
+200,000 seeds of all kinds ran at 4515a8d. Two failed, for a mistake in how a trial ends (below), and pass since that is mended.
+
 **What it found in the code.**
 
 - A write of part of a blank block panicked the owner, and in a release build would have waited for ever. A quarter of all seeds showed it.
@@ -75,8 +77,8 @@ hosts, and demands ten seeds for each. 26 bugs are planted against R24.
 - Five of the first twenty planted bugs were found by none of 2,500 seeds, and two more by one. Six scenes now reach them.
 - A write into a gap that is being filled needs the fill to be slow at that very moment. 64 settings of the random load found the
   two bugs about it in at most 2 of 500 seeds. Now the array holds a gap fill back and the guest is told, which finds them in one seed of ten.
-- No seed had been seen to take a chain in ranges or a log in slices, since all hosts had the same memory. The first two detectors of ranges
-  said otherwise, and were wrong: they counted an owner's check of its notes, and then a former owner's writes. A planted bug that no seed
+- In 10,000 ordinary seeds, 17 take a chain in ranges and none a log in slices, since all hosts have the same memory. The first two detectors
+  of ranges gave about one seed in ten, and were wrong: they counted an owner's check of its notes, and then a former owner's writes. A planted bug that no seed
   found showed that.
 - The small host of that scene first had 32 KiB. The pool's maps didn't fit in that, nor one piece of a long write, nor one block of a
   slice beside a full mirror. It has 64 KiB, no pool, and short writes.
