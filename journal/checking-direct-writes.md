@@ -90,5 +90,6 @@ hosts, and demands ten seeds for each. 26 bugs are planted against R24.
 
 - A takeover that has read a redo log doesn't notice that an old copy then overwrites it, as R25 says. Until that is noticed, a drain is
   checked on the volume as before, and its blocks need not be listed.
-- While a reopen's takeover runs, only the whole array goes back. With just the redo log overwritten, that takeover read the new note and the
-  old ring, and served. The operator then put the new ring back, and writes that had been read as lost returned. R25 promises nothing there.
+- For a while only the whole array went back during a reopen's takeover. With just the redo log overwritten, that takeover read the new note and the
+  old ring, and served. The operator then put the new ring back, and writes that had been read as lost returned. Leaving that fault out was wrong.
+  It is back, and such a takeover now reads its notes again at the end.
