@@ -97,10 +97,14 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         return;
     }
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
-    let (image, lost) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB / 4));
+    let (image, lost) = (random_bytes(1, 4 * MIB), random_bytes(2, MIB));
     cluster.import("golden", &image);
     cluster.ok("disk clone clone --from golden");
     cluster.ok("disk create blank --size 4MiB");
+    // A host that has yet to time the array cuts a batch at once, which would be too small a part of the write to go directly.
+    cluster.ok("disk create earlier --size 4MiB");
+    cluster.connect(0, "earlier").write(0, &image);
+    cluster.ok("drain earlier");
     let disks = [("clone", image), ("blank", vec![0; 4 * MIB])];
     let volume = |disk: &str| fs::read(cluster.volumes_dir().join(disk)).unwrap();
     let _guests = disks.each_ref().map(|(disk, _)| {
