@@ -39,6 +39,8 @@ run's last, short request and the volume's flush cost more than the ring, which 
 | **1 MiB (`8539cab`)** | **through the ring** | **36.1** | **125** | **13,171** | **2.2** |
 | 4 MiB | through the ring | 38.2 | 129 | 13,471 | 3.0 |
 
+A host with 16 MiB hardly ever cuts a batch that large, and `torture` noticed that its power cuts no longer met a direct write. So below 256 MiB the total shrinks with the memory, down to 256 KiB.
+
 ## What it gave
 
 In the model, `stream` went from 704,000 ops to 263,000, and `patch` from 0.90 s to 0.53. On real machines the storm wrote 119 GiB and drained in 164 s.

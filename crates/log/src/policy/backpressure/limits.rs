@@ -42,6 +42,8 @@ pub(crate) struct Limits {
     /// How many requests all passes together may have at the array, and how many all takeovers may. A request takes
     /// memory outside the cache: its bytes, and on files a thread.
     pub requests_in_flight: usize,
+    /// A batch with fewer direct writes than this makes none (R24). A small host cuts small batches, so it asks for fewer.
+    pub least_direct_writes: usize,
     /// For disks' own fingerprints.
     pub map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
@@ -62,6 +64,7 @@ impl Limits {
             entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
             requests_in_flight: (memory_bytes / 32 / (REQUEST_BLOCKS * BLOCK_BYTES)).clamp(16, 256),
+            least_direct_writes: (memory_bytes / (16 << 20)).clamp(4, 16),
             map_bytes: memory_bytes / 10,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }

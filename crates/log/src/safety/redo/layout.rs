@@ -36,7 +36,6 @@ const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
 const MOST_MAP_BYTES_IN_NOTE: u64 = 3584;
 /// A direct write takes this share of a stripe, which is 64 KiB in the usual ring.
 const DIRECT_WRITE_SHARE: u64 = 6;
-const LEAST_DIRECT_BLOCKS: usize = 4;
 
 /// The ring is cut into *stripes*, and no part crosses from one into the next. So every stripe of the chain begins
 /// with a header, and a reader can follow many at once.
@@ -91,10 +90,9 @@ impl Layout {
         (self.ring_blocks * 3 / 4).min(MOST_MAP_BYTES_IN_NOTE) as usize
     }
 
-    /// The blocks in one direct write, and the fewest that a batch writes directly: 1 MiB with the usual ring (R24).
-    pub fn direct_blocks(self) -> (usize, usize) {
-        let request = (self.stripe_blocks / DIRECT_WRITE_SHARE).max(1) as usize;
-        (request, (request * request).max(LEAST_DIRECT_BLOCKS))
+    /// The blocks in one direct write (R24).
+    pub fn direct_write_blocks(self) -> usize {
+        (self.stripe_blocks / DIRECT_WRITE_SHARE).max(1) as usize
     }
 
     pub fn ring_blocks(self) -> u64 {
