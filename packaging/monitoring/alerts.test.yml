@@ -59,18 +59,6 @@ tests:
           - exp_labels: {severity: critical, job: blockpool, instance: a, state: waiting}
             exp_annotations: {summary: "Disks on a can't be served without a missing host or the operator"}
 
-  # The first order is ended by its agent.
-  - interval: 1m
-    input_series:
-      - {series: 'blockpool_power_off_orders{job="blockpool", instance="a"}', values: 1 1 1 0 1x9}
-    alert_rule_test:
-      - {alertname: BlockpoolPowerOffOrderStands, eval_time: 6m, exp_alerts: []}
-      - alertname: BlockpoolPowerOffOrderStands
-        eval_time: 7m
-        exp_alerts:
-          - exp_labels: {severity: critical, job: blockpool}
-            exp_annotations: {summary: "A host is under a power-off order that no fence agent has confirmed"}
-
   - interval: 1m
     input_series:
       - {series: 'blockpool_disks{job="blockpool", instance="a", state="recovering"}', values: 1 0 1x9}

@@ -44,13 +44,6 @@ groups:
         annotations:
           summary: "Disks on {{ $labels.instance }} wait because their redo logs are damaged"
 
-      - alert: BlockpoolPowerOffOrderStands
-        expr: max by (job) (blockpool_power_off_orders) > 0
-        for: 3m
-        labels: {severity: critical}
-        annotations:
-          summary: "A host is under a power-off order that no fence agent has confirmed"
-
       - alert: BlockpoolRecoveryStuck
         expr: blockpool_disks{state="recovering"} > 0
         for: 2m

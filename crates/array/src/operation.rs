@@ -17,7 +17,6 @@ pub enum Operation {
     Close { volume: Volume },
     OpenSession,
     Fence { session: SessionId },
-    MarkFenced { session: SessionId },
 }
 
 #[derive(Clone, Debug)]
@@ -55,7 +54,6 @@ impl From<ArrayOp> for Operation {
             ArrayOp::Close { volume } => Operation::Close { volume },
             ArrayOp::OpenSession => Operation::OpenSession,
             ArrayOp::Fence { session } => Operation::Fence { session },
-            ArrayOp::MarkFenced { session } => Operation::MarkFenced { session },
         }
     }
 }
@@ -98,7 +96,6 @@ impl Array {
             Operation::Close { volume } => self.close(&[volume.to_string()]).await.map(done),
             Operation::OpenSession => self.open_session().await.map(Outcome::Session),
             Operation::Fence { session } => self.fence(session).await.map(done),
-            Operation::MarkFenced { session } => self.mark_fenced(session).await.map(done),
         }
         .unwrap_or_else(Outcome::Failed)
     }

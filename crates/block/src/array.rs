@@ -30,8 +30,6 @@ pub enum ArrayOp {
     /// Succeeds once none of the session's writes can land any more, also if it was fenced before. Where the array
     /// can't fence, it may fail with [`ArrayError::StillWriting`] or [`ArrayError::Silent`].
     Fence { session: SessionId },
-    /// Records that the session's host has been powered off, after which `Fence` succeeds for everyone.
-    MarkFenced { session: SessionId },
 }
 
 /// What a discard leaves.

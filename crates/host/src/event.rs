@@ -3,7 +3,7 @@
 use crate::Message;
 use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, ImageId, Incarnation};
 use blockpool_log::{
-    AgentAction, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
+    ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
 
 #[derive(Clone, Debug)]
@@ -49,11 +49,6 @@ pub enum Input {
     Etcd {
         tag: u64,
         reply: EtcdReply,
-    },
-    /// The fence agent has ended. `is_off` only if it said that the host is off.
-    Agent {
-        tag: u64,
-        is_off: bool,
     },
     /// Flush all that was acknowledged so far, taking the disk over first if it has no live owner. The owner reads
     /// the record again, so this also makes it see an operator's change.
@@ -104,12 +99,6 @@ pub enum Output {
     Etcd {
         tag: u64,
         op: EtcdOp,
-    },
-    /// Run the fence agent for the host of this name. It gets exactly one `Agent`, however long that takes.
-    RunAgent {
-        tag: u64,
-        host: String,
-        action: AgentAction,
     },
     Drained {
         tag: u64,

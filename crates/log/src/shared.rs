@@ -6,7 +6,6 @@ use crate::policy::backpressure::admission::Backpressure;
 use crate::policy::backpressure::memory::Memory;
 use crate::policy::members::hosts::Hosts;
 use crate::safety::destage::array_access::ArrayAccess;
-use crate::safety::power_off::PowerOffs;
 use blockpool_block::{Store, Time};
 
 /// Only the types that connect parts take all of this: `Log` and its helpers, `Disk` and `Owner`. Every other part is
@@ -17,7 +16,6 @@ pub(crate) struct Shared {
     pub backpressure: Backpressure,
     pub hosts: Hosts,
     pub array: ArrayAccess,
-    pub power_offs: PowerOffs,
 }
 
 impl Shared {
@@ -28,7 +26,6 @@ impl Shared {
             backpressure: Backpressure::default(),
             hosts: Hosts::new(config.me, config.replicas),
             array: ArrayAccess::new(config.me, now, config.time_of_day, config.redo_interval),
-            power_offs: PowerOffs::new(config.me, config.fence_agent),
         }
     }
 }

@@ -95,11 +95,10 @@ fn search(seeds: std::ops::Range<u64>, threads: Option<usize>, enough: usize) ->
     }
     println!("seeds that reached each situation: {:?}", findings.reached);
     println!(
-        "{} of {} seeds failed; {} requests answered, {} power cuts, {} events, {:.1?}",
+        "{} of {} seeds failed; {} requests answered, {} events, {:.1?}",
         findings.failures.len(),
         findings.seeds,
         findings.requests_answered,
-        findings.power_cuts,
         findings.events,
         began.elapsed()
     );

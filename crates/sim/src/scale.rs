@@ -123,7 +123,7 @@ impl Fleet {
             array_op_time: SECOND / (ARRAY_OPS_PER_HOST * hosts as u64),
             hint_percent: 100,
             through_wire: false,
-            fence_agent: None,
+            is_shared_mount: false,
         };
         let mut fleet = Fleet {
             cluster: Cluster::new(setup, Dice::new(seed), None),

@@ -1,7 +1,7 @@
 //! The seeds that the tests run. The same seeds must find every planted bug.
 
 use crate::{
-    DELETING_SEEDS, FENCE_AGENT_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS,
+    DELETING_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS, SHARED_MOUNT_SEEDS,
     Scene,
 };
 use std::ops::Range;
@@ -14,7 +14,7 @@ pub const GOING_BACK: Range<u64> = GOING_BACK_SEEDS.start..GOING_BACK_SEEDS.star
 pub const POWER_CUT: Range<u64> = POWER_CUT_SEEDS.start..POWER_CUT_SEEDS.start + 3_000;
 pub const IDENTITY: Range<u64> = IDENTITY_SEEDS.start..IDENTITY_SEEDS.start + 1_500;
 pub const DELETING: Range<u64> = DELETING_SEEDS..DELETING_SEEDS + 2_000;
-pub const FENCE_AGENT: Range<u64> = FENCE_AGENT_SEEDS..FENCE_AGENT_SEEDS + 3_000;
+pub const SHARED_MOUNT: Range<u64> = SHARED_MOUNT_SEEDS..SHARED_MOUNT_SEEDS + 3_000;
 
 pub fn scene(scene: Scene) -> Range<u64> {
     scene.seeds().start..scene.seeds().start + 500

@@ -1,7 +1,7 @@
 //! The simulator, as continuous integration runs it.
 
 use blockpool_sim::scale::{Trouble, measure};
-use blockpool_sim::{DELETING_SEEDS, FENCE_AGENT_SEEDS, Scene, run, search, suite};
+use blockpool_sim::{DELETING_SEEDS, SHARED_MOUNT_SEEDS, Scene, run, search, suite};
 
 #[test]
 fn ten_thousand_seeds_keep_the_promises() {
@@ -12,8 +12,8 @@ fn ten_thousand_seeds_keep_the_promises() {
 
 #[test]
 fn deletes_keep_the_promises_amid_writers_moves_and_crashes() {
-    let with_fence_agent = DELETING_SEEDS + FENCE_AGENT_SEEDS;
-    for seeds in [suite::DELETING, with_fence_agent..with_fence_agent + 500] {
+    let with_shared_mount = DELETING_SEEDS + SHARED_MOUNT_SEEDS;
+    for seeds in [suite::DELETING, with_shared_mount..with_shared_mount + 500] {
         let findings = search(seeds, None, 3, || ());
         assert!(findings.failures.is_empty(), "`blockpool-sim replay SEED` shows more: {:#?}", findings.failures);
     }

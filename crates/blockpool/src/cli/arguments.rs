@@ -114,8 +114,7 @@ pub enum ClusterCommand {
     /// Vouch that a dead host can't write to the array any more
     ///
     /// Where the array can't be fenced, a dead host's disks wait for this. If the host has started again since, this
-    /// speaks only of its earlier runs. It also ends a power-off order for the host that no fence agent has confirmed,
-    /// so no command to its power switch may be pending. For a running host that is under an order, it does only that.
+    /// speaks only of its earlier runs.
     Fence {
         /// The host's name
         host: String,

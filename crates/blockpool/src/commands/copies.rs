@@ -1,12 +1,11 @@
 //! Which copies of a disk's log exist, by the word of the hosts that hold them.
 //!
 //! A record says only where copies should be, and a crashed host stays a member for seconds. So a copy counts only if
-//! the very incarnation that the record names has just said that it holds it. A host under a power-off order may
-//! lose its memory at any moment (R20), and so counts as no copy whatever it says.
+//! the very incarnation that the record names has just said that it holds it.
 
 use super::contacts::Survey;
 use blockpool_block::{DiskId, Incarnation};
-use blockpool_log::{DiskStatus, HeldLog, PowerOffOrders, Record, SegmentId};
+use blockpool_log::{DiskStatus, HeldLog, Record, SegmentId};
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ pub(super) struct Holdings<'a> {
     owned: HashMap<(Incarnation, DiskId), &'a DiskStatus>,
     mirrored: HashSet<(Incarnation, DiskId, SegmentId)>,
     logs: HashMap<DiskId, Vec<&'a HeldLog>>,
-    orders: &'a PowerOffOrders,
 }
 
 /// What a power cut would lose of one disk.
@@ -43,7 +41,7 @@ impl<'a> Holdings<'a> {
         for log in survey.answers().flat_map(|status| &status.host.held_logs) {
             logs.entry(log.disk).or_default().push(log);
         }
-        Holdings { owned: survey.disks(), mirrored: mirrored.collect(), logs, orders: &survey.orders }
+        Holdings { owned: survey.disks(), mirrored: mirrored.collect(), logs }
     }
 
     /// The disk as the record's owner sees it.
@@ -74,11 +72,10 @@ impl<'a> Holdings<'a> {
         let holds_whole_log = |peer: &Incarnation| {
             record.segments.iter().all(|segment| self.mirrored.contains(&(*peer, record.id, segment.id)))
         };
-        let (peers, mut unconfirmed): (Vec<_>, Vec<_>) =
-            last.peers.iter().copied().partition(|peer| holds_whole_log(peer) && !self.orders.cover(*peer));
+        let (peers, mut unconfirmed): (Vec<_>, Vec<_>) = last.peers.iter().copied().partition(holds_whole_log);
 
         let by_writer = self.by_owner(record).filter(|disk| disk.epoch == record.epoch && !record.is_recovering());
-        if by_writer.is_none() || record.owner.is_some_and(|owner| self.orders.cover(owner)) {
+        if by_writer.is_none() {
             unconfirmed.extend(record.writer.map(|writer| writer.host));
         }
         // The owner may have moved on to other peers since the record was read.
@@ -119,7 +116,7 @@ mod tests {
         let by_owner = DiskStatus { whole_segment: owners_segment.map(segment), ..DiskStatus::new(DISK, Epoch(1)) };
         let mirrored = mirrors.iter().map(|(peer, index)| (*peer, DISK, segment(*index))).collect();
         let (owned, logs) = ([((OWNER, DISK), &by_owner)].into(), HashMap::new());
-        Holdings { owned, mirrored, logs, orders: &PowerOffOrders::default() }.copies(&record)
+        Holdings { owned, mirrored, logs }.copies(&record)
     }
 
     #[test]

@@ -15,10 +15,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const MARK_WITHIN: Duration = Duration::from_secs(30);
 
 impl Operator {
-    /// The operator's word of R12: no process of this host but the one that runs now can write to the array. It also
-    /// ends the host's power-off order (R20). Gives the number of sessions that takeovers need no longer fence.
-    ///
-    /// For a host that runs and is under an order, the word only ends the order: it may never have lost its power.
+    /// The operator's word of R12: no process of this host but the one that runs now can write to the array. Gives the
+    /// number of sessions that need no fence any more.
     pub async fn fence(&self, name: &str) -> Result<usize> {
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
@@ -30,18 +28,7 @@ impl Operator {
             "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
         );
         sessions.retain(|(host, _)| !running.contains(host));
-        let mut orders = self.etcd.orders().await?;
-        if !running.is_empty() {
-            let (order, members) = (orders.of(entry.id.host), self.contacts.members_now().await?);
-            ensure!(order.is_some() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
-            ensure!(
-                !order.is_some_and(|order| order.issuers.iter().any(|issuer| members.contains_key(issuer))),
-                "{name} is running, but a fence agent is about to power it off; try again when that has ended"
-            );
-            if order.is_some() {
-                sessions.clear();
-            }
-        }
+        ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
         self.ensure_no_writer_answers(name, &sessions).await?;
         for (host, session) in &sessions {
             // The mark comes first, since it makes a host that is on after all give the session up.
@@ -50,15 +37,6 @@ impl Operator {
                 format!("can't mark the sessions of {name} on the array; run this again where the array can be reached")
             })?;
             self.etcd.forget_session(*host, *session).await?;
-        }
-        // An issuer that has joined since the orders were read is not covered by the operator's word.
-        let vouched_for = orders.of(entry.id.host).map_or_else(Vec::new, |order| order.issuers.clone());
-        while let Some(order) = orders.of(entry.id.host) {
-            ensure!(
-                order.issuers.iter().all(|issuer| vouched_for.contains(issuer)),
-                "a fence agent has just been started for {name}; if it fails, run this again"
-            );
-            orders = self.etcd.swap_orders(orders.revision, &orders.without(entry.id.host), None).await?;
         }
         Ok(sessions.len())
     }
@@ -109,7 +87,7 @@ impl Operator {
     /// to fence it, and have their logs on other hosts.
     async fn ensure_evacuation_can_go_on(&self, host: &HostEntry) -> Result<()> {
         let (records, survey) = (self.etcd.records().await?, self.contacts.survey().await?);
-        let is_copy = |other| survey.has_answered(other) && !survey.orders.cover(other);
+        let is_copy = |other| survey.has_answered(other);
         let needs_only_a_reboot = |record: &&Record| {
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
             by_owner.is_some_and(|disk| disk.waits_to_fence.contains(&host.id))

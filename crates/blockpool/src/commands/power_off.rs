@@ -1,15 +1,14 @@
-//! What the operator is told about powering a host off, which is held to the same test as the fence agent (R20).
+//! What the operator is told about powering a host off. That destroys the logs in its memory, as a crash does.
 
 use super::contacts::Survey;
 use super::{Operator, some_of};
 use anyhow::Result;
 use blockpool_block::{HostId, Incarnation};
-use blockpool_log::{PowerOffOrder, PowerOffOrders, Record};
+use blockpool_log::Record;
 
 pub(super) struct PowerOffAdvice<'a> {
     survey: &'a Survey,
     records: Vec<Record>,
-    orders: PowerOffOrders,
 }
 
 impl Operator {
@@ -17,24 +16,20 @@ impl Operator {
         let all_answer = survey.hosts.values().all(|entry| survey.has_answered(entry.id));
         let stored = if all_answer { Vec::new() } else { self.etcd.records().await? };
         let records = stored.into_iter().map(|stored| stored.record).collect();
-        Ok(PowerOffAdvice { survey, records, orders: self.etcd.orders().await? })
+        Ok(PowerOffAdvice { survey, records })
     }
 }
 
 impl PowerOffAdvice<'_> {
-    pub fn orders(&self) -> &[PowerOffOrder] {
-        &self.orders.list
-    }
-
     /// The latest incarnation, the only one that anything relies on.
-    pub fn latest(&self, host: HostId) -> Option<Incarnation> {
+    fn latest(&self, host: HostId) -> Option<Incarnation> {
         self.survey.hosts.get(&host).map(|entry| entry.id)
     }
 
     /// For a host that doesn't answer: what ending it would lose, if anything. No such host counts as a copy, so all
     /// those with nothing to lose may be powered off together.
     pub fn warning(&self, host: Incarnation) -> Option<String> {
-        let is_copy = |other| self.survey.has_answered(other) && !self.orders.cover(other);
+        let is_copy = |other| self.survey.has_answered(other);
         let at_risk = self.records.iter().filter(|record| record.is_lost_without(host, is_copy));
         let mut disks: Vec<&str> = at_risk.map(|record| &*record.volume.name).collect();
         disks.sort_unstable();

@@ -84,7 +84,7 @@ impl Etcd {
     }
 }
 
-pub(super) fn decode_member(stored: &KeyValue) -> Option<LiveHost> {
+fn decode_member(stored: &KeyValue) -> Option<LiveHost> {
     decode(stored).inspect_err(|error| tracing::warn!("{error}")).ok()
 }
 

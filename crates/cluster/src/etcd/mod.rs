@@ -9,7 +9,6 @@ mod error;
 mod keys;
 mod lease;
 mod membership;
-mod orders;
 mod rebuild;
 mod records;
 mod registry;

@@ -357,10 +357,8 @@ impl<'a> Episode<'a> {
     /// Also without the hosts that the fence agent ends meanwhile.
     fn await_copies(&mut self) -> Result<()> {
         loop {
-            fence_agent::await_orders(self.rig)?;
             self.down.extend(others(self.rig.power.powered_off(), &self.down));
             self.rig.await_copies(&self.down)?;
-            fence_agent::await_orders(self.rig)?;
             if others(self.rig.power.powered_off(), &self.down).is_empty() {
                 return Ok(());
             }

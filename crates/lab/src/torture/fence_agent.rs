@@ -10,10 +10,8 @@ use super::power::Silence;
 use super::rig::Rig;
 use crate::array::{MountFault, Scope};
 use crate::cluster::{Backend, Lab, LabSpec, Node};
-use anyhow::{Context, Result, bail, ensure};
-use blockpool::config::Config;
+use anyhow::{Context, Result, bail};
 use blockpool_block::Random;
-use blockpool_cluster::etcd::Etcd;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -121,27 +119,10 @@ fn drop_queued_writes(lab: &Lab, host: Node) {
     }
 }
 
-/// Waits until every power-off that has been decided is carried out.
-pub fn await_orders(rig: &Rig) -> Result<()> {
-    if !is_configured(rig.lab.spec()) {
-        return Ok(());
-    }
-    let config = Config::load(&rig.lab.config_path())?;
-    let read = async || {
-        anyhow::Ok(Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?.orders().await?)
-    };
-    rig.eventually(|| {
-        let orders = rig.runtime.block_on(read())?;
-        ensure!(orders.list.is_empty(), "a power-off is not carried out: {orders:?}");
-        Ok(())
-    })
-}
-
 /// With every fault undone: starts the hosts that the agent has ended, until it has no more to do.
 pub fn settle(rig: &Rig) -> Result<()> {
     rig.power.end_silence(&[]);
     loop {
-        await_orders(rig)?;
         let hosts = rig.power.powered_off();
         if hosts.is_empty() {
             rig.power.forget();

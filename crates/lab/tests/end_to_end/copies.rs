@@ -2,7 +2,6 @@
 
 use crate::harness::{Cluster, Run, nbd, wait_until};
 use blockpool_lab::cluster::Node;
-use blockpool_log::{PowerOffOrder, Revision};
 use serde_json::{Value, json};
 
 /// With the array paused, nothing can take the disk from host 0. Gives its client and the name of its peer.
@@ -48,21 +47,4 @@ fn a_paused_or_restarted_peer_is_no_copy() {
     cluster.restart(Node::Host(1)).unwrap();
     let row = cluster.disk("vm");
     assert!(row["short_of_copies"] == true && !shows(&row, &peer) && !shows(&row, "host-0"), "{row}");
-}
-
-#[test]
-fn a_host_under_a_power_off_order_is_no_copy_although_it_answers() {
-    let cluster = Cluster::with(|spec| spec.hosts = 2);
-    let (_client, peer) = dirty_disk(&cluster);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    for name in ["host-0", &peer] {
-        runtime.block_on(async {
-            let etcd = cluster.connect_etcd().await;
-            let host = etcd.hosts().await.unwrap().into_iter().find(|host| host.name == name).unwrap().id;
-            let order = PowerOffOrder { host: host.host, issuers: Vec::new(), failed_at: Some(Revision(1)) };
-            etcd.swap_orders(etcd.orders().await.unwrap().revision, &[order], None).await.unwrap();
-        });
-        let row = cluster.disk("vm");
-        assert!(row["short_of_copies"] == true && row["unconfirmed"] == json!([name]), "{row}");
-    }
 }

@@ -32,7 +32,6 @@ mod nfs;
 mod outages;
 mod package;
 mod power_cuts;
-mod power_off;
 mod records;
 mod recovery;
 mod redo_logs;

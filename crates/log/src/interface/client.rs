@@ -188,8 +188,6 @@ pub struct Stats {
     pub peers_replaced: u64,
     /// Peers and spares that answer far more slowly than the others do. Disks move away from them.
     pub slow_peers: Vec<Incarnation>,
-    /// The power-off orders that stand, as far as this host has heard (R20).
-    pub power_off_orders: usize,
     pub sessions_opened: u64,
     pub etcd_ops: u64,
     /// Not yet flushed on their volumes, before deduplication.

@@ -1,6 +1,5 @@
 //! How a host's log is set up.
 
-use super::agent::FenceAgent;
 use blockpool_block::Incarnation;
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ pub struct Config {
     pub me: Incarnation,
     /// N: how many peers mirror each disk.
     pub replicas: usize,
-    pub fence_agent: Option<FenceAgent>,
     /// A batch is cut within this time of a commit (R14). It bounds what the loss of every host costs.
     pub redo_interval: Duration,
     pub seed: u64,

@@ -4,7 +4,7 @@ use super::client::Stats;
 use super::etcd::EtcdOp;
 use super::message::Message;
 use super::output::Output;
-use blockpool_block::{ArrayOp, DiscardMode, DiskId, HostId, Incarnation, Map, Random, SessionId, Time, VolumeId};
+use blockpool_block::{ArrayOp, DiscardMode, DiskId, Incarnation, Map, Random, SessionId, Time, VolumeId};
 use std::collections::{BTreeSet, VecDeque};
 
 /// The part of the log that an answer is routed to. That part may have ended or moved on, so it also checks the tag.
@@ -14,12 +14,9 @@ pub(crate) enum Caller {
     Session,
     Lingering(SessionId),
     Membership(Incarnation),
-    PowerOff(HostId),
-    Orders,
     Replicas(DiskId),
     Record(DiskId),
     Takeover(DiskId),
-    Fence { disk: DiskId, host: HostId },
     Read(DiskId),
     Continuity(DiskId),
     Destage(DestageOp),

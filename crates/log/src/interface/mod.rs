@@ -1,6 +1,5 @@
 //! What goes into the log and what comes out of it.
 
-pub mod agent;
 pub mod client;
 pub mod config;
 pub mod etcd;

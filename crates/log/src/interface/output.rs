@@ -1,6 +1,5 @@
 //! All that the log asks of the world around it.
 
-use super::agent::AgentAction;
 use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
 use super::etcd::EtcdOp;
 use super::ids::Epoch;
@@ -28,12 +27,6 @@ pub enum Output {
     Etcd {
         tag: u64,
         op: EtcdOp,
-    },
-    /// Its answer goes to `handle_agent`.
-    RunAgent {
-        tag: u64,
-        host: String,
-        action: AgentAction,
     },
     /// For the pool, whose answer goes to `handle_found`.
     ReadImage {

@@ -1,12 +1,11 @@
 //! etcd: linearizable, but an operation that timed out may have applied, or may still (R5).
 
 use super::members::Membership;
-use super::power::host_name;
 use super::{Cluster, Event, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
-use blockpool_block::{DiskId, HostId, Incarnation, Map, SessionId, Set};
+use blockpool_block::{DiskId, Incarnation, Map, SessionId, Set};
 use blockpool_host::Input;
-use blockpool_log::{EtcdOp, EtcdReply, HostFacts, NewLog, PowerOffOrder, PowerOffOrders, Record, Revised, Revision};
+use blockpool_log::{EtcdOp, EtcdReply, Record, Revised, Revision};
 use std::collections::{BTreeMap, BTreeSet};
 
 const TIMEOUT: Nanos = 2 * SECOND;
@@ -16,11 +15,6 @@ pub struct Etcd {
     revision: u64,
     records: BTreeMap<DiskId, Revised>,
     sessions: BTreeMap<Incarnation, BTreeSet<SessionId>>,
-    orders: PowerOffOrders,
-    /// Each host's latest incarnation.
-    hosts: Map<HostId, Incarnation>,
-    /// When each host last restarted, or was given a new log or an issuer.
-    changed_at: Map<HostId, Revision>,
     /// Operations on their way, by number.
     pending: Map<u64, EtcdOp>,
     calls: u64,
@@ -42,21 +36,6 @@ impl Etcd {
         self.records.insert(record.id, Revised { revision: Revision(self.revision), record });
     }
 
-    pub fn orders(&self) -> &PowerOffOrders {
-        &self.orders
-    }
-
-    pub fn put_orders(&mut self, list: Vec<PowerOffOrder>) {
-        self.revision += 1;
-        self.orders = PowerOffOrders { revision: Revision(self.revision), list };
-    }
-
-    pub fn register(&mut self, host: Incarnation) {
-        self.hosts.insert(host.host, host);
-        self.revision += 1;
-        self.changed_at.insert(host.host, Revision(self.revision));
-    }
-
     pub fn records(&self) -> impl Iterator<Item = &Record> {
         self.records.values().map(|revised| &revised.record)
     }
@@ -64,32 +43,13 @@ impl Etcd {
     /// The records, and what swaps that are on their way may make of them.
     pub fn possible_records(&self) -> impl Iterator<Item = &Record> {
         self.records().chain(self.pending.values().filter_map(|op| match op {
-            EtcdOp::Swap { expected, record, new_log } if self.is_at(record.id, *expected) => {
-                self.allows(new_log.as_ref()).then_some(&**record)
-            }
+            EtcdOp::Swap { expected, record } if self.is_at(record.id, *expected) => Some(&**record),
             _ => None,
         }))
     }
 
     fn is_at(&self, disk: DiskId, revision: Revision) -> bool {
         self.records.get(&disk).is_some_and(|revised| revised.revision == revision)
-    }
-
-    fn allows(&self, new_log: Option<&NewLog>) -> bool {
-        new_log.is_none_or(|new_log| new_log.orders == self.orders.revision)
-    }
-
-    fn facts(&self, host: Incarnation, members: &Membership) -> HostFacts {
-        let sessions = self.sessions.iter().filter(|(holder, _)| holder.host == host.host);
-        HostFacts {
-            revision: Revision(self.revision),
-            host,
-            name: host_name(host.host),
-            sessions: sessions.flat_map(|(holder, all)| all.iter().map(|session| (*holder, *session))).collect(),
-            records: self.records().filter(|record| record.relies_on(host)).cloned().collect(),
-            members: members.all(),
-            orders: self.orders.clone(),
-        }
     }
 
     fn read(&self, disk: DiskId) -> EtcdReply {
@@ -99,15 +59,10 @@ impl Etcd {
     pub fn apply(&mut self, op: EtcdOp, members: &Membership) -> EtcdReply {
         match op {
             EtcdOp::Read { disk } => self.read(disk),
-            EtcdOp::Swap { expected, record, new_log } => {
+            EtcdOp::Swap { expected, record } => {
                 let disk = record.id;
                 if self.is_at(disk, expected) {
-                    if !self.allows(new_log.as_ref()) {
-                        return EtcdReply::Orders(self.orders.clone());
-                    }
                     self.put(*record);
-                    let hosts = new_log.into_iter().flat_map(|new_log| new_log.hosts);
-                    self.changed_at.extend(hosts.map(|host| (host, Revision(self.revision))));
                 }
                 self.read(disk)
             }
@@ -124,19 +79,6 @@ impl Etcd {
                 EtcdReply::Sessions(hosts.into_iter().flat_map(of).collect())
             }
             EtcdOp::IsMember { host } => EtcdReply::IsMember(members.has(host)),
-            EtcdOp::ReadHostFacts { host } => match self.hosts.get(&host) {
-                Some(host) => EtcdReply::HostFacts(Box::new(self.facts(*host, members))),
-                None => EtcdReply::Missing,
-            },
-            EtcdOp::ReadOrders => EtcdReply::Orders(self.orders.clone()),
-            EtcdOp::SwapOrders { expected, list, unless_changed } => {
-                let is_unchanged = unless_changed.is_none_or(|(host, since)| self.changed_at[&host] <= since);
-                if self.orders.revision == expected && is_unchanged {
-                    self.put_orders(list);
-                    self.changed_at.extend(unless_changed.map(|(host, _)| (host, self.orders.revision)));
-                }
-                EtcdReply::Orders(self.orders.clone())
-            }
         }
     }
 }

@@ -9,7 +9,6 @@ mod indexes;
 mod members;
 mod mount;
 mod network;
-mod power;
 mod process;
 mod tamper;
 mod traces;
@@ -27,7 +26,7 @@ use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
 use blockpool_block::{BlockAddr, BlockRange, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Epoch, FenceAgent, QuiesceError, Reply, RequestId};
+use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Reply, RequestId};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -53,8 +52,8 @@ pub struct Setup {
     pub hint_percent: u64,
     /// Messages are encoded and decoded, which takes longer than handing them over.
     pub through_wire: bool,
-    /// With one, the array can't fence.
-    pub fence_agent: Option<FenceAgent>,
+    /// The array can't fence.
+    pub is_shared_mount: bool,
 }
 
 impl Setup {
@@ -86,9 +85,8 @@ pub struct Weather {
     pub stragglers: u64,
     /// A holder answers on the mount, but can't give its session up.
     pub hung_writes: u64,
-    pub agent_failures: u64,
-    /// Fence agents that take at least half of the longest time.
-    pub slow_agents: u64,
+    /// The chance that a machine which is off is not reported so, each time that a host finds it silent.
+    pub missed_reports: u64,
     /// A short pause, after which a host gets its inputs in one batch.
     pub hiccups: u64,
 }
@@ -134,12 +132,6 @@ pub enum Notice {
     },
     /// The trap has paused this machine, for a moment only.
     Trapped(usize),
-    /// The fence agent has ended this machine's process.
-    PoweredOff(usize),
-    /// The fence agent was started for a host that answered.
-    PoweredOffWrongly(String),
-    /// The fence agent has destroyed the last copy of a log, and no real crash excuses that.
-    LostByPowerOff(String),
     /// A host did what the interfaces forbid.
     Misuse(String),
 }
@@ -151,7 +143,6 @@ enum Event {
     Array(array::Call),
     Members(members::Event),
     Mount(mount::Request),
-    PowerSwitch(u64),
 }
 
 pub struct Cluster {
@@ -162,7 +153,6 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub etcd: Etcd,
     pub array: Array,
-    pub power: power::Power,
     pub traps: Vec<Trap>,
     pub tamperer: Option<Tamperer>,
     pub is_tapped: bool,
@@ -190,7 +180,6 @@ impl Cluster {
             weather: Weather::default(),
             etcd: Etcd::default(),
             array: Array::default(),
-            power: power::Power::default(),
             mount: mount::Mount::default(),
             identities: identity::Identities::default(),
             indexes: indexes::Indexes::default(),
@@ -223,7 +212,6 @@ impl Cluster {
                 Event::Array(call) => self.apply_array(call),
                 Event::Members(event) => self.handle_members(event),
                 Event::Mount(request) => self.look_for_answer(request),
-                Event::PowerSwitch(run) => self.reach_power_switch(run),
             }
         }
         if self.notices.is_empty() {

@@ -1,5 +1,5 @@
-//! An array that can't fence, as a shared mount can't. A session ends only if its holder gives it up, or loses its
-//! power. A mark that says that it is fenced is believed, and stops no write.
+//! An array that can't fence, as a shared mount can't. A session ends only if its holder gives it up, or is
+//! reported off. A mark that says that it is fenced is believed, and stops no write.
 
 use super::{Cluster, Event, machine_of};
 use crate::queue::{MILLISECOND, Nanos};
@@ -8,7 +8,7 @@ use blockpool_host::Input;
 use std::collections::BTreeMap;
 
 const LOOK_EVERY: Nanos = 200 * MILLISECOND;
-/// The holder's grace. It is far shorter than in the daemon, so that short faults lead to power-offs.
+/// The holder's grace. It is far shorter than in the daemon, so that a holder is found silent in short faults.
 const LOOKS: u32 = 5;
 
 #[derive(Default)]
@@ -59,10 +59,6 @@ impl Mount {
     pub fn holder(&self, session: SessionId) -> Option<Incarnation> {
         self.holders.get(&session).copied()
     }
-
-    pub fn sessions_of(&self, machine: usize) -> Vec<SessionId> {
-        self.holders.iter().filter(|(_, holder)| machine_of(**holder) == machine).map(|(session, _)| *session).collect()
-    }
 }
 
 impl Cluster {
@@ -77,7 +73,6 @@ impl Cluster {
             request.looks += 1;
             if let Some(result) = self.answer_on_mount(holder, &request) {
                 let Request { asker, tag, .. } = request;
-                self.power.fence_answered(asker, tag, holder);
                 return self.events.push(self.now, Event::Input(asker, Input::Array { tag, result }));
             }
         }
@@ -90,6 +85,10 @@ impl Cluster {
     fn answer_on_mount(&mut self, holder: usize, request: &Request) -> Option<ArrayResult> {
         if self.mount.marked.contains(&request.session) {
             Some(Ok(ArrayReply::Done))
+        } else if request.looks > LOOKS && self.is_reported_off(holder) {
+            self.array.end_session(request.session);
+            self.mount.mark(request.session);
+            Some(Ok(ArrayReply::Done))
         } else if !self.can_use_mount(holder) {
             (request.looks > LOOKS).then_some(Err(ArrayError::Silent))
         } else if self.dice.percent(self.weather.hung_writes) {
@@ -100,6 +99,11 @@ impl Cluster {
             self.mount.mark(request.session);
             Some(Ok(ArrayReply::Done))
         }
+    }
+
+    /// By the fence agent or the operator. A machine without a process counts as off, and its writes end with that.
+    fn is_reported_off(&mut self, machine: usize) -> bool {
+        self.machines[machine].incarnation().is_none() && !self.dice.percent(self.weather.missed_reports)
     }
 
     fn can_use_mount(&self, machine: usize) -> bool {

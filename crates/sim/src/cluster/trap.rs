@@ -21,8 +21,6 @@ enum Bait {
     ArrayFlush,
     Acknowledgement,
     LogMessage,
-    /// Each step of a power-off (R20).
-    PowerOff,
 }
 
 /// Stops the host that takes the bait, just before or after that output.
@@ -59,12 +57,6 @@ impl Cluster {
         self.traps = vec![Trap { bait: Bait::Shortening, to_let_pass: 0, stops_after: true }];
     }
 
-    pub fn set_trap_for_power_off(&mut self) {
-        self.traps.truncate(MOST_TRAPS - 1);
-        let (to_let_pass, stops_after) = (self.dice.below(4), self.dice.percent(50));
-        self.traps.insert(0, Trap { bait: Bait::PowerOff, to_let_pass, stops_after });
-    }
-
     pub(super) fn spring_trap(&mut self, host: Incarnation, output: &Output) -> Option<Trap> {
         let index = self.traps.iter().position(|trap| self.is_bait(trap.bait, host, output))?;
         let Some(fewer) = self.traps[index].to_let_pass.checked_sub(1) else { return Some(self.traps.remove(index)) };
@@ -89,8 +81,6 @@ impl Cluster {
             | (Bait::Session, Output::Etcd { op: EtcdOp::RecordSession { .. } | EtcdOp::ListSessions { .. }, .. })
             | (Bait::Session, Output::Array { op: ArrayOp::OpenSession | ArrayOp::Fence { .. }, .. })
             | (Bait::ArrayWrite, Output::Array { op: ArrayOp::Write { .. } | ArrayOp::Discard { .. }, .. })
-            | (Bait::PowerOff, Output::Etcd { op: EtcdOp::ReadHostFacts { .. } | EtcdOp::SwapOrders { .. }, .. })
-            | (Bait::PowerOff, Output::RunAgent { .. })
             | (Bait::ArrayFlush, Output::Array { op: ArrayOp::Flush { .. }, .. })
             | (Bait::Acknowledgement, Output::Reply { reply: Reply::Written, .. })
             | (Bait::LogMessage, Output::Send { message: Message::Log(_), .. }) => true,

@@ -79,7 +79,7 @@ impl Volumes {
                 self.sessions_opened += 1;
                 return Ok(ArrayReply::Session(SessionId(self.sessions_opened)));
             }
-            ArrayOp::Fence { session } | ArrayOp::MarkFenced { session } => drop(self.fenced.insert(session)),
+            ArrayOp::Fence { session } => drop(self.fenced.insert(session)),
             ArrayOp::Flush { .. } | ArrayOp::Close { .. } => {}
         }
         Ok(ArrayReply::Done)

@@ -1,8 +1,8 @@
 //! Digests of many seeds, to compare before and after a change that should alter no behaviour.
 
 use super::{
-    DEAD_RACK_SEEDS, DELETING_SEEDS, FENCE_AGENT_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS,
-    POWER_CUT_SEEDS, Scene, Trial,
+    DEAD_RACK_SEEDS, DELETING_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS,
+    SHARED_MOUNT_SEEDS, Scene, Trial,
 };
 use crate::cluster::Digest;
 use std::sync::Mutex;
@@ -17,8 +17,8 @@ const KINDS: [(&str, u64, u64); 10] = [
     ("power cut", POWER_CUT_SEEDS.start, 10),
     ("identity", IDENTITY_SEEDS.start, 10),
     ("delete", DELETING_SEEDS, 10),
-    ("fence agent", FENCE_AGENT_SEEDS, 10),
-    ("delete, fence agent", DELETING_SEEDS + FENCE_AGENT_SEEDS, 5),
+    ("shared mount", SHARED_MOUNT_SEEDS, 10),
+    ("delete, shared mount", DELETING_SEEDS + SHARED_MOUNT_SEEDS, 5),
     ("dead rack", DEAD_RACK_SEEDS, 5),
 ];
 

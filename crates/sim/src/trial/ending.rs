@@ -27,9 +27,6 @@ pub enum Phase {
 impl Trial {
     pub(super) fn advance(&mut self) -> Checked {
         self.drains.retain(|_, drain| self.cluster.is_alive(drain.host));
-        if self.plan.is_attended && !self.cluster.etcd.orders().list.is_empty() && self.cluster.dice.percent(3) {
-            self.cluster.end_stranded_orders();
-        }
         if self.going_back.is_under_way() && self.cluster.dice.percent(20) {
             self.attend_to_refusal();
         }
@@ -73,7 +70,6 @@ impl Trial {
                 Some("a copy of the array is neither refused nor drained")
             }
             Phase::Settle if self.disks.iter().any(|disk| disk.is_reopening) => Some("a reopen has not ended"),
-            Phase::Settle if self.cluster.has_needless_order() => Some("a power-off order stands"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")
             }
@@ -168,7 +164,6 @@ impl Trial {
             let (host, status) = (machine.incarnation()?, machine.status()?);
             Some(format!("\n  {host:?} mirrors {} bytes, owns {:?}", status.log.mirrored_bytes, status.disks))
         });
-        let orders = self.cluster.etcd.orders().list.iter().map(|order| format!("\n  {order:?}"));
-        requests.take(4).chain(records).chain(orders).chain(hosts).collect()
+        requests.take(4).chain(records).chain(hosts).collect()
     }
 }

@@ -27,10 +27,8 @@ pub enum Fault {
     Trap,
     /// The owner takes a peer for dead, again and again, and is trapped when it has caught up.
     Churn,
-    /// A host answers nowhere for long enough to be powered off, and often another holder of the same log with it.
+    /// A host answers nowhere for long enough to be found silent, and often another holder of the same log with it.
     Silence,
-    /// A trap for a host that is about to power another off.
-    TrapIssuer,
     /// A host dies for good with all of its rack, if none has yet.
     KillRack,
     /// Every host crashes at once.
@@ -52,7 +50,6 @@ pub enum Fault {
     MissSeal,
     Bounce,
     Glimpse,
-    PauseOwners,
     DeleteUnseen,
     DeleteBusy,
 }
@@ -148,7 +145,6 @@ impl Trial {
             Trap => cluster.set_trap(),
             Churn => self.churn(disk),
             Silence => self.silence(disk, victim),
-            TrapIssuer => cluster.set_trap_for_power_off(),
             KillRack => self.kill_rack(victim),
             PowerCut => self.after(0, Step::CutPower { downtime: span }),
             GoBack => self.go_back(),
@@ -171,7 +167,6 @@ impl Trial {
             Bounce => self.bounce(disk),
             DeleteBusy => self.delete_busy(disk),
             Glimpse => self.glimpse(disk),
-            PauseOwners => self.pause_owners(),
             DeleteUnseen => self.delete_unseen(disk),
         }
         if self.cluster.dice.percent(self.plan.follow_up_percent) {

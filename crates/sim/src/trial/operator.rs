@@ -74,8 +74,7 @@ impl Trial {
     /// Reopens a disk that has lost too many hosts. Until now it had to wait, and any answer had to be right.
     pub(super) fn reopen_if_lost(&mut self, disk: usize) {
         let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
-        let may_be_lost = self.plan.loses_too_many || self.cluster.power.has_excused_loss;
-        let may_reopen = may_be_lost && self.disks[disk].deletion.is_none();
+        let may_reopen = self.plan.loses_too_many && self.disks[disk].deletion.is_none();
         if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
             return;
         }

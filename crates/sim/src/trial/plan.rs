@@ -8,7 +8,6 @@ use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
-use blockpool_log::FenceAgent;
 
 /// The seeds in which guests format their disks, and write runs of new data (R24).
 pub const NEW_DATA_SEEDS: std::ops::Range<u64> = 1 << 25..1 << 26;
@@ -20,9 +19,9 @@ pub const GOING_BACK_SEEDS: std::ops::Range<u64> = 1 << 28..1 << 29;
 pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
 pub const IDENTITY_SEEDS: std::ops::Range<u64> = 1 << 30..1 << 31;
-/// From this seed on, the array can't fence and the hosts have a fence agent (R20).
-pub const FENCE_AGENT_SEEDS: u64 = 1 << 32;
-/// From this one on, the only fault is that a host or a rack dies for good, and no operator helps.
+/// From this seed on, the array can't fence, as a shared mount can't (R12).
+pub const SHARED_MOUNT_SEEDS: u64 = 1 << 32;
+/// From this one on, the only fault is that a host or a rack dies for good, and is reported off.
 pub const DEAD_RACK_SEEDS: u64 = 1 << 33;
 
 #[derive(Debug)]
@@ -34,8 +33,6 @@ pub struct Plan {
     pub fault_gap: Nanos,
     /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
     pub loses_too_many: bool,
-    /// The operator ends the power-off orders that can't end by themselves.
-    pub is_attended: bool,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -87,8 +84,8 @@ impl Plan {
         }
         match seed {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
-            FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
-            FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            SHARED_MOUNT_SEEDS.. if dice.percent(50) => plan.with_shared_mount(dice).with_silences_only(dice),
+            SHARED_MOUNT_SEEDS.. => plan.with_shared_mount(dice),
             _ if NEW_DATA_SEEDS.contains(&seed) => plan.with_new_data(dice),
             _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
@@ -111,7 +108,6 @@ impl Plan {
             faults_end,
             fault_gap: faults_end / dice.pick(&[6, 15, 30]),
             loses_too_many: dice.percent(8),
-            is_attended: true,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
@@ -219,16 +215,14 @@ impl Plan {
         Plan { has_indexes: true, write_percent: dice.pick(&[2, 10, 50]), disks: dice.pick(&[1, 2, 3]), ..self }
     }
 
-    /// Hosts fall silent for long enough to be powered off, often two at a time, while their disks are on the move.
-    fn with_fence_agent(mut self, dice: &mut Dice) -> Plan {
+    /// Hosts fall silent for long, often two at a time, while their disks are on the move.
+    fn with_shared_mount(mut self, dice: &mut Dice) -> Plan {
         self.faults.extend([Fault::Silence].repeat(1 + self.faults.len() / dice.pick(&[1, 3])));
-        self.faults.push(Fault::TrapIssuer);
-        let fence_agent = Some(dice.pick(&[FenceAgent::OffOnly, FenceAgent::OffAndStatus]));
-        let (hung_writes, agent_failures) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
+        let (hung_writes, missed_reports) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
         let faults_end = dice.between(10 * SECOND, 40 * SECOND);
         Plan {
-            setup: Setup { hosts: self.setup.replicas + dice.pick(&[2, 3, 4]), fence_agent, ..self.setup },
-            weather: Weather { hung_writes, agent_failures, ..self.weather },
+            setup: Setup { hosts: self.setup.replicas + dice.pick(&[2, 3, 4]), is_shared_mount: true, ..self.setup },
+            weather: Weather { hung_writes, missed_reports, ..self.weather },
             faults_end,
             fault_gap: dice.pick(&[700, 1500, 3000]) * MILLISECOND,
             disks: dice.pick(&[2, 3, 5]),
@@ -240,12 +234,12 @@ impl Plan {
         }
     }
 
-    /// No host crashes by itself, so nothing can excuse a loss. Few hosts share many logs, so a wrong power-off loses one.
+    /// No host crashes, and few hosts share many logs.
     fn with_silences_only(self, dice: &mut Dice) -> Plan {
-        let Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, .. } = self.weather;
+        let Weather { hung_writes, missed_reports, late_etcd_ops, stragglers, .. } = self.weather;
         Plan {
             setup: Setup { hosts: dice.pick(&[3, 4]), replicas: 1, ..self.setup },
-            weather: Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, ..Weather::default() },
+            weather: Weather { hung_writes, missed_reports, late_etcd_ops, stragglers, ..Weather::default() },
             faults: vec![Fault::Silence],
             fault_gap: dice.pick(&[2, 4]) * SECOND,
             loses_too_many: false,
@@ -255,14 +249,13 @@ impl Plan {
     }
 
     fn with_dead_rack(self, dice: &mut Dice) -> Plan {
-        let plan = self.with_fence_agent(dice);
+        let plan = self.with_shared_mount(dice);
         let domains = plan.setup.replicas + 2;
         Plan {
             setup: Setup { hosts: domains * dice.pick(&[1, 2, 3]), domains, ..plan.setup },
             weather: Weather { stragglers: plan.weather.stragglers, ..Weather::default() },
             faults: vec![Fault::KillRack, Fault::Migrate],
             loses_too_many: false,
-            is_attended: false,
             follow_up_percent: 0,
             disks: 8,
             ..plan
@@ -355,7 +348,7 @@ fn choose_setup(dice: &mut Dice) -> Setup {
         array_op_time: dice.pick(&[0, 50 * MICROSECOND, 5 * MILLISECOND]),
         hint_percent: dice.pick(&[0, 50, 100]),
         through_wire: dice.percent(10),
-        fence_agent: None,
+        is_shared_mount: false,
     }
 }
 
@@ -379,7 +372,6 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         hiccups: chance(20),
         stragglers: 80,
         hung_writes: 0,
-        agent_failures: 0,
-        slow_agents: 0,
+        missed_reports: 0,
     }
 }

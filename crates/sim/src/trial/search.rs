@@ -19,8 +19,6 @@ pub struct Findings {
     pub seeds: u64,
     pub events: u64,
     pub requests_answered: u64,
-    /// By the fence agent.
-    pub power_cuts: u64,
     /// How many seeds have reached each.
     pub reached: BTreeMap<Situation, u64>,
 }
@@ -48,7 +46,6 @@ pub fn search_for(
             findings.seeds += 1;
             findings.events += outcome.events;
             findings.requests_answered += outcome.requests_answered;
-            findings.power_cuts += outcome.power_cuts;
             outcome.reached.into_iter().for_each(|situation| *findings.reached.entry(situation).or_default() += 1);
             findings.failures.extend(outcome.verdict.err().filter(&wanted).map(|why| Failure { seed, why }));
             if findings.failures.len() >= enough {

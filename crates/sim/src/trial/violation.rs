@@ -32,10 +32,6 @@ pub enum Symptom {
     MessageStorm,
     /// A host did what the interfaces forbid.
     Misuse,
-    /// The fence agent was started for a host that answered.
-    WrongPowerOff,
-    /// The fence agent destroyed the last copy of a log.
-    LostByPowerOff,
     Panic,
 }
 

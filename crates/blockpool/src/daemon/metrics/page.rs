@@ -175,8 +175,6 @@ impl Snapshot {
         page.gauges("array_trouble", help, "kind", count_by_kind(health.array.iter()))?;
         let help = "Volumes that have that trouble while the rest of the array works";
         page.gauges("volumes_in_trouble", help, "kind", count_by_kind(health.volumes.values()))?;
-        let help = "Hosts that are under a power-off order, as far as this one has heard";
-        page.gauge("power_off_orders", help, self.status.host.log.power_off_orders as f64)?;
         let help = "Hosts that answer this one far later than the others do";
         page.gauge("slow_peers", help, self.status.host.log.slow_peers.len() as f64)
     }

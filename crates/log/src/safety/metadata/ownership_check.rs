@@ -56,7 +56,7 @@ impl<T> OwnershipCheck<T> {
 mod tests {
     use super::*;
     use crate::interface::io::Io;
-    use crate::{Output, PowerOffOrders, Record, Revised, Revision};
+    use crate::{Output, Record, Revised, Revision};
     use blockpool_block::{DiskId, HostId, Incarnation, Time, Volume, VolumeId};
 
     #[test]
@@ -68,7 +68,7 @@ mod tests {
 
         check.push("early");
         assert_eq!(check.pop_confirmed(false, view), None);
-        view.step(io, None, &PowerOffOrders::default());
+        view.step(io, None);
         let Some(Output::Etcd { tag, .. }) = io.pop_output() else { panic!("the record is not read") };
         check.push("late");
         assert_eq!(check.pop_confirmed(false, view), None);

@@ -1,11 +1,10 @@
 //! The newest record of one disk that this host has seen, and the one change to it that the host is proposing (R5).
 
 use super::record::{Record, Revised};
-use crate::interface::etcd::{EtcdOp, NewLog};
+use crate::interface::etcd::EtcdOp;
 use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
-use crate::safety::power_off::orders::PowerOffOrders;
 use blockpool_block::{SessionId, Time};
 
 /// Stands for the next read of the record: one that had not begun when the ticket was given out.
@@ -121,14 +120,13 @@ impl RecordView {
     }
 
     /// Makes the next call to etcd, if one is needed. `session` is the host's usable one.
-    pub fn step(&mut self, io: &mut Io, session: Option<SessionId>, orders: &PowerOffOrders) {
+    pub fn step(&mut self, io: &mut Io, session: Option<SessionId>) {
         if self.call.is_some() || io.now() < self.retry_at {
             return;
         }
         let disk = self.known.record.id;
-        let new_log = self.check_against(orders);
         let op = match &self.proposal {
-            Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()), new_log },
+            Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()) },
             None if self.wanted > self.answered => EtcdOp::Read { disk },
             None => return,
         };
@@ -137,20 +135,6 @@ impl RecordView {
         }
         self.begun.0 += 1;
         self.call = Some(Call { tag: io.etcd(Caller::Record(disk), op), session });
-    }
-
-    /// A proposal that would give a new log to a host under an order becomes one that changes nothing (R20). That
-    /// still moves the revision on, which is how its proposer learns that it failed.
-    fn check_against(&mut self, orders: &PowerOffOrders) -> Option<NewLog> {
-        let hosts = self.proposal.as_ref()?.new_replica_hosts(&self.known.record);
-        if planted!(OrderedHostTakesLog) {
-            return None;
-        }
-        if hosts.iter().any(|host| orders.of(*host).is_some()) {
-            self.proposal = Some(self.known.record.clone());
-            return None;
-        }
-        (!hosts.is_empty()).then_some(NewLog { hosts, orders: orders.revision })
     }
 
     /// `found` is the record in the answer, if it had one. It must have been passed to `advance` already.

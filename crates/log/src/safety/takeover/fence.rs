@@ -14,7 +14,7 @@ use crate::safety::metadata::record::{Record, Revised};
 use blockpool_block::{ArrayError, ArrayOp, ArrayResult, Incarnation, SessionId, Time, VolumeId};
 use std::time::Duration;
 
-/// A fence that fails waits for the session's host, a power-off (R20) or the operator, none of which is quick.
+/// A fence that fails waits for the session's host, or for a report that it is off. Neither is quick.
 const FENCE_RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl Fencing {
             if planted!(ForgetBeforeFence) {
                 io.etcd(Caller::Nobody, EtcdOp::ForgetSession { host, session });
             }
-            self.call = Some(io.array(Caller::Fence { disk: record.id, host: host.host }, ArrayOp::Fence { session }));
+            self.call = Some(io.array(Caller::Takeover(record.id), ArrayOp::Fence { session }));
             return false;
         }
         let mut is_quiet = own.is_quiet(record.id);
