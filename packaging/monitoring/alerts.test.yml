@@ -59,6 +59,31 @@ tests:
           - exp_labels: {severity: critical, job: blockpool, instance: a, state: waiting}
             exp_annotations: {summary: "Disks on a can't be served without a missing host or the operator"}
 
+  # The disks of c are at first not written. Those of d are fenced at once.
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="a", former_owner="c"}', values: Inf Inf Inf 7200 7200 600 600}
+      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="b", former_owner="c"}', values: Inf Inf Inf Inf Inf 3600 3600}
+      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="a", former_owner="d"}', values: 5 stale}
+    alert_rule_test:
+      - {alertname: BlockpoolHostUnfenced, eval_time: 0m, exp_alerts: []}
+      - alertname: BlockpoolHostUnfenced
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, former_owner: c}
+            exp_annotations: {summary: "Disks can't be drained until c is fenced"}
+      - alertname: BlockpoolHostUnfenced
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, former_owner: c}
+            exp_annotations: {summary: "Disks can't be drained until c is fenced, and writes will be slowed in 2h 0m 0s"}
+      - {alertname: BlockpoolFenceOverdue, eval_time: 4m, exp_alerts: []}
+      - alertname: BlockpoolFenceOverdue
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, former_owner: c}
+            exp_annotations: {summary: "Writes will be slowed in 10m 0s unless c is fenced"}
+
   - interval: 1m
     input_series:
       - {series: 'blockpool_disks{job="blockpool", instance="a", state="recovering"}', values: 1 0 1x9}

@@ -44,6 +44,23 @@ groups:
         annotations:
           summary: "Disks on {{ $labels.instance }} wait because their redo logs are damaged"
 
+      # The time left is infinite while none of those disks is written.
+      - alert: BlockpoolHostUnfenced
+        expr: min by (job, former_owner) (blockpool_unfenced_seconds_left)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Disks can't be drained until {{ $labels.former_owner }} is fenced
+            {{- if lt $value 1e9 }}, and writes will be slowed in {{ $value | humanizeDuration }}{{ end }}
+
+      - alert: BlockpoolFenceOverdue
+        expr: min by (job, former_owner) (blockpool_unfenced_seconds_left) < 900
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes will be slowed in {{ $value | humanizeDuration }} unless {{ $labels.former_owner }} is fenced"
+
       - alert: BlockpoolRecoveryStuck
         expr: blockpool_disks{state="recovering"} > 0
         for: 2m

@@ -1,5 +1,4 @@
-//! Runs the operator's fence agent, by the convention of the fence-agents project. Whether it may run is for the
-//! caller to decide (R20).
+//! Asks the operator's fence agent whether a host is off, by the convention of the fence-agents project.
 
 use crate::FenceConfig;
 use rustix::fs::Access;
@@ -12,7 +11,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
-const TIME_LIMIT: Duration = Duration::from_secs(120);
+const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// The exit codes of `action=status`.
 const STATUS_ON: i32 = 0;
 const STATUS_OFF: i32 = 2;
@@ -32,11 +31,20 @@ pub enum AgentConfigError {
     NotExecutable(String),
     #[error("the fence agent's options may not set `action`, which blockpool chooses; remove it")]
     SetsAction,
+    #[error(
+        "the fence agent is never run, because array.fence.supports_status is not set. blockpool no longer powers hosts \
+         off, and only asks whether they are. Set it if the agent leaves the power alone when given action=status"
+    )]
+    MayCutPower,
 }
 
 impl Agent {
-    /// Checks what can be checked without running it.
+    /// Checks what can be checked without running it. Version 0.1.0 only ever gave `action=off`, so an agent that was
+    /// written for it may cut the power whatever it is asked.
     pub fn new(config: &FenceConfig) -> Result<Agent, AgentConfigError> {
+        if !config.supports_status {
+            return Err(AgentConfigError::MayCutPower);
+        }
         let name = config.command.first().ok_or(AgentConfigError::NoCommand)?;
         let program = find_program(name).ok_or_else(|| AgentConfigError::NotExecutable(name.clone()))?;
         if config.hosts.values().chain([&config.options]).any(|options| options.contains_key("action")) {
@@ -45,58 +53,40 @@ impl Agent {
         Ok(Agent { program, config: config.clone() })
     }
 
-    pub fn supports_status(&self) -> bool {
-        self.config.supports_status
-    }
-
-    /// Succeeds only if the agent says that the host is off.
-    pub async fn power_off(&self, host: &str) -> io::Result<()> {
-        let status = self.run("off", host).await?;
-        if status.success() { Ok(()) } else { Err(self.failure(status)) }
-    }
-
-    /// Fails without running an agent that isn't known to support this, since it might cut the power instead.
     pub async fn is_off(&self, host: &str) -> io::Result<bool> {
-        if !self.supports_status() {
-            return Err(io::Error::other("array.fence.supports_status is not set"));
-        }
-        let status = self.run("status", host).await?;
+        let status = self.run(host).await?;
         match status.code() {
             Some(STATUS_ON) => Ok(false),
             Some(STATUS_OFF) => Ok(true),
-            _ => Err(self.failure(status)),
+            _ => Err(io::Error::other(format!("{} ended with {status}", self.program.display()))),
         }
     }
 
-    async fn run(&self, action: &str, host: &str) -> io::Result<ExitStatus> {
+    async fn run(&self, host: &str) -> io::Result<ExitStatus> {
         let mut command = Command::new(&self.program);
         let mut agent = command.args(&self.config.command[1..]).stdin(Stdio::piped()).process_group(0).spawn()?;
         let mut stdin = agent.stdin.take().expect("it is piped");
         let finished = async {
             // An agent that doesn't read its input still answers by its exit code.
-            _ = stdin.write_all(self.input(action, host).as_bytes()).await;
+            _ = stdin.write_all(self.input(host).as_bytes()).await;
             drop(stdin);
             agent.wait().await
         };
         if let Ok(status) = tokio::time::timeout(TIME_LIMIT, finished).await {
             return status;
         }
-        // The whole group, since an agent is often a script around the tool that cuts the power.
+        // The whole group, since an agent is often a script around another tool.
         if let Some(group) = agent.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
             rustix::process::kill_process_group(group, Signal::KILL)?;
         }
         Err(io::Error::other(format!("{} didn't finish in {TIME_LIMIT:?}", self.program.display())))
     }
 
-    fn input(&self, action: &str, host: &str) -> String {
-        let mut lines = BTreeMap::from([("action", action), ("nodename", host), ("plug", host)]);
+    fn input(&self, host: &str) -> String {
+        let mut lines = BTreeMap::from([("action", "status"), ("nodename", host), ("plug", host)]);
         let configured = self.config.options.iter().chain(self.config.hosts.get(host).into_iter().flatten());
         lines.extend(configured.map(|(name, value)| (name.as_str(), value.as_str())));
         lines.iter().map(|(name, value)| format!("{name}={value}\n")).collect()
-    }
-
-    fn failure(&self, status: ExitStatus) -> io::Error {
-        io::Error::other(format!("{} ended with {status}", self.program.display()))
     }
 }
 

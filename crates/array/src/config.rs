@@ -12,7 +12,7 @@ pub enum ArrayConfig {
     /// A folder that every host has mounted. Each raw file in it, or link to a block device, is a volume.
     Files {
         directory: PathBuf,
-        /// Without one, a dead host's disks wait for `blockpool fence HOST --powered-off`.
+        /// Without one, a dead host is unfenced until it reboots, or until `blockpool fence HOST --powered-off`.
         fence: Option<FenceConfig>,
     },
 }
@@ -26,16 +26,17 @@ impl ArrayConfig {
     }
 }
 
-/// A fence agent: a program that reads `name=value` lines, and exits with 0 once the host is off.
+/// A fence agent: a program that reads `name=value` lines, and says by its exit code whether a host is off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FenceConfig {
     /// The program and its arguments.
     pub command: Vec<String>,
-    /// How long a host has to give its session up before it is powered off.
+    /// How long a host has to give its session up before the agent is asked about it.
     #[serde(default = "default_grace_seconds")]
     pub grace_seconds: u64,
     /// Given `action=status`, the agent leaves the power alone, and exits with 2 if the host is off and 0 if it is on.
+    /// An agent is never run without this word of the operator's.
     #[serde(default)]
     pub supports_status: bool,
     /// Lines for every host. They may override `nodename=HOST` and `plug=HOST`, but not `action`.
@@ -46,7 +47,7 @@ pub struct FenceConfig {
     pub hosts: BTreeMap<String, BTreeMap<String, String>>,
 }
 
-/// Powering off a host that was only slow takes all its VMs down, which is far worse than a dead host's disks waiting.
+/// A host that has died is an etcd member for about as long, and the agent is not asked about a member.
 fn default_grace_seconds() -> u64 {
-    15
+    3
 }

@@ -1,6 +1,6 @@
 //! Running the fence agent.
 
-use blockpool_array::{Agent, FenceConfig};
+use blockpool_array::{Agent, AgentConfigError, FenceConfig};
 use tempfile::TempDir;
 
 /// An agent that notes its input, and ends with this code.
@@ -20,24 +20,19 @@ fn input(folder: &TempDir) -> String {
 }
 
 #[tokio::test]
-async fn only_success_says_that_the_power_was_cut() {
+async fn the_agent_is_asked_for_the_status_and_only_its_code_2_means_off() {
     let folder = tempfile::tempdir().unwrap();
-    for code in [0, 1, 2] {
-        assert_eq!(Agent::new(&config(&folder, code)).unwrap().power_off("a").await.is_ok(), code == 0);
+    for (code, is_off) in [(0, Some(false)), (1, None), (2, Some(true))] {
+        assert_eq!(Agent::new(&config(&folder, code)).unwrap().is_off("a").await.ok(), is_off);
     }
-    assert_eq!(input(&folder), "action=off\nip=pdu\nnodename=a\nplug=7\n".repeat(3));
+    assert_eq!(input(&folder), "action=status\nip=pdu\nnodename=a\nplug=7\n".repeat(3));
 }
 
-#[tokio::test]
-async fn status_is_asked_only_of_an_agent_that_supports_it() {
+#[test]
+fn an_agent_that_may_cut_the_power_is_refused() {
     let folder = tempfile::tempdir().unwrap();
-    let off_only = Agent::new(&FenceConfig { supports_status: false, ..config(&folder, 2) }).unwrap();
-    assert!(off_only.is_off("b").await.is_err());
-    assert_eq!(input(&folder), "");
-    for (code, is_off) in [(0, Some(false)), (1, None), (2, Some(true))] {
-        assert_eq!(Agent::new(&config(&folder, code)).unwrap().is_off("b").await.ok(), is_off);
-    }
-    assert_eq!(input(&folder), "action=status\nip=pdu\nnodename=b\nplug=b\n".repeat(3));
+    let off_only = Agent::new(&FenceConfig { supports_status: false, ..config(&folder, 2) });
+    assert!(matches!(off_only, Err(AgentConfigError::MayCutPower)));
 }
 
 #[test]

@@ -113,8 +113,8 @@ pub enum ClusterCommand {
     },
     /// Vouch that a dead host can't write to the array any more
     ///
-    /// Where the array can't be fenced, a dead host's disks wait for this. If the host has started again since, this
-    /// speaks only of its earlier runs.
+    /// Where the array can't be fenced, a dead host's disks are served, but can't be drained without this or a
+    /// fence agent's report. If the host has started again since, this speaks only of its earlier runs.
     Fence {
         /// The host's name
         host: String,

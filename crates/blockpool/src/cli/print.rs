@@ -96,6 +96,7 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
         (!row.unconfirmed.is_empty()).then(|| format!("not confirmed by {}", row.unconfirmed.join(", "))),
         row.throttled.map(|reason| format!("throttled: {}", throttle_words(reason))),
         (!row.waits_for.is_empty()).then(|| format!("waits for {}", row.waits_for.join(", "))),
+        (!row.unfenced.is_empty()).then(|| format!("can't drain until {} is fenced", row.unfenced.join(", "))),
     ];
     [
         row.name.clone(),

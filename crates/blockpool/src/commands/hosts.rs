@@ -1,11 +1,14 @@
 //! Commands about one host.
 
-use super::{Operator, some_of};
+use super::contacts::Survey;
+use super::drain::Since;
+use super::list::Wait;
+use super::{Operator, notice, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
 use blockpool_cluster::links::Trouble;
-use blockpool_log::Record;
+use blockpool_log::{DiskStatus, Record};
 use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -70,12 +73,20 @@ impl Operator {
         let bar = self.byte_bar("evacuating", at_first);
         let client = self.contacts.client(entry.address).await.map_err(silent)?;
         let mut left = std::pin::pin!(client.leave());
+        let (mut waiting, mut has_explained) = (Since::default(), false);
         loop {
             if let Ok(left) = timeout(Duration::from_millis(500), &mut left).await {
                 return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
             }
             if let Ok(status) = self.contacts.status(entry.address).await {
                 bar.set_position(at_first.saturating_sub(held(&status.host.log)));
+                let wait = status.host.disks.iter().find_map(Wait::of_drain);
+                let waited = waiting.note(wait.is_some());
+                if let Some(wait) = wait.filter(|wait| waited >= wait.patience() && !has_explained) {
+                    let why = wait.explain("DISK", &self.contacts.survey().await?);
+                    bar.suspend(|| notice(&format!("{name} is still leaving, since one of its disks is {why}")));
+                    has_explained = true;
+                }
                 if status.array.volumes.values().any(|trouble| *trouble == Trouble::WriteLost) {
                     self.ensure_evacuation_can_go_on(&entry).await?;
                 }
@@ -90,7 +101,7 @@ impl Operator {
         let is_copy = |other| survey.has_answered(other);
         let needs_only_a_reboot = |record: &&Record| {
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
-            by_owner.is_some_and(|disk| disk.waits_to_fence.contains(&host.id))
+            by_owner.is_some_and(|disk| waits_to_fence(disk, host))
                 && !record.is_lost_without(host.id, is_copy)
         };
         let left: Vec<&Record> =
@@ -112,6 +123,11 @@ impl Operator {
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
         // If this fails, `blockpool recover` will only name one host too many.
         _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
+        if is_awaited(&self.contacts.survey().await?, &entry) {
+            notice(&format!(
+                "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
+            ));
+        }
         Ok(())
     }
 
@@ -128,4 +144,12 @@ impl Operator {
         running.dedup();
         Ok(running)
     }
+}
+
+fn waits_to_fence(disk: &DiskStatus, host: &HostEntry) -> bool {
+    disk.waits_to_fence.iter().chain(&disk.unfenced).any(|former| former.host == host.id.host)
+}
+
+fn is_awaited(survey: &Survey, host: &HostEntry) -> bool {
+    survey.disks().into_values().any(|disk| waits_to_fence(disk, host))
 }

@@ -64,7 +64,8 @@ impl PowerOffAdvice<'_> {
             format!("{warning}. Only if it has lost its power already, run {vouch}")
         } else {
             format!(
-                "hosts that answer hold all the writes that {name} holds; make sure that it is off, then run {vouch}"
+                "hosts that answer hold all the writes that {name} holds; bring it back, or make sure that it is off and \
+                 then run {vouch}"
             )
         }
     }

@@ -78,7 +78,7 @@ impl Etcd {
         Ok(self.list(keys::MEMBERS).await?.iter().filter_map(decode_member).collect())
     }
 
-    pub(super) async fn is_member(&self, host: Incarnation) -> Result<bool, EtcdError> {
+    pub async fn is_member(&self, host: Incarnation) -> Result<bool, EtcdError> {
         let outcome = self.read(vec![get(&keys::member(host.host))]).await?;
         Ok(outcome.first(0).and_then(decode_member).is_some_and(|live| live.member.id == host))
     }

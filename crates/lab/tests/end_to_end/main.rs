@@ -12,6 +12,7 @@ mod copies;
 mod deleting;
 mod departures;
 mod direct_writes;
+mod fence_agent;
 mod file_back_end;
 mod fleet;
 mod floods;

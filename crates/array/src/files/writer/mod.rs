@@ -1,4 +1,4 @@
-//! The *writer*: a process that makes all of a daemon's writes to the array, and outlives it (R20).
+//! The *writer*: a process that makes all of a daemon's writes to the array, and outlives it (R12).
 //!
 //! On NFS the writes of a killed process live on in the kernel, and nothing says when they are over. So if the daemon
 //! wrote, only a power-off could end its session after a crash. The writer instead sees the daemon go, waits for its

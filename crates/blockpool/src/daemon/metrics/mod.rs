@@ -8,8 +8,16 @@ pub use requests::RequestStats;
 pub use server::serve;
 
 use super::background_io::BackgroundStats;
+use super::former_owners::Unfenced;
 use super::process::Usage;
 use blockpool_cluster::links::{HostStatus, LinkStats};
+
+/// All that one page shows.
+#[derive(Debug)]
+struct Scrape {
+    snapshot: Snapshot,
+    unfenced: Unfenced,
+}
 
 #[derive(Debug)]
 pub struct Snapshot {

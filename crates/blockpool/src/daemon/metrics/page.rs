@@ -1,6 +1,6 @@
 //! Every metric's name and meaning.
 
-use super::Snapshot;
+use super::{Scrape, Snapshot};
 use blockpool_block::BLOCK_BYTES;
 use blockpool_cluster::links::Trouble;
 use blockpool_log::{DiskStatus, Throttled};
@@ -12,16 +12,28 @@ use std::fmt::Result;
 const WINDOW: u64 = 64 << 10;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
-impl Collector for Snapshot {
+impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> Result {
-        let page = &mut Page(encoder);
-        self.requests(page)?;
-        self.pool(page)?;
-        self.log(page)?;
-        self.disks(page)?;
-        self.cluster(page)?;
-        self.health(page)?;
-        self.process(page)
+        let (page, snapshot) = (&mut Page(encoder), &self.snapshot);
+        snapshot.requests(page)?;
+        snapshot.pool(page)?;
+        snapshot.log(page)?;
+        snapshot.disks(page)?;
+        self.former_owners(page)?;
+        snapshot.cluster(page)?;
+        snapshot.health(page)?;
+        snapshot.process(page)
+    }
+}
+
+impl Scrape {
+    fn former_owners(&self, page: &mut Page) -> Result {
+        let help = "For each unfenced former owner, how soon a disk that waits for it has its writes slowed";
+        let mut family = page.0.encode_descriptor("blockpool_unfenced_seconds_left", help, None, MetricType::Gauge)?;
+        self.unfenced.iter().try_for_each(|(name, ring_lasts)| {
+            let seconds = ring_lasts.map_or(f64::INFINITY, |left| left.as_secs_f64());
+            family.encode_family(&[("former_owner", name.as_str())])?.encode_gauge(&seconds)
+        })
     }
 }
 
@@ -116,6 +128,7 @@ impl Snapshot {
         page.counter("destaged_blocks", "Blocks written to their volumes", log.blocks_destaged)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
         page.counter("takeovers", "Disks taken over", log.takeovers)?;
+        page.counter("rings_opened", "Takeovers that served a disk before its former owner was fenced", log.rings_opened)?;
         page.counter("handovers", "Disks handed over", log.handovers)?;
         page.counter("peers_replaced", "Times that a disk changed its peers", log.peers_replaced)?;
         page.counter("array_sessions", "Sessions opened at the array", log.sessions_opened)
@@ -134,10 +147,11 @@ impl Snapshot {
             ("recovering", count(&|disk| !disk.serving && !waits(disk))),
             ("waiting", count(&waits)),
             ("short_of_copies", count(&|disk| disk.short_of_copies)),
+            ("unfenced", count(&|disk| !disk.unfenced.is_empty())),
         ];
         page.gauges(
             "disks",
-            "Disks that this host owns; one short of copies is in another state too",
+            "Disks that this host owns; one that is short of copies or has an unfenced former owner is in another state too",
             "state",
             states,
         )?;

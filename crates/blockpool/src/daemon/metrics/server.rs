@@ -1,6 +1,8 @@
 //! Serves the page over HTTP. Anybody may ask, so each connection gets one small request and little time.
 
+use super::Scrape;
 use crate::daemon::acceptor::accept_forever;
+use crate::daemon::former_owners::FormerOwners;
 use crate::daemon::mailbox::{Event, Mailbox};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -20,30 +22,36 @@ const TIME_LIMIT: Duration = Duration::from_secs(10);
 /// Each scrape takes the driver away from its clients for a moment, so they come one at a time and this far apart.
 const SCRAPE_GAP: Duration = Duration::from_millis(1);
 
-pub async fn serve(listener: TcpListener, mailbox: Mailbox) {
-    let driver = Arc::new(Mutex::new(mailbox));
-    accept_forever(TIME_LIMIT, || listener.accept(), |socket| serve_one_request(socket, driver.clone())).await;
+struct Sources {
+    driver: Mutex<Mailbox>,
+    former_owners: FormerOwners,
 }
 
-async fn serve_one_request(socket: TcpStream, driver: Arc<Mutex<Mailbox>>) -> io::Result<()> {
-    let service = service_fn(|request| respond(request, &driver));
+pub async fn serve(listener: TcpListener, mailbox: Mailbox, former_owners: FormerOwners) {
+    let sources = Arc::new(Sources { driver: Mutex::new(mailbox), former_owners });
+    accept_forever(TIME_LIMIT, || listener.accept(), |socket| serve_one_request(socket, sources.clone())).await;
+}
+
+async fn serve_one_request(socket: TcpStream, sources: Arc<Sources>) -> io::Result<()> {
+    let service = service_fn(|request| respond(request, &sources));
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(MAX_HEADER_BYTES);
     http.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
 }
 
-async fn respond(request: Request<Incoming>, driver: &Mutex<Mailbox>) -> http::Result<Response<String>> {
+async fn respond(request: Request<Incoming>, sources: &Sources) -> http::Result<Response<String>> {
     let refuse = |status| Response::builder().status(status).body(String::new());
     if request.uri().path() != "/metrics" {
         return refuse(StatusCode::NOT_FOUND);
     }
     let snapshot = {
-        let mailbox = driver.lock().await;
+        let mailbox = sources.driver.lock().await;
         tokio::join!(mailbox.ask(Event::Snapshot), tokio::time::sleep(SCRAPE_GAP)).0
     };
     let Some(snapshot) = snapshot else { return refuse(StatusCode::GONE) };
+    let unfenced = sources.former_owners.unfenced(&snapshot.status.host.disks).await;
     let (mut registry, mut text) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(snapshot));
+    registry.register_collector(Box::new(Scrape { snapshot, unfenced }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to memory can't fail");
     Response::builder().header(header::CONTENT_TYPE, CONTENT_TYPE).body(text)
 }

@@ -108,7 +108,7 @@ impl Site {
         for host in HOSTS {
             let mut edits = format!("s/^memory = .*/memory = \"128MiB\"/; /listen = /s/192.0.2.1/{}/", address(host));
             if agent == FenceAgent::Configured {
-                edits += "; s/^#fence.command/fence.command/";
+                edits += "; s/^#fence.command/fence.command/; s/^#fence.supports_status/fence.supports_status/";
             }
             self.sh(host, &format!("sed -i '{edits}' /etc/blockpool/blockpool.toml"));
         }
