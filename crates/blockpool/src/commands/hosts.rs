@@ -101,8 +101,7 @@ impl Operator {
         let is_copy = |other| survey.has_answered(other);
         let needs_only_a_reboot = |record: &&Record| {
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
-            by_owner.is_some_and(|disk| waits_to_fence(disk, host))
-                && !record.is_lost_without(host.id, is_copy)
+            by_owner.is_some_and(|disk| waits_to_fence(disk, host)) && !record.is_lost_without(host.id, is_copy)
         };
         let left: Vec<&Record> =
             records.iter().map(|stored| &stored.record).filter(|record| record.relies_on(host.id)).collect();

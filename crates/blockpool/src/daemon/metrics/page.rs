@@ -128,7 +128,11 @@ impl Snapshot {
         page.counter("destaged_blocks", "Blocks written to their volumes", log.blocks_destaged)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
         page.counter("takeovers", "Disks taken over", log.takeovers)?;
-        page.counter("rings_opened", "Takeovers that served a disk before its former owner was fenced", log.rings_opened)?;
+        page.counter(
+            "rings_opened",
+            "Takeovers that served a disk before its former owner was fenced",
+            log.rings_opened,
+        )?;
         page.counter("handovers", "Disks handed over", log.handovers)?;
         page.counter("peers_replaced", "Times that a disk changed its peers", log.peers_replaced)?;
         page.counter("array_sessions", "Sessions opened at the array", log.sessions_opened)
