@@ -37,7 +37,8 @@ pub(super) fn tick(shared: &mut Shared, disks: &Disks, replicas: &Replicas, tick
 /// The record goes along, so that an asker which has been deposed without knowing it gives up its ownership.
 pub(super) fn answer_if_logged(shared: &mut Shared, disks: &Disks, asker: Incarnation, disk: DiskId) {
     let Some(disk) = disks.get(disk) else { return };
-    if let Some(through) = disk.owner().and_then(|owner| owner.all_logged_through(&shared.array.session)) {
+    if let Some(through) = disk.owner().and_then(|owner| owner.all_logged_through(&shared.array.session, disk.record()))
+    {
         shared.io.send(asker, Message::Logged { record: Box::new(disk.known().clone()), through });
     }
 }

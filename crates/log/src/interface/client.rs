@@ -122,6 +122,10 @@ pub struct DiskStatus {
     pub waits_to_seal: Vec<Incarnation>,
     /// A takeover has been stuck for a while on fencing these (R12).
     pub waits_to_fence: Vec<Incarnation>,
+    /// The disk is served, but nothing of it is applied until these former owners are fenced (R23).
+    pub unfenced: Vec<Incarnation>,
+    /// How long it can go on so before its writer is slowed. None unless it is being written.
+    pub ring_lasts: Option<Duration>,
     pub throttled: Option<Throttled>,
 }
 
@@ -142,6 +146,8 @@ impl DiskStatus {
             whole_segment: None,
             waits_to_seal: Vec::new(),
             waits_to_fence: Vec::new(),
+            unfenced: Vec::new(),
+            ring_lasts: None,
             throttled: None,
         }
     }
@@ -184,6 +190,8 @@ pub struct Stats {
     /// Applied to their volumes.
     pub blocks_destaged: u64,
     pub takeovers: u64,
+    /// Takeovers that did without a fence (R23).
+    pub rings_opened: u64,
     pub handovers: u64,
     pub peers_replaced: u64,
     /// Peers and spares that answer far more slowly than the others do. Disks move away from them.

@@ -19,7 +19,7 @@ pub(crate) enum Caller {
     Replicas(DiskId),
     Record(DiskId),
     Takeover(DiskId),
-    Fence { disk: DiskId, host: HostId },
+    Fence(DiskId),
     Read(DiskId),
     Continuity(DiskId),
     Destage(DestageOp),

@@ -68,7 +68,7 @@ mod tests {
         (end.position, end.version.sequence) = (64 + 20, 1);
         ring.extend_to(end);
         let mut space = Space { from: 40, to: end.position };
-        ring.note_flushed(ring.restarting_note(&BlockMap::default()).0);
+        ring.note_counts(ring.restarting_note(&BlockMap::default()).0);
         space.restart(&ring);
         let unused = Vec::from_iter(space.unused(&ring, ring.tip().position, false).flatten());
         assert_eq!(unused, Vec::from_iter(layout.reserve().end..=layout.address(63)));

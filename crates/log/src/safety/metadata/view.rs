@@ -1,11 +1,12 @@
 //! The newest record of one disk that this host has seen, and the one change to it that the host is proposing (R5).
 
-use super::record::{Record, Revised};
+use super::record::{FormerOwner, Record, Revised};
 use crate::interface::etcd::{EtcdOp, NewLog};
 use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
 use crate::safety::power_off::orders::PowerOffOrders;
+use crate::safety::redo::Rings;
 use blockpool_block::{SessionId, Time};
 
 /// Stands for the next read of the record: one that had not begun when the ticket was given out.
@@ -27,8 +28,17 @@ pub(crate) struct RecordView {
     retry_at: Time,
     /// The epoch that etcd showed after this session had been recorded (R12).
     confirmed: Option<(SessionId, Epoch)>,
-    /// This host's logged mark as the owner of that epoch. Every proposal in that epoch records it (R25).
-    logged: Option<(Epoch, Version)>,
+    /// Every proposal in its epoch records it.
+    standing: Option<Standing>,
+}
+
+/// What an owner knows of its disk on the array, and has the record say at each swap.
+pub(crate) struct Standing {
+    pub epoch: Epoch,
+    /// The logged mark (R25).
+    pub logged: Version,
+    pub former_owners: Vec<FormerOwner>,
+    pub rings: Rings,
 }
 
 struct Call {
@@ -49,7 +59,7 @@ impl RecordView {
             call: None,
             retry_at,
             confirmed: None,
-            logged: None,
+            standing: None,
         }
     }
 
@@ -87,15 +97,24 @@ impl RecordView {
         assert!(self.is_settled(), "one proposal at a time");
         self.first_sent_in = None;
         let record = self.proposal.insert(self.known.record.clone());
-        if let Some((_, logged)) = self.logged.filter(|(epoch, _)| *epoch == record.epoch) {
-            record.logged = record.logged.max(logged);
+        if let Some(standing) = self.standing.as_ref().filter(|standing| standing.epoch == record.epoch) {
+            record.logged = record.logged.max(standing.logged);
+            record.former_owners.clone_from(&standing.former_owners);
+            record.rings = standing.rings;
         }
         change(record);
     }
 
     /// Call as the owner, before anything that may propose.
-    pub fn set_logged_mark(&mut self, logged: Version) {
-        self.logged = Some((self.known.record.epoch, logged));
+    pub fn set_standing(&mut self, standing: Standing) {
+        self.standing = Some(standing);
+    }
+
+    /// Whether the record still lists a former owner that has been fenced, or a ring that has been freed.
+    pub fn lags_standing(&self) -> bool {
+        let Record { epoch, former_owners, rings, .. } = self.record();
+        let standing = self.standing.as_ref().filter(|standing| standing.epoch == *epoch);
+        standing.is_some_and(|standing| standing.former_owners != *former_owners || standing.rings != *rings)
     }
 
     /// Has the record read afresh. `has_read` says when that is done.
