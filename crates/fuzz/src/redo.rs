@@ -1,7 +1,7 @@
 //! A redo log's volume, as an array that can't be trusted might return it.
 
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange};
-use blockpool_log::redo::{self, BlockMap, Chain, Damage, Key, Layout};
+use blockpool_log::redo::{self, BlockMap, Chain, Damage, Ending, Key, Layout};
 use blockpool_log::{Epoch, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +45,7 @@ impl Volume {
         let in_place = blocks.start..blocks.end.min(blocks.start + in_place);
         let changes = (in_place.end..blocks.end).map(|addr| (addr..addr + 1, &block));
         let runs = Vec::from_iter(Some(in_place.clone()).filter(|run| !run.is_empty()));
-        let batch = ring.encode(&runs, changes, Version { epoch: Epoch(epoch), sequence: 1 }, true);
+        let batch = ring.encode(&runs, changes, Version { epoch: Epoch(epoch), sequence: 1 }, Ending::Whole);
         self.applied.extend(in_place);
         if writes_note || batch.blocks.len() as u64 > ring.free_blocks() {
             for (range, _) in unapplied.starting_at(0) {

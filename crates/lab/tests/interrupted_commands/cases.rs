@@ -229,7 +229,7 @@ fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
     let write = |addr: u64, block: &[u8]| file.write_all_at(block, addr * BLOCK_BYTES as u64);
     let ring = read_chain(layout, disk_blocks, read)?.ring;
     let through = Version { sequence: ring.end().version.sequence + 1, ..ring.end().version };
-    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, true);
+    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, Ending::Whole);
     (batch.start..).zip(&batch.blocks).try_for_each(|(position, block)| write(layout.address(position), &block[..]))?;
     let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
     write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;

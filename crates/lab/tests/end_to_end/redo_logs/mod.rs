@@ -65,7 +65,7 @@ impl RedoFile {
     fn next_batch(&self, content: &[u8]) -> Encoded {
         let (ring, blocks) = (self.chain().ring, Block::split(content));
         let through = Version { epoch: Epoch(ring.end().version.epoch.0 + 100), sequence: 1 };
-        ring.encode(&[], (0..).map(|addr| addr..addr + 1).zip(&blocks), through, true)
+        ring.encode(&[], (0..).map(|addr| addr..addr + 1).zip(&blocks), through, Ending::Whole)
     }
 
     fn write(&self, batch: &Encoded) {
