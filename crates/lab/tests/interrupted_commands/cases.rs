@@ -8,7 +8,7 @@ use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
 use blockpool_log::Version;
-use blockpool_log::redo::{Chain, Layout, read_chain};
+use blockpool_log::redo::{Chain, Ending, Layout, read_chain};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -8,7 +8,7 @@ mod space;
 use crate::harness::{Cluster, MIB, nbd, random_bytes};
 use blockpool_block::{BLOCK_BYTES, Block};
 use blockpool_lab::cluster::Backend;
-use blockpool_log::redo::{Chain, Encoded, Layout, read_chain};
+use blockpool_log::redo::{Chain, Encoded, Ending, Layout, read_chain};
 use blockpool_log::{Epoch, Version};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
