@@ -8,7 +8,7 @@ mod space;
 use crate::harness::{Cluster, MIB, nbd, random_bytes};
 use blockpool_block::{BLOCK_BYTES, Block};
 use blockpool_lab::cluster::Backend;
-use blockpool_log::redo::{Chain, Encoded, Layout, read_chain};
+use blockpool_log::redo::{Chain, Encoded, Ending, Layout, read_chain};
 use blockpool_log::{Epoch, Version};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -65,7 +65,7 @@ impl RedoFile {
     fn next_batch(&self, content: &[u8]) -> Encoded {
         let (ring, blocks) = (self.chain().ring, Block::split(content));
         let through = Version { epoch: Epoch(ring.end().version.epoch.0 + 100), sequence: 1 };
-        ring.encode(&[], (0..).map(|addr| addr..addr + 1).zip(&blocks), through, true)
+        ring.encode(&[], (0..).map(|addr| addr..addr + 1).zip(&blocks), through, Ending::Whole)
     }
 
     fn write(&self, batch: &Encoded) {
