@@ -1,5 +1,8 @@
 # A power-off is a crash
 
+*This is about code that has gone. blockpool now serves a disk before its former owner is fenced (R23), and never cuts power. 8d779b3 is the last commit with
+orders and roll calls.*
+
 **The problem.** At 5d7203d the array's back end ran the fence agent on any host that had not given up its session within the
 grace. It knew nothing of logs. Two scripts showed what that does, both at N=1 with no host failing. Two hosts that were paused
 for 25 s were both powered off, each for the sake of its other disks, and a disk that only those two held lost an acknowledged

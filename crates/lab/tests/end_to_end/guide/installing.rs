@@ -19,14 +19,14 @@ pub fn bare_hosts_become_a_cluster(guide: &Procedure) {
     assert_nothing_lost(&site, "array", start_guests(&site));
 }
 
-pub fn the_drill_cuts_a_frozen_hosts_power(guide: &Procedure) {
+pub fn the_drill_fences_a_frozen_host_once_it_is_off(guide: &Procedure) {
     let site = Site::install();
     site.run(guide.next("blockpool status"));
-    assert!(site.is_on("hv1"));
     let output = site.run(guide.next("--signal=STOP"));
     assert!(output.contains("read 1048576/1048576 bytes"), "{output}");
-    assert!(!site.is_on("hv1"), "the drill has passed without the fence agent");
-    assert!(site.is_on("hv2") && site.is_on("hv3"));
+    assert!(output.contains("can't drain until hv1 is fenced") && site.is_on("hv1"), "{output}");
+    site.power_off(&["hv1"]);
+    site.run(guide.next("blockpool drain trial"));
     assert_eq!(site.listed("disk", "trial"), None);
     site.power_on(&["hv1"]);
     site.wait_until_healthy();

@@ -33,7 +33,7 @@ macro_rules! procedures {
 procedures! {
     installing::a_local_cluster_is_tried_by_hand: README, ["Try it"];
     installing::bare_hosts_become_a_cluster: OPERATIONS, site::INSTALLING;
-    installing::the_drill_cuts_a_frozen_hosts_power: OPERATIONS, ["6. Check it"];
+    installing::the_drill_fences_a_frozen_host_once_it_is_off: OPERATIONS, ["6. Check it"];
     installing::prometheus_accepts_its_configuration: OPERATIONS, ["Watching"];
     running_vms::a_vm_on_a_clone_outlives_a_restart: OPERATIONS, ["Running VMs", "QEMU"];
     running_vms::a_vm_on_an_overlay_outlives_a_restart: OPERATIONS, ["A qcow2 overlay on an image"];

@@ -5,6 +5,7 @@ use super::page::{Code, Procedure};
 use super::site::{ANY, FenceAgent, HOSTS, Site};
 use crate::harness::wait_until;
 use blockpool_lab::array::{MountFault, Scope};
+use serde_json::json;
 
 /// Checks that a dead guest's disk has write `earliest` and is in a state that it really had, and starts another on it.
 #[track_caller]
@@ -24,17 +25,18 @@ pub fn vouch_for(site: &Site, fence: Code, host: &str) {
     });
 }
 
-/// Cuts the power of hv1 under its guest, which is then started on hv3.
+/// Cuts the power of hv1 under its guest, which is then started on hv3 before hv1 is fenced.
 fn fail_over(site: &Site, guest: Guest, fence: Code) -> Guest {
     site.sh(ANY, "blockpool drain vm1");
     guest.goes_on();
     site.power_off(&["hv1"]);
     let dead = guest.died();
-    let mut read = site.start("hv3", "qemu-io -f raw -c 'read 0 4k' 'nbd+unix:///vm1?socket=/run/blockpool/nbd.sock'");
-    wait_until("the disk waits", || site.disk("vm1")["state"] == "waiting");
+    let guest = start_afresh(site, "hv3", &dead, dead.acknowledged);
+    guest.goes_on();
+    assert_eq!(site.disk("vm1")["unfenced"], json!(["hv1"]));
     vouch_for(site, fence, "hv1");
-    read.succeeds();
-    start_afresh(site, "hv3", &dead, dead.acknowledged)
+    site.sh(ANY, "blockpool drain vm1");
+    guest
 }
 
 pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
