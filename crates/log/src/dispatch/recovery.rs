@@ -24,7 +24,7 @@ pub(super) fn tick(shared: &mut Shared, disks: &Disks, replicas: &Replicas, tick
         }
     }
     let owned = disks.iter().filter_map(|disk| disk.status(io.now(), hosts)).filter(|disk| disk.unlogged_bytes > 0);
-    let held = replicas.held_logs(io.now()).filter(|(_, is_silent)| *is_silent);
+    let held = replicas.held_logs(io.now());
     for disk in BTreeSet::from_iter(owned.map(|disk| disk.id).chain(held.map(|(log, _)| log.disk))) {
         // This host's record may be out of date, so the whole cell is asked.
         let owner = replicas.newest_record(disk).and_then(|known| known.record.owner);

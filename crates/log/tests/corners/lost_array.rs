@@ -26,7 +26,7 @@ fn a_peer_without_the_array_has_another_host_take_its_orphan() {
         rig.request(0, client, write(0));
         rig.run(1);
         let peer = rig.records[&disk].record.segments[0].peers[0].host.0 as usize;
-        (rig.cut_off, rig.without_array, rig.unfenceable) = (vec![0], Some(peer), Some(peer));
+        (rig.cut_off, rig.without_array, rig.unfenceable) = (vec![0], Some(peer), vec![peer]);
         rig.set_members(1..4, 0);
         rig.run(noticed_after_seconds);
         rig.logs[peer].handle_array_reachable(false);
