@@ -19,6 +19,9 @@ fn passes(arguments: &str) -> Value {
         assert_checked(&report, &["power_cut_leaves_a_past_state", "power_cut_keeps_what_was_flushed"]);
         assert_checked(&report, &["power_cut_costs_seconds"]);
         assert_direct_writes_throughout(&report);
+        if report["backend"] != "stand-in" {
+            assert_served_without_fences(&report);
+        }
         let can_cut = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off").unwrap();
         assert_eq!(report["cuts"], can_cut, "whether hosts could be cut off");
     }
@@ -39,6 +42,15 @@ fn assert_direct_writes_throughout(report: &Value) {
     for (when, counts) in [("early faults", early), ("late faults", late), ("calm cut", calm), ("rough cuts", rough)] {
         assert!(counts.iter().any(|blocks| blocks.as_u64() > Some(0)), "no direct write met the {when}: {report}");
     }
+}
+
+fn assert_served_without_fences(report: &Value) {
+    assert_checked(report, &["serves_without_fence", "applies_only_after_fence", "rings_are_freed"]);
+    for count in ["rings_opened", "guest_moves", "second_deaths"] {
+        assert!(report["unfenced"][count].as_u64() > Some(0), "no {count} while an owner was unfenced: {report}");
+    }
+    let last_cut = report["power_cuts"].as_array().unwrap().last().unwrap();
+    assert!(last_cut["disks_with_stretches"].as_u64() > Some(0), "no power cut met a stretch: {report}");
 }
 
 fn torture(seed: u64, replicas: usize) {
@@ -103,7 +115,9 @@ fn the_promises_hold_on_a_faulty_mount_with_a_fence_agent_and_racing_commands() 
     }
     let report = passes("torture --backend mount --seconds 45 --seed 7");
     assert_checked(&report, &["writes_survive", "reads_are_latest", "clean_data_is_expendable", "no_io_errors"]);
-    assert_checked(&report, &["commands_are_atomic", "nothing_is_left_behind", "agent_spares_healthy_hosts"]);
+    assert_checked(&report, &["commands_are_atomic", "nothing_is_left_behind", "never_cuts_power"]);
+    assert!(report["reported_off_by_agent"].as_u64() > Some(0), "the agent fenced nobody: {report}");
+    assert!(report["unfenced"]["late_writes_to_volume"].as_u64() > Some(0), "no write came late: {report}");
     let of_mount = ["hang_mount", "fail_mount", "fill_array", "vanish_mount", "restart_file_server", "hung_write"];
     for fault in of_mount.into_iter().chain(["crash_daemon", "daemon_crash_in_write", "pause_daemon", "pause_copies"]) {
         assert!(report["faults_by_kind"][fault].as_u64() > Some(0), "there was no {fault}: {report}");

@@ -8,7 +8,7 @@ mod redo_log;
 mod storage;
 
 pub use manifest::DiskManifest;
-pub use redo_log::Blocks;
+pub use redo_log::{Blocks, Rings};
 pub use storage::Storage;
 
 use crate::content::{BLOCK_BYTES, pieces};
@@ -85,6 +85,12 @@ pub fn read_reopened(storage: &Storage, name: &str) -> Result<Vec<u8>> {
         let disk = StoredDisk::open(storage, name).await?.with_context(|| format!("{name} has no manifest"))?;
         disk.read_all().await
     })
+}
+
+/// Of a disk that may be in use.
+pub fn read_rings(storage: &Storage, name: &str) -> Result<Rings> {
+    let manifest = storage.manifests()?.remove(name).with_context(|| format!("{name} has no manifest"))?;
+    block_on(async { redo_log::rings(&storage.open(&manifest.redo_log.name).await?).await })
 }
 
 /// Uses a thread of its own, since the caller may be within another runtime.

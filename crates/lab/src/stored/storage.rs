@@ -8,6 +8,7 @@ use blockpool_nbd::Client;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -89,6 +90,12 @@ impl Volume {
             }
         }
         Ok(bytes)
+    }
+
+    /// Whether a file has anything but holes among these bytes.
+    pub fn is_known_to_hold_data(&self, bytes: Range<u64>) -> bool {
+        let Volume::File { file, .. } = self else { return false };
+        rustix::fs::seek(file, rustix::fs::SeekFrom::Data(bytes.start)).is_ok_and(|data| data < bytes.end)
     }
 
     pub async fn read_all(&self) -> Result<Vec<u8>> {

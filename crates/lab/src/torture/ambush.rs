@@ -3,7 +3,6 @@
 
 use super::Draw;
 use super::fault::Fault;
-use super::fence_agent::{self, PAST_THE_GRACE};
 use super::history::{Action, Via};
 use super::line::Line;
 use super::rig::Rig;
@@ -43,7 +42,6 @@ pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Ran
         _ => ambush.late_array_write()?,
     }
     ambush.old.hang_up();
-    fence_agent::settle(rig)?;
     let reader = rig.connect(disk, Via::Host(ambush.other_host()))?;
     rig.perform(&reader, [ambush.read()])?;
     rig.drain(&[disk])?;
@@ -100,8 +98,8 @@ impl Ambush<'_> {
         Ok(())
     }
 
-    /// The old owner's write hangs in its kernel, for longer than the fence agent's grace, and lands when the hang ends.
-    /// The guest has meanwhile written to the same place elsewhere. The host answers all along, so it keeps its power.
+    /// The old owner's write hangs in its kernel, and lands when the hang ends. The guest has meanwhile written to the
+    /// same place elsewhere, and the operator has tried to drain that.
     fn hung_write(&mut self, daemon_crashes: bool) -> Result<()> {
         let (rig, victim) = (self.rig, Node::Host(self.victim));
         let name = rig.name(self.disk);
@@ -117,14 +115,12 @@ impl Ambush<'_> {
         }
         self.old.abandon();
         let line = rig.connect(self.disk, elsewhere)?;
-        let is_acknowledged = rig.perform_within(PAST_THE_GRACE, &line, [second]).is_ok();
+        rig.perform(&line, [second])?;
         if daemon_crashes {
             // So far only the old writer has answered. Now its successor must not vouch for it.
             rig.start_hosts(&[victim])?;
         }
-        if is_acknowledged || daemon_crashes {
-            drain_for(PAST_THE_GRACE / 3);
-        }
+        drain_for(Duration::from_secs(3));
         rig.lab.heal_mounts(None)?;
         // Another block, so that nothing makes good a late write.
         rig.perform(&line, [(second.0, second.1 + BLOCK, BLOCK)])

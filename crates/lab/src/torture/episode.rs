@@ -1,17 +1,15 @@
 //! A few faults that overlap, then their undoing, then the wait for the cluster to be whole again.
 //!
 //! An episode crashes at most N hosts, and the next begins only when the operator's listing shows every copy restored.
-//! Pauses, cuts and orderly exits have no such limit, since none of them destroys a copy. The fence agent has none
-//! either, but a host that it may hit counts as one of the N before any crash is dealt.
+//! Pauses, cuts and orderly exits have no such limit, since none of them destroys a copy.
 
 use super::Draw;
 use super::check::Promise;
 use super::fault::{Deck, Fault};
-use super::fence_agent::{self, PAST_THE_GRACE};
+use super::fence_agent;
 use super::guest::Guest;
 use super::history::{Time, What, seconds};
 use super::mount_faults::{self, MountFaults};
-use super::power::Silence;
 use super::rig::Rig;
 use crate::array::{MountFault, Scope};
 use crate::cluster::{Backend, Node};
@@ -20,6 +18,8 @@ use blockpool_block::Random;
 use std::thread::sleep;
 use std::time::Duration;
 
+/// Long enough for a lease to end, and for another host to take a disk over without a fence.
+const PAST_A_TAKEOVER: Duration = Duration::from_secs(9);
 const PAST_THE_REPRIEVE: Duration = Duration::from_secs(38);
 
 pub struct Episode<'a> {
@@ -61,6 +61,9 @@ impl<'a> Episode<'a> {
         let (crashed, down, starting, leaving, starved, mounts) = Default::default();
         let mut episode = Episode { rig, random, disk, holders, crashed, down, starting, leaving, starved, mounts };
 
+        // In every other episode, no host that dies is fenced before the end. The draw is from a copy, which leaves each
+        // seed's faults the same on every back end.
+        fence_agent::set_reachable(rig.lab, Random::new(episode.random.clone().next_u64()).one_in(2))?;
         let mut faults = Vec::new();
         for index in 0..[1, 2, 2, 3, 3][episode.random.index(5)] {
             if index > 0 {
@@ -90,16 +93,14 @@ impl<'a> Episode<'a> {
         if faults.contains(&Fault::LongCutFromEtcd) {
             return PAST_THE_REPRIEVE;
         } else if faults.iter().any(|fault| matches!(fault, Fault::PauseCopies | Fault::Unplug)) {
-            return PAST_THE_GRACE;
+            return PAST_A_TAKEOVER;
         }
         let (least, most) = [(20, 500), (500, 3000), (5500, 8000)][self.random.index(3)];
         self.random.millis(least, most)
     }
 
     fn crashes_left(&self) -> usize {
-        let spec = self.rig.lab.spec();
-        let at_risk = if fence_agent::is_configured(spec) { self.rig.power.at_risk() } else { Vec::new() };
-        spec.replicas.saturating_sub(self.crashed.len() + others(at_risk, &self.crashed).len())
+        self.rig.lab.spec().replicas.saturating_sub(self.crashed.len())
     }
 
     /// Says what it chose to strike.
@@ -131,7 +132,6 @@ impl<'a> Episode<'a> {
             Fault::PauseArray | Fault::RestartArray => vec![Node::Array],
             _ => vec![host],
         };
-        self.note_silence(fault, &victims);
         match fault {
             Fault::Kill | Fault::KillCopies | Fault::RestartEtcd => self.kill(&victims)?,
             Fault::KillAndRestart => self.kill(&victims).and_then(|()| self.start(host))?,
@@ -169,24 +169,6 @@ impl<'a> Episode<'a> {
             self.starved.push(Starved { host: index, since: self.rig.recorder.now(), by_pausing });
         }
         Ok(if fault == Fault::CutFromPeers { vec![host] } else { victims })
-    }
-
-    /// Whom the fault keeps from answering, and how.
-    fn note_silence(&self, fault: Fault, victims: &[Node]) {
-        let power = &self.rig.power;
-        match fault {
-            Fault::Kill | Fault::KillAndRestart | Fault::KillCopies | Fault::Evacuate | Fault::Unplug => {
-                power.silence(victims, Silence::Both);
-            }
-            Fault::Pause | Fault::PauseOthers | Fault::PauseCopies => power.silence(victims, Silence::Both),
-            Fault::CrashDaemon | Fault::PauseDaemon | Fault::Terminate | Fault::TerminateAll | Fault::Isolate => {
-                power.silence(victims, Silence::Network);
-            }
-            Fault::CutFromPeers | Fault::CutLink | Fault::Partition => {
-                power.silence(&self.rig.hosts(), Silence::Network)
-            }
-            _ => {}
-        }
     }
 
     fn is_up(&self, node: Node) -> bool {
@@ -249,7 +231,7 @@ impl<'a> Episode<'a> {
         self.end_starving(|starved| starved.by_pausing.contains(&node));
         self.down.retain(|other| *other != node);
         self.starting.push(node);
-        self.rig.power.start(self.rig.lab, node)
+        self.rig.lab.start(node)
     }
 
     fn terminate(&mut self, host: Node) -> Result<()> {
@@ -303,6 +285,7 @@ impl<'a> Episode<'a> {
         }
         lab.nodes().into_iter().for_each(|node| lab.resume(node));
         self.mounts.undo(self.rig)?;
+        fence_agent::set_reachable(lab, true)?;
         others(self.down.clone(), &self.rig.hosts()).into_iter().try_for_each(|service| self.start(service))?;
         self.fence(&self.down)?;
         self.leaving.sort_by_key(|host| !self.starting.contains(host));
@@ -310,7 +293,6 @@ impl<'a> Episode<'a> {
             let status = lab.wait_for_exit(host)?;
             // One that was still starting held nothing, and may not have been listening for the signal yet.
             let is_clean = status.is_some_and(|status| status.success()) || self.starting.contains(&host);
-            let is_clean = is_clean || self.rig.power.powered_off().contains(&host);
             self.rig.expect(Promise::LeavesCleanly, is_clean, || format!("{status:?}: {}", lab.last_words(host)));
             ensure!(is_clean, "{host} did not leave cleanly");
             if self.starting.contains(&host) {
@@ -323,23 +305,20 @@ impl<'a> Episode<'a> {
         if self.down.len() == lab.spec().hosts {
             self.down.clone().into_iter().try_for_each(|host| self.start(host))?;
         }
-        self.starting.drain(..).try_for_each(|node| self.rig.await_serving(node))?;
-        self.rig.power.end_silence(&self.down);
-        Ok(())
+        self.starting.drain(..).try_for_each(|node| lab.wait_until_serving(node))
     }
 
-    /// With files and no fence agent it takes the operator's word, which is refused while the host still seems to run.
+    /// With files and no fence agent it takes the operator's word.
     fn fence(&self, dead: &[Node]) -> Result<()> {
-        let rig = self.rig;
-        let fence = |host: &Node| rig.eventually(|| rig.operate(&["fence", &host.to_string(), "--powered-off"]));
-        let needs_word = rig.lab.spec().backend != Backend::StandIn && !fence_agent::is_configured(rig.lab.spec());
-        if needs_word { dead.iter().try_for_each(fence) } else { Ok(()) }
+        let spec = self.rig.lab.spec();
+        let needs_word = spec.backend != Backend::StandIn && !fence_agent::is_configured(spec);
+        if needs_word { dead.iter().try_for_each(|host| self.rig.report_off(*host)) } else { Ok(()) }
     }
 
     /// The data must be made safe without the hosts that are down. Writes need them only if fewer than N + 1 are left.
     fn await_recovery(&mut self, guests: &[Guest]) -> Result<Time> {
         let (rig, undone) = (self.rig, self.rig.recorder.now());
-        let recovery = self.await_copies().and_then(|()| {
+        let recovery = rig.await_copies(&self.down).and_then(|()| {
             if rig.lab.spec().hosts - self.down.len() <= rig.lab.spec().replicas {
                 self.bring_back()?;
             }
@@ -350,21 +329,7 @@ impl<'a> Episode<'a> {
         rig.expect(Promise::Recovers, true, String::new);
         let took = rig.recorder.now() - undone;
         rig.recorder.note(format!("recovered in {:.1} s", seconds(took)));
-        self.bring_back()?;
-        fence_agent::settle(rig).map(|()| took)
-    }
-
-    /// Also without the hosts that the fence agent ends meanwhile.
-    fn await_copies(&mut self) -> Result<()> {
-        loop {
-            fence_agent::await_orders(self.rig)?;
-            self.down.extend(others(self.rig.power.powered_off(), &self.down));
-            self.rig.await_copies(&self.down)?;
-            fence_agent::await_orders(self.rig)?;
-            if others(self.rig.power.powered_off(), &self.down).is_empty() {
-                return Ok(());
-            }
-        }
+        self.bring_back().map(|()| took)
     }
 
     fn bring_back(&mut self) -> Result<()> {

@@ -32,7 +32,7 @@ pub enum Fault {
     /// The daemon alone, which comes back at once or stays down. Its writer and its machine run on.
     CrashDaemon,
     PauseDaemon,
-    /// A disk's owner and all its peers, for longer than the fence agent's grace.
+    /// A disk's owner and all its peers, for longer than their leases.
     PauseCopies,
     /// This and the next three strike one host or all, and one volume or all.
     HangMount,
@@ -40,15 +40,18 @@ pub enum Fault {
     FillArray,
     VanishMount,
     RestartFileServer,
-    /// With files. Its script is in `fence_agent`.
-    HangUntilFenced,
+    /// This, the next two and `UnfencedCut` have a script, in `unfenced`. The owner loses power, and nobody reports that.
+    UnfencedPowerOff,
+    /// Its machine is killed, with writes on their way.
+    UnfencedCrash,
+    UnfencedPause,
     /// This, the next two and the last two have a script, in `ambush`.
     GhostWrite,
     HungWrite,
     DaemonCrashInWrite,
     /// From every other process.
     Isolate,
-    /// The same, and from its mount, for longer than the fence agent's grace.
+    /// The same, and from its mount, for longer than a takeover takes.
     Unplug,
     /// Leaves the host with too few peers.
     CutFromPeers,
@@ -60,6 +63,7 @@ pub enum Fault {
     CutLink,
     /// The hosts fall into two groups.
     Partition,
+    UnfencedCut,
     StaleOwner,
     LateArrayWrite,
 }
@@ -111,6 +115,8 @@ impl Fault {
             }
             Fault::GhostWrite => spec.backend != Backend::Files,
             Fault::HungWrite | Fault::DaemonCrashInWrite => spec.backend == Backend::Mount,
+            Fault::UnfencedCrash | Fault::UnfencedCut => spec.backend == Backend::Mount,
+            Fault::UnfencedPowerOff | Fault::UnfencedPause => spec.backend != Backend::StandIn,
             _ => true,
         };
         (spec.namespaces || self < Fault::Isolate) && suits_backend

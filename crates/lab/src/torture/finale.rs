@@ -1,13 +1,12 @@
 //! The checks that need the cluster in a known state, and so come after the faults.
 
 use super::check::Promise;
+use super::drained;
 use super::guest::{Guest, Habits};
 use super::history::{Action, Via, What};
-use super::power::Silence;
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::Order;
-use super::{drained, fence_agent};
 use crate::cluster::{ArraySpec, Node};
 use anyhow::{Context, Result, ensure};
 use std::thread::sleep;
@@ -82,11 +81,9 @@ pub fn lose_power(rig: &Rig, exports: &[usize]) -> Result<()> {
     rig.operate(&["drain"])?;
     rig.recorder.note("the site loses power");
     let nodes = rig.lab.nodes();
-    rig.power.silence(&nodes, Silence::Both);
     nodes.iter().for_each(|node| rig.lab.signal(*node, libc::SIGKILL));
-    nodes.iter().try_for_each(|node| rig.lab.kill(*node).and_then(|()| rig.power.start(rig.lab, *node)))?;
-    nodes.iter().try_for_each(|node| rig.await_serving(*node))?;
-    fence_agent::settle(rig)?;
+    nodes.iter().try_for_each(|node| rig.lab.kill(*node).and_then(|()| rig.lab.start(*node)))?;
+    nodes.iter().try_for_each(|node| rig.lab.wait_until_serving(*node))?;
     rig.read_whole(exports, |export| Via::Host((export + 1) % rig.lab.spec().hosts))
 }
 

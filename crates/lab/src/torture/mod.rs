@@ -5,6 +5,7 @@
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
 //! `streams` keep direct writes going throughout, and `drained` reads what the array holds of a disk.
 //! Then `power_cut` takes the whole site down under load, and judges what a reopen brings back.
+//! With files, `unfenced` takes owners away that nobody fences, and their disks must be served all the same.
 //! A run with a `crowd` adds booting desktops, `cells` that split and merge, and with files a `fence_agent`.
 //! A run on the slow mount always has that agent, and adds `mount_faults` and racing commands (`clerk`).
 
@@ -28,13 +29,13 @@ pub mod history;
 mod line;
 mod mount_faults;
 mod moves;
-mod power;
 mod power_cut;
 mod report;
 mod rig;
 mod run;
 mod stamp;
 mod streams;
+mod unfenced;
 mod watcher;
 mod workload;
 

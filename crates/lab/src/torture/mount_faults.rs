@@ -3,7 +3,6 @@
 use super::Draw;
 use super::fault::Fault;
 use super::history::{Event, Time, What};
-use super::power::Silence;
 use super::rig::Rig;
 use crate::array::{MountFault, Scope};
 use crate::cluster::{Backend, Node};
@@ -30,9 +29,6 @@ impl MountFaults {
             _ if disk.is_none() && random.one_in(3) => MountFault::Detach,
             _ => MountFault::Vanish,
         };
-        if disk.is_none() {
-            rig.power.silence(&host.map_or_else(|| rig.hosts(), |host| vec![host]), Silence::Mount);
-        }
         // A mount that is missing is waited for, but a volume that is missing from it is the array's error.
         if fault == MountFault::Fail || fault == MountFault::Vanish && disk.is_some() {
             self.failing.push((rig.recorder.now(), disk));
@@ -57,7 +53,6 @@ impl MountFaults {
 
 /// The file server ends, and all that was open goes stale. When it is back, every host has a new mount.
 pub fn restart_server(rig: &Rig, random: &mut Random) -> Result<()> {
-    rig.power.silence(&rig.hosts(), Silence::Mount);
     rig.lab.kill(Node::Array)?;
     std::thread::sleep(random.millis(0, 1500));
     rig.lab.restart(Node::Array)

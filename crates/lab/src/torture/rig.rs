@@ -5,17 +5,17 @@ use super::file_server::FileServer;
 use super::guest::Guest;
 use super::history::{Action, Export, Recorder, Time, Via, What};
 use super::line::{Dialler, Line, lock};
-use super::power::Power;
 use super::report::Report;
 use super::stamp::{SECTOR_BYTES, Stamp};
 use super::workload::{COMMON_CONTENT, Order};
 use crate::cluster::{Backend, DiskStatus, Lab, LabSpec, Node};
+use crate::stored::{self, Rings, Storage};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::Mutex;
+use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
@@ -33,7 +33,8 @@ pub struct Rig<'a> {
     pub dialler: Dialler,
     /// Has one thread, so that a hang-up has happened before the guest's next connection is made.
     pub runtime: Runtime,
-    pub power: Power,
+    /// Each of the clerks' rounds shares this. Their deletes wait for fences, so an absence takes it for itself.
+    pub fences_come: RwLock<()>,
     verdict: Mutex<Verdict>,
     _files: Option<FileServer>,
 }
@@ -78,8 +79,8 @@ impl<'a> Rig<'a> {
         let array = stand_in.map_or_else(|| FileServer::uri(lab), |array| array.nbd).into();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let dialler = Dialler { recorder: recorder.clone(), hosts, array };
-        let power = Power::new(lab.spec().hosts);
-        Ok(Rig { lab, recorder, dialler, runtime, power, verdict: Mutex::default(), _files: files })
+        let (fences_come, verdict) = Default::default();
+        Ok(Rig { lab, recorder, dialler, runtime, fences_come, verdict, _files: files })
     }
 
     /// With the lab down they are bare, and show whatever was written there while a mount was missing.
@@ -203,6 +204,16 @@ impl<'a> Rig<'a> {
         self.lab.disks()?.into_iter().find(|row| row.name == name).with_context(|| format!("{name} is not listed"))
     }
 
+    /// By the lab's own reading of the disk's redo log.
+    pub fn rings(&self, disk: &str) -> Result<Rings> {
+        stored::read_rings(&Storage::of_lab(self.lab), disk)
+    }
+
+    /// The operator's word, which is refused while the host still seems to run.
+    pub fn report_off(&self, host: Node) -> Result<()> {
+        self.eventually(|| self.operate(&["fence", &host.to_string(), "--powered-off"]))
+    }
+
     /// Asks until `attempt` succeeds. Its last error says what the cluster is stuck on.
     pub fn eventually<T>(&self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
         let (began, mut note_after) = (Instant::now(), NOTE_EVERY);
@@ -259,24 +270,15 @@ impl<'a> Rig<'a> {
 
     /// Starts hosts that have ended, and waits until they serve.
     pub fn start_hosts(&self, hosts: &[Node]) -> Result<()> {
-        hosts.iter().try_for_each(|host| self.power.start(self.lab, *host))?;
-        hosts.iter().try_for_each(|host| self.await_serving(*host))
+        hosts.iter().try_for_each(|host| self.lab.start(*host))?;
+        hosts.iter().try_for_each(|host| self.lab.wait_until_serving(*host))
     }
 
-    /// Also returns if the fence agent ends it first.
-    pub fn await_serving(&self, node: Node) -> Result<()> {
-        let outcome = self.lab.wait_until_serving(node);
-        if self.power.powered_off().contains(&node) { Ok(()) } else { outcome }
-    }
-
-    /// For a host that torture has not ended: it must be running, within its memory, unless the agent has ended it.
+    /// For a host that torture has not ended: it must be running, within its memory.
     pub fn inspect(&self, host: Node) -> Result<u64> {
         let status =
             procfs::process::Process::new(self.lab.pid(host).cast_signed()).and_then(|process| process.status());
         let is_running = self.lab.is_running(host);
-        if self.power.powered_off().contains(&host) {
-            return Ok(0);
-        }
         self.expect(Promise::HostsDoNotCrash, is_running, || format!("{host} ended: {}", self.lab.last_words(host)));
         ensure!(is_running, "{host} has crashed");
         let peak_kib = status.ok().and_then(|status| status.vmhwm);

@@ -3,11 +3,12 @@
 use super::cells::{self, Extras};
 use super::clerk::Office;
 use super::episode::Episode;
-use super::fault::{Deck, Fault};
+use super::fault::Deck;
 use super::guest::{Guest, Habits};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::streams::{Streams, count_direct_writes};
+use super::unfenced::Absences;
 use super::workload::Mix;
 use super::{Draw, ambush, chores, crowd, fence_agent, finale, power_cut, watcher};
 use crate::abilities::Ability;
@@ -38,8 +39,8 @@ const AT_WORK: Habits = Habits {
 pub struct Plan {
     /// Picks the faults and the requests. How they interleave is up to the machine.
     pub seed: u64,
-    /// Faults go on for at least this long, and until there have been at least `faults`. On the mount they also go
-    /// on until each of its own kinds has been dealt.
+    /// Faults go on for at least this long, and until there have been at least `faults`. With files they also go
+    /// on until each kind that needs files or the mount has been dealt.
     pub duration: Duration,
     pub faults: u64,
     /// How often the whole site loses power under load, once the faults are over.
@@ -80,14 +81,14 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         failure_domains: random.one_in(2).then_some(3),
         memory_bytes: MEMORY_BYTES[random.index(MEMORY_BYTES.len())],
         namespaces,
-        settings: if plan.has_fence_agent() { fence_agent::settings(dir, random.one_in(2))? } else { Vec::new() },
+        settings: if plan.has_fence_agent() { fence_agent::settings(dir)? } else { Vec::new() },
         programs: plan.programs.clone(),
         ..LabSpec::default()
     };
     on_new_lab(dir, &spec, |rig, report| {
         report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "slowdown": plan.slowdown, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
-        let (outcome, power_offs) = fence_agent::serve_during(rig, || torture(rig, plan, &mut random, report))?;
-        report.figures["running_hosts_powered_off"] = json!(power_offs);
+        let outcome = torture(rig, plan, &mut random, report);
+        report.figures["reported_off_by_agent"] = json!(fence_agent::check_requests(rig));
         outcome
     })
 }
@@ -165,8 +166,9 @@ fn play_episodes(
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
-    let mut recoveries = Vec::new();
-    while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() {
+    let (mut absences, mut recoveries) = (Absences::new(rig, images[0], plan.seed.rotate_left(16))?, Vec::new());
+    while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults()
+    {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
         guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood).slowed(plan.slowdown)));
@@ -184,15 +186,19 @@ fn play_episodes(
             ambush::play(rig, fault, bait, random)?;
             report.count_fault(fault);
         }
-        if plan.has_fence_agent() && random.one_in(3) {
-            fence_agent::hang(rig, guests[random.index(guests.len())].export, random)?;
-            report.count_fault(Fault::HangUntilFenced);
+        if let Some(fault) = absences.draw() {
+            let habits = Habits { patience: Some(Duration::from_secs(2)), ..AT_WORK };
+            guests[..DISKS].iter().for_each(|guest| guest.set_habits(habits.slowed(plan.slowdown)));
+            // The first disk may be in write-through mode, and then its writes wait for the fence.
+            absences.play(fault, &guests[1..DISKS])?;
+            report.count_fault(fault);
         }
         if random.one_in(5) {
             // The first disk is the one whose write-through is switched.
             chores::renew(rig, &mut guests[1 + random.index(DISKS - 1)], images, random)?;
         }
     }
+    report.figures["unfenced"] = json!(absences.counts());
     report.figures["recovery_ms"] = percentiles(recoveries);
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK.slowed(plan.slowdown)));
     Ok(())

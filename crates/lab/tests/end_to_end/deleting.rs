@@ -250,7 +250,8 @@ fn a_disk_is_not_deleted_until_its_owner_is_fenced_and_a_refusal_loses_nothing()
     let mut client = cluster.connect(0, "vm");
     client.write(0, &[7; 4096]);
     cluster.pause(Node::Host(0));
-    cluster.wait_for_state("vm", "waiting");
+    wait_until("another host has the disk", || cluster.disk("vm")["owner"] != "host-0");
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
     let refusal = cluster.fails("disk delete vm");
     assert!(refusal.contains("not deleted") && refusal.contains("host-0"), "{refusal}");
     cluster.resume(Node::Host(0));

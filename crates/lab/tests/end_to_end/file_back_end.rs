@@ -1,12 +1,15 @@
-//! Volumes as files on a shared mount, where only cutting a host's power can fence it.
+//! Volumes as files on a shared mount, which can't fence a host that has fallen silent.
 
-use crate::harness::{Background, Cluster, MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
+use crate::harness::{Cluster, MIB, Run, Workload, assert_same, random_bytes, wait_until};
 use blockpool_lab::cluster::{Backend, Node};
+use std::collections::BTreeSet;
 use std::fs;
-use std::time::Duration;
 
-/// Keeps what it is told. Its power switch works once the test has put the victim's process id beside it.
-const AGENT: &str = r#"cat >>"$0/asked"; pid=$(cat "$0/pid") && { kill -9 "-$pid" || true; }"#;
+/// Keeps what it is told, and exits with the code that the test has put beside it.
+const AGENT: &str = r#"cat >>"$0/asked"; exit $(cat "$0/code")"#;
+const ON: &str = "0";
+const FAILED: &str = "1";
+const OFF: &str = "2";
 
 #[track_caller]
 fn assert_file_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
@@ -25,13 +28,15 @@ fn dirty_disk(cluster: &Cluster) -> Vec<u8> {
     content
 }
 
-/// Starts to read the disk through host 1, and checks that this is held up.
-fn held_up_reader(cluster: &Cluster) -> Background {
-    let mut reader = tool("nbdcopy").args([cluster.uri(1, "vm"), cluster.path("copy")]).start();
-    cluster.wait_for_state("vm", "waiting");
-    std::thread::sleep(Duration::from_secs(3));
-    assert!(reader.is_running(), "the disk was served, or failed, before its old owner was fenced");
-    reader
+/// Checks that host 1 serves the disk and logs a write, while the volume waits. Gives what the disk then holds.
+#[track_caller]
+fn assert_served_but_not_applied(cluster: &Cluster, mut content: Vec<u8>) -> Vec<u8> {
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+    content[..MIB].copy_from_slice(&random_bytes(3, MIB));
+    cluster.connect(1, "vm").write(0, &content[..MIB]);
+    wait_until("the write is logged", || cluster.disk("vm")["unlogged_bytes"] == 0);
+    cluster.assert_waits_for_a_fence("vm");
+    content
 }
 
 #[test]
@@ -55,45 +60,47 @@ fn a_clone_moves_between_live_hosts_with_no_fence() {
 }
 
 #[test]
-fn a_hung_owner_is_powered_off_by_the_fence_command_before_its_disk_is_served() {
+fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
     let agent = tempfile::tempdir().unwrap();
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Files;
         spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', {:?}]", agent.path()));
-        spec.settings.push("array.fence.grace_seconds = 3".to_owned());
         spec.settings.push("array.fence.hosts.host-0.ip = 'bmc-0'".to_owned());
     });
-    let content = dirty_disk(&cluster);
-    cluster.pause(Node::Host(0));
-
-    // An agent that fails has fenced nothing.
+    let answer = |code: &str| fs::write(agent.path().join("code"), code).unwrap();
     let asked = || fs::read_to_string(agent.path().join("asked")).unwrap_or_default();
-    let mut reader = held_up_reader(&cluster);
-    wait_until("the agent has been run again", || asked().matches("action=off\n").count() >= 2);
-    assert!(reader.is_running() && asked().contains("nodename=host-0\n") && asked().contains("ip=bmc-0\n"));
+    let mut content = dirty_disk(&cluster);
+    answer(FAILED);
+    cluster.pause(Node::Host(0));
+    for code in [FAILED, ON] {
+        answer(code);
+        let earlier_runs = asked().matches("action=").count();
+        wait_until("the agent has been run again", || asked().matches("action=").count() >= earlier_runs + 2);
+        content = assert_served_but_not_applied(&cluster, content);
+    }
 
-    fs::write(agent.path().join("pid"), cluster.pid(Node::Host(0)).to_string()).unwrap();
-    reader.succeeds();
-    assert!(!cluster.is_running(Node::Host(0)));
-    assert_same("the disk", &fs::read(cluster.path("copy")).unwrap(), &content);
+    cluster.kill(Node::Host(0)).unwrap();
+    answer(OFF);
     assert_file_holds(&cluster, "vm", &content);
-    assert!(asked().lines().filter(|line| line.starts_with("nodename=")).all(|line| line == "nodename=host-0"));
+    for (option, value) in [("action=", "status"), ("nodename=", "host-0"), ("ip=", "bmc-0")] {
+        let values = BTreeSet::from_iter(asked().lines().filter_map(|it| Some(it.strip_prefix(option)?.to_owned())));
+        assert_eq!(Vec::from_iter(values), [value]);
+    }
 }
 
 #[test]
-fn with_no_fence_command_a_dead_owners_disk_waits_for_the_operator() {
+fn with_no_fence_agent_a_dead_owners_disk_is_applied_only_after_the_operators_word() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let content = dirty_disk(&cluster);
     assert!(cluster.fails("fence host-0 --powered-off").contains("host-0"), "it is running");
     cluster.kill(Node::Host(0)).unwrap();
 
-    let mut reader = held_up_reader(&cluster);
+    let content = assert_served_but_not_applied(&cluster, content);
     let status = cluster.command(&["status"]).start().finish();
     assert!(!status.status.success() && status.stdout.contains("blockpool fence host-0 --powered-off"), "{status:?}");
     cluster.fails("fence host-0");
     cluster.ok("fence host-0 --powered-off");
-    reader.succeeds();
-    assert_same("the disk", &fs::read(cluster.path("copy")).unwrap(), &content);
+    assert_same("the disk", &cluster.content(&cluster.uri(2, "vm")), &content);
     assert_file_holds(&cluster, "vm", &content);
 }
 

@@ -41,6 +41,7 @@ mod security;
 mod starting;
 mod status;
 mod stored_disks;
+mod unfenced;
 mod upgrading;
 mod virtual_machines;
 mod write_buffers;

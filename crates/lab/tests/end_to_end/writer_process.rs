@@ -12,25 +12,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 const OWNER: Node = Node::Host(0);
-/// Past the end of a lease in etcd, the grace below, and the time to place a power-off order.
-const LONG_ENOUGH_TO_POWER_OFF: Duration = Duration::from_secs(8);
 
-/// Its fence agent only says that it ran, in the host's log.
 fn cluster() -> Option<Cluster> {
-    let start = || {
-        Cluster::with(|spec| {
-            spec.backend = Backend::Mount;
-            spec.settings.push("array.fence.command = ['sh', '-c', 'echo THE AGENT RAN >&2; exit 1']".into());
-            spec.settings.push("array.fence.grace_seconds = 2".into());
-        })
-    };
-    Ability::Fuse.is_here_or_skip().then(start)
-}
-
-#[track_caller]
-fn assert_no_agent_ran(cluster: &Cluster) {
-    let log = |host| fs::read_to_string(cluster.log_path(Node::Host(host))).unwrap();
-    assert!((0..3).all(|host| !log(host).contains("THE AGENT RAN")), "a host would have been powered off");
+    Ability::Fuse.is_here_or_skip().then(|| Cluster::with(|spec| spec.backend = Backend::Mount))
 }
 
 /// A disk that its owner has written to the array before, and that stays connected.
@@ -48,20 +32,23 @@ fn hang_writes(cluster: &Cluster, name: &str, client: &mut nbd::Client, content:
     cluster.break_mount(MountFault::LateWrites, scope).unwrap();
     client.write(0, content);
     let drain = cluster.command(&["drain", name]).start();
-    wait_until("a write hangs in the writer", || cluster.writer_pids(OWNER).into_iter().any(is_in_a_write));
+    wait_until("a write hangs in the writer", || cluster.is_in_a_write(OWNER));
     sleep(Duration::from_millis(500));
     drain
 }
 
-fn is_in_a_write(pid: u32) -> bool {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let mut calls = threads.filter_map(|thread| fs::read_to_string(thread.path().join("syscall")).ok());
-    calls.any(|call| call.starts_with(&format!("{} ", libc::SYS_pwrite64)))
+/// Writes through another host, which takes the disk over.
+#[track_caller]
+fn move_and_write(cluster: &Cluster, name: &str, content: &[u8]) {
+    tool("nbdcopy").args([cluster.file(&format!("{name}.new"), content), cluster.uri(1, name)]).succeeds();
 }
 
-/// Writes through another host, which takes the disk over.
-fn start_moving(cluster: &Cluster, name: &str, content: &[u8]) -> Background {
-    tool("nbdcopy").args([cluster.file(&format!("{name}.new"), content), cluster.uri(1, name)]).start()
+/// The same while old writes can still land. The new ones are served, and are kept off the volume.
+#[track_caller]
+fn move_without_a_fence(cluster: &Cluster, name: &str, content: &[u8]) {
+    move_and_write(cluster, name, content);
+    cluster.assert_waits_for_a_fence(name);
+    assert_same("the disk", &cluster.content(&cluster.uri(1, name)), content);
 }
 
 #[track_caller]
@@ -71,7 +58,7 @@ fn assert_file_holds(cluster: &Cluster, name: &str, expected: &[u8]) {
 }
 
 #[test]
-fn a_daemon_killed_with_writes_in_flight_costs_no_power_and_holds_up_only_their_disk() {
+fn a_daemon_killed_with_writes_in_flight_holds_up_the_drain_of_only_their_disk() {
     let Some(cluster) = cluster() else { return };
     let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
     let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
@@ -85,15 +72,12 @@ fn a_daemon_killed_with_writes_in_flight_costs_no_power_and_holds_up_only_their_
 
     assert_same("the sound disk", &cluster.content(&cluster.uri(1, "sound")), &old);
     assert_file_holds(&cluster, "sound", &old);
-    let mut mover = start_moving(&cluster, "stuck", &new);
-    sleep(LONG_ENOUGH_TO_POWER_OFF);
-    assert!(mover.is_running(), "the disk was served while old writes could still land");
+    move_without_a_fence(&cluster, "stuck", &new);
+    cluster.assert_waits_for_a_fence("stuck");
 
     cluster.heal_mounts(None).unwrap();
-    mover.succeeds();
     assert_file_holds(&cluster, "stuck", &new);
     wait_until("the writer has ended", || cluster.writer_pids(OWNER).is_empty());
-    assert_no_agent_ran(&cluster);
 }
 
 #[test]
@@ -103,17 +87,16 @@ fn the_writer_answers_for_a_paused_daemon() {
     client.write(0, &old);
     cluster.pause_daemon(OWNER);
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &old);
-    start_moving(&cluster, "vm", &new).succeeds();
+    move_and_write(&cluster, "vm", &new);
     assert_file_holds(&cluster, "vm", &new);
 
     cluster.resume(OWNER);
     used_disk(&cluster, "next");
     assert_file_holds(&cluster, "vm", &new);
-    assert_no_agent_ran(&cluster);
 }
 
 #[test]
-fn a_killed_writers_unanswered_write_holds_up_its_disk_until_a_reboot_and_no_other() {
+fn a_killed_writers_unanswered_write_holds_up_its_disks_drain_until_a_reboot_and_no_other() {
     let Some(cluster) = cluster() else { return };
     let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
     let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
@@ -125,13 +108,9 @@ fn a_killed_writers_unanswered_write_holds_up_its_disk_until_a_reboot_and_no_oth
     cluster.heal_mounts(None).unwrap();
     sleep(Duration::from_secs(2));
     assert!(drain.is_running(), "the disk was written again with no proof that the lost write is over");
-    let mut mover = start_moving(&cluster, "stuck", &new);
-    sleep(Duration::from_secs(4));
-    assert!(mover.is_running(), "the disk was taken over with no proof that the lost write is over");
-    assert_no_agent_ran(&cluster);
+    move_without_a_fence(&cluster, "stuck", &new);
 
     cluster.restart(OWNER).unwrap();
-    mover.succeeds();
     assert_file_holds(&cluster, "stuck", &new);
 }
 
@@ -150,7 +129,7 @@ fn an_idle_writer_that_is_killed_with_its_daemon_holds_up_no_disk() {
     sleep(Duration::from_secs(1));
     kill_unit_and_start_it(&cluster);
     assert_same("the disk", &cluster.content(&cluster.uri(0, "vm")), &random_bytes(1, MIB));
-    start_moving(&cluster, "vm", &new).succeeds();
+    move_and_write(&cluster, "vm", &new);
     assert_file_holds(&cluster, "vm", &new);
     let holders = || fs::read_dir(cluster.volumes_dir().join(".sessions/v2/holders")).unwrap().flatten();
     let is_owners = |holder: &fs::DirEntry| holder.file_name().to_string_lossy().ends_with(".host-0");
@@ -158,46 +137,41 @@ fn an_idle_writer_that_is_killed_with_its_daemon_holds_up_no_disk() {
 }
 
 #[test]
-fn a_writer_that_is_killed_in_a_write_with_its_daemon_holds_up_that_disk_until_a_reboot_and_no_other() {
+fn a_writer_that_is_killed_in_a_write_with_its_daemon_holds_up_that_disks_drain_until_a_reboot_and_no_other() {
     let Some(cluster) = cluster() else { return };
     let (_sound, mut stuck) = (used_disk(&cluster, "sound"), used_disk(&cluster, "stuck"));
     let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
     let _drain = hang_writes(&cluster, "stuck", &mut stuck, &old);
     kill_unit_and_start_it(&cluster);
 
-    let mut mover = start_moving(&cluster, "stuck", &new);
-    start_moving(&cluster, "sound", &new).succeeds();
+    move_without_a_fence(&cluster, "stuck", &new);
+    move_and_write(&cluster, "sound", &new);
     assert_file_holds(&cluster, "sound", &new);
-    sleep(Duration::from_secs(4));
-    assert!(mover.is_running(), "the disk was taken over with no proof that the lost write is over");
-    assert_no_agent_ran(&cluster);
+    cluster.assert_waits_for_a_fence("stuck");
 
     cluster.heal_mounts(None).unwrap();
     cluster.restart(OWNER).unwrap();
-    mover.succeeds();
     assert_file_holds(&cluster, "stuck", &new);
 }
 
-/// Pauses the owner until `report_off` has let another host take a disk from it. Once the owner is awake again, a
-/// migration from it must still wait for a slow write.
+/// Pauses the owner until `report_off` has let another host drain a disk that was its. Once the owner is awake again,
+/// a drain after a migration from it must still wait for a slow write.
 fn assert_fencing_outlasts_a_false_report(cluster: &Cluster, report_off: impl FnOnce()) {
     let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
     let first = used_disk(cluster, "first");
     cluster.pause(OWNER);
-    let mut mover = start_moving(cluster, "first", &new);
+    move_and_write(cluster, "first", &new);
     report_off();
-    mover.succeeds();
+    assert_file_holds(cluster, "first", &new);
     cluster.resume(OWNER);
     drop(first);
 
     let mut client = used_disk(cluster, "vm");
     let _drain = hang_writes(cluster, "vm", &mut client, &old);
     drop(client);
-    let mut mover = start_moving(cluster, "vm", &new);
-    sleep(Duration::from_secs(8));
-    assert!(mover.is_running(), "the disk was served while old writes could still land");
+    move_without_a_fence(cluster, "vm", &new);
+    cluster.assert_waits_for_a_fence("vm");
     cluster.heal_mounts(None).unwrap();
-    mover.succeeds();
     assert_file_holds(cluster, "vm", &new);
 }
 
@@ -208,17 +182,14 @@ fn an_agent_that_once_reports_a_live_host_off_leaves_its_later_sessions_to_be_fe
     }
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Mount;
-        spec.settings.extend(["array.fence.command = ['true']".into(), "array.fence.grace_seconds = 2".into()]);
+        spec.settings.push("array.fence.command = ['sh', '-c', 'exit 2']".into());
     });
     assert_fencing_outlasts_a_false_report(&cluster, || {});
 }
 
 #[test]
 fn the_operators_word_counts_only_once_it_is_on_the_array_where_a_live_host_finds_it() {
-    if !Ability::Fuse.is_here_or_skip() {
-        return;
-    }
-    let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
+    let Some(cluster) = cluster() else { return };
     assert_fencing_outlasts_a_false_report(&cluster, || {
         cluster.break_mount(MountFault::Vanish, Scope::mount(OPERATORS_MOUNT)).unwrap();
         wait_until("the host is no member", || {
@@ -236,24 +207,17 @@ fn the_operators_word_does_not_fence_a_writer_that_answers() {
     let Some(cluster) = cluster() else { return };
     let (mut client, old, new) = (used_disk(&cluster, "vm"), random_bytes(2, MIB), random_bytes(3, MIB));
     let _drain = hang_writes(&cluster, "vm", &mut client, &old);
-    // The host seems dead for long enough to be put under an order, and the agent fails.
-    cluster.pause(OWNER);
-    let status = || cluster.command(&["status"]).start().finish().stdout;
-    wait_until("the agent has failed", || status().contains("no agent has confirmed"));
-    cluster.resume(OWNER);
-    cluster.restart_daemon(OWNER).unwrap();
-    let mut mover = start_moving(&cluster, "vm", &new);
+    cluster.kill_daemon(OWNER).unwrap();
+    move_without_a_fence(&cluster, "vm", &new);
 
-    wait_until("the word is advised", || status().contains("end the order with `blockpool fence HOST --powered-off`"));
-    wait_until("the order has ended", || {
-        cluster.command(&["fence", "host-0", "--powered-off"]).start().finish();
-        !status().contains("power-off order")
+    wait_until("the word is refused for the writer's sake", || {
+        cluster.fails("fence host-0 --powered-off").contains("not off")
     });
-    assert!(cluster.fails("fence host-0 --powered-off").contains("not off"));
-    sleep(Duration::from_secs(3));
-    assert!(mover.is_running(), "the disk was served while old writes could still land");
+    cluster.assert_waits_for_a_fence("vm");
+    cluster.start(OWNER).and_then(|()| cluster.wait_until_serving(OWNER)).unwrap();
+    assert!(cluster.fails("fence host-0 --powered-off").contains("host-0"));
+    cluster.assert_waits_for_a_fence("vm");
     cluster.heal_mounts(None).unwrap();
-    mover.succeeds();
     assert_file_holds(&cluster, "vm", &new);
 }
 
@@ -277,7 +241,6 @@ fn the_operator_is_led_from_a_killed_writer_to_a_reboot_that_loses_nothing() {
 
     cluster.restart(OWNER).unwrap();
     ["stuck", "sound"].iter().for_each(|disk| assert_file_holds(&cluster, disk, &content));
-    assert_no_agent_ran(&cluster);
 }
 
 #[test]
@@ -312,7 +275,7 @@ fn sessions_end_and_begin_on_a_full_array() {
     cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
     first.write(0, &old);
     cluster.pause_daemon(OWNER);
-    start_moving(&cluster, "first", &new).succeeds();
+    move_and_write(&cluster, "first", &new);
     assert_file_holds(&cluster, "first", &new);
 
     // Its session was fenced meanwhile.
@@ -320,7 +283,6 @@ fn sessions_end_and_begin_on_a_full_array() {
     drop((first, std::mem::replace(&mut second, cluster.connect(0, "second"))));
     second.write(0, &new);
     assert_file_holds(&cluster, "second", &new);
-    assert_no_agent_ran(&cluster);
 }
 
 #[test]
@@ -334,7 +296,6 @@ fn a_writer_whose_mount_has_vanished_fences_its_sessions_once_that_is_back() {
     assert_eq!(cluster.writer_pids(OWNER).len(), 1);
     cluster.heal_mounts(None).unwrap();
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
-    assert_no_agent_ran(&cluster);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use blockpool_array::{RedoLogName, identity_link};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
+use blockpool_lab::stored::{self, Storage};
 use blockpool_log::Version;
 use blockpool_log::redo::{Chain, Layout, read_chain};
 use serde_json::{Value, json};
@@ -85,7 +86,7 @@ pub const CASES: &[Case] = &[
     Case {
         reach: Reach::Cluster,
         conclude: |site, name| site.run(&format!("drain {name}")).and_then(|()| site.start_hosts()),
-        ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::Waiting, Kind::DISK)
+        ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::DISK, Kind::DISK)
     },
     Case {
         reach: Reach::Cluster,
@@ -313,12 +314,14 @@ fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
 
 fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
-    // The drain makes the host open a session, which must be fenced before another host may write.
+    // The drain makes the host open a session, which must be fenced before another host may drain.
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
     let _second = site.write(LAST_HOST, name, &content(name))?;
+    let generation = || anyhow::Ok(stored::read_rings(&Storage::of_lab(&site.lab), name)?.generation);
+    let before = generation()?;
     site.lab.kill(Node::Host(LAST_HOST))?;
-    wait_until_waiting(site, name)
+    wait_until("the disk is served without a fence", || Ok(generation()? > before))
 }
 
 fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {

@@ -40,7 +40,14 @@ pub enum Promise {
     PowerCutCostsSeconds,
     MemoryIsBounded,
     CopiesSpanDomains,
-    AgentSparesHealthyHosts,
+    /// A disk whose owner is gone is served again, although nobody has fenced that host (R23).
+    ServesWithoutFence,
+    /// Its volume is left alone meanwhile, and a drain waits.
+    AppliesOnlyAfterFence,
+    /// After the fence, the rings that it has left give their space back.
+    RingsAreFreed,
+    /// The fence agent is asked for a host's status, and never for anything else.
+    NeverCutsPower,
     /// However commands race or are interrupted, a name means what was promised, or was deleted.
     CommandsAreAtomic,
     /// Not of a deleted volume, and not in a bare mount point.

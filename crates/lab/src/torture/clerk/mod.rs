@@ -53,6 +53,7 @@ impl Office {
             let _context = rig.runtime.enter();
             let mut clerk = Clerk::new(rig, self, format!("spare-{index}"), Random::new(seed ^ index));
             while !is_over.load(Ordering::Relaxed) {
+                let _no_absence = rig.fences_come.read();
                 clerk.play_round()?;
             }
             clerk.clear_desk()

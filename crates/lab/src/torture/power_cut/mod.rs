@@ -8,12 +8,11 @@ use super::check::Promise;
 use super::fence_agent;
 use super::history::{Time, seconds};
 use super::line::lock;
-use super::power::Silence;
 use super::rig::Rig;
 use super::{Draw, Plan, streams};
 use crate::array::Loss;
 use crate::cluster::{Backend, Node};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use blockpool_block::Random;
 use serde_json::{Value, json};
 use std::thread::sleep;
@@ -32,31 +31,43 @@ enum Weather {
     Calm,
     /// Rings fill and wrap round, disks move and are drained, and a host may crash just before the rest.
     Rough,
+    /// The same, but an owner has always died before the cut, and its disks are served although nobody has fenced it.
+    Unfenced,
+}
+
+impl Weather {
+    fn is_rough(self) -> bool {
+        self != Weather::Calm
+    }
 }
 
 struct Cut {
     at: Time,
     /// How many blocks the hosts had written directly since the last cut.
     direct_blocks: u64,
+    /// How many disks the cut has left with a chain that begins in another ring.
+    disks_with_stretches: usize,
 }
 
-/// The first cut is calm and the others are rough, all on the same disks. Gives the figures of each.
+/// The first cut is calm and the others are rough, all on the same disks. With files, one more finds a former owner
+/// unfenced. Gives the figures of each.
 pub fn play(rig: &Rig, plan: &Plan, image: usize, random: &mut Random) -> Result<Value> {
     let mut writers: Vec<Writer> =
         Role::ALL.iter().map(|role| Writer::create(rig, *role, image)).collect::<Result<_>>()?;
     let mut figures = Vec::new();
-    for cut in 0..plan.power_cuts {
-        let weather = if cut == 0 { Weather::Calm } else { Weather::Rough };
+    let planned = (0..plan.power_cuts).map(|cut| if cut == 0 { Weather::Calm } else { Weather::Rough });
+    let unfenced = (plan.power_cuts > 0 && plan.backend != Backend::StandIn).then_some(Weather::Unfenced);
+    for weather in planned.chain(unfenced) {
         for writer in writers.iter_mut().filter(|writer| writer.is_nearly_full()) {
             remove(rig, writer)?;
             *writer = Writer::create(rig, writer.role(), image)?;
         }
-        let Cut { at: cut_at, direct_blocks } = write_until_cut(rig, &writers, weather, random)?;
+        let Cut { at: cut_at, direct_blocks, disks_with_stretches } = write_until_cut(rig, &writers, weather, random)?;
         reopen(rig, &writers)?;
         let most_loss = (weather == Weather::Calm).then(|| MOST_LOSS * plan.slowdown);
         let losses = writers.iter().map(|writer| judge(rig, writer, cut_at, most_loss));
         let most_seconds = losses.collect::<Result<Vec<f64>>>()?.into_iter().fold(0.0, f64::max);
-        figures.push(json!({"calm": weather == Weather::Calm, "most_seconds_lost": most_seconds, "direct_blocks": direct_blocks}));
+        figures.push(json!({"calm": weather == Weather::Calm, "most_seconds_lost": most_seconds, "direct_blocks": direct_blocks, "disks_with_stretches": disks_with_stretches}));
     }
     writers.iter().try_for_each(|writer| remove(rig, writer))?;
     Ok(figures.into())
@@ -84,13 +95,12 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
         } else {
             random.next_u64()
         };
-        rig.runtime.spawn(writer.clone().work(weather == Weather::Rough, seed))
+        rig.runtime.spawn(writer.clone().work(weather.is_rough(), seed))
     };
     let tasks: Vec<_> = writers.iter().map(start).collect();
     let outcome = await_cut(rig, writers, weather, random);
 
     let (nodes, cut_at) = (rig.lab.nodes(), rig.recorder.now());
-    rig.power.silence(&nodes, Silence::Both);
     // The file server must outlive the others by a moment, since it undoes its own unflushed changes.
     let has_file_server = rig.lab.spec().backend == Backend::Mount;
     let ends_at_once = |node: &&Node| !(has_file_server && **node == Node::Array);
@@ -98,7 +108,7 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
     if has_file_server {
         // Drawing from a copy leaves each seed's later faults the same on every back end.
         let seed = random.clone().next_u64();
-        let lost = rig.lab.cut_mounts_power(Loss { mount: None, seed: (weather == Weather::Rough).then_some(seed) })?;
+        let lost = rig.lab.cut_mounts_power(Loss { mount: None, seed: weather.is_rough().then_some(seed) })?;
         rig.recorder.note(format!("the file server: {lost:?}"));
     }
     for task in tasks {
@@ -107,10 +117,12 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
     }
     rig.recorder.note("the site has lost power");
     nodes.iter().try_for_each(|node| rig.lab.kill(*node))?;
-    nodes.iter().try_for_each(|node| rig.power.start(rig.lab, *node))?;
-    nodes.iter().try_for_each(|node| rig.await_serving(*node))?;
-    let direct_blocks = outcome?;
-    fence_agent::settle(rig).map(|()| Cut { at: cut_at, direct_blocks })
+    let has_stretches = |writer: &&Writer| rig.rings(writer.name()).is_ok_and(|rings| rings.stretches > 0);
+    let disks_with_stretches = writers.iter().filter(has_stretches).count();
+    nodes.iter().try_for_each(|node| rig.lab.start(*node))?;
+    nodes.iter().try_for_each(|node| rig.lab.wait_until_serving(*node))?;
+    fence_agent::set_reachable(rig.lab, true)?;
+    Ok(Cut { at: cut_at, direct_blocks: outcome?, disks_with_stretches })
 }
 
 /// Gives how many blocks the hosts have written directly.
@@ -121,7 +133,7 @@ fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Rando
     })?;
     let (least, most) = if weather == Weather::Calm { CALM_MILLIS } else { ROUGH_MILLIS };
     let end = Instant::now() + random.millis(least, most);
-    while weather == Weather::Rough && Instant::now() < end {
+    while weather.is_rough() && Instant::now() < end {
         writers.iter().filter(|writer| writer.role() == Role::Drained).try_for_each(|writer| writer.drain(rig))?;
         sleep(random.millis(0, 1000));
     }
@@ -131,11 +143,27 @@ fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Rando
     if weather == Weather::Rough && random.one_in(2) {
         let host = Node::Host(random.index(rig.lab.spec().hosts));
         rig.recorder.note(format!("{host} goes first"));
-        rig.power.silence(&[host], Silence::Both);
         rig.lab.kill(host)?;
+        sleep(random.millis(0, 4000));
+    } else if weather == Weather::Unfenced {
+        lose_an_owner(rig, writers)?;
         sleep(random.millis(0, 4000));
     }
     Ok(direct_blocks)
+}
+
+/// Kills the owner of the disk that is flooded, and so has batches to apply. Returns when that disk has a new ring.
+fn lose_an_owner(rig: &Rig, writers: &[Writer]) -> Result<()> {
+    let name = writers.iter().find(|writer| writer.role() == Role::Flood).context("no disk is flooded")?.name();
+    let owner = rig.lab.disks()?.into_iter().find(|row| row.name == name).and_then(|row| row.owner);
+    let (host, before) = (rig.lab.node(&owner.context("the flooded disk has no owner")?)?, rig.rings(name)?);
+    rig.recorder.note(format!("{host} goes first, and is not fenced"));
+    fence_agent::set_reachable(rig.lab, false)?;
+    rig.lab.kill(host)?;
+    rig.eventually(|| {
+        ensure!(rig.rings(name)?.generation > before.generation, "{name} has opened no ring");
+        Ok(())
+    })
 }
 
 fn reopen(rig: &Rig, writers: &[Writer]) -> Result<()> {

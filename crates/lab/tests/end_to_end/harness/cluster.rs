@@ -1,8 +1,8 @@
 //! A lab in a temporary folder, with the operator's commands at hand.
 
 use super::{Run, assert_same, nbd, program, tool, wait_until};
-use blockpool_lab::cluster::{Lab, LabSpec, Metrics, scrape};
-use blockpool_lab::stored::{self, Storage};
+use blockpool_lab::cluster::{Lab, LabSpec, Metrics, Node, scrape};
+use blockpool_lab::stored::{self, Rings, Storage};
 use serde_json::Value;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -142,6 +142,34 @@ impl Cluster {
         assert_same(&format!("{disk} through host {host}"), &self.content(&self.uri(host, disk)), expected);
         self.ok(&format!("drain {disk}"));
         assert_same(&format!("{disk} on the array"), &self.stored(disk), expected);
+    }
+
+    /// The file of a volume, as it is now.
+    #[track_caller]
+    pub fn volume(&self, name: &str) -> Vec<u8> {
+        std::fs::read(self.volumes_dir().join(name)).unwrap()
+    }
+
+    #[track_caller]
+    pub fn rings(&self, disk: &str) -> Rings {
+        stored::read_rings(&Storage::of_lab(&self.lab), disk).unwrap()
+    }
+
+    /// Checks that for some seconds a drain of the disk neither ends nor changes its volume.
+    #[track_caller]
+    pub fn assert_waits_for_a_fence(&self, disk: &str) {
+        let (before, mut drain) = (self.volume(disk), self.lab.command(&["drain", disk]).start());
+        std::thread::sleep(Duration::from_secs(4));
+        assert!(drain.is_running(), "the drain of {disk} doesn't wait for the fence: {:?}", drain.finish());
+        assert_same(&format!("the volume of {disk}, which must wait for a fence,"), &self.volume(disk), &before);
+    }
+
+    /// Whether a thread of the host's writer process is inside a write.
+    pub fn is_in_a_write(&self, host: Node) -> bool {
+        let threads_of = |pid| std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let threads = self.writer_pids(host).into_iter().flat_map(threads_of);
+        let mut calls = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("syscall")).ok());
+        calls.any(|call| call.starts_with(&format!("{} ", libc::SYS_pwrite64)))
     }
 
     pub fn metrics(&self, host: usize) -> Metrics {

@@ -11,12 +11,8 @@ pub const HOSTS: usize = 3;
 /// The exported folder, as the server itself sees it.
 const EXPORT: &str = "/nfs/server";
 
-/// For how long a host may be silent before the fence agent is run on it.
-pub const GRACE: Duration = Duration::from_secs(8);
-
-/// Notes each power-off and reports success, but cuts no power: no scene should ever need it.
-const AGENT: &str = r#"asked=$(cat); case $asked in *action=off*) echo $asked >>"$0" ;; esac"#;
-const POWER_OFFS: &str = "/run/power-offs";
+/// Longer than hosts wait for each other before they take a disk over.
+pub const PAST_A_TAKEOVER: Duration = Duration::from_secs(8);
 
 /// What blockpool's own small files may add to the export while a scene runs.
 const BOOKKEEPING_BYTES: u64 = 1 << 20;
@@ -33,7 +29,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Three hosts with N=1 and a fence agent, on an empty export.
+    /// Three hosts with N=1 and no fence agent, on an empty export.
     pub fn start() -> Site {
         Site::after(|| {})
     }
@@ -43,12 +39,9 @@ impl Site {
         let began = Instant::now();
         nfsctl("reset");
         prepare();
-        fs::write(POWER_OFFS, "").unwrap();
         let cluster = Cluster::with(|spec| {
             (spec.hosts, spec.memory_bytes) = (HOSTS, 64 << 20);
             (spec.backend, spec.mounts) = (Backend::Files, Some("/nfs".into()));
-            spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', '{POWER_OFFS}']"));
-            spec.settings.push(format!("array.fence.grace_seconds = {}", GRACE.as_secs()));
             spec.programs = std::env::var_os("BLOCKPOOL_BIN").map(PathBuf::from).or(spec.programs.take());
         });
         Site { cluster, began }
@@ -101,7 +94,6 @@ impl Site {
     /// What must be true at the end of every scene.
     #[track_caller]
     pub fn finish(self) {
-        assert_eq!(fs::read_to_string(POWER_OFFS).unwrap(), "", "the fence agent was told to power a host off");
         self.assert_no_leftovers();
         // Straight to the console, where it joins the line on which the test runner names the scene.
         fs::write("/dev/stdout", format!("({} s) ", self.began.elapsed().as_secs())).unwrap();

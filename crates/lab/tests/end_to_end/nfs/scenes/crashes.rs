@@ -1,30 +1,26 @@
-//! A daemon is killed while its writes are on their way. The kernel's NFS client delivers them all the same.
+//! A host fails while its writes are on their way. The kernel's NFS client delivers them all the same, and by then
+//! another host serves the disk.
 
 use crate::harness::{MIB, Run, random_bytes, wait_until};
 use crate::nfs::relay::Relay;
-use crate::nfs::site::{GRACE, Site};
+use crate::nfs::site::{PAST_A_TAKEOVER, Site};
 use blockpool_lab::cluster::Node;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 const OWNER: Node = Node::Host(0);
 
-/// Long enough for the others to miss the daemon, and then to run out of patience with its host.
-const HELD_FOR: Duration = GRACE.saturating_mul(2);
-
-/// Writes over every other block through host 1, and drains. So a late write of any length would show, and so would
-/// the loss of what host 0 had acknowledged.
-fn overwrite_and_drain(site: &Site, mut content: Vec<u8>) -> Vec<u8> {
-    let mut client = site.connect(1, "vm");
+/// Writes over every other block. So a late write of any length would show, and so would the loss of what host 0 had
+/// acknowledged.
+fn overwrite(site: &Site, host: usize, content: &mut [u8]) {
+    let mut client = site.connect(host, "vm");
     for offset in (0..content.len()).step_by(8192) {
-        content[offset..][..4096].copy_from_slice(&random_bytes(offset as u64, 4096));
+        content[offset..][..4096].copy_from_slice(&random_bytes((offset + host) as u64, 4096));
         client.write(offset, &content[offset..][..4096]);
     }
-    site.ok("drain vm");
-    content
 }
 
-fn crash_with_writes_in_flight(after_the_crash: impl FnOnce(&Site)) {
+/// `fence` comes once the writes have landed, and must end the drain's wait.
+fn fail_with_writes_in_flight(fail: impl FnOnce(&Site), fence: impl FnOnce(&Site)) {
     let relay = Relay::default();
     let site = Site::after(|| relay.put_in_front_of("host-0"));
     site.ok("disk create vm --size 1MiB");
@@ -33,21 +29,23 @@ fn crash_with_writes_in_flight(after_the_crash: impl FnOnce(&Site)) {
     site.ok("drain vm");
 
     relay.hold_writes();
-    let acknowledged = random_bytes(1, MIB);
-    guest.write(0, &acknowledged);
+    let mut content = random_bytes(1, MIB);
+    guest.write(0, &content);
     let drain = site.command(&["drain", "vm"]).start();
     wait_until("a write is on its way to the server", || relay.held_writes() > 0);
-    site.kill_daemon(OWNER).unwrap();
     drop(drain);
-    after_the_crash(&site);
+    fail(&site);
 
-    let content = thread::scope(|scope| {
-        let successor = scope.spawn(|| overwrite_and_drain(&site, acknowledged));
-        let since = Instant::now();
-        wait_until("host 1 has had its chance", || successor.is_finished() || since.elapsed() > HELD_FOR);
-        relay.let_writes_land();
-        successor.join().unwrap()
-    });
+    overwrite(&site, 1, &mut content);
+    let since = Instant::now();
+    while since.elapsed() < 2 * PAST_A_TAKEOVER {
+        site.assert_waits_for_a_fence("vm");
+    }
+    relay.let_writes_land();
+    overwrite(&site, 2, &mut content);
+    site.assert_serves(2, "vm", &content);
+    fence(&site);
+    site.ok("drain vm");
     site.assert_exports("vm", &content);
     site.assert_holds(2, "vm", &content);
     site.finish();
@@ -56,11 +54,32 @@ fn crash_with_writes_in_flight(after_the_crash: impl FnOnce(&Site)) {
 #[test]
 #[ignore = "played inside the NFS machine"]
 fn a_daemon_is_killed_with_writes_in_flight_and_stays_down() {
-    crash_with_writes_in_flight(|_| {});
+    fail_with_writes_in_flight(|site| site.kill_daemon(OWNER).unwrap(), |_| {});
 }
 
 #[test]
 #[ignore = "played inside the NFS machine"]
 fn a_daemon_is_killed_with_writes_in_flight_and_is_started_again() {
-    crash_with_writes_in_flight(|site| site.start(OWNER).unwrap());
+    fail_with_writes_in_flight(|site| site.kill_daemon(OWNER).and_then(|()| site.start(OWNER)).unwrap(), |_| {});
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_host_is_paused_with_writes_in_flight_until_they_have_landed() {
+    let wake = |site: &Site| {
+        site.assert_waits_for_a_fence("vm");
+        site.resume(OWNER);
+    };
+    fail_with_writes_in_flight(|site| site.pause(OWNER), wake);
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_host_dies_with_writes_in_flight_and_the_operator_reports_it_off() {
+    let report = |site: &Site| {
+        site.kill(OWNER).unwrap();
+        site.assert_waits_for_a_fence("vm");
+        site.ok("fence host-0 --powered-off");
+    };
+    fail_with_writes_in_flight(|site| site.signal(OWNER, libc::SIGKILL), report);
 }

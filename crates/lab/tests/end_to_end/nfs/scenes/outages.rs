@@ -1,7 +1,7 @@
 //! The storage goes away, wholly or for one host, or has no room.
 
 use crate::harness::{MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
-use crate::nfs::site::{GRACE, HOSTS, Site, nfsctl};
+use crate::nfs::site::{HOSTS, PAST_A_TAKEOVER, Site, nfsctl};
 use blockpool_lab::cluster::Node;
 use std::time::Duration;
 use std::{fs, thread};
@@ -36,7 +36,7 @@ fn the_server_loses_power_under_load() {
     // A disk changes hands while the server is away for longer than hosts wait for each other.
     moving[..MIB].fill(7);
     let mut mover = tool("qemu-io").args(["-f", "raw", "-c", "write -P 7 0 1M", &site.uri(2, "moving")]).start();
-    thread::sleep(GRACE + A_WHILE);
+    thread::sleep(PAST_A_TAKEOVER + A_WHILE);
     nfsctl("start");
     mover.succeeds();
 
