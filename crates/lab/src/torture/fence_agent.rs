@@ -41,7 +41,8 @@ impl FenceAgent {
 
 pub fn settings(dir: &Path) -> Result<Vec<String>> {
     let (program, dir) = (std::env::current_exe()?, std::path::absolute(dir)?);
-    Ok(vec![format!("{COMMAND_KEY} = [{program:?}, 'fence-agent', {dir:?}]")])
+    let command = format!("{COMMAND_KEY} = [{program:?}, 'fence-agent', {dir:?}]");
+    Ok(vec![command, "array.fence.supports_status = true".to_owned(), "array.fence.grace_seconds = 3".to_owned()])
 }
 
 pub fn is_configured(spec: &LabSpec) -> bool {

@@ -65,6 +65,7 @@ fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Files;
         spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', {:?}]", agent.path()));
+        spec.settings.extend(["array.fence.supports_status = true".into(), "array.fence.grace_seconds = 3".into()]);
         spec.settings.push("array.fence.hosts.host-0.ip = 'bmc-0'".to_owned());
     });
     let answer = |code: &str| fs::write(agent.path().join("code"), code).unwrap();

@@ -183,6 +183,7 @@ fn an_agent_that_once_reports_a_live_host_off_leaves_its_later_sessions_to_be_fe
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Mount;
         spec.settings.push("array.fence.command = ['sh', '-c', 'exit 2']".into());
+        spec.settings.extend(["array.fence.supports_status = true".into(), "array.fence.grace_seconds = 2".into()]);
     });
     assert_fencing_outlasts_a_false_report(&cluster, || {});
 }
