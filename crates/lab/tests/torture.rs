@@ -19,7 +19,7 @@ fn passes(arguments: &str) -> Value {
         assert_checked(&report, &["power_cut_leaves_a_past_state", "power_cut_keeps_what_was_flushed"]);
         assert_checked(&report, &["power_cut_costs_seconds"]);
         assert_direct_writes_throughout(&report);
-        if report["backend"] != "stand-in" {
+        if report["backend"] != "StandIn" {
             assert_served_without_fences(&report);
         }
         let can_cut = Ability::Namespaces.is_here_or_leave_out("every fault that cuts a host off").unwrap();

@@ -35,10 +35,13 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
     let cluster = cluster_on(Backend::Files, 4);
     let (_guest, content, peer) = dirty_disk(&cluster);
     cluster.pause(Node::Host(0));
+    // No takeover can end without the volume.
+    let (volume, away) = (cluster.volumes_dir().join("vm"), cluster.path("away"));
+    std::fs::rename(&volume, &away).unwrap();
     cluster.ok("disk create calm --size 8MiB");
     let mut calm = cluster.connect(peer, "calm");
     calm.write(0, &[1; 4096]);
-    cluster.wait_for_state("vm", "waiting");
+    wait_until("the peer has begun a takeover", || cluster.disk("vm")["owner"] == format!("host-{peer}"));
 
     cluster.signal_daemon(Node::Host(peer), libc::SIGTERM);
     let log = cluster.dir().join(format!("logs/host-{peer}.log"));
@@ -52,9 +55,33 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
 
     cluster.kill(Node::Host(0)).unwrap();
     cluster.start(Node::Host(0)).unwrap();
+    std::fs::rename(&away, &volume).unwrap();
     assert!(cluster.wait_for_exit(Node::Host(peer)).unwrap().unwrap().success());
     assert_same("the disk that waited", &cluster.connect(0, "vm").read(0, content.len()), &content);
     assert_same("the calm disk", &cluster.connect(0, "calm").read(0, 4096), &random_bytes(round, 4096));
+}
+
+#[test]
+fn a_host_leaves_although_its_disk_cannot_be_applied_before_a_fence() {
+    for is_evacuated in [false, true] {
+        let cluster = cluster_on(Backend::Files, 4);
+        let (_guest, mut content, peer) = dirty_disk(&cluster);
+        cluster.kill(Node::Host(0)).unwrap();
+        content[..4096].fill(7);
+        cluster.connect(peer, "vm").write(0, &content[..4096]);
+        cluster.assert_waits_for_a_fence("vm");
+        if is_evacuated {
+            cluster.ok(&format!("evacuate host-{peer}"));
+            cluster.kill(Node::Host(peer)).unwrap();
+        } else {
+            assert!(cluster.terminate(Node::Host(peer)).unwrap().unwrap().success());
+        }
+        let mut guest = cluster.connect(peer % 3 + 1, "vm");
+        assert_same("the disk", &guest.read(0, content.len()), &content);
+        cluster.ok("fence host-0 --powered-off");
+        cluster.ok("drain");
+        assert_same("the volume", &cluster.volume("vm")[..content.len()], &content);
+    }
 }
 
 #[test]
@@ -77,7 +104,8 @@ fn a_takeover_that_is_stuck_with_no_writes_does_not_keep_its_host() {
 #[test]
 fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown() {
     let cluster = Cluster::with(|spec| {
-        spec.backend = Backend::Files;
+        // The survivor has no peer, so it can serve only by applying the log, and for that it needs the fence.
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
         spec.settings = vec!["redo.interval='1m'".into()];
     });
     cluster.ok("disk create vm --size 8MiB");
@@ -91,7 +119,7 @@ fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown(
         assert!(shown["unlogged_bytes"] == MIB / 8 && shown["oldest_unlogged_seconds"].as_f64() > Some(2.0), "{shown}");
     }
     assert!(status(&cluster, &[]).contains("a power cut now would lose 128.0 KiB"));
-    assert_eq!([1, 2].map(|host| cluster.metrics(host).sum("blockpool_unlogged_bytes")).iter().sum::<f64>(), 131_072.0);
+    assert_eq!(cluster.metrics(1).sum("blockpool_unlogged_bytes"), 131_072.0);
 
     cluster.kill(cluster.node(cluster.disk("vm")["owner"].as_str().unwrap()).unwrap()).unwrap();
     assert!(cluster.disk("vm")["unlogged_bytes"].is_null() && totals()["unlogged_bytes"].is_null());
