@@ -261,15 +261,12 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     let cluster = &site.cluster;
     assert!(site.has_logged("the fence agent is never run"));
     cluster.kill(Node::Host(0)).unwrap();
+    wait_until("the host is missed", || site.status().contains("host-0: down"));
     let mut guest = site.move_guest("d00");
     guest.write(0, &WRITTEN);
+    guest.write(8192, &WRITTEN);
+    wait_until("its writes are logged", || cluster.disk("d00")["ring_lasts_seconds"].is_number());
 
-    let commands = ["drain d00", "disk delete d01", "disk release d02"];
-    for mut command in commands.map(|words| cluster.command(&Vec::from_iter(words.split(' '))).start()) {
-        let finished = command.finish();
-        let names_it = finished.stderr.contains("host-0 to be fenced") && finished.stderr.contains(VOUCH);
-        assert!(!finished.status.success() && names_it, "{finished:?}");
-    }
     site.assert_is_served_unfenced("d00", "host-0");
     assert!(cluster.ok("disk list").contains("can't drain until host-0 is fenced"));
     let status = site.status();
@@ -279,6 +276,15 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     let seconds_left = metrics.get("blockpool_unfenced_seconds_left", "former_owner=\"host-0\"");
     assert!(seconds_left > 0.0 && seconds_left.is_finite(), "{seconds_left}");
     assert!(metrics.get("blockpool_disks", "unfenced") >= 1.0 && metrics.get("blockpool_disks", "waiting") == 0.0);
+
+    let commands = ["drain d00", "disk delete d01", "disk release d02"];
+    for mut command in commands.map(|words| cluster.command(&Vec::from_iter(words.split(' '))).start()) {
+        let finished = command.finish();
+        let names_it = finished.stderr.contains("host-0 to be fenced") && finished.stderr.contains(VOUCH);
+        assert!(!finished.status.success() && names_it, "{finished:?}");
+    }
+    // Neither the delete nor the release has left its disk unusable.
+    let _guests = ["d01", "d02"].map(|disk| site.move_guest(disk));
     assert!(cluster.ok("forget host-0").contains(VOUCH));
 
     cluster.ok("fence host-0 --powered-off");
