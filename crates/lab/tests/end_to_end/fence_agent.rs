@@ -194,16 +194,18 @@ fn a_member_that_is_silent_on_the_mount_is_not_asked_about() {
     let site = Site::with(&[0], |spec| spec.backend = Backend::Mount);
     let cluster = &site.cluster;
     site.set("host-0-is-off");
-    cluster.break_mount(MountFault::Hang, Scope { mount: Some("host-0".into()), volume: None }).unwrap();
+    // With a write that hangs, the host can't say over the network that it is quiet.
+    cluster.break_mount(MountFault::Hang, Scope { mount: Some("host-0".into()), volume: Some("d00".into()) }).unwrap();
     let _drain = cluster.command(&["drain", "d00"]).start();
-    wait_until("a write hangs", || cluster.metrics(0).get("blockpool_array_ops_total", "write") >= 1.0);
+    wait_until("its volume hangs", || cluster.metrics(0).get("blockpool_volumes_in_trouble", "hung") >= 1.0);
+    cluster.break_mount(MountFault::Hang, Scope::mount("host-0")).unwrap();
     let _guest = site.move_guest("d00");
     sleep(4 * GRACE);
-    site.assert_is_served_unfenced("d00", "host-0");
-    let status = site.status();
-    assert!(status.contains("host-0 is alive") && !status.contains("--powered-off"), "{status}");
-
+    let (row, status) = (cluster.disk("d00"), site.status());
     cluster.heal_mounts(None).unwrap();
+
+    assert!(row["state"] == "dirty" && row["unfenced"] == json!(["host-0"]), "{row}");
+    assert!(status.contains("host-0 is alive") && !status.contains("--powered-off"), "{status}");
     site.assert_nothing_is_lost();
     assert_eq!(site.asked(), [""; 0]);
 }
