@@ -224,13 +224,14 @@ impl Drop for Cluster {
     }
 }
 
+/// Keeps out of the mounts, which may hang.
 fn logs_under(dir: &Path) -> Vec<(PathBuf, String)> {
     let mut logs = Vec::new();
     for path in std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
         if path.extension().is_some_and(|extension| extension == "log") {
             let log = String::from_utf8_lossy(&std::fs::read(&path).unwrap_or_default()).into_owned();
             logs.push((path, log));
-        } else {
+        } else if !path.ends_with("mounts") {
             logs.extend(logs_under(&path));
         }
     }
