@@ -62,6 +62,21 @@ fn only_long_runs_of_blocks_that_were_never_written_go_directly() {
 }
 
 #[test]
+fn a_small_host_writes_a_smaller_total_directly() {
+    let mut guest = Guest::new(Rig::new(2, 64 << 20));
+    assert_eq!([guest.write(0..63), guest.write(1000..1064)], [0, 64]);
+}
+
+#[test]
+fn a_flood_of_direct_writes_stays_out_of_the_pool_until_it_has_passed() {
+    let mut guest = Guest::new(Rig::new(2, MEMORY));
+    assert_eq!((guest.write(0..256), guest.rig.pooled_blocks), (256, 256));
+    assert_eq!((guest.write(1000..2024), guest.rig.pooled_blocks), (1024, 256));
+    guest.rig.run(60);
+    assert_eq!((guest.write(3000..3256), guest.rig.pooled_blocks), (256, 512));
+}
+
+#[test]
 fn a_blank_disk_that_was_trimmed_whole_is_still_fresh_beyond_what_it_had_written() {
     let mut guest = Guest::new(Rig::new(2, MEMORY));
     guest.write([3, 9]);
