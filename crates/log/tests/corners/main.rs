@@ -12,6 +12,7 @@ mod membership;
 mod moves;
 mod redo_log;
 mod rig;
+mod room_before_fences;
 mod space;
 
 use blockpool_block::BLOCK_BYTES;
