@@ -1,5 +1,6 @@
 //! A block map (R24), in a note and in a slot, under hashes that have been made to fit.
 
+use crate::redo::seal_note;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr};
 use blockpool_log::redo::{self, BlockMap, Key, Layout};
 use std::collections::BTreeMap;
@@ -32,12 +33,9 @@ fn forge(disk_blocks: u64, additions: &[u8], slot: &[u8]) -> Blocks {
     slot.iter().for_each(|block| _ = hasher.update(&block[..]));
     let hash = if slot.is_empty() { [0; 32] } else { hasher.finalize().into() };
     let (start, logged, records) = ((0, [0u8; 32], 0, 0), (0, 0), (false, slot.len(), hash, slot.len()));
-    let note = (2u32.to_le_bytes(), 0, KEY.0, RING_BLOCKS, start, logged, records, additions);
-
-    let mut checked = [0; BLOCK_BYTES - 48];
-    postcard::to_slice(&note, &mut checked).expect("the additions leave room for the rest");
-    let note = [b"blockpool redo\n\0", &blake3::hash(&checked).as_bytes()[..], &checked].concat();
-    blocks.extend((0..).zip(Block::split(&note)));
+    let (long_ring_blocks, generation, stretches) = (layout_for(disk_blocks).of_ring(1).ring_blocks(), 0, 0);
+    let map = (records, additions);
+    blocks.insert(0, seal_note((0, KEY.0, RING_BLOCKS, start, logged, map, long_ring_blocks, generation, stretches)));
     blocks.extend((layout_for(disk_blocks).map_slot(false).start..).zip(slot));
     blocks
 }
