@@ -94,8 +94,8 @@ impl Operator {
         }
     }
 
-    /// For a host whose writer process has died in a write. Fails once all the disks that still rely on the host wait
-    /// to fence it, and have their logs on other hosts.
+    /// For a host whose writer process has died in a write. Fails once all the disks whose records still name the host
+    /// wait to fence it, and have their logs on other hosts.
     async fn ensure_evacuation_can_go_on(&self, host: &HostEntry) -> Result<()> {
         let (records, survey) = (self.etcd.records().await?, self.contacts.survey().await?);
         let is_copy = |other| survey.has_answered(other);
@@ -103,8 +103,10 @@ impl Operator {
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
             by_owner.is_some_and(|disk| waits_to_fence(disk, host)) && !record.is_lost_without(host.id, is_copy)
         };
-        let left: Vec<&Record> =
-            records.iter().map(|stored| &stored.record).filter(|record| record.relies_on(host.id)).collect();
+        let names_host = |record: &&Record| {
+            record.relies_on(host.id) || record.former_owners.iter().any(|former| former.host == host.id)
+        };
+        let left: Vec<&Record> = records.iter().map(|stored| &stored.record).filter(names_host).collect();
         let names: Vec<&str> = left.iter().map(|record| &*record.volume.name).collect();
         ensure!(
             left.is_empty() || !left.iter().all(needs_only_a_reboot),
