@@ -116,6 +116,7 @@ fn the_promises_hold_on_a_faulty_mount_with_a_fence_agent_and_racing_commands() 
     let report = passes("torture --backend mount --seconds 45 --seed 7");
     assert_checked(&report, &["writes_survive", "reads_are_latest", "clean_data_is_expendable", "no_io_errors"]);
     assert_checked(&report, &["commands_are_atomic", "nothing_is_left_behind", "never_cuts_power"]);
+    assert!(report["unfenced"]["absences"].as_u64() >= Some(3), "a kind of absence is missing: {report}");
     assert!(report["reported_off_by_agent"].as_u64() > Some(0), "the agent fenced nobody: {report}");
     assert!(report["unfenced"]["late_writes_to_volume"].as_u64() > Some(0), "no write came late: {report}");
     let of_mount = ["hang_mount", "fail_mount", "fill_array", "vanish_mount", "restart_file_server", "hung_write"];

@@ -39,8 +39,8 @@ const AT_WORK: Habits = Habits {
 pub struct Plan {
     /// Picks the faults and the requests. How they interleave is up to the machine.
     pub seed: u64,
-    /// Faults go on for at least this long, and until there have been at least `faults`. With files they also go
-    /// on until each kind that needs files or the mount has been dealt.
+    /// Faults go on for at least this long, and until there have been at least `faults`. On the mount they also go
+    /// on until each of its own kinds has been dealt. With files there are absences besides, which count for neither.
     pub duration: Duration,
     pub faults: u64,
     /// How often the whole site loses power under load, once the faults are over.
@@ -165,9 +165,9 @@ fn play_episodes(
 ) -> Result<()> {
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
-    let (began, mut deck) = (Instant::now(), Deck::new(rig.lab.spec(), plan.crowd));
+    let (mut end, mut deck) = (Instant::now() + plan.duration, Deck::new(rig.lab.spec(), plan.crowd));
     let (mut absences, mut recoveries) = (Absences::new(rig, images[0], plan.seed.rotate_left(16))?, Vec::new());
-    while began.elapsed() < plan.duration || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults()
+    while Instant::now() < end || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults()
     {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
@@ -189,9 +189,10 @@ fn play_episodes(
         if let Some(fault) = absences.draw() {
             let habits = Habits { patience: Some(Duration::from_secs(2)), ..AT_WORK };
             guests[..DISKS].iter().for_each(|guest| guest.set_habits(habits.slowed(plan.slowdown)));
+            let began = Instant::now();
             // The first disk may be in write-through mode, and then its writes wait for the fence.
             absences.play(fault, &guests[1..DISKS])?;
-            report.count_fault(fault);
+            end += began.elapsed();
         }
         if random.one_in(5) {
             // The first disk is the one whose write-through is switched.
