@@ -54,7 +54,9 @@ impl PowerOffAdvice<'_> {
         let (host, name) = (self.latest(former.host).unwrap_or(former), self.survey.name(former));
         let vouch = format!("`blockpool fence {name} --powered-off`");
         if self.survey.is_member(host) && !self.survey.has_answered(host) {
-            format!("{name} is still a member, but doesn't answer; look again in a few seconds, and check its daemon's log")
+            format!(
+                "{name} is still a member, but doesn't answer; look again in a few seconds, and check its daemon's log"
+            )
         } else if self.survey.is_member(host) {
             let after_reboot = format!(". If its machine has been rebooted since and this lasts, run {vouch}");
             format!(

@@ -167,8 +167,7 @@ fn play_episodes(
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (mut end, mut deck) = (Instant::now() + plan.duration, Deck::new(rig.lab.spec(), plan.crowd));
     let (mut absences, mut recoveries) = (Absences::new(rig, images[0], plan.seed.rotate_left(16))?, Vec::new());
-    while Instant::now() < end || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults()
-    {
+    while Instant::now() < end || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults() {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
         guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood).slowed(plan.slowdown)));

@@ -20,6 +20,7 @@ while [ -e "$here/$nodename-hangs" ]; do sleep 0.1; done
 exit 0
 "#;
 const GRACE: Duration = Duration::from_secs(2);
+const VOUCH: &str = "`blockpool fence host-0 --powered-off`";
 const WRITTEN: [u8; 4096] = [7; 4096];
 
 struct Site {
@@ -258,7 +259,6 @@ fn the_operator_is_warned_not_to_power_off_two_paused_hosts_that_share_a_log() {
 /// The configuration is one that 0.1.0 took, so the operator has to vouch for the host.
 #[test]
 fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfenced_host() {
-    const VOUCH: &str = "`blockpool fence host-0 --powered-off`";
     let site = Site::with(&[0], |spec| spec.settings.retain(|setting| !setting.contains("supports_status")));
     let cluster = &site.cluster;
     assert!(site.has_logged("the fence agent is never run"));
@@ -293,6 +293,23 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     site.assert_nothing_is_lost();
     assert_eq!(cluster.metrics(3).series("blockpool_unfenced_seconds_left").count(), 0);
     assert_eq!(site.asked(), [""; 0]);
+}
+
+#[test]
+fn the_last_host_says_that_it_cannot_leave_until_the_other_is_fenced() {
+    let site = Site::with(&[0], |spec| spec.hosts = 2);
+    let cluster = &site.cluster;
+    cluster.kill(Node::Host(0)).unwrap();
+    wait_until("the disks wait for the fence", || site.status().contains(VOUCH));
+    let mut evacuation = cluster.command(&["evacuate", "host-1"]).start();
+    let reminders = || fs::read_to_string(cluster.log_path(Node::Host(1))).unwrap().matches(VOUCH).count();
+    // The daemon reminds every 10 s, and the command speaks after 15.
+    wait_until("the daemon has named the host twice", || reminders() >= 2);
+
+    cluster.ok("fence host-0 --powered-off");
+    let said = evacuation.succeeds();
+    assert!(said.contains("host-1 is still leaving") && said.contains(VOUCH), "{said}");
+    assert_eq!(cluster.stored("d00")[..WRITTEN.len()], WRITTEN);
 }
 
 #[test]
