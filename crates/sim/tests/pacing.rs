@@ -1,14 +1,22 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 //!
-//! Each host has its own room for a backlog, and slows no writer while that lasts, so hosts with few writers run free for
-//! longer. Shares must be equal between all writers once every backlog is full, which little memory brings about soon.
-//! Until then they must be equal between hosts that are equally busy, and none may be below an equal share of the array.
+//! Writers must get equal shares of the array at all times. Once every backlog is full, which little memory brings about
+//! soon, that means equal numbers of writes. Before then it doesn't: each host has its own room for a backlog, and a write
+//! that finds room needs only a sixteenth of an op, to be logged.
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
 
 fn burst(options: &str) -> Figures {
     Burst::parse_from(format!("burst {options}").split(' ')).measure().unwrap()
+}
+
+/// Writers may differ in what they write only because their hosts have run out of room at different times.
+fn assert_fair_while_backlogs_fill(figures: &Figures, least_index: f64) {
+    assert!(figures.fairness_at_array > least_index, "{figures:?}");
+    assert!(figures.fairness_among_like_hosts > least_index && figures.least_share >= 1.0, "{figures:?}");
+    // The room for entries stands for 5.3 times a host's memory, and writers may be slowed from 60% of it.
+    assert!(figures.least_backlog_where_slowed > 3.2, "{figures:?}");
 }
 
 #[test]
@@ -20,19 +28,19 @@ fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_rea
 }
 
 #[test]
-fn while_backlogs_fill_like_hosts_share_equally_and_no_writer_gets_less_than_its_share_of_the_array() {
+fn hosts_with_few_and_many_writers_share_the_array_equally_while_backlogs_fill() {
     for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
         let figures = burst(options);
-        assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0 && figures.read_p99_ms < 15.0, "{figures:?}");
-        assert!(figures.fairness_among_like_hosts > 0.9, "{figures:?}");
+        assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
+        assert_fair_while_backlogs_fill(&figures, 0.9);
     }
 }
 
 #[test]
-fn while_backlogs_fill_that_holds_for_hosts_that_each_get_few_ops_too() {
+fn hosts_that_each_get_few_ops_share_the_array_equally_while_backlogs_fill() {
     let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
-    assert!(figures.array_busy > 0.9 && figures.least_share >= 1.0, "{figures:?}");
-    assert!(figures.fairness_among_like_hosts > 0.95, "{figures:?}");
+    assert!(figures.array_busy > 0.9, "{figures:?}");
+    assert_fair_while_backlogs_fill(&figures, 0.95);
 }
 
 #[test]

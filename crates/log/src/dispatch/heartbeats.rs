@@ -28,9 +28,11 @@ pub(crate) fn send(shared: &mut Shared, disks: &Disks) -> Vec<Incarnation> {
         heads.entry(peer).or_default().push(head);
     }
     let sent_to = heads.keys().copied().collect();
+    let pacer = &shared.array.pacer;
+    let (idle, since_contention) = (pacer.idle.to_tell(), pacer.contention.age(io.now()));
     for (peer, segments) in heads {
-        let (spent, idle) = (peers.link(peer).spent(), shared.array.pacer.idle.to_tell());
-        io.send(peer, Message::Heartbeat { asked_at: io.now(), spent, segments, idle });
+        let spent = peers.link(peer).spent();
+        io.send(peer, Message::Heartbeat { asked_at: io.now(), spent, segments, idle, since_contention });
     }
     sent_to
 }
