@@ -1,4 +1,4 @@
-//! How long ago a pacer, on any host, last held back work that a slowed writer was waiting for.
+//! How long ago there was last *contention*: a writer, on any host, that was slowed until the array had applied more.
 //!
 //! Latency alone can't tell a host whether others need the array or its own path is noisy. So hosts pass this on with
 //! their heartbeats. It travels as an age, which needs no agreement between clocks.
