@@ -77,13 +77,11 @@ Two loads that used to give equal shares no longer do. Writes a second for each 
 | `--hosts 120 --memory-mib 16 --writers 240 --seconds 80` | 111, all that is offered | 18 to 23 | 11 | 0.696 |
 | The same for 400 s | 12 to 13 | 8 to 22 | 11 | 0.979 |
 
-The cause is not the pacer. A backlog holds many times what the buffers did, and each host has its own, so a host with three times the
+The main cause is not the pacer. A backlog holds many times what the buffers did, and each host has its own, so a host with three times the
 writers fills it in a third of the time. Until the others have filled theirs, their writers aren't slowed at all. The index would rise if
 they were, or if hosts lent each other room for entries. The first helps nobody, and the second was not built.
 
-So the index is tested where backlogs are full, with less memory and the old limits of 0.9 and 0.95. The old loads are tested too, with
-their old limits on the array's use and on reads. There the slowest writer must get at least an equal share of the whole array, which
-is the most that equal shares could give it before. That test says nothing of how the surplus is divided.
+So the index of writes is tested where backlogs are full, with less memory and the old limits of 0.9 and 0.95. The old loads are tested by [shares of the array](#shares-of-the-array).
 
 ### Trying to meet the old limits again
 
@@ -104,10 +102,63 @@ I expected that using more of the room would do. It only moves the unequal stret
 met 0.95. The last row does meet both limits. It was told the busiest host's number of writers, which real hosts would have to gossip, and then one crowded
 host would slow the whole cell. It makes the mean write three times as long. The slowest writers lose 9% by it in one load, and gain 35% in the other.
 
-So the index over all writers rewards slowing a writer whose host has room, and is the wrong measure for that stretch. The old loads now meet the old limits
-between hosts that have equally many writers (1.000 and 0.999), beside the check of the slowest share. A throttle that pauses every other disk four times as long
-as the rest gets 0.82 and 0.85 there, and the check of the slowest share alone misses it in the first load. **That is less than the old tests asked,** since it lets
-unlike hosts differ for as long as some have room.
+So the index of writes rewards slowing a writer whose host has room. For a while (4da02d4) the old loads compared only hosts with equally many writers, and checked
+the slowest share. That was less than the old tests asked, and it hid a real fault.
 
-The 35% shows something that is still wrong. An old backlog counts for up to 9 writers, so a host that slows nobody can get more of the array than one
-that slows 3. That is my reading of the pacer's weights, and I have not measured it apart.
+## Shares of the array
+
+*Load A* is `--memory-mib 64 --seconds 40`, and *load B* is `--hosts 120 --memory-mib 16 --writers 240 --seconds 80`. This is B at 8d779b3, run for longer.
+Each cell has a writer's writes a second, its ops at the array a second, and how full its host's room is.
+
+| Seconds | Hosts with 1 writer | With 2 | With 3 |
+|---|---|---|---|
+| 30 to 40 | 111, 14, 20% | 111, 12, 40% | 111, 9, 60% |
+| 70 to 80 | 111, **35**, 37% | 25, 7, 67% | 11, **4.9**, 69% |
+| 130 to 140 | 111, **42**, 59% | 8, 4.7, 71% | 6, **4.6**, 72% |
+| 230 to 240 | 15, 11, 73% | 12, 11, 75% | 10, 11, 76% |
+
+There were two causes. One is the room, as above. The other was the pacer: an old backlog counted for 9 writers and a slowed writer for one, so a writer
+that nobody slowed got nine times as much of the array as those that waited for it. Load A has only the first cause, since none of its hosts has fewer than 9 writers.
+
+### The pacer
+
+The weight of age is there for far and noisy hosts, so each option was also run on `hosts_on_long_and_noisy_paths_keep_up`, whose limit is 60 s.
+The indices are Jain's, of all writers' shares of the array's ops. Only the last row was committed.
+
+| | Load B | B on an array twice as fast | B's p99 read, ms | Far hosts' oldest block, s |
+|---|---|---|---|---|
+| As it was (8d779b3) | 0.696 | 0.667 | 20.3 | 58 |
+| Age counts for nothing | 0.988 | | 15.0 | **241** |
+| Age multiplies every host's writers, by up to 4 | 0.990 | | **22.8** | **137** |
+| Age excuses only the delay that the host's own idle latency explains | **0.947** | | 17.0 | 58 |
+| Age excuses at most 2.2 ms | 0.993 | **0.854** | 15.1 | 58 |
+| **Age is counted from when any host last slowed a writer** (b85c23b) | 0.984 | 0.972 | 15.8 | 58 |
+
+I wanted a rule that needs no message, but from latency alone a host can't tell others' need from its own noise. The cap of 2.2 ms only fits load B.
+With the chosen rule B's slowest writer gets a third more, and the longest write falls from 1.87 to 1.08 s. Run for 160 s, the index rises from 0.449 to 0.977.
+Its price: while any host slows a writer for applying, far hosts' backlogs grow as if age counted for nothing. A writer whose applying is stuck doesn't count.
+
+### The room
+
+With the pacer mended, the index of *writes* is still 0.824 in A and 0.753 in B. A throttle that spends all the free room over 5 s raises that to 0.957 and 0.932. With a third
+of memory for entries as well, B has 0.996, but one write takes 5.3 s. Neither was kept, because they only move the unequal stretch past the end of the test: with that throttle,
+A run for 100 s has 0.383, against 0.662 without. To keep writes equal throughout, hosts must lend each other room, or slow writers for whom there is room.
+
+### The measure
+
+In 0.1.0 each write cost one op, so equal writes and equal shares of the array were the same thing. Now a write that finds room costs a sixteenth of an op until it is applied. So the old loads and limits
+are applied to the array's ops, over all writers on all hosts. A host's ops are charged to its writers by what they wrote. At 5d7203d this gives 0.992 for A and 0.999 for B, where the old index gives 0.991 and 0.998.
+
+That index can't see a host that slows all its writers too soon. So a host that slows one must have filled 60% of its room, which is a backlog of 3.2 times its memory.
+The checks of 4da02d4 stay. Each of these faults was planted by hand. The figures are for A and B, and those that fail are bold.
+
+| | Index at the array (0.9, 0.95) | Among like hosts (the same) | Least backlog where slowed (3.2) |
+|---|---|---|---|
+| None (b85c23b) | 0.993, 0.984 | 0.999, 0.999 | 3.48, 3.57 |
+| The pacer as it was | 0.994, **0.696** | 0.999, 0.999 | 3.49, 3.55 |
+| Half the disks pause four times as long | 0.901, **0.887** | **0.791, 0.786** | 3.41, 3.40 |
+| The pacer shares by host, and not by writer | 0.952, **0.862** | 1.000, 0.998 | 3.53, 3.56 |
+| The busiest hosts use only 80% of their room | 0.984, 0.994 | 0.999, 0.999 | **3.09, 3.10** |
+| The pacer counts the square of its slowed writers | 0.977, 0.997 | 0.990, 0.999 | 3.46, 3.56 |
+
+The last fault favours the hosts that are slowed first, so it does no harm to shares while backlogs fill. It fails A's limit on reads, and the index of writes with full backlogs (0.873).

@@ -1,6 +1,6 @@
 //! Destage under a tenfold overload. Time is virtual, so the figures are the same on every machine.
 //!
-//! Writers must get equal shares of the array at all times. Once every backlog is full, which little memory brings about
+//! Writers must get equal shares of the array's ops. Once every backlog is full, which little memory brings about
 //! soon, that means equal numbers of writes. Before then it doesn't: each host has its own room for a backlog, and a write
 //! that finds room needs only a sixteenth of an op, to be logged.
 
