@@ -24,7 +24,7 @@ pub(super) fn tick(shared: &mut Shared, disks: &Disks, replicas: &Replicas, tick
         }
     }
     let owned = disks.iter().filter_map(|disk| disk.status(io.now(), hosts)).filter(|disk| disk.unlogged_bytes > 0);
-    let held = replicas.held_logs(io.now()).filter(|(_, is_silent)| *is_silent);
+    let held = replicas.held_logs(io.now());
     for disk in BTreeSet::from_iter(owned.map(|disk| disk.id).chain(held.map(|(log, _)| log.disk))) {
         // This host's record may be out of date, so the whole cell is asked.
         let owner = replicas.newest_record(disk).and_then(|known| known.record.owner);
@@ -37,7 +37,8 @@ pub(super) fn tick(shared: &mut Shared, disks: &Disks, replicas: &Replicas, tick
 /// The record goes along, so that an asker which has been deposed without knowing it gives up its ownership.
 pub(super) fn answer_if_logged(shared: &mut Shared, disks: &Disks, asker: Incarnation, disk: DiskId) {
     let Some(disk) = disks.get(disk) else { return };
-    if let Some(through) = disk.owner().and_then(|owner| owner.all_logged_through(&shared.array.session)) {
+    if let Some(through) = disk.owner().and_then(|owner| owner.all_logged_through(&shared.array.session, disk.record()))
+    {
         shared.io.send(asker, Message::Logged { record: Box::new(disk.known().clone()), through });
     }
 }
