@@ -138,6 +138,9 @@ I wanted a rule that needs no message, but from latency alone a host can't tell 
 With the chosen rule B's slowest writer gets a third more, and the longest write falls from 1.87 to 1.08 s. Run for 160 s, the index rises from 0.449 to 0.977.
 Its price: while any host slows a writer for applying, far hosts' backlogs grow as if age counted for nothing. A writer whose applying is stuck doesn't count.
 
+The rule changes nothing in the scoreboard's `write-burst`, `burst`, `burst-wide`, `patch`, `login` and `moves`: with it switched off, their waits and costs are the same to the digit.
+The longer heartbeat does reshuffle their chance. `write-burst`'s p99 goes from 5.89 to 6.07 s. Three runs of `patch` make 75,200, 66,300 and 65,800 write ops, against 64,500 to 65,200.
+
 ### The room
 
 With the pacer mended, the index of *writes* is still 0.824 in A and 0.753 in B. A throttle that spends all the free room over 5 s raises that to 0.957 and 0.932. With a third
