@@ -84,6 +84,26 @@ fn the_fourth_dead_owner_must_be_fenced_and_no_other() {
 }
 
 #[test]
+fn a_stretch_in_a_higher_ring_is_applied_too() {
+    let mut rig = Rig::new(6, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(10);
+    for (host, ring) in [(1, 1), (2, 2), (3, 1)] {
+        kill(&mut rig, host - 1);
+        let client = write_on(&mut rig, host, disk);
+        rig.run(10);
+        rig.unfenceable.clear();
+        rig.logs[host].handle_drain(7, &rig.records[&disk]);
+        rig.run(10);
+        assert_eq!((rig.drains.len(), rig.records[&disk].record.rings.in_use().collect()), (host, vec![ring]));
+        rig.request(host, client, write(0));
+        rig.run(10);
+        assert!(rig.logs[host].stats().dirty_bytes > 0, "the next stretch has nothing to apply");
+    }
+}
+
+#[test]
 fn a_power_cut_leaves_every_stretch_to_the_reopen() {
     let (mut old, disk, _) = disk_with_dead_owners(3);
     old.run(10);
