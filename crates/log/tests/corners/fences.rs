@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use crate::write;
-use blockpool_block::{BLOCK_BYTES, DiskId, HostId, Incarnation};
+use blockpool_block::{BLOCK_BYTES, DiskId, HostId, Incarnation, SessionId};
 use blockpool_log::{ConnectionId, Reply, Request};
 
 fn hosts(incarnations: &[Incarnation]) -> Vec<HostId> {
@@ -203,4 +203,18 @@ fn nor_are_they_while_one_that_is_still_a_member_cannot_be() {
     let mut rig = waiting_disk(true);
     rig.run(60);
     assert_eq!(rig.fenced, []);
+}
+
+#[test]
+fn a_host_with_one_stuck_session_keeps_those_that_it_opens_later() {
+    let mut rig = Rig::new(3, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(1);
+    let stuck = SessionId(u64::MAX);
+    rig.sessions.insert(0, (rig.records[&disk].record.owner.unwrap(), stuck));
+    (rig.stuck_session, rig.cut_off) = (Some(stuck), vec![0]);
+    write_on(&mut rig, 1, disk);
+    rig.run(60);
+    assert_eq!((hosts(&rig.logs[1].disks()[0].unfenced), &rig.fenced[..]), (vec![HostId(0)], &[0][..]));
 }
