@@ -155,6 +155,15 @@ impl History {
         }
     }
 
+    /// The disk can't have held all these values at once before this moment.
+    pub fn first_moment_of(&self, cells: &[(Cell, Value)]) -> Moment {
+        let first_sent = |&(cell, value): &(Cell, Value)| {
+            self.cells.get(&cell)?.iter().filter(|version| version.value == value).map(|version| version.sent).min()
+        };
+        let ordered = cells.iter().filter(|(cell, _)| !self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK)));
+        ordered.filter_map(first_sent).max().unwrap_or(0)
+    }
+
     /// When the cell may have held the value: from the sending of a write until a later one had surely taken effect.
     fn spans_of(&self, cell: Cell, value: Value) -> Vec<RangeInclusive<Moment>> {
         let versions = self.cells.get(&cell).map_or(&[][..], Vec::as_slice);

@@ -1,13 +1,14 @@
 //! The seeds that the tests run. The same seeds must find every planted bug.
 
 use crate::{
-    DELETING_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS, SHARED_MOUNT_SEEDS,
-    Scene,
+    DELETING_SEEDS, FAILOVER_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS,
+    SHARED_MOUNT_SEEDS, Scene,
 };
 use std::ops::Range;
 
 /// A few more than ten thousand, so that the seeds with special plans leave 9,400 plain ones.
 pub const ORDINARY: Range<u64> = 0..11_650;
+pub const FAILOVER: Range<u64> = FAILOVER_SEEDS.start..FAILOVER_SEEDS.start + 3_000;
 pub const NEW_DATA: Range<u64> = NEW_DATA_SEEDS.start..NEW_DATA_SEEDS.start + 2_500;
 pub const INDEX: Range<u64> = INDEX_SEEDS.start..INDEX_SEEDS.start + 1_500;
 pub const GOING_BACK: Range<u64> = GOING_BACK_SEEDS.start..GOING_BACK_SEEDS.start + 3_000;

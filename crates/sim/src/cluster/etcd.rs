@@ -1,7 +1,7 @@
 //! etcd: linearizable, but an operation that timed out may have applied, or may still (R5).
 
 use super::members::Membership;
-use super::{Cluster, Event, machine_of};
+use super::{Cluster, Event, Notice, machine_of};
 use crate::queue::{MILLISECOND, Nanos, SECOND};
 use blockpool_block::{DiskId, Incarnation, Map, SessionId, Set};
 use blockpool_host::Input;
@@ -114,6 +114,9 @@ impl Cluster {
         {
             return self.misuse(from, format!("proposed a segment without N peers beside its writer: {record:?}"));
         }
+        if let EtcdOp::Swap { record, .. } = &op {
+            self.note_logged_mark(record.id, record.logged);
+        }
         let machine = &mut self.machines[machine_of(from)];
         machine.traffic.etcd_ops += 1;
         let reachable = machine.etcd_cut_until.max(self.now);
@@ -136,9 +139,11 @@ impl Cluster {
     pub(super) fn apply_etcd(&mut self, call: Call) {
         let Some(op) = self.etcd.pending.remove(&call.number) else { return };
         let revision = self.etcd.revision;
+        let before = if let EtcdOp::Swap { record, .. } = &op { Some(self.etcd.get(record.id).record) } else { None };
         let reply = self.etcd.apply(op, &self.members);
         if self.etcd.revision != revision {
             self.note(format_args!("etcd has {reply:?}"));
+            self.notices.extend(before.map(|record| Notice::Swapped(Box::new(record))));
         }
         if let Some((host, tag)) = call.reply_to {
             let at = self.now + self.etcd_delay();

@@ -10,6 +10,7 @@ mod members;
 mod mount;
 mod network;
 mod process;
+mod strays;
 mod tamper;
 mod traces;
 mod trap;
@@ -24,9 +25,9 @@ pub use trap::Trap;
 
 use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
-use blockpool_block::{BlockAddr, BlockRange, Incarnation, Map, VolumeName};
+use blockpool_block::{BlockAddr, BlockRange, DiskId, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Reply, RequestId};
+use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Record, Reply, RequestId, Version};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -83,6 +84,10 @@ pub struct Weather {
     pub refused_writes: u64,
     pub late_array_ops: u64,
     pub stragglers: u64,
+    /// A stray's writes that are held back. Its reads and flushes are half as often.
+    pub held_ops: u64,
+    /// For each of those, the chance that it lands just before another host's op.
+    pub released_ops: u64,
     /// A holder answers on the mount, but can't give its session up.
     pub hung_writes: u64,
     /// The chance that a machine which is off is not reported so, each time that a host finds it silent.
@@ -113,6 +118,13 @@ pub enum Notice {
         /// None if the array has restarted, and has kept or lost what was not flushed.
         write: Option<Landing>,
     },
+    /// The array has been told to take back the space of these blocks.
+    Deallocated {
+        volume: VolumeName,
+        blocks: BlockRange,
+    },
+    /// A host has swapped a record, which was like this before.
+    Swapped(Box<Record>),
     /// A write that fills this gap has just been sent, and will be slow.
     SlowGapFill {
         volume: VolumeName,
@@ -159,8 +171,11 @@ pub struct Cluster {
     pub trace: Option<String>,
     pub digest: Option<Digest>,
     pub events_run: u64,
+    /// The highest logged mark that any owner has put in a message or a record.
+    pub logged_marks: Map<DiskId, Version>,
     members: members::Membership,
     mount: mount::Mount,
+    strays: strays::Strays,
     identities: identity::Identities,
     indexes: indexes::Indexes,
     traces: traces::Traces,
@@ -190,6 +205,8 @@ impl Cluster {
             trace,
             digest: None,
             events_run: 0,
+            logged_marks: Map::default(),
+            strays: strays::Strays::default(),
             members: members::Membership::default(),
             links: Map::default(),
             connections_made: 0,
@@ -236,6 +253,11 @@ impl Cluster {
         for status in self.machines.iter().filter_map(Machine::status) {
             digest.add_text(self.now, format_args!("{status:?}"));
         }
+    }
+
+    fn note_logged_mark(&mut self, disk: DiskId, mark: Version) {
+        let highest = self.logged_marks.entry(disk).or_default();
+        *highest = mark.max(*highest);
     }
 
     fn misuse(&mut self, by: Incarnation, what: impl std::fmt::Display) {

@@ -55,6 +55,12 @@ impl Cluster {
         if from == to {
             return self.misuse(from, format!("sent itself {message:?}"));
         }
+        let heads = match &message {
+            Message::Log(blockpool_log::Message::Append { head, .. }) => std::slice::from_ref(head),
+            Message::Log(blockpool_log::Message::Heartbeat { segments, .. }) => segments,
+            _ => &[],
+        };
+        heads.iter().for_each(|head| self.note_logged_mark(head.disk, head.watermark));
         if self.setup.through_wire {
             let mut wire = Vec::new();
             message.encode(&mut wire);

@@ -3,7 +3,7 @@
 use super::Cluster;
 use blockpool_block::{ArrayOp, Incarnation};
 use blockpool_host::{Message, Output};
-use blockpool_log::{EtcdOp, Reply};
+use blockpool_log::{EtcdOp, Record, Reply};
 
 const MOST_TRAPS: usize = 3;
 
@@ -13,6 +13,10 @@ enum Bait {
     Takeover,
     /// Whatever an owner does while it replaces a peer (R3).
     Replacement,
+    /// Each write, flush or swap of an owner that has opened a ring, until it has freed the others (R23).
+    Opening,
+    /// The same, but only its discards and its swaps.
+    Freeing,
     /// A swap that removes earlier segments, of three or more.
     Shortening,
     Swap,
@@ -47,6 +51,17 @@ impl Cluster {
             (Acknowledgement, 4),
             (LogMessage, 8),
         ]);
+        self.add_trap(bait, most_to_let_pass);
+    }
+
+    /// Stops a host in one of the steps of a takeover that opens a ring.
+    pub fn set_trap_for_failover(&mut self) {
+        use Bait::*;
+        let (bait, most_to_let_pass) = self.dice.pick(&[(Takeover, 30), (Opening, 4), (Opening, 10), (Freeing, 3)]);
+        self.add_trap(bait, most_to_let_pass);
+    }
+
+    fn add_trap(&mut self, bait: Bait, most_to_let_pass: u64) {
         let to_let_pass = self.dice.below(most_to_let_pass);
         self.traps.truncate(MOST_TRAPS - 1);
         self.traps.insert(0, Trap { bait, to_let_pass, stops_after: self.dice.percent(60) });
@@ -72,6 +87,12 @@ impl Cluster {
             }
             (Bait::Replacement, _) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.segments.len() > 1)
+            }
+            (Bait::Opening, Output::Array { op: ArrayOp::Write { .. } | ArrayOp::Flush { .. }, .. })
+            | (Bait::Opening | Bait::Freeing, Output::Array { op: ArrayOp::Discard { .. }, .. })
+            | (Bait::Opening | Bait::Freeing, Output::Etcd { op: EtcdOp::Swap { .. }, .. }) => {
+                let has_opened = |record: &Record| !record.is_recovering() && record.rings.iter().flatten().count() > 1;
+                self.etcd.records().any(|record| record.owner == Some(host) && has_opened(record))
             }
             (Bait::Shortening, Output::Etcd { op: EtcdOp::Swap { record, .. }, .. }) => {
                 let before = self.etcd.get(record.id).record.segments.len();

@@ -6,9 +6,9 @@
 use super::blocks;
 use super::desktop::{Desktop, Flight};
 use super::hardware::OP_BLOCKS;
-use crate::redo_format::{Header, NOTE_ADDRESSES};
+use crate::redo_format::{Header, Region};
 use blockpool_block::{Block, BlockAddr, BlockRange, Map, Set};
-use blockpool_log::redo::{BlockMap, Layout};
+use blockpool_log::redo::BlockMap;
 use blockpool_workload::content::{Image, Pattern};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -165,12 +165,12 @@ impl Purposes {
         self.count(if is_logged { Purpose::Apply } else { Purpose::Direct }, range);
     }
 
-    pub fn note_redo_log_write(&mut self, desktop: usize, layout: Layout, start: BlockAddr, blocks: &[Block]) {
+    pub fn note_redo_log_write(&mut self, desktop: usize, region: Region, start: BlockAddr, blocks: &[Block]) {
         let range = start..start + blocks.len() as u64;
-        if NOTE_ADDRESSES.contains(&start) {
-            return self.count(Purpose::Note, range);
-        } else if start >= layout.map_slot(false).start {
-            return self.count(Purpose::MapWrite, range);
+        match region {
+            Region::Notes(_) => return self.count(Purpose::Note, range),
+            Region::MapSlots(_) => return self.count(Purpose::MapWrite, range),
+            Region::Ring(_) => {}
         }
         // In the ring, only a header is not made of patterns.
         let headers = blocks.iter().filter(|block| blocks::patterns(block).is_none()).filter_map(Header::parse);

@@ -27,6 +27,7 @@ impl Trial {
         };
         self.answered += 1;
         if open.write.is_some() {
+            self.end_outage(open.disk, open.socket.host, open.sent);
             self.read_after_write(open.disk, open.cells.clone());
         }
         self.try_switch(open.disk);

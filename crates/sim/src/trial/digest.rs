@@ -1,16 +1,17 @@
 //! Digests of many seeds, to compare before and after a change that should alter no behaviour.
 
 use super::{
-    DEAD_RACK_SEEDS, DELETING_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS, POWER_CUT_SEEDS,
-    SHARED_MOUNT_SEEDS, Scene, Trial,
+    DEAD_RACK_SEEDS, DELETING_SEEDS, FAILOVER_SEEDS, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS, NEW_DATA_SEEDS,
+    POWER_CUT_SEEDS, SHARED_MOUNT_SEEDS, Scene, Trial,
 };
 use crate::cluster::Digest;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Each kind of trial: its name, its first seed, and the percentage of a digest's seeds that it gets.
-const KINDS: [(&str, u64, u64); 10] = [
-    ("ordinary", 0, 35),
+const KINDS: [(&str, u64, u64); 11] = [
+    ("ordinary", 0, 30),
+    ("failover", FAILOVER_SEEDS.start, 5),
     ("new data", NEW_DATA_SEEDS.start, 5),
     ("index", INDEX_SEEDS.start, 5),
     ("going back", GOING_BACK_SEEDS.start, 5),

@@ -2,15 +2,17 @@
 
 use super::coverage::Sightings;
 use super::delete::{Deleted, Deletion};
+use super::failover::Outage;
 use super::plan::Plan;
 use super::power_cut::Remains;
 use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
-use crate::redo_format::Listing;
+use crate::redo_format::{Geometry, Listing};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Set, Volume, VolumeName};
 use blockpool_log::{CloneOrigin, Record, Revised, redo};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -51,6 +53,9 @@ pub struct Disk {
     pub kind: Kind,
     pub volume: VolumeName,
     pub redo_log: Volume,
+    pub geometry: Geometry,
+    /// The blocks of the redo log that hosts have written, and have not given back.
+    pub allocated: BTreeSet<BlockAddr>,
     pub image: Option<Image>,
     /// The parts that guests use. Disks are large and sparse, so that these fall in different pages and regions.
     pub extents: Vec<Range<Cell>>,
@@ -74,6 +79,8 @@ pub struct Disk {
     pub write_through_known: Option<Moment>,
     pub deletion: Option<Deletion>,
     pub deleted: Option<Deleted>,
+    pub outage: Option<Outage>,
+    pub owners_lost: usize,
     pub seen: Sightings,
 }
 
@@ -184,7 +191,7 @@ fn create_disk(
     let ring =
         redo::Layout::with_ring(plan.ring_blocks, record.blocks()).expect("plans have rings that are long enough");
     cluster.publish_disk(record, ring, &map);
-    Disk::new(cluster.etcd.get(id), kind, layout, first_listed)
+    Disk::new(cluster.etcd.get(id), kind, layout, Geometry::of(ring), first_listed)
 }
 
 fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &mut Layout) -> Image {
@@ -200,12 +207,14 @@ fn create_image(cluster: &mut Cluster, plan: &Plan, number: u64, layout: &mut La
 }
 
 impl Disk {
-    fn new(revised: Box<Revised>, kind: Kind, layout: Layout, first_listed: Listing) -> Disk {
+    fn new(revised: Box<Revised>, kind: Kind, layout: Layout, geometry: Geometry, first_listed: Listing) -> Disk {
         let mut disk = Disk {
             id: revised.record.id,
             kind,
             volume: revised.record.volume.name.clone(),
             redo_log: revised.record.redo_log.clone().expect("every disk is published with one"),
+            geometry,
+            allocated: BTreeSet::new(),
             image: revised.record.origin.clone().map(|origin| origin.image),
             extents: layout.extents.clone(),
             first_content: layout.blocks,
@@ -222,6 +231,8 @@ impl Disk {
             write_through_known: None,
             deletion: None,
             deleted: None,
+            outage: None,
+            owners_lost: 0,
             seen: Sightings::default(),
         };
         for cell in layout.extents.iter().cloned().flatten() {

@@ -13,6 +13,8 @@ const PATIENCE: Nanos = LONGEST_FAULT + 120 * SECOND;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Phase {
     Faults,
+    /// Only strays are left of the faults, and disks must be served if they can be (R23).
+    Unfenced,
     /// Every request and drain is answered, every guest that is on can write and read, and hosts finish leaving.
     Recover,
     /// With no clients, all data reaches the array, and no host holds a log any more.
@@ -42,10 +44,14 @@ impl Trial {
                 self.restart_if_hanging(disk);
             }
             self.run_errands(disk);
+            self.check_failover_time(disk)?;
+            if self.plan.last_fence > 0 {
+                self.check_owner_has_chain(disk)?;
+            }
         }
         match self.unfinished() {
             None => self.begin_next_phase(),
-            Some(_) if self.cluster.now < self.phase_began.0 + PATIENCE => Ok(()),
+            Some(_) if self.cluster.now < self.phase_began.0.max(self.plan.last_fence) + PATIENCE => Ok(()),
             Some(what) => Err(Symptom::Stuck.because(format!("in {:?}, {what}{}", self.phase, self.describe_state()))),
         }
     }
@@ -54,6 +60,8 @@ impl Trial {
         let machines = &self.cluster.machines;
         if self.phase == Phase::Faults {
             return (self.cluster.now < self.plan.faults_end).then_some("faults go on");
+        } else if self.phase == Phase::Unfenced {
+            return (self.cluster.now + SECOND < self.plan.last_fence).then_some("strays remain");
         } else if !self.open.is_empty() || self.guests.iter().any(|guest| !guest.errands.is_empty()) {
             return Some("a request is not answered");
         } else if !self.drains.is_empty() {
@@ -92,10 +100,20 @@ impl Trial {
     fn begin_next_phase(&mut self) -> Checked {
         let disks = 0..self.disks.len();
         self.phase = match self.phase {
-            Phase::Faults => {
-                self.cluster.weather = Weather { stragglers: self.plan.weather.stragglers, ..Weather::default() };
-                self.cluster.traps.clear();
+            Phase::Faults if self.plan.last_fence > self.plan.faults_end => {
+                self.end_faults();
                 for disk in disks {
+                    self.close_all(disk);
+                    self.read_everything(disk);
+                }
+                Phase::Unfenced
+            }
+            Phase::Faults | Phase::Unfenced => {
+                self.end_faults();
+                for disk in disks {
+                    if self.phase == Phase::Unfenced {
+                        self.check_served_before_fences(disk)?;
+                    }
                     if !self.guests[disk].is_off && self.cluster.dice.percent(80) {
                         self.guests[disk].errands.push(Errand::Write);
                         self.read_everything(disk);
@@ -125,6 +143,7 @@ impl Trial {
                 Phase::Drain
             }
             Phase::Drain => {
+                disks.clone().try_for_each(|disk| self.check_rings_are_freed(disk))?;
                 if self.cluster.dice.percent(50)
                     && self.cluster.etcd.possible_records().all(|r| r.is_clean() || r.deleted)
                 {
@@ -145,6 +164,12 @@ impl Trial {
         Ok(())
     }
 
+    fn end_faults(&mut self) {
+        let Weather { stragglers, held_ops, released_ops, .. } = self.plan.weather;
+        self.cluster.weather = Weather { stragglers, held_ops, released_ops, ..Weather::default() };
+        self.cluster.traps.clear();
+    }
+
     fn read_everything(&mut self, disk: usize) {
         self.guests[disk].errands.extend(self.disks[disk].extents.iter().cloned().map(Errand::Read));
     }
@@ -157,7 +182,7 @@ impl Trial {
         }
     }
 
-    fn describe_state(&self) -> String {
+    pub(super) fn describe_state(&self) -> String {
         let requests = self.open.values().map(|open| format!("\n  request #{} by {:?}", open.sent, open.socket));
         let records = self.cluster.etcd.records().map(|record| format!("\n  {record:?}"));
         let hosts = self.cluster.machines.iter().filter_map(|machine| {

@@ -31,6 +31,12 @@ pub enum Fault {
     Silence,
     /// A host dies for good with all of its rack, if none has yet.
     KillRack,
+    /// The disk's owner becomes a stray (R23).
+    LoseOwner,
+    /// A host is trapped in a takeover, or while it opens a ring or frees others.
+    TrapFailover,
+    /// etcd stops, and the hosts are asked to log everything (R27).
+    LoseEtcd,
     /// Every host crashes at once.
     PowerCut,
     /// The array is copied, or if there is a copy, that takes its place.
@@ -52,6 +58,7 @@ pub enum Fault {
     Glimpse,
     DeleteUnseen,
     DeleteBusy,
+    TimeFailover,
 }
 
 use Fault::*;
@@ -81,6 +88,16 @@ impl Trial {
 
     pub(super) fn handle_trapped(&mut self, machine: usize) {
         let disk = self.cluster.dice.index(self.disks.len());
+        if self.plan.faults.contains(&TrapFailover) {
+            if self.cluster.dice.percent(50) {
+                self.cluster.set_trap_for_failover();
+            }
+            if self.plan.faults.contains(&LoseEtcd) && self.cluster.dice.percent(50) {
+                return self.lose_etcd();
+            } else if self.cluster.dice.percent(50) {
+                return self.lose_host(disk, machine, 0);
+            }
+        }
         let fault = self.cluster.dice.pick(&[
             Crash,
             Crash,
@@ -146,6 +163,9 @@ impl Trial {
             Churn => self.churn(disk),
             Silence => self.silence(disk, victim),
             KillRack => self.kill_rack(victim),
+            LoseOwner => self.lose_owner(disk),
+            TrapFailover => cluster.set_trap_for_failover(),
+            LoseEtcd => self.lose_etcd(),
             PowerCut => self.after(0, Step::CutPower { downtime: span }),
             GoBack => self.go_back(),
             Migrate => self.begin_migration(disk),
@@ -166,6 +186,7 @@ impl Trial {
             LoseMount => self.lose_mount(disk),
             Bounce => self.bounce(disk),
             DeleteBusy => self.delete_busy(disk),
+            TimeFailover => self.lose_owner_and_time_failover(disk),
             Glimpse => self.glimpse(disk),
             DeleteUnseen => self.delete_unseen(disk),
         }
@@ -259,8 +280,11 @@ impl Trial {
 
     pub(super) fn crash(&mut self, victim: usize, downtime: Nanos) {
         if self.plan.loses_too_many || self.cluster.can_lose(victim) {
-            let running = self.cluster.machines.iter().filter(|machine| machine.takes_clients()).count();
+            let running = (0..self.cluster.machines.len()).filter(|machine| self.is_usable(*machine)).count();
             let is_for_good = running > self.plan.setup.replicas + 1 && self.cluster.dice.percent(10);
+            if self.cluster.dice.percent(self.plan.stray_crash_percent) {
+                self.strand(victim);
+            }
             self.cluster.crash(victim);
             if !is_for_good {
                 self.after(downtime, Step::Start { machine: victim });

@@ -9,6 +9,8 @@ use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
 
+/// The seeds in which former owners can't be fenced for a long time (R23).
+pub const FAILOVER_SEEDS: std::ops::Range<u64> = 1 << 24..1 << 25;
 /// The seeds in which guests format their disks, and write runs of new data (R24).
 pub const NEW_DATA_SEEDS: std::ops::Range<u64> = 1 << 25..1 << 26;
 /// The seeds in which images have indexes, which are damaged (R13).
@@ -33,6 +35,12 @@ pub struct Plan {
     pub fault_gap: Nanos,
     /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
     pub loses_too_many: bool,
+    /// From then on there are no strays. That may be long after the other faults have ended.
+    pub last_fence: Nanos,
+    /// How often a stray remains one until then.
+    pub lasting_stray_percent: u64,
+    /// How often a host that crashes becomes a stray.
+    pub stray_crash_percent: u64,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -86,10 +94,15 @@ impl Plan {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
             SHARED_MOUNT_SEEDS.. if dice.percent(50) => plan.with_shared_mount(dice).with_silences_only(dice),
             SHARED_MOUNT_SEEDS.. => plan.with_shared_mount(dice),
+            _ if FAILOVER_SEEDS.contains(&seed) => plan.with_failovers(dice),
             _ if NEW_DATA_SEEDS.contains(&seed) => plan.with_new_data(dice),
             _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
         }
+    }
+
+    pub fn goes_back(&self) -> bool {
+        self.faults.contains(&Fault::GoBack)
     }
 
     fn ordinary(dice: &mut Dice, ring_blocks: u64) -> Plan {
@@ -108,6 +121,9 @@ impl Plan {
             faults_end,
             fault_gap: faults_end / dice.pick(&[6, 15, 30]),
             loses_too_many: dice.percent(8),
+            last_fence: 0,
+            lasting_stray_percent: 0,
+            stray_crash_percent: 0,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
@@ -172,6 +188,47 @@ impl Plan {
         match dice.below(100) {
             0..30 => Plan { is_calm: false, ..plan.with_power_cuts(dice) },
             30..45 => plan.going_back(dice),
+            _ => plan,
+        }
+    }
+
+    /// Owners become strays one after another, amid few or many other faults. Each theme adds what one clause is about.
+    fn with_failovers(self, dice: &mut Dice) -> Plan {
+        let mut plan = if dice.percent(35) { self.with_new_data(dice) } else { Plan { disks: 1, ..self } };
+        if dice.percent(50) {
+            plan.faults = vec![Fault::RestartGuest, Fault::Migrate, dice.pick(&[Fault::Drain, Fault::RestartArray])];
+            plan.weather = Weather { stragglers: plan.weather.stragglers, ..Weather::default() };
+        }
+        let share = plan.faults.len().div_ceil(dice.pick(&[2, 4]));
+        plan.faults.extend([Fault::LoseOwner, Fault::TrapFailover].repeat(share));
+        plan.weather.held_ops = dice.pick(&[0, 20, 60, 100]);
+        plan.weather.released_ops = dice.pick(&[1, 5, 25]);
+        let faults_end = dice.between(8 * SECOND, 24 * SECOND);
+        let plan = Plan {
+            setup: Setup { hosts: plan.setup.replicas + dice.pick(&[2, 3, 4, 5]), ..plan.setup },
+            faults_end,
+            fault_gap: dice.pick(&[500, 1000, 2000]) * MILLISECOND,
+            last_fence: faults_end + if dice.percent(3) { 180 * SECOND } else { dice.pick(&[0, 0, 16 * SECOND]) },
+            lasting_stray_percent: dice.pick(&[0, 10, 50, 100]),
+            stray_crash_percent: dice.pick(&[0, 50, 100]),
+            extent_blocks: plan.extent_blocks.min(96),
+            longest_request_blocks: plan.longest_request_blocks.min(12),
+            write_percent: dice.pick(&[50, 80]),
+            burst_gap: faults_end / dice.pick(&[20, 50]),
+            guest_patience: dice.pick(&[2 * SECOND, 4 * SECOND, faults_end]),
+            ..plan
+        };
+        let with = |fault, mut plan: Plan| {
+            plan.faults.extend([fault].repeat(share));
+            plan
+        };
+        match dice.below(100) {
+            _ if plan.goes_back() => plan,
+            0..25 => Plan { is_calm: false, ..plan.with_power_cuts(dice) },
+            25..35 => with(Fault::LoseEtcd, Plan { loses_too_many: true, ..plan }),
+            35..45 => Plan { weather: Weather { refused_writes: dice.pick(&[10, 40]), ..plan.weather }, ..plan },
+            45..50 => plan.deleting(dice),
+            50..55 => Plan { disks: 3, ..plan },
             _ => plan,
         }
     }
@@ -371,6 +428,8 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         late_array_ops: chance(25),
         hiccups: chance(20),
         stragglers: 80,
+        held_ops: 0,
+        released_ops: 0,
         hung_writes: 0,
         missed_reports: 0,
     }

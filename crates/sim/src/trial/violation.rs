@@ -25,6 +25,8 @@ pub enum Symptom {
     NotLogged,
     /// A disk was deleted while it served a client, or went on serving one.
     ServedAfterDelete,
+    /// A disk is drained, and a ring that it has left is still listed or takes space.
+    RingNotFreed,
     TooMuchMemory,
     /// The faults are over, and the cluster doesn't recover.
     Stuck,

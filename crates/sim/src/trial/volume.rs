@@ -19,7 +19,13 @@ impl Trial {
         self.check_write_is_not_late(name)?;
         let now = self.next_moment();
         if let Some(disk) = self.disks.iter().position(|disk| disk.redo_log.name == *name) {
-            write.iter().for_each(|write| self.see_redo_log_write(disk, blocks.start, write));
+            match &write {
+                Some(write) => self.see_redo_log_write(disk, blocks.start, write),
+                None => self.see_unflushed_block(disk, blocks.start),
+            }
+            if write.is_some_and(|write| !write.is_discard) {
+                self.disks[disk].allocated.extend(blocks.clone());
+            }
             let written = blocks.map(|place| (place, self.cluster.array.volumes[name].read(place)));
             self.disks[disk].ever_logged.extend(written.filter(|(_, block)| !block.is_zero()));
             return Ok(());
@@ -36,6 +42,12 @@ impl Trial {
             let checked = self.check_volume_block(disk, addr, overwritten, now);
             checked.map_err(|why| Symptom::WrongArray.because(format!("on {name}, {why}")))
         })
+    }
+
+    pub(super) fn note_deallocation(&mut self, name: &VolumeName, blocks: &BlockRange) {
+        for disk in self.disks.iter_mut().filter(|disk| disk.redo_log.name == *name) {
+            disk.allocated.retain(|addr| !blocks.contains(addr));
+        }
     }
 
     /// The volume may lag, but it never holds what was not written there, or what a drain had replaced. No write takes
