@@ -137,12 +137,11 @@ impl Trial {
         };
         let failure = |what| Err(Symptom::RingNotFreed.because(format!("disk {number} is clean, but {what}")));
         let is_other = |ring| ring != note.ring();
-        if !note.stretches.is_empty() || (0..RINGS).any(|ring| is_other(ring) && record.rings[ring].is_some()) {
+        if !note.stretches.is_empty() || (0..RINGS).any(|ring| is_other(ring) && record.rings.0[ring].is_some()) {
             return failure(format!("uses more than ring {}: {record:?}", note.ring()));
         }
         let is_waste = |addr: &&u64| match disk.geometry.region(**addr) {
-            Region::Notes(_) => false,
-            Region::Ring(ring) | Region::MapSlots(ring) => is_other(ring),
+            Region::Notes(ring) | Region::Ring(ring) | Region::MapSlots(ring) => is_other(ring),
         };
         match disk.allocated.iter().find(is_waste) {
             Some(addr) => failure(format!("block {addr} of its redo log, outside ring {}, takes space", note.ring())),
@@ -162,6 +161,6 @@ impl Trial {
 
     fn has_free_ring(&self, disk: usize, record: &Record) -> bool {
         let is_noted = |ring| self.newest_note(disk).is_some_and(|note| note.uses(ring));
-        (0..RINGS).any(|ring| record.rings[ring].is_none() && !is_noted(ring))
+        (0..RINGS).any(|ring| record.rings.0[ring].is_none() && !is_noted(ring))
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// For each ring in use, its generation: the epoch that opened it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rings([Option<Epoch>; RINGS]);
+pub struct Rings(pub [Option<Epoch>; RINGS]);
 
 impl Rings {
     pub fn only(ring: &Ring) -> Rings {
