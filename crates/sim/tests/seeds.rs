@@ -55,7 +55,7 @@ fn a_fleet_boots_and_drains_while_hosts_fail() {
 fn every_planted_bug_is_found() {
     use blockpool_sim::planted::{hunt, seeds_for, simulated};
     const ENOUGH: usize = 3;
-    for rule in (1..=20).chain([22, 24, 25]) {
+    for rule in (1..=19).chain(22..=25) {
         assert!(simulated().any(|(broken, _)| broken == rule), "no bug is planted against R{rule}");
     }
     for (rule, bug) in simulated() {

@@ -91,7 +91,8 @@ impl Cluster {
             (Bait::Opening, Output::Array { op: ArrayOp::Write { .. } | ArrayOp::Flush { .. }, .. })
             | (Bait::Opening | Bait::Freeing, Output::Array { op: ArrayOp::Discard { .. }, .. })
             | (Bait::Opening | Bait::Freeing, Output::Etcd { op: EtcdOp::Swap { .. }, .. }) => {
-                let has_opened = |record: &Record| !record.is_recovering() && record.rings.0.iter().flatten().count() > 1;
+                let has_opened =
+                    |record: &Record| !record.is_recovering() && record.rings.0.iter().flatten().count() > 1;
                 self.etcd.records().any(|record| record.owner == Some(host) && has_opened(record))
             }
             (Bait::Shortening, Output::Etcd { op: EtcdOp::Swap { record, .. }, .. }) => {

@@ -9,6 +9,7 @@ use crate::cluster::{Blocks, Cluster};
 use crate::content::{self, CELLS_PER_BLOCK, Cell, Value};
 use crate::dice::Dice;
 use crate::history::{History, Moment};
+use crate::queue::Nanos;
 use crate::redo_format::{Geometry, Listing};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, DiskId, Image, ImageId, Set, Volume, VolumeName};
 use blockpool_log::{CloneOrigin, Record, Revised, redo};
@@ -81,6 +82,8 @@ pub struct Disk {
     pub deleted: Option<Deleted>,
     pub outage: Option<Outage>,
     pub owners_lost: usize,
+    /// The last time at which it had a reason to wait for a fence.
+    pub last_excused: Nanos,
     pub seen: Sightings,
 }
 
@@ -233,6 +236,7 @@ impl Disk {
             deleted: None,
             outage: None,
             owners_lost: 0,
+            last_excused: 0,
             seen: Sightings::default(),
         };
         for cell in layout.extents.iter().cloned().flatten() {

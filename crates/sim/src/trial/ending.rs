@@ -45,6 +45,9 @@ impl Trial {
             }
             self.run_errands(disk);
             self.check_failover_time(disk)?;
+            if self.phase == Phase::Unfenced {
+                self.check_served_before_fences(disk)?;
+            }
             if self.plan.last_fence > 0 {
                 self.check_owner_has_chain(disk)?;
             }
@@ -111,9 +114,6 @@ impl Trial {
             Phase::Faults | Phase::Unfenced => {
                 self.end_faults();
                 for disk in disks {
-                    if self.phase == Phase::Unfenced {
-                        self.check_served_before_fences(disk)?;
-                    }
                     if !self.guests[disk].is_off && self.cluster.dice.percent(80) {
                         self.guests[disk].errands.push(Errand::Write);
                         self.read_everything(disk);

@@ -40,11 +40,11 @@ impl Trial {
     pub(super) fn lose_host(&mut self, disk: usize, victim: usize, delay: Nanos) {
         let Some(span) = self.strand(victim) else { return };
         let machines = self.cluster.machines.len();
-        let usable = (0..machines).filter(|machine| self.is_usable(*machine)).count();
+        let others = (0..machines).filter(|machine| self.is_usable(*machine)).count();
         if self.cluster.dice.percent(50) {
             self.drain(disk);
         }
-        if usable <= self.plan.setup.replicas + 2 || self.cluster.dice.percent(30) {
+        if others <= self.plan.setup.replicas + 1 || self.cluster.dice.percent(30) {
             return self.after(delay, Step::Crash { machine: victim });
         }
         // With a client, the stray logs and applies at its leisure.
@@ -99,21 +99,30 @@ impl Trial {
         Ok(())
     }
 
-    /// Call long after the other faults have ended, while the strays remain.
+    /// Call at every tick while only strays are left of the faults. A read waits only for what R23 says that it must.
     pub(super) fn check_served_before_fences(&mut self, disk: usize) -> Checked {
-        let record = self.record_of(disk);
-        let is_usable = |host| self.cluster.is_alive(host) && self.is_usable(machine_of(host));
-        let usable_hosts = self.cluster.machines.iter().filter_map(|it| it.incarnation()).filter(|it| is_usable(*it));
-        let has_peers = usable_hosts.count() > self.plan.setup.replicas;
-        let has_memory = (0..self.plan.setup.hosts).all(|machine| self.plan.setup.memory_of(machine) >= AMPLE_MEMORY);
-        let has_log = record.waits_for(is_usable).is_empty();
-        let may_serve = has_peers && has_memory && has_log && !record.fence_first && self.has_free_ring(disk, &record);
-        let is_old = |sent_at: Nanos| sent_at + LONGEST_FAULT + FAILOVER_TIME < self.cluster.now;
-        let mut reads = self.open.values().filter(|open| open.disk == disk && open.errand.is_some());
-        if may_serve && self.disks[disk].deletion.is_none() && reads.any(|read| is_old(read.sent_at)) {
+        let now = self.cluster.now;
+        if now < self.plan.faults_end + LONGEST_FAULT || !self.can_be_served(disk) {
+            self.disks[disk].last_excused = now;
+        }
+        let is_overdue = |sent_at: Nanos| sent_at.max(self.disks[disk].last_excused) + FAILOVER_TIME < now;
+        if self.open.values().any(|open| open.disk == disk && open.errand.is_some() && is_overdue(open.sent_at)) {
             return Err(Symptom::Stuck.because(format!("disk {disk} waits for a fence{}", self.describe_state())));
         }
         Ok(())
+    }
+
+    fn can_be_served(&self, disk: usize) -> bool {
+        let (record, setup, machines) = (self.record_of(disk), &self.plan.setup, 0..self.plan.setup.hosts);
+        let has_peers = machines.clone().filter(|machine| self.is_usable(*machine)).count() > setup.replicas;
+        let has_memory = machines.clone().all(|machine| setup.memory_of(machine) >= AMPLE_MEMORY);
+        let has_log =
+            record.waits_for(|host| self.cluster.is_alive(host) && self.is_usable(machine_of(host))).is_empty();
+        // A stray that others still hear may be the owner, and its own reads hang.
+        let is_heard = |machine| self.cluster.runs_stray(machine) && !self.cluster.is_cut_off(machine);
+        let is_undisturbed =
+            self.disks[disk].deletion.is_none() && !self.going_back.is_under_way() && !machines.clone().any(is_heard);
+        has_peers && has_memory && has_log && is_undisturbed && !record.fence_first && self.has_free_ring(disk, &record)
     }
 
     /// Call at every tick. Unless the array misleads it, the disk's owner never finds the redo log damaged.
@@ -151,7 +160,7 @@ impl Trial {
 
     pub(super) fn is_usable(&self, machine: usize) -> bool {
         let cluster = &self.cluster;
-        cluster.machines[machine].takes_clients() && !cluster.is_cut_off(machine)
+        cluster.machines[machine].takes_clients() && !cluster.is_cut_off(machine) && !cluster.runs_stray(machine)
     }
 
     pub(super) fn newest_note(&self, disk: usize) -> Option<Note> {

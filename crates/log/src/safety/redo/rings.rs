@@ -40,6 +40,7 @@ impl Rings {
     pub fn to_open(self, followed: &Ring, newest_unfenced: Option<Epoch>) -> Option<RingId> {
         let Rings(generations) = self.with_chain(followed);
         let is_in_chain = |id: &RingId| Rings::default().with_chain(followed).0[*id].is_some();
+        let newest_unfenced = newest_unfenced.filter(|_| !planted!(UnnotedRingIsFree));
         let is_abandoned = |generation: Epoch| generation > followed.generation() && Some(generation) > newest_unfenced;
         let candidates = || (1..RINGS).chain([0]).filter(|id| !is_in_chain(id));
         let abandoned = candidates().find(|id| generations[*id].is_some_and(is_abandoned));
