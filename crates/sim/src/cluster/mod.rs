@@ -88,6 +88,8 @@ pub struct Weather {
     pub held_ops: u64,
     /// For each of those, the chance that it lands just before another host's op.
     pub released_ops: u64,
+    /// Fences of a stray that succeed after all, between a takeover's flush and its reading of the notes.
+    pub late_fences: u64,
     /// A holder answers on the mount, but can't give its session up.
     pub hung_writes: u64,
     /// The chance that a machine which is off is not reported so, each time that a host finds it silent.

@@ -13,6 +13,10 @@ enum Bait {
     Takeover,
     /// Whatever an owner does while it replaces a peer (R3).
     Replacement,
+    /// A takeover's flush, which follows its fences.
+    TakeoverFlush,
+    /// A write before step 5.
+    EarlyWrite,
     /// Each write, flush or swap of an owner that has opened a ring, until it has freed the others (R23).
     Opening,
     /// The same, but only its discards and its swaps.
@@ -57,8 +61,18 @@ impl Cluster {
     /// Stops a host in one of the steps of a takeover that opens a ring.
     pub fn set_trap_for_failover(&mut self) {
         use Bait::*;
-        let (bait, most_to_let_pass) = self.dice.pick(&[(Takeover, 30), (Opening, 4), (Opening, 10), (Freeing, 3)]);
+        let (bait, most_to_let_pass) =
+            self.dice.pick(&[(Takeover, 30), (EarlyWrite, 2), (Opening, 4), (Opening, 10), (Freeing, 3)]);
         self.add_trap(bait, most_to_let_pass);
+    }
+
+    pub fn set_trap_for_takeover_flush(&mut self) {
+        self.add_trap(Bait::TakeoverFlush, 1);
+    }
+
+    /// Stops a host at one of its first few writes before step 5.
+    pub fn set_trap_for_early_write(&mut self, most_to_let_pass: u64) {
+        self.add_trap(Bait::EarlyWrite, most_to_let_pass);
     }
 
     fn add_trap(&mut self, bait: Bait, most_to_let_pass: u64) {
@@ -82,7 +96,7 @@ impl Cluster {
     fn is_bait(&self, bait: Bait, host: Incarnation, output: &Output) -> bool {
         match (bait, output) {
             (Bait::Takeover | Bait::Replacement, Output::Send { message: Message::Pool(_), .. }) => false,
-            (Bait::Takeover, _) => {
+            (Bait::Takeover, _) | (Bait::TakeoverFlush, Output::Array { op: ArrayOp::Flush { .. }, .. }) | (Bait::EarlyWrite, Output::Array { op: ArrayOp::Write { .. }, .. }) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.is_recovering())
             }
             (Bait::Replacement, _) => {

@@ -41,15 +41,18 @@ impl Trial {
         let Some(span) = self.strand(victim) else { return };
         let machines = self.cluster.machines.len();
         let others = (0..machines).filter(|machine| self.is_usable(*machine)).count();
-        if self.cluster.dice.percent(50) {
+        let dies = others <= self.plan.setup.replicas + 1 || self.cluster.dice.percent(30);
+        if self.cluster.dice.percent(if dies { 70 } else { 20 }) {
             self.drain(disk);
         }
-        if others <= self.plan.setup.replicas + 1 || self.cluster.dice.percent(30) {
+        if dies {
             return self.after(delay, Step::Crash { machine: victim });
         }
         // With a client, the stray logs and applies at its leisure.
-        if self.cluster.dice.percent(50) {
+        if self.cluster.dice.percent(70) {
             self.add_onlooker(disk, victim);
+            let leisure = self.cluster.dice.between(2 * SECOND, LONGEST_FAULT);
+            self.after(leisure, Step::DismissOnlookers { disk, machine: victim });
         }
         self.cluster.cut_off(victim, span);
         if self.cluster.dice.percent(50) {

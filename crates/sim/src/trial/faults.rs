@@ -59,6 +59,8 @@ pub enum Fault {
     DeleteUnseen,
     DeleteBusy,
     TimeFailover,
+    LeaveDoubt,
+    LeaveDoubtAndLoseEtcd,
 }
 
 use Fault::*;
@@ -88,6 +90,10 @@ impl Trial {
 
     pub(super) fn handle_trapped(&mut self, machine: usize) {
         let disk = self.cluster.dice.index(self.disks.len());
+        if self.plan.faults == [LeaveDoubt] {
+            return self.lose_host(disk, machine, 0);
+        } else if self.plan.faults == [LeaveDoubtAndLoseEtcd] {
+ return self.lose_etcd_and_then_its_writer(disk, machine); }
         if self.plan.faults.contains(&TrapFailover) {
             if self.cluster.dice.percent(50) {
                 self.cluster.set_trap_for_failover();
@@ -187,6 +193,7 @@ impl Trial {
             Bounce => self.bounce(disk),
             DeleteBusy => self.delete_busy(disk),
             TimeFailover => self.lose_owner_and_time_failover(disk),
+            LeaveDoubt | LeaveDoubtAndLoseEtcd => self.leave_doubt(disk, fault == LeaveDoubtAndLoseEtcd),
             Glimpse => self.glimpse(disk),
             DeleteUnseen => self.delete_unseen(disk),
         }

@@ -41,6 +41,8 @@ pub struct Plan {
     pub lasting_stray_percent: u64,
     /// How often a host that crashes becomes a stray.
     pub stray_crash_percent: u64,
+    /// How often etcd is lost just after step 1 of a takeover.
+    pub etcd_loss_percent: u64,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -124,6 +126,7 @@ impl Plan {
             last_fence: 0,
             lasting_stray_percent: 0,
             stray_crash_percent: 0,
+            etcd_loss_percent: 0,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
@@ -203,6 +206,7 @@ impl Plan {
         plan.faults.extend([Fault::LoseOwner, Fault::TrapFailover].repeat(share));
         plan.weather.held_ops = dice.pick(&[0, 20, 60, 100]);
         plan.weather.released_ops = dice.pick(&[1, 5, 25]);
+        plan.weather.late_fences = dice.pick(&[0, 0, 0, 20]);
         let faults_end = dice.between(8 * SECOND, 24 * SECOND);
         let plan = Plan {
             setup: Setup { hosts: plan.setup.replicas + dice.pick(&[2, 3, 4, 5]), ..plan.setup },
@@ -215,6 +219,8 @@ impl Plan {
             longest_request_blocks: plan.longest_request_blocks.min(12),
             write_percent: dice.pick(&[50, 80]),
             burst_gap: faults_end / dice.pick(&[20, 50]),
+            has_durable_flush: true,
+            flush_percent: dice.pick(&[0, 0, 20]),
             guest_patience: dice.pick(&[2 * SECOND, 4 * SECOND, faults_end]),
             ..plan
         };
@@ -225,7 +231,7 @@ impl Plan {
         match dice.below(100) {
             _ if plan.goes_back() => plan,
             0..25 => Plan { is_calm: false, ..plan.with_power_cuts(dice) },
-            25..35 => with(Fault::LoseEtcd, Plan { loses_too_many: true, ..plan }),
+            25..35 => with(Fault::LoseEtcd, Plan { loses_too_many: true, etcd_loss_percent: 30, ..plan }),
             35..45 => Plan { weather: Weather { refused_writes: dice.pick(&[10, 40]), ..plan.weather }, ..plan },
             45..50 => plan.deleting(dice),
             50..55 => Plan { disks: 3, ..plan },
@@ -430,6 +436,7 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         stragglers: 80,
         held_ops: 0,
         released_ops: 0,
+        late_fences: 0,
         hung_writes: 0,
         missed_reports: 0,
     }

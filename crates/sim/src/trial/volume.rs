@@ -7,6 +7,7 @@ use crate::content::{self, CELLS_PER_BLOCK, Value};
 use crate::history::Moment;
 use crate::redo_format::Listing;
 use blockpool_block::{Block, BlockAddr, BlockRange, VolumeName};
+use blockpool_log::Record;
 use blockpool_log::redo::Chain;
 
 impl Trial {
@@ -17,6 +18,10 @@ impl Trial {
         write: Option<Landing>,
     ) -> Checked {
         self.check_write_is_not_late(name)?;
+        let is_written = |record: &&Record| record.volume.name == *name || record.redo_log.iter().any(|it| it.name == *name);
+        if write.is_some() && self.cluster.etcd.records().find(is_written).is_some_and(Record::is_clean) {
+            return Err(Symptom::WrongArray.because(format!("{name} was written under a clean record")));
+        }
         let now = self.next_moment();
         if let Some(disk) = self.disks.iter().position(|disk| disk.redo_log.name == *name) {
             match &write {
