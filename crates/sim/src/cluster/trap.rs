@@ -96,7 +96,9 @@ impl Cluster {
     fn is_bait(&self, bait: Bait, host: Incarnation, output: &Output) -> bool {
         match (bait, output) {
             (Bait::Takeover | Bait::Replacement, Output::Send { message: Message::Pool(_), .. }) => false,
-            (Bait::Takeover, _) | (Bait::TakeoverFlush, Output::Array { op: ArrayOp::Flush { .. }, .. }) | (Bait::EarlyWrite, Output::Array { op: ArrayOp::Write { .. }, .. }) => {
+            (Bait::Takeover, _)
+            | (Bait::TakeoverFlush, Output::Array { op: ArrayOp::Flush { .. }, .. })
+            | (Bait::EarlyWrite, Output::Array { op: ArrayOp::Write { .. }, .. }) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.is_recovering())
             }
             (Bait::Replacement, _) => {

@@ -93,7 +93,8 @@ impl Trial {
         if self.plan.faults == [LeaveDoubt] {
             return self.lose_host(disk, machine, 0);
         } else if self.plan.faults == [LeaveDoubtAndLoseEtcd] {
- return self.lose_etcd_and_then_its_writer(disk, machine); }
+            return self.lose_etcd_and_then_its_writer(disk, machine);
+        }
         if self.plan.faults.contains(&TrapFailover) {
             if self.cluster.dice.percent(50) {
                 self.cluster.set_trap_for_failover();

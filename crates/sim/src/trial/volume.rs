@@ -18,7 +18,8 @@ impl Trial {
         write: Option<Landing>,
     ) -> Checked {
         self.check_write_is_not_late(name)?;
-        let is_written = |record: &&Record| record.volume.name == *name || record.redo_log.iter().any(|it| it.name == *name);
+        let is_written =
+            |record: &&Record| record.volume.name == *name || record.redo_log.iter().any(|it| it.name == *name);
         if write.is_some() && self.cluster.etcd.records().find(is_written).is_some_and(Record::is_clean) {
             return Err(Symptom::WrongArray.because(format!("{name} was written under a clean record")));
         }
