@@ -15,6 +15,14 @@ pub type Moment = u64;
 /// Counts a guest's restarts, reconnections and moves. No write may follow one of a later life (R10).
 pub type Life = u32;
 
+/// What a state may have of a write that was never answered, and that a later read has shown to be gone.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unanswered {
+    StaysGone,
+    /// The state is from before that read, and has the write as one that was open then (R18).
+    MayReturn,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Version {
     value: Value,
@@ -133,10 +141,11 @@ impl History {
     }
 
     /// The latest moment at which the disk may have held all these values at once.
-    pub fn last_moment_of(&self, cells: &[(Cell, Value)]) -> Result<Moment, String> {
+    pub fn last_moment_of(&self, cells: &[(Cell, Value)], unanswered: Unanswered) -> Result<Moment, String> {
         let is_ordered = |cell: Cell| !self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK));
         let ordered = cells.iter().filter(|(cell, value)| is_ordered(*cell) || *value == Value::Garbage);
-        let spans: Vec<_> = ordered.map(|&(cell, value)| (cell, value, self.spans_of(cell, value))).collect();
+        let spans: Vec<_> =
+            ordered.map(|&(cell, value)| (cell, value, self.spans_of(cell, value, unanswered))).collect();
         // Each cell in turn pushes the moment back to its own latest, until none has to.
         let (mut moment, mut pushed_by) = (Moment::MAX, None);
         loop {
@@ -165,10 +174,12 @@ impl History {
     }
 
     /// When the cell may have held the value: from the sending of a write until a later one had surely taken effect.
-    fn spans_of(&self, cell: Cell, value: Value) -> Vec<RangeInclusive<Moment>> {
+    fn spans_of(&self, cell: Cell, value: Value, unanswered: Unanswered) -> Vec<RangeInclusive<Moment>> {
         let versions = self.cells.get(&cell).map_or(&[][..], Vec::as_slice);
         let span = |(index, version): (usize, &Version)| {
             let others = versions[..index].iter().chain(&versions[index + 1..]);
+            let outlives_reads = unanswered == Unanswered::MayReturn && !version.took_effect;
+            let others = others.filter(|other| !outlives_reads || other.sent > version.sent);
             let later = others.filter(|other| other.took_effect && version.precedes(other));
             version.sent..=later.map(|other| other.effective_by).min().unwrap_or(Moment::MAX)
         };
@@ -278,12 +289,24 @@ mod tests {
         history.acknowledge(0, 1, 1, 2);
         history.write(1, B, 1, 3);
         history.acknowledge(1, 1, 3, 4);
-        let last_moment = |first, second| history.last_moment_of(&[(0, first), (1, second)]).ok();
+        let last_moment =
+            |first, second| history.last_moment_of(&[(0, first), (1, second)], Unanswered::StaysGone).ok();
         assert_eq!(last_moment(OLD, OLD), Some(2));
         assert_eq!(last_moment(A, OLD), Some(4));
         assert_eq!(last_moment(A, B), Some(Moment::MAX));
         assert_eq!(last_moment(OLD, B), None);
         assert_eq!(last_moment(B, B), None);
+    }
+
+    #[test]
+    fn a_write_that_a_read_has_shown_to_be_gone_returns_only_in_a_state_from_before_later_writes() {
+        let mut history = after_sending_a();
+        history.begin_with(1, OLD);
+        history.write(1, B, 2, 2);
+        history.acknowledge(1, 2, 2, 3);
+        history.read(0, OLD, 4, 5).unwrap();
+        let last_moment = |unanswered| history.last_moment_of(&[(0, A), (1, OLD)], unanswered).ok();
+        assert_eq!((last_moment(Unanswered::StaysGone), last_moment(Unanswered::MayReturn)), (None, Some(3)));
     }
 
     #[test]
