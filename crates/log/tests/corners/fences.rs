@@ -153,6 +153,21 @@ fn a_full_array_drains_through_the_old_ring_once_the_fence_has_come() {
 }
 
 #[test]
+fn a_disk_that_was_reopened_earlier_fails_over_without_a_fence_like_any_other() {
+    let mut rig = Rig::new(3, 64 << 20);
+    let disk = rig.create("desktop");
+    let mut record = rig.records[&disk].record.clone();
+    record.accept_data_loss();
+    rig.store(record);
+    write_on(&mut rig, 0, disk);
+    rig.run(10);
+    kill(&mut rig, 0);
+    let client = write_on(&mut rig, 1, disk);
+    rig.run(4);
+    assert!(has_blocks(&mut rig, (1, client), 2));
+}
+
+#[test]
 fn the_owner_of_a_clean_record_needs_no_fence() {
     let mut rig = Rig::new(3, 64 << 20);
     let disk = rig.create("desktop");
