@@ -51,4 +51,5 @@ In the model, `stream` went from 704,000 ops to 263,000, and `patch` from 0.90 s
 - **I expected the cold storm to gain, and it didn't.** Its wait is in the links between hosts, and not in the array's ([full-links.md](full-links.md)).
 - A flood of writes was recognised by its backlog, and direct writes leave none. So downloads filled the pool, and `own-files` went from 0.91 to 1.09 s. Recent direct
   writes now count too (`68e1988`), which gives 0.90. The warm median of `morning` rose from 0.44 to 0.62 s, and I have not found why.
+  It is not this rule: without it the figure is the same.
 - I left trims out wherever the origin was zeros. After a reopen the volume may hold a lost write there, which a backup of the volume would then show. An audit found that.

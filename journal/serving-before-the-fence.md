@@ -48,6 +48,19 @@ it may follow it again, and bring back an unanswered write that a read had shown
 The existing test of a writer whose writes hang then failed. The takeover had lost patience after a second and opened a ring, which it could never record. It now repeats
 itself once the former owner is quiet, and gets the old ring.
 
+## Checking the departures
+
+Someone who hadn't written the code extended the model with them, and with deposed owners that carry on with their takeover. 31 exhaustive searches of 429 million states in all,
+and 2.3 million random walks, broke no invariant, and 56 mutants each broke one. Two slots for a note, and slices, are not in it. [The simulator](checking-failover.md) has those.
+
+The review that followed found no wrong answer in R23, and three faults that were each reproduced first:
+
+- A backlog that waited for a fence counted as room that destage would make, so another disk's takeover waited for ever (`daf5656`).
+- A takeover that was short of memory for a moment waited for the fence for ever (`4bcaac2`).
+- The time left ignored the room for entries, and said 23,747 s when 36 were left (`768543b`).
+
+It also found that a reopened takeover took a newer note for the one that it had read, and so could serve a mix of two copies (`c979052`).
+
 ## Wrong guesses
 
 - I first held a round between its note and its discards, for the check of ownership. The discards depend only on the note before, so the check can wait for the round's end. With a

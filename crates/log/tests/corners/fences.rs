@@ -168,6 +168,22 @@ fn a_disk_that_was_reopened_earlier_fails_over_without_a_fence_like_any_other() 
 }
 
 #[test]
+fn a_host_that_begins_to_leave_during_the_takeover_passes_the_disk_on() {
+    let mut rig = Rig::new(4, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(1);
+    kill(&mut rig, 0);
+    let client = write_on(&mut rig, 3, disk);
+    rig.run_millis(100);
+    rig.logs[3].handle_disconnect(client);
+    rig.logs[3].handle_leave();
+    rig.run(20);
+    let record = &rig.records[&disk].record;
+    assert!(!record.is_recovering() && record.owner.is_some_and(|owner| owner.host != HostId(3)));
+}
+
+#[test]
 fn the_owner_of_a_clean_record_needs_no_fence() {
     let mut rig = Rig::new(3, 64 << 20);
     let disk = rig.create("desktop");
