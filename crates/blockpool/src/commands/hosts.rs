@@ -1,11 +1,14 @@
 //! Commands about one host.
 
-use super::{Operator, some_of};
+use super::contacts::Survey;
+use super::drain::Since;
+use super::list::Wait;
+use super::{Operator, notice, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
 use blockpool_cluster::links::Trouble;
-use blockpool_log::Record;
+use blockpool_log::{DiskStatus, Record};
 use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -15,10 +18,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const MARK_WITHIN: Duration = Duration::from_secs(30);
 
 impl Operator {
-    /// The operator's word of R12: no process of this host but the one that runs now can write to the array. It also
-    /// ends the host's power-off order (R20). Gives the number of sessions that takeovers need no longer fence.
-    ///
-    /// For a host that runs and is under an order, the word only ends the order: it may never have lost its power.
+    /// The operator's word of R12: no process of this host but the one that runs now can write to the array. Gives the
+    /// number of sessions that need no fence any more.
     pub async fn fence(&self, name: &str) -> Result<usize> {
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
         let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
@@ -30,18 +31,7 @@ impl Operator {
             "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
         );
         sessions.retain(|(host, _)| !running.contains(host));
-        let mut orders = self.etcd.orders().await?;
-        if !running.is_empty() {
-            let (order, members) = (orders.of(entry.id.host), self.contacts.members_now().await?);
-            ensure!(order.is_some() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
-            ensure!(
-                !order.is_some_and(|order| order.issuers.iter().any(|issuer| members.contains_key(issuer))),
-                "{name} is running, but a fence agent is about to power it off; try again when that has ended"
-            );
-            if order.is_some() {
-                sessions.clear();
-            }
-        }
+        ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
         self.ensure_no_writer_answers(name, &sessions).await?;
         for (host, session) in &sessions {
             // The mark comes first, since it makes a host that is on after all give the session up.
@@ -50,15 +40,6 @@ impl Operator {
                 format!("can't mark the sessions of {name} on the array; run this again where the array can be reached")
             })?;
             self.etcd.forget_session(*host, *session).await?;
-        }
-        // An issuer that has joined since the orders were read is not covered by the operator's word.
-        let vouched_for = orders.of(entry.id.host).map_or_else(Vec::new, |order| order.issuers.clone());
-        while let Some(order) = orders.of(entry.id.host) {
-            ensure!(
-                order.issuers.iter().all(|issuer| vouched_for.contains(issuer)),
-                "a fence agent has just been started for {name}; if it fails, run this again"
-            );
-            orders = self.etcd.swap_orders(orders.revision, &orders.without(entry.id.host), None).await?;
         }
         Ok(sessions.len())
     }
@@ -92,12 +73,20 @@ impl Operator {
         let bar = self.byte_bar("evacuating", at_first);
         let client = self.contacts.client(entry.address).await.map_err(silent)?;
         let mut left = std::pin::pin!(client.leave());
+        let (mut waiting, mut has_explained) = (Since::default(), false);
         loop {
             if let Ok(left) = timeout(Duration::from_millis(500), &mut left).await {
                 return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
             }
             if let Ok(status) = self.contacts.status(entry.address).await {
                 bar.set_position(at_first.saturating_sub(held(&status.host.log)));
+                let wait = status.host.disks.iter().find_map(Wait::of_drain);
+                let waited = waiting.note(wait.is_some());
+                if let Some(wait) = wait.filter(|wait| waited >= wait.patience() && !has_explained) {
+                    let why = wait.explain("DISK", &self.contacts.survey().await?);
+                    bar.suspend(|| notice(&format!("{name} is still leaving, since one of its disks is {why}")));
+                    has_explained = true;
+                }
                 if status.array.volumes.values().any(|trouble| *trouble == Trouble::WriteLost) {
                     self.ensure_evacuation_can_go_on(&entry).await?;
                 }
@@ -105,18 +94,19 @@ impl Operator {
         }
     }
 
-    /// For a host whose writer process has died in a write. Fails once all the disks that still rely on the host wait
-    /// to fence it, and have their logs on other hosts.
+    /// For a host whose writer process has died in a write. Fails once all the disks whose records still name the host
+    /// wait to fence it, and have their logs on other hosts.
     async fn ensure_evacuation_can_go_on(&self, host: &HostEntry) -> Result<()> {
         let (records, survey) = (self.etcd.records().await?, self.contacts.survey().await?);
-        let is_copy = |other| survey.has_answered(other) && !survey.orders.cover(other);
+        let is_copy = |other| survey.has_answered(other);
         let needs_only_a_reboot = |record: &&Record| {
             let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
-            by_owner.is_some_and(|disk| disk.waits_to_fence.contains(&host.id))
-                && !record.is_lost_without(host.id, is_copy)
+            by_owner.is_some_and(|disk| waits_to_fence(disk, host)) && !record.is_lost_without(host.id, is_copy)
         };
-        let left: Vec<&Record> =
-            records.iter().map(|stored| &stored.record).filter(|record| record.relies_on(host.id)).collect();
+        let names_host = |record: &&Record| {
+            record.relies_on(host.id) || record.former_owners.iter().any(|former| former.host == host.id)
+        };
+        let left: Vec<&Record> = records.iter().map(|stored| &stored.record).filter(names_host).collect();
         let names: Vec<&str> = left.iter().map(|record| &*record.volume.name).collect();
         ensure!(
             left.is_empty() || !left.iter().all(needs_only_a_reboot),
@@ -134,6 +124,11 @@ impl Operator {
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
         // If this fails, `blockpool recover` will only name one host too many.
         _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
+        if is_awaited(&self.contacts.survey().await?, &entry) {
+            notice(&format!(
+                "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
+            ));
+        }
         Ok(())
     }
 
@@ -150,4 +145,12 @@ impl Operator {
         running.dedup();
         Ok(running)
     }
+}
+
+fn waits_to_fence(disk: &DiskStatus, host: &HostEntry) -> bool {
+    disk.waits_to_fence.iter().chain(&disk.unfenced).any(|former| former.host == host.id.host)
+}
+
+fn is_awaited(survey: &Survey, host: &HostEntry) -> bool {
+    survey.disks().into_values().any(|disk| waits_to_fence(disk, host))
 }

@@ -7,8 +7,9 @@ use blockpool_array::{RedoLogName, identity_link};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::Node;
+use blockpool_lab::stored::{self, Storage};
 use blockpool_log::Version;
-use blockpool_log::redo::{Chain, Layout, read_chain};
+use blockpool_log::redo::{Chain, Ending, Layout, read_chain};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -85,7 +86,7 @@ pub const CASES: &[Case] = &[
     Case {
         reach: Reach::Cluster,
         conclude: |site, name| site.run(&format!("drain {name}")).and_then(|()| site.start_hosts()),
-        ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::Waiting, Kind::DISK)
+        ..case("fence host-2 --powered-off", disk_of_dead_host, Kind::DISK, Kind::DISK)
     },
     Case {
         reach: Reach::Cluster,
@@ -229,7 +230,7 @@ fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
     let write = |addr: u64, block: &[u8]| file.write_all_at(block, addr * BLOCK_BYTES as u64);
     let ring = read_chain(layout, disk_blocks, read)?.ring;
     let through = Version { sequence: ring.end().version.sequence + 1, ..ring.end().version };
-    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, true);
+    let batch = ring.encode(&[], [(0..1, &Block::new(&[1; BLOCK_BYTES]))].into_iter(), through, Ending::Whole);
     (batch.start..).zip(&batch.blocks).try_for_each(|(position, block)| write(layout.address(position), &block[..]))?;
     let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
     write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
@@ -313,12 +314,14 @@ fn volume_with_redo_log(site: &Site, name: &str) -> Result<()> {
 
 fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     empty_disk(site, name)?;
-    // The drain makes the host open a session, which must be fenced before another host may write.
+    // The drain makes the host open a session, which must be fenced before another host may drain.
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
     let _second = site.write(LAST_HOST, name, &content(name))?;
+    let generation = || anyhow::Ok(stored::read_rings(&Storage::of_lab(&site.lab), name)?.generation);
+    let before = generation()?;
     site.lab.kill(Node::Host(LAST_HOST))?;
-    wait_until_waiting(site, name)
+    wait_until("the disk is served without a fence", || Ok(generation()? > before))
 }
 
 fn disk_and_missing_host(site: &Site, name: &str) -> Result<()> {

@@ -9,8 +9,8 @@ mod indexes;
 mod members;
 mod mount;
 mod network;
-mod power;
 mod process;
+mod strays;
 mod tamper;
 mod traces;
 mod trap;
@@ -25,9 +25,9 @@ pub use trap::Trap;
 
 use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
-use blockpool_block::{BlockAddr, BlockRange, Incarnation, Map, VolumeName};
+use blockpool_block::{BlockAddr, BlockRange, DiskId, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Epoch, FenceAgent, QuiesceError, Reply, RequestId};
+use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Record, Reply, RequestId, Version};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -53,8 +53,8 @@ pub struct Setup {
     pub hint_percent: u64,
     /// Messages are encoded and decoded, which takes longer than handing them over.
     pub through_wire: bool,
-    /// With one, the array can't fence.
-    pub fence_agent: Option<FenceAgent>,
+    /// The array can't fence.
+    pub is_shared_mount: bool,
 }
 
 impl Setup {
@@ -84,11 +84,16 @@ pub struct Weather {
     pub refused_writes: u64,
     pub late_array_ops: u64,
     pub stragglers: u64,
+    /// A stray's writes that are held back. Its reads and flushes are half as often.
+    pub held_ops: u64,
+    /// For each of those, the chance that it lands just before another host's op.
+    pub released_ops: u64,
+    /// Fences of a stray that succeed after all, between a takeover's flush and its reading of the notes.
+    pub late_fences: u64,
     /// A holder answers on the mount, but can't give its session up.
     pub hung_writes: u64,
-    pub agent_failures: u64,
-    /// Fence agents that take at least half of the longest time.
-    pub slow_agents: u64,
+    /// The chance that a machine which is off is not reported so, each time that a host finds it silent.
+    pub missed_reports: u64,
     /// A short pause, after which a host gets its inputs in one batch.
     pub hiccups: u64,
 }
@@ -115,6 +120,13 @@ pub enum Notice {
         /// None if the array has restarted, and has kept or lost what was not flushed.
         write: Option<Landing>,
     },
+    /// The array has been told to take back the space of these blocks.
+    Deallocated {
+        volume: VolumeName,
+        blocks: BlockRange,
+    },
+    /// A host has swapped a record, which was like this before.
+    Swapped(Box<Record>),
     /// A write that fills this gap has just been sent, and will be slow.
     SlowGapFill {
         volume: VolumeName,
@@ -134,12 +146,6 @@ pub enum Notice {
     },
     /// The trap has paused this machine, for a moment only.
     Trapped(usize),
-    /// The fence agent has ended this machine's process.
-    PoweredOff(usize),
-    /// The fence agent was started for a host that answered.
-    PoweredOffWrongly(String),
-    /// The fence agent has destroyed the last copy of a log, and no real crash excuses that.
-    LostByPowerOff(String),
     /// A host did what the interfaces forbid.
     Misuse(String),
 }
@@ -151,7 +157,6 @@ enum Event {
     Array(array::Call),
     Members(members::Event),
     Mount(mount::Request),
-    PowerSwitch(u64),
 }
 
 pub struct Cluster {
@@ -162,15 +167,17 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub etcd: Etcd,
     pub array: Array,
-    pub power: power::Power,
     pub traps: Vec<Trap>,
     pub tamperer: Option<Tamperer>,
     pub is_tapped: bool,
     pub trace: Option<String>,
     pub digest: Option<Digest>,
     pub events_run: u64,
+    /// The highest logged mark that any owner has put in a message or a record.
+    pub logged_marks: Map<DiskId, Version>,
     members: members::Membership,
     mount: mount::Mount,
+    strays: strays::Strays,
     identities: identity::Identities,
     indexes: indexes::Indexes,
     traces: traces::Traces,
@@ -190,7 +197,6 @@ impl Cluster {
             weather: Weather::default(),
             etcd: Etcd::default(),
             array: Array::default(),
-            power: power::Power::default(),
             mount: mount::Mount::default(),
             identities: identity::Identities::default(),
             indexes: indexes::Indexes::default(),
@@ -201,6 +207,8 @@ impl Cluster {
             trace,
             digest: None,
             events_run: 0,
+            logged_marks: Map::default(),
+            strays: strays::Strays::default(),
             members: members::Membership::default(),
             links: Map::default(),
             connections_made: 0,
@@ -223,7 +231,6 @@ impl Cluster {
                 Event::Array(call) => self.apply_array(call),
                 Event::Members(event) => self.handle_members(event),
                 Event::Mount(request) => self.look_for_answer(request),
-                Event::PowerSwitch(run) => self.reach_power_switch(run),
             }
         }
         if self.notices.is_empty() {
@@ -248,6 +255,11 @@ impl Cluster {
         for status in self.machines.iter().filter_map(Machine::status) {
             digest.add_text(self.now, format_args!("{status:?}"));
         }
+    }
+
+    fn note_logged_mark(&mut self, disk: DiskId, mark: Version) {
+        let highest = self.logged_marks.entry(disk).or_default();
+        *highest = mark.max(*highest);
     }
 
     fn misuse(&mut self, by: Incarnation, what: impl std::fmt::Display) {

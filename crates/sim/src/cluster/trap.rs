@@ -3,7 +3,7 @@
 use super::Cluster;
 use blockpool_block::{ArrayOp, Incarnation};
 use blockpool_host::{Message, Output};
-use blockpool_log::{EtcdOp, Reply};
+use blockpool_log::{EtcdOp, Record, Reply};
 
 const MOST_TRAPS: usize = 3;
 
@@ -13,6 +13,14 @@ enum Bait {
     Takeover,
     /// Whatever an owner does while it replaces a peer (R3).
     Replacement,
+    /// A takeover's flush, which follows its fences.
+    TakeoverFlush,
+    /// A write before step 5.
+    EarlyWrite,
+    /// Each write, flush or swap of an owner that has opened a ring, until it has freed the others (R23).
+    Opening,
+    /// The same, but only its discards and its swaps.
+    Freeing,
     /// A swap that removes earlier segments, of three or more.
     Shortening,
     Swap,
@@ -21,8 +29,6 @@ enum Bait {
     ArrayFlush,
     Acknowledgement,
     LogMessage,
-    /// Each step of a power-off (R20).
-    PowerOff,
 }
 
 /// Stops the host that takes the bait, just before or after that output.
@@ -49,6 +55,27 @@ impl Cluster {
             (Acknowledgement, 4),
             (LogMessage, 8),
         ]);
+        self.add_trap(bait, most_to_let_pass);
+    }
+
+    /// Stops a host in one of the steps of a takeover that opens a ring.
+    pub fn set_trap_for_failover(&mut self) {
+        use Bait::*;
+        let (bait, most_to_let_pass) =
+            self.dice.pick(&[(Takeover, 30), (EarlyWrite, 2), (Opening, 4), (Opening, 10), (Freeing, 3)]);
+        self.add_trap(bait, most_to_let_pass);
+    }
+
+    pub fn set_trap_for_takeover_flush(&mut self) {
+        self.add_trap(Bait::TakeoverFlush, 1);
+    }
+
+    /// Stops a host at one of its first few writes before step 5.
+    pub fn set_trap_for_early_write(&mut self, most_to_let_pass: u64) {
+        self.add_trap(Bait::EarlyWrite, most_to_let_pass);
+    }
+
+    fn add_trap(&mut self, bait: Bait, most_to_let_pass: u64) {
         let to_let_pass = self.dice.below(most_to_let_pass);
         self.traps.truncate(MOST_TRAPS - 1);
         self.traps.insert(0, Trap { bait, to_let_pass, stops_after: self.dice.percent(60) });
@@ -57,12 +84,6 @@ impl Cluster {
     /// Stops an owner just as its record is left with fewer segments.
     pub fn set_trap_for_shortening(&mut self) {
         self.traps = vec![Trap { bait: Bait::Shortening, to_let_pass: 0, stops_after: true }];
-    }
-
-    pub fn set_trap_for_power_off(&mut self) {
-        self.traps.truncate(MOST_TRAPS - 1);
-        let (to_let_pass, stops_after) = (self.dice.below(4), self.dice.percent(50));
-        self.traps.insert(0, Trap { bait: Bait::PowerOff, to_let_pass, stops_after });
     }
 
     pub(super) fn spring_trap(&mut self, host: Incarnation, output: &Output) -> Option<Trap> {
@@ -75,11 +96,20 @@ impl Cluster {
     fn is_bait(&self, bait: Bait, host: Incarnation, output: &Output) -> bool {
         match (bait, output) {
             (Bait::Takeover | Bait::Replacement, Output::Send { message: Message::Pool(_), .. }) => false,
-            (Bait::Takeover, _) => {
+            (Bait::Takeover, _)
+            | (Bait::TakeoverFlush, Output::Array { op: ArrayOp::Flush { .. }, .. })
+            | (Bait::EarlyWrite, Output::Array { op: ArrayOp::Write { .. }, .. }) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.is_recovering())
             }
             (Bait::Replacement, _) => {
                 self.etcd.records().any(|record| record.owner == Some(host) && record.segments.len() > 1)
+            }
+            (Bait::Opening, Output::Array { op: ArrayOp::Write { .. } | ArrayOp::Flush { .. }, .. })
+            | (Bait::Opening | Bait::Freeing, Output::Array { op: ArrayOp::Discard { .. }, .. })
+            | (Bait::Opening | Bait::Freeing, Output::Etcd { op: EtcdOp::Swap { .. }, .. }) => {
+                let has_opened =
+                    |record: &Record| !record.is_recovering() && record.rings.0.iter().flatten().count() > 1;
+                self.etcd.records().any(|record| record.owner == Some(host) && has_opened(record))
             }
             (Bait::Shortening, Output::Etcd { op: EtcdOp::Swap { record, .. }, .. }) => {
                 let before = self.etcd.get(record.id).record.segments.len();
@@ -89,8 +119,6 @@ impl Cluster {
             | (Bait::Session, Output::Etcd { op: EtcdOp::RecordSession { .. } | EtcdOp::ListSessions { .. }, .. })
             | (Bait::Session, Output::Array { op: ArrayOp::OpenSession | ArrayOp::Fence { .. }, .. })
             | (Bait::ArrayWrite, Output::Array { op: ArrayOp::Write { .. } | ArrayOp::Discard { .. }, .. })
-            | (Bait::PowerOff, Output::Etcd { op: EtcdOp::ReadHostFacts { .. } | EtcdOp::SwapOrders { .. }, .. })
-            | (Bait::PowerOff, Output::RunAgent { .. })
             | (Bait::ArrayFlush, Output::Array { op: ArrayOp::Flush { .. }, .. })
             | (Bait::Acknowledgement, Output::Reply { reply: Reply::Written, .. })
             | (Bait::LogMessage, Output::Send { message: Message::Log(_), .. }) => true,

@@ -8,8 +8,9 @@ use crate::cluster::{Setup, Weather};
 use crate::dice::Dice;
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use blockpool_block::CELL_HOSTS;
-use blockpool_log::FenceAgent;
 
+/// The seeds in which former owners can't be fenced for a long time (R23).
+pub const FAILOVER_SEEDS: std::ops::Range<u64> = 1 << 24..1 << 25;
 /// The seeds in which guests format their disks, and write runs of new data (R24).
 pub const NEW_DATA_SEEDS: std::ops::Range<u64> = 1 << 25..1 << 26;
 /// The seeds in which images have indexes, which are damaged (R13).
@@ -20,9 +21,9 @@ pub const GOING_BACK_SEEDS: std::ops::Range<u64> = 1 << 28..1 << 29;
 pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
 pub const IDENTITY_SEEDS: std::ops::Range<u64> = 1 << 30..1 << 31;
-/// From this seed on, the array can't fence and the hosts have a fence agent (R20).
-pub const FENCE_AGENT_SEEDS: u64 = 1 << 32;
-/// From this one on, the only fault is that a host or a rack dies for good, and no operator helps.
+/// From this seed on, the array can't fence, as a shared mount can't (R12).
+pub const SHARED_MOUNT_SEEDS: u64 = 1 << 32;
+/// From this one on, the only fault is that a host or a rack dies for good, and is reported off.
 pub const DEAD_RACK_SEEDS: u64 = 1 << 33;
 
 #[derive(Debug)]
@@ -34,8 +35,14 @@ pub struct Plan {
     pub fault_gap: Nanos,
     /// Crashes may go beyond the promise, so that disks have to wait for the operator (R8).
     pub loses_too_many: bool,
-    /// The operator ends the power-off orders that can't end by themselves.
-    pub is_attended: bool,
+    /// From then on there are no strays. That may be long after the other faults have ended.
+    pub last_fence: Nanos,
+    /// How often a stray remains one until then.
+    pub lasting_stray_percent: u64,
+    /// How often a host that crashes becomes a stray.
+    pub stray_crash_percent: u64,
+    /// How often etcd is lost just after step 1 of a takeover.
+    pub etcd_loss_percent: u64,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -87,12 +94,17 @@ impl Plan {
         }
         match seed {
             DEAD_RACK_SEEDS.. => plan.with_dead_rack(dice),
-            FENCE_AGENT_SEEDS.. if dice.percent(50) => plan.with_fence_agent(dice).with_silences_only(dice),
-            FENCE_AGENT_SEEDS.. => plan.with_fence_agent(dice),
+            SHARED_MOUNT_SEEDS.. if dice.percent(50) => plan.with_shared_mount(dice).with_silences_only(dice),
+            SHARED_MOUNT_SEEDS.. => plan.with_shared_mount(dice),
+            _ if FAILOVER_SEEDS.contains(&seed) => plan.with_failovers(dice),
             _ if NEW_DATA_SEEDS.contains(&seed) => plan.with_new_data(dice),
             _ if INDEX_SEEDS.contains(&seed) => plan.varied(dice).with_indexes(dice),
             _ => plan.varied(dice),
         }
+    }
+
+    pub fn goes_back(&self) -> bool {
+        self.faults.contains(&Fault::GoBack)
     }
 
     fn ordinary(dice: &mut Dice, ring_blocks: u64) -> Plan {
@@ -111,7 +123,10 @@ impl Plan {
             faults_end,
             fault_gap: faults_end / dice.pick(&[6, 15, 30]),
             loses_too_many: dice.percent(8),
-            is_attended: true,
+            last_fence: 0,
+            lasting_stray_percent: 0,
+            stray_crash_percent: 0,
+            etcd_loss_percent: 0,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
@@ -180,6 +195,50 @@ impl Plan {
         }
     }
 
+    /// Owners become strays one after another, amid few or many other faults. Each theme adds what one clause is about.
+    fn with_failovers(self, dice: &mut Dice) -> Plan {
+        let mut plan = if dice.percent(35) { self.with_new_data(dice) } else { Plan { disks: 1, ..self } };
+        if dice.percent(50) {
+            plan.faults = vec![Fault::RestartGuest, Fault::Migrate, dice.pick(&[Fault::Drain, Fault::RestartArray])];
+            plan.weather = Weather { stragglers: plan.weather.stragglers, ..Weather::default() };
+        }
+        let share = plan.faults.len().div_ceil(dice.pick(&[2, 4]));
+        plan.faults.extend([Fault::LoseOwner, Fault::TrapFailover].repeat(share));
+        plan.weather.held_ops = dice.pick(&[0, 20, 60, 100]);
+        plan.weather.released_ops = dice.pick(&[1, 5, 25]);
+        plan.weather.late_fences = dice.pick(&[0, 0, 0, 20]);
+        let faults_end = dice.between(8 * SECOND, 24 * SECOND);
+        let plan = Plan {
+            setup: Setup { hosts: plan.setup.replicas + dice.pick(&[2, 3, 4, 5]), ..plan.setup },
+            faults_end,
+            fault_gap: dice.pick(&[500, 1000, 2000]) * MILLISECOND,
+            last_fence: faults_end + if dice.percent(3) { 180 * SECOND } else { dice.pick(&[0, 0, 16 * SECOND]) },
+            lasting_stray_percent: dice.pick(&[0, 10, 50, 100]),
+            stray_crash_percent: dice.pick(&[0, 50, 100]),
+            extent_blocks: plan.extent_blocks.min(96),
+            longest_request_blocks: plan.longest_request_blocks.min(12),
+            write_percent: dice.pick(&[50, 80]),
+            burst_gap: faults_end / dice.pick(&[20, 50]),
+            has_durable_flush: true,
+            flush_percent: dice.pick(&[0, 0, 20]),
+            guest_patience: dice.pick(&[2 * SECOND, 4 * SECOND, faults_end]),
+            ..plan
+        };
+        let with = |fault, mut plan: Plan| {
+            plan.faults.extend([fault].repeat(share));
+            plan
+        };
+        match dice.below(100) {
+            _ if plan.goes_back() => plan,
+            0..25 => Plan { is_calm: false, ..plan.with_power_cuts(dice) },
+            25..35 => with(Fault::LoseEtcd, Plan { loses_too_many: true, etcd_loss_percent: 30, ..plan }),
+            35..45 => Plan { weather: Weather { refused_writes: dice.pick(&[10, 40]), ..plan.weather }, ..plan },
+            45..50 => plan.deleting(dice),
+            50..55 => Plan { disks: 3, ..plan },
+            _ => plan,
+        }
+    }
+
     pub fn with_power_cuts(mut self, dice: &mut Dice) -> Plan {
         self.faults.extend([Fault::PowerCut, Fault::Trap].repeat(1 + self.faults.len() / 8));
         let (flush_percent, has_durable_flush) = (dice.pick(&[0, 30, 80]), dice.percent(70));
@@ -219,16 +278,14 @@ impl Plan {
         Plan { has_indexes: true, write_percent: dice.pick(&[2, 10, 50]), disks: dice.pick(&[1, 2, 3]), ..self }
     }
 
-    /// Hosts fall silent for long enough to be powered off, often two at a time, while their disks are on the move.
-    fn with_fence_agent(mut self, dice: &mut Dice) -> Plan {
+    /// Hosts fall silent for long, often two at a time, while their disks are on the move.
+    fn with_shared_mount(mut self, dice: &mut Dice) -> Plan {
         self.faults.extend([Fault::Silence].repeat(1 + self.faults.len() / dice.pick(&[1, 3])));
-        self.faults.push(Fault::TrapIssuer);
-        let fence_agent = Some(dice.pick(&[FenceAgent::OffOnly, FenceAgent::OffAndStatus]));
-        let (hung_writes, agent_failures) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
+        let (hung_writes, missed_reports) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
         let faults_end = dice.between(10 * SECOND, 40 * SECOND);
         Plan {
-            setup: Setup { hosts: self.setup.replicas + dice.pick(&[2, 3, 4]), fence_agent, ..self.setup },
-            weather: Weather { hung_writes, agent_failures, ..self.weather },
+            setup: Setup { hosts: self.setup.replicas + dice.pick(&[2, 3, 4]), is_shared_mount: true, ..self.setup },
+            weather: Weather { hung_writes, missed_reports, ..self.weather },
             faults_end,
             fault_gap: dice.pick(&[700, 1500, 3000]) * MILLISECOND,
             disks: dice.pick(&[2, 3, 5]),
@@ -240,12 +297,12 @@ impl Plan {
         }
     }
 
-    /// No host crashes by itself, so nothing can excuse a loss. Few hosts share many logs, so a wrong power-off loses one.
+    /// No host crashes, and few hosts share many logs.
     fn with_silences_only(self, dice: &mut Dice) -> Plan {
-        let Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, .. } = self.weather;
+        let Weather { hung_writes, missed_reports, late_etcd_ops, stragglers, .. } = self.weather;
         Plan {
             setup: Setup { hosts: dice.pick(&[3, 4]), replicas: 1, ..self.setup },
-            weather: Weather { hung_writes, agent_failures, late_etcd_ops, stragglers, ..Weather::default() },
+            weather: Weather { hung_writes, missed_reports, late_etcd_ops, stragglers, ..Weather::default() },
             faults: vec![Fault::Silence],
             fault_gap: dice.pick(&[2, 4]) * SECOND,
             loses_too_many: false,
@@ -255,14 +312,13 @@ impl Plan {
     }
 
     fn with_dead_rack(self, dice: &mut Dice) -> Plan {
-        let plan = self.with_fence_agent(dice);
+        let plan = self.with_shared_mount(dice);
         let domains = plan.setup.replicas + 2;
         Plan {
             setup: Setup { hosts: domains * dice.pick(&[1, 2, 3]), domains, ..plan.setup },
             weather: Weather { stragglers: plan.weather.stragglers, ..Weather::default() },
             faults: vec![Fault::KillRack, Fault::Migrate],
             loses_too_many: false,
-            is_attended: false,
             follow_up_percent: 0,
             disks: 8,
             ..plan
@@ -355,7 +411,7 @@ fn choose_setup(dice: &mut Dice) -> Setup {
         array_op_time: dice.pick(&[0, 50 * MICROSECOND, 5 * MILLISECOND]),
         hint_percent: dice.pick(&[0, 50, 100]),
         through_wire: dice.percent(10),
-        fence_agent: None,
+        is_shared_mount: false,
     }
 }
 
@@ -378,8 +434,10 @@ fn choose_weather(dice: &mut Dice) -> Weather {
         late_array_ops: chance(25),
         hiccups: chance(20),
         stragglers: 80,
+        held_ops: 0,
+        released_ops: 0,
+        late_fences: 0,
         hung_writes: 0,
-        agent_failures: 0,
-        slow_agents: 0,
+        missed_reports: 0,
     }
 }

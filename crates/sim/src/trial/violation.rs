@@ -25,6 +25,8 @@ pub enum Symptom {
     NotLogged,
     /// A disk was deleted while it served a client, or went on serving one.
     ServedAfterDelete,
+    /// A disk is drained, and a ring that it has left is still listed or takes space.
+    RingNotFreed,
     TooMuchMemory,
     /// The faults are over, and the cluster doesn't recover.
     Stuck,
@@ -32,10 +34,6 @@ pub enum Symptom {
     MessageStorm,
     /// A host did what the interfaces forbid.
     Misuse,
-    /// The fence agent was started for a host that answered.
-    WrongPowerOff,
-    /// The fence agent destroyed the last copy of a log.
-    LostByPowerOff,
     Panic,
 }
 
