@@ -26,6 +26,7 @@ def parse_arguments():
     source.add_argument("--check", type=Path, metavar="RECORD", help="only check the record of an earlier run")
     parser.add_argument("--backend", choices=["stand-in", "files", "mount"], default="stand-in")
     parser.add_argument("--replicas", type=int, default=1)
+    parser.add_argument("--hosts", type=int, help="N + 3 unless given. With N + 5, four owners in a row can be away")
     parser.add_argument("--seconds", type=float, default=240, help="no episode starts later than this")
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and the requests, but not how they interleave")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, help="only these, and each at least once")
@@ -56,7 +57,8 @@ def play(rig, arguments):
 
 def run(arguments, folder):
     record = Record(folder / "record.jsonl")
-    lab = Lab(arguments.programs.resolve(), folder / "lab", arguments.backend, arguments.replicas, record)
+    hosts = arguments.hosts or arguments.replicas + 3
+    lab = Lab(arguments.programs.resolve(), folder / "lab", arguments.backend, arguments.replicas, hosts, record)
     rig = Rig(lab, record, arguments.seed)
     threading.excepthook = lambda failure: rig.observe("errors", False, f"a client has failed: {failure.exc_value!r}")
     lab.up()
@@ -79,6 +81,9 @@ def report(events):
     faults = collections.Counter(event["fault"] for event in events if event["kind"] == "fault")
     print(f"{sum(faults.values())} faults: " + ", ".join(f"{count} {fault}" for fault, count in faults.most_common()))
     print(f"{sum(event['blocks'] for event in events if event['kind'] == 'direct-writes')} blocks were written directly")
+    print(f"{sum(1 for event in events if event.get('stretches'))} looks found a chain with stretches")
+    if seconds := sorted(verdict.failover_seconds):
+        print(f"After an owner had gone, a disk took a write in {seconds[len(seconds) // 2]:.1f} s at the median, and {seconds[-1]:.1f} s at most")
     print(f"{'Promise':<56}{'Checks':>9}{'Broken':>8}")
     for promise, title in PROMISES.items():
         print(f"{title:<56}{verdict.checks[promise]:>9}{len(verdict.violations.get(promise, [])):>8}")

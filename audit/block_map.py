@@ -1,15 +1,19 @@
 """Reads from a disk's redo log which blocks its volume holds. The disk on the array is its origin, overlaid by those.
 
-A redo log has notes in blocks 0 and 8, a ring from block 16 on, and then two equal slots for the block map. Python has
-no BLAKE3, so no hash is computed here: a header counts if it names its own position and the hash that precedes it.
+A redo log has four rings. Ring r has its notes in blocks r and 8 + r. From block 16 on, each ring is followed by two slots
+for the block map. Python has no BLAKE3, so no hash is computed here: a header counts if it names its own position and the
+hash that precedes it.
 """
 
+import collections
 import io
 import struct
 
 BLOCK_BYTES = 4096
-NOTE_BLOCKS = [0, 8]
+RINGS = 4
+NOTE_BLOCKS = [slot + ring for slot in (0, 8) for ring in range(RINGS)]
 RING_START = 16
+POSITIONS_PER_RING = 1 << 60
 NOTE_PREFIX = b"blockpool redo\n\0"
 FORMAT = 2
 HASH_BYTES = 32
@@ -17,13 +21,13 @@ DATA_ENTRY, ZEROS_ENTRY, IN_PLACE_ENTRY = range(3)
 ROARING_WITH_RUNS = 12347
 LONGEST_ROARING_ARRAY = 4096
 
+# `listed` and `in_ring` are sets of blocks. One that has an entry in a ring is on the volume only once it has been applied,
+# as by a drain. `stretches` counts the parts of the chain that lie in earlier rings.
+BlockMap = collections.namedtuple("BlockMap", "listed in_ring stretches")
+
 
 def read_block_map(read, size):
-    """Returns two sets of blocks: those that are listed, and those that have an entry in the ring.
-
-    `read(offset, length)` reads the redo log, which has `size` bytes. A block of the second set is on the volume only
-    once it has been applied, as by a drain.
-    """
+    """`read(offset, length)` reads the redo log, which has `size` bytes."""
 
     def read_blocks(first, count):
         return read(first * BLOCK_BYTES, count * BLOCK_BYTES) if count else b""
@@ -55,39 +59,62 @@ class _Fields(io.BytesIO):
     def words(self, count):
         return struct.unpack(f"<{count}H", self.read(2 * count))
 
+    def point(self):
+        """A place between two batches: its position, and the hash of the header before it."""
+        position, previous, _version = self.number(), self.read(HASH_BYTES), self.numbers(2)
+        return position, previous
+
+
+class _Note:
+    def __init__(self, fields):
+        _checksum, format_number = fields.read(HASH_BYTES), int.from_bytes(fields.read(4), "little")
+        if format_number != FORMAT:
+            raise ValueError("the audit doesn't know this redo log's format")
+        self.number, _key, first_ring_blocks = fields.number(), fields.read(HASH_BYTES), fields.number()
+        self.start, _logged, (self.map_slot, self.record_blocks) = fields.point(), fields.numbers(2), fields.numbers(2)
+        _hash, _snapshot_blocks, self.additions = fields.read(HASH_BYTES), fields.number(), fields.read(fields.number())
+        self.ring_blocks = [first_ring_blocks] + [fields.number()] * (RINGS - 1)
+        self.generation = fields.number()
+        self.stretches = [(fields.point(), fields.point()) for _ in range(fields.number())]
+
 
 def _newest_note(notes):
-    """Returns the note's fields, from the one after its number."""
-    found = {}
-    for block in NOTE_BLOCKS:
-        note = _Fields(notes[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES])
-        if note.read(len(NOTE_PREFIX)) == NOTE_PREFIX:
-            note.read(HASH_BYTES)
-            if int.from_bytes(note.read(4), "little") != FORMAT:
-                raise ValueError("the audit doesn't know this redo log's format")
-            found[note.number()] = note
-    return found[max(found)]
+    slots = (_Fields(notes[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES]) for block in NOTE_BLOCKS)
+    found = [_Note(slot) for slot in slots if slot.read(len(NOTE_PREFIX)) == NOTE_PREFIX]
+    return max(found, key=lambda note: (note.generation, note.number))
 
 
 def _follow(note, read_blocks, size_blocks):
-    _key, (ring_blocks, position), previous = note.read(HASH_BYTES), note.numbers(2), note.read(HASH_BYTES)
-    _versions, (slot, record_blocks) = note.numbers(4), note.numbers(2)
-    _hash, _snapshot_blocks, additions = note.read(HASH_BYTES), note.number(), note.read(note.number())
-    listed = _roaring(additions) if additions else set()
+    slot_blocks = (size_blocks - RING_START - sum(note.ring_blocks)) // (2 * RINGS)
+    ring_starts = [RING_START + sum(note.ring_blocks[:ring]) + 2 * ring * slot_blocks for ring in range(RINGS)]
 
-    ring_end = RING_START + ring_blocks
-    records = read_blocks(ring_end + slot * (size_blocks - ring_end) // 2, record_blocks)
+    def read_header(position):
+        ring, offset = divmod(position, POSITIONS_PER_RING)
+        return _Fields(read_blocks(ring_starts[ring] + offset % note.ring_blocks[ring], 1))
+
+    found = BlockMap(_roaring(note.additions) if note.additions else set(), set(), len(note.stretches))
+    ring = note.start[0] // POSITIONS_PER_RING
+    records = read_blocks(ring_starts[ring] + note.ring_blocks[ring] + note.map_slot * slot_blocks, note.record_blocks)
     while records:
         end = 4 + int.from_bytes(records[:4], "little")
-        listed |= _roaring(records[4:end])
+        found.listed.update(_roaring(records[4:end]))
         records = records[end + -end % BLOCK_BYTES :]
 
-    in_ring, batch = set(), []
-    while True:
-        header = _Fields(read_blocks(RING_START + position % ring_blocks, 1))
+    for start, end in note.stretches:
+        if _add_batches(found, read_header, start, end) != end:
+            raise ValueError(f"the stretch from position {start[0]:#x} to {end[0]:#x} is not whole")
+    _add_batches(found, read_header, note.start)
+    return found
+
+
+def _add_batches(found, read_header, start, end=None):
+    """Adds the entries of the whole batches from `start` on, and returns the point where it stopped."""
+    (position, previous), batch = start, []
+    while (position, previous) != end:
+        header = read_header(position)
         own_hash = header.read(HASH_BYTES)
         if not any(own_hash) or header.number() != position or header.read(HASH_BYTES) != previous:
-            return listed, in_ring
+            break
         _versions, (ends_batch, entries) = header.numbers(4), header.numbers(2)
         position, previous = position + 1, own_hash
         for _ in range(entries):
@@ -98,7 +125,8 @@ def _follow(note, read_blocks, size_blocks):
             batch.append((kind, range(first, first + (1 if kind == DATA_ENTRY else header.number()))))
         while ends_batch and batch:
             kind, blocks = batch.pop()
-            (listed if kind == IN_PLACE_ENTRY else in_ring).update(blocks)
+            (found.listed if kind == IN_PLACE_ENTRY else found.in_ring).update(blocks)
+    return position, previous
 
 
 def _roaring(data):

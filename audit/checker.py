@@ -12,6 +12,8 @@ Times are seconds on one clock. `got` holds runs of values (content.py). The eve
     probe        a read of a whole disk, for the `promise` that it names. `got` is null if it wasn't served
     reopened     a disk's content after `disk reopen`, and its `volume`. Later events are judged from those
     restored     the content of a disk that was restored from a snapshot
+    failover     the disk's owner went away, and nobody fenced it `until` then
+    unfenced     for a time, a former owner of the disk could still write to the array
     observation  something that the fault driver saw for itself
     direct-writes  a host has counted more of them. Some must come in every minute or two until `faults-over`
 """
@@ -26,6 +28,8 @@ from content import BLOCK, UNKNOWN, ZEROS, from_runs
 
 # Longer than the guests are off in any episode.
 DIRECT_WRITES_SECONDS = 60
+# The documents say "within seconds".
+FAILOVER_SECONDS = 20
 
 PROMISES = {
     "1": "1. Drained and write-through writes are on the volume",
@@ -43,6 +47,10 @@ PROMISES = {
     "recover": "Losing etcd alone loses no write",
     "snapshot": "A restored snapshot is such a moment too",
     "old-copy": "An old copy of the array is not served",
+    "failover": "An absent owner's disks are served without a fence",
+    "unfenced": "Their volumes, drains and reopens wait for the fence",
+    "named": "The listing names the unfenced host",
+    "released": "A released volume is the disk",
     "direct": "The faults have met direct writes",
 }
 
@@ -51,6 +59,7 @@ class Verdict:
     def __init__(self):
         self.checks = collections.Counter()
         self.violations = collections.defaultdict(list)
+        self.failover_seconds = []
 
     def judge(self, promise, violation, checks=1):
         self.checks[promise] += checks
@@ -195,6 +204,30 @@ def _check_disk(verdict, creation, start, events, crashes):
                 verdict.judge(event["promise"], is_too_old and f"{_name(event)} is as at {moment}, before {event['no_older_than']}")
         elif event["kind"] == "restored":
             _check_moment(verdict, history, event, "snapshot", "snapshot")
+        elif event["kind"] == "failover":
+            _check_failover(verdict, event, events)
+        elif event["kind"] == "unfenced":
+            _check_unfenced(verdict, history, event, events)
+
+
+def _check_failover(verdict, failover, events):
+    writes = (event for event in events if "id" in event and event.get("error") == 0 and event["sent"] > failover["since"])
+    seconds = min((write["done"] for write in writes if write["done"] <= failover["until"]), default=inf) - failover["since"]
+    verdict.failover_seconds.append(seconds)
+    verdict.judge("failover", seconds > FAILOVER_SECONDS and f"{_name(failover)} took its first write after {seconds:.1f} s")
+
+
+def _check_unfenced(verdict, history, window, events):
+    """The volume gets no write that was first sent after the owner had gone, and no drain succeeds."""
+    since, violation = window["since"], None
+    for event in events:
+        if event["kind"] in ("drain", "look") and since < event["sent"] and event["done"] < window["until"]:
+            if event["kind"] == "drain":
+                violation = violation or f"{_name(event)} succeeded with no fence since {since}"
+            for sector, value in enumerate(from_runs(event.get("got", [])), event.get("sector", 0)):
+                if value not in (UNKNOWN, history.first_volume[sector]) and history.find(sector, value, 0, since) is None:
+                    violation = violation or f"{_name(event)}: sector {sector} was written with no fence since {since}"
+    verdict.judge("unfenced", violation)
 
 
 def _check_reads(verdict, history, reads, usual_promise):

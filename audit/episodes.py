@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+from absences import MOST_SERVED_IN_A_ROW, Absences
 from content import to_runs
 from guest import MOVE_CHANCE, SECTORS
 from lab import ARRAY, ETCD, CommandFailed
@@ -98,15 +99,50 @@ def power_cut_and_etcd_lost(rig):
     _cut_power(rig, lose_etcd=True)
 
 
+def unfenced(rig):
+    """One owner is away with no fence while disks move. After the late fence they drain, and one is released."""
+    _fence_late(rig, _absences(rig, 1))
+
+
+def unfenced_in_a_row(rig):
+    """Each successor goes away too, for as long as N + 1 hosts are left, and up to one more than the rings allow."""
+    _fence_late(rig, _absences(rig, min(len(rig.lab.hosts) - rig.lab.replicas - 1, MOST_SERVED_IN_A_ROW + 1)))
+
+
+def unfenced_and_delays(rig):
+    absences = _absences(rig, 1)
+    with _delays(rig, 2, [host for host in rig.lab.hosts if host not in absences.hosts]):
+        time.sleep(rig.random.uniform(1, 7))
+    rig.await_guests(except_of=rig.write_through_disks)
+    _fence_late(rig, absences)
+
+
+def unfenced_and_power_cut(rig):
+    """The other hosts lose power while chains have stretches. The absent ones come back only after the reopen."""
+    _cut_power(rig, lose_etcd=False, absences=_absences(rig, rig.random.randint(1, 2)))
+
+
+def unfenced_and_power_cut_and_etcd_lost(rig):
+    _cut_power(rig, lose_etcd=True, absences=_absences(rig, rig.random.randint(1, 2)))
+
+
+def unfenced_and_etcd_lost(rig):
+    """`recover` has to do without the absent host. The others hold every write, so none may be lost."""
+    _lose_etcd(rig, rig.random.choice([0, 0.2]), _absences(rig, 1))
+
+
+def unfenced_and_snapshot(rig):
+    """Disks are restored from before the late fence, and from after it."""
+    absences = _absences(rig, rig.random.randint(1, 2))
+    disks = absences.unfenced_disks
+    _restore_snapshot(rig, disks)
+    _fence_late(rig, absences)
+    _restore_snapshot(rig, [disk for disk in disks if disk in rig.all_disks])
+
+
 def snapshot(rig):
     """The array's folder is copied at one instant, and disks are restored from the copy beside their originals."""
-    lab = rig.lab
-    _note(rig, "snapshot")
-    with _copy_of_array(rig, "snapshot") as (folder, since, until):
-        for disk in rig.random.sample(rig.disks, 6) + rig.stream_disks:
-            lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored")
-            rig.record.add("restored", disk=disk, since=since, until=until, got=rig.read_disk("restored"))
-            rig.repeat_until_done("disk", "delete", "restored")
+    _restore_snapshot(rig, rig.random.sample(rig.disks, 6) + rig.stream_disks)
 
 
 def old_copy(rig):
@@ -136,7 +172,9 @@ def finish(rig):
 
 ANY_BACKEND = [crashes, crashes, crashes, delays, delays, orderly_restart, too_few_peers, owner_cut_off, owner_paused]
 ANY_BACKEND += [etcd_lost, etcd_lost_while_disks_move, power_cut, power_cut_and_etcd_lost]
-FILES_ONLY = [snapshot, old_copy, old_copy_under_running_hosts]
+ANY_BACKEND += [unfenced, unfenced_in_a_row, unfenced_and_delays, unfenced_and_etcd_lost]
+ANY_BACKEND += [unfenced_and_power_cut, unfenced_and_power_cut_and_etcd_lost]
+FILES_ONLY = [snapshot, unfenced_and_snapshot, old_copy, old_copy_under_running_hosts]
 
 
 def _note(rig, fault, subject=None):
@@ -155,6 +193,8 @@ def _delays(rig, count, hosts):
     lab, draw = rig.lab, rig.random
     kinds = ["pause", "cut", "one-way cut", "cut from etcd", "stall of etcd", "restart of etcd"]
     kinds += {"stand-in": ["stall of the array", "crash of the array"], "mount": ["stall of the array", "hang of one mount"], "files": []}[lab.backend]
+    if rig.absent_hosts and lab.backend == "mount":
+        kinds.remove("stall of the array")  # Healing it would heal the absent hosts' mounts too.
     with contextlib.ExitStack() as faults:
         for kind in draw.sample(kinds, count):
             host = draw.choice(hosts)
@@ -180,30 +220,70 @@ def _delays(rig, count, hosts):
                 faults.enter_context(lab.paused(ARRAY))
             else:
                 lab.command("mount-fault", "hang", *(["--host", host] if kind == "hang of one mount" else []))
-                faults.callback(lab.command, "mount-heal")
+                faults.callback(lab.command, "mount-heal", *(["--host", host] if kind == "hang of one mount" else []))
             time.sleep(draw.uniform(0, 1))
         yield
 
 
-def _lose_etcd(rig, move_chance):
+def _absences(rig, count):
+    """Takes `count` owners away in turn. Their disks then move about, and their writes may land."""
+    absences = Absences(rig)
+    for _ in range(count):
+        absences.add()
+    rig.set_move_chance(rig.random.choice([MOVE_CHANCE, 0.2]))
+    time.sleep(rig.random.uniform(1, 3))
+    if rig.random.random() < 0.6:
+        absences.let_writes_land()
+    time.sleep(rig.random.uniform(1, 3))
+    rig.set_move_chance(MOVE_CHANCE)
+    absences.record()
+    return absences
+
+
+def _fence_late(rig, absences):
+    absences.record()
+    absences.end()
+    rig.settle()
+    rig.drain(rig.all_disks)
+    with rig.watching:
+        for disk in rig.all_disks:
+            rig.look(disk)
+    if rig.lab.backend != "stand-in":
+        rig.release_a_stream()
+
+
+def _restore_snapshot(rig, disks):
+    _note(rig, "snapshot")
+    with _copy_of_array(rig, "snapshot") as (folder, since, until):
+        for disk in disks:
+            rig.lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored")
+            rig.record.add("restored", disk=disk, since=since, until=until, got=rig.read_disk("restored"))
+            rig.repeat_until_done("disk", "delete", "restored")
+
+
+def _present_hosts(rig):
+    return [host for host in rig.lab.hosts if host not in rig.absent_hosts]
+
+
+def _lose_etcd(rig, move_chance, absences=None):
     lab = rig.lab
     rig.set_move_chance(move_chance)
     time.sleep(2)
-    rig.await_guests()
+    rig.await_guests(except_of=rig.write_through_disks if absences else [])
     _note(rig, "loss of etcd while disks move" if move_chance else "loss of etcd")
     lab.empty_etcd()
     time.sleep(rig.random.uniform(0, 4))
     try:
-        lab.operate("recover")
+        lab.operate("recover", *(["--abandon-hosts"] if absences else []))
     except CommandFailed as refusal:
         rig.observe("recover", False, f"with every daemon running, {refusal}")
         lab.operate("recover", "--abandon-hosts")
     rig.power_off_guests()
-    rig.wait_for("the old daemons to end", lambda: [host for host in lab.hosts if lab.is_running(host)])
+    rig.wait_for("the old daemons to end", lambda: [host for host in _present_hosts(rig) if lab.is_running(host)])
     with rig.watching:
-        for host in lab.hosts:
+        for host in _present_hosts(rig):
             lab.command("restart", host)
-        _reopen(rig, lost_at=now(), promise="recover", may_lose_seconds=0)
+        _reopen(rig, now(), "recover", may_lose_seconds=0, absences=absences, etcd_is_new=True)
     rig.set_move_chance(MOVE_CHANCE)
 
 
@@ -213,18 +293,18 @@ def _cut_power_of_array(rig):
         rig.record.add("array-crash")
 
 
-def _cut_power(rig, lose_etcd):
-    lab = rig.lab
+def _cut_power(rig, lose_etcd, absences=None):
+    lab, hosts = rig.lab, _present_hosts(rig)
     # The limit of 10 s holds only while the array keeps up, so it is checked only after that long without a fault.
     is_calm = rig.random.random() < 0.4
     time.sleep(12 if is_calm else rig.random.uniform(0, 3))
     _note(rig, "power cut with the loss of etcd" if lose_etcd else "power cut")
     with rig.watching:
         lost_at = now()
-        for host in lab.hosts:
+        for host in hosts:
             lab.signal(host, signal.SIGSTOP)
         lab.signal(ETCD, signal.SIGKILL)
-        for host in lab.hosts:
+        for host in hosts:
             lab.command("power-off", host)
         _cut_power_of_array(rig)
         rig.power_off_guests()
@@ -233,16 +313,24 @@ def _cut_power(rig, lose_etcd):
             lab.operate("recover", "--abandon-hosts")
         else:
             lab.command("restart", ETCD, "--kill")
-        for host in lab.hosts:
+        for host in hosts:
             lab.command("restart", host, "--kill")
         rig.probe("waits")
-        _reopen(rig, lost_at, promise="bound", may_lose_seconds=10 if is_calm else None)
+        _reopen(rig, lost_at, "bound", may_lose_seconds=10 if is_calm else None, absences=absences, etcd_is_new=lose_etcd)
 
 
-def _reopen(rig, lost_at, promise, may_lose_seconds):
+def _reopen(rig, lost_at, promise, may_lose_seconds, absences, etcd_is_new):
     rig.wait_for("takeovers", lambda: [disk["name"] for disk in rig.lab.disks() if disk["state"] == "recovering"])
     since = now()
-    rig.lab.operate("disk", "reopen", "--all", "--accept-data-loss")
+    reopen = ["disk", "reopen", "--all", "--accept-data-loss"]
+    if absences:
+        # The command reopens the disks, and then fails because it can't wait for them to be served.
+        with contextlib.suppress(CommandFailed):
+            rig.lab.operate(*reopen)
+        absences.end_after_reopen(etcd_is_new)
+        rig.repeat_until_done(*reopen)
+    else:
+        rig.lab.operate(*reopen)
     rig.find_redo_logs()
     for disk in rig.all_disks:
         no_older_than = None if may_lose_seconds is None else lost_at - may_lose_seconds

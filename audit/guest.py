@@ -25,14 +25,15 @@ _serials = itertools.count(2)
 class Guest(threading.Thread):
     REST_SECONDS = 0.01  # between rounds, on average
 
-    def __init__(self, disk, hosts, record, seed, read_only=False):
-        """`hosts` maps each host's name to its NBD address."""
+    def __init__(self, disk, hosts, absent_hosts, record, seed, read_only=False):
+        """`hosts` maps each host's name to its NBD address. The guest leaves a host as soon as it is in the set `absent_hosts`."""
         super().__init__(daemon=True)
         self.disk, self.read_only = disk, read_only
         self.host = None
         self.rounds = 0  # finished, and with a write unless the guest is read-only
         self.move_chance = MOVE_CHANCE  # with 0, the guest keeps to its host even if that fails
-        self._hosts, self._record, self._random = hosts, record, random.Random(f"{seed} {disk}")
+        self._hosts, self._absent_hosts = hosts, absent_hosts
+        self._record, self._random = record, random.Random(f"{seed} {disk}")
         self._connection = None
         self._former = None  # the host that the guest last left in good order, and its connection there
         self._abandoned = collections.deque()  # left open, so that their writes can still land as ghosts
@@ -85,14 +86,14 @@ class Guest(threading.Thread):
         patience = self._random.choice([1, 3, 10])
         attempts = [dict(request) for request in requests]
         try:
-            self.host = self.host or self._random.choice(sorted(self._hosts))
+            self.host = self.host or self._random.choice(sorted(self._hosts.keys() - self._absent_hosts))
             self._connection = self._connection or Connection(self._hosts[self.host], self.disk, min(patience, 3))
             self._exchange(self.host, self._connection, attempts, patience)
         except OSError:
             if self._connection:
                 self._abandon(self._connection)
             self._connection = None
-            if self.move_chance and self._random.random() < 0.7:
+            if self.host in self._absent_hosts or self.move_chance and self._random.random() < 0.7:
                 self.host = None
         unanswered = [request for request, attempt in zip(requests, attempts) if attempt.get("error") != 0]
         if unanswered:
@@ -108,7 +109,7 @@ class Guest(threading.Thread):
 
     def _exchange(self, host, connection, requests, patience):
         try:
-            connection.exchange(requests, patience, lambda: self._powered_off)
+            connection.exchange(requests, patience, lambda: self._powered_off or host == self.host and host in self._absent_hosts)
         finally:
             for request in requests:
                 self._record.add("request", disk=self.disk, host=host, **request)

@@ -1,5 +1,6 @@
 """A local cluster, reached only through the two programs' commands, lab.json and the lab's folder."""
 
+import collections
 import contextlib
 import ctypes
 import http.client
@@ -24,15 +25,16 @@ class CommandFailed(Exception):
 
 
 class Lab:
-    def __init__(self, programs, folder, backend, replicas, record):
+    def __init__(self, programs, folder, backend, replicas, host_count, record):
         self.folder, self.backend, self.replicas = folder, backend, replicas
         self.volumes = folder / "volumes"
         self.hosts = {}  # the NBD address of each, by name
-        self._programs, self._record = programs, record
+        self._programs, self._host_count, self._record = programs, host_count, record
+        self._pauses = collections.Counter()  # by node
 
     def up(self):
         """Starts the cluster, and moves the calling thread into its network. Later threads and commands inherit that."""
-        options = ["--hosts", self.replicas + 3, "--replicas", self.replicas, "--backend", self.backend]
+        options = ["--hosts", self._host_count, "--replicas", self.replicas, "--backend", self.backend]
         if self.backend != "files":
             options += ["--array-latency", "2ms", "--array-option=--volatile-cache"]
         self.command("up", *options, "--memory", "16MiB", "--namespaces")
@@ -70,13 +72,17 @@ class Lab:
 
     @contextlib.contextmanager
     def paused(self, *nodes):
+        """Pauses may nest. A node goes on when the last of them ends."""
+        self._pauses.update(nodes)
         try:
             for node in nodes:
                 self.signal(node, signal.SIGSTOP)
             yield
         finally:
+            self._pauses.subtract(nodes)
             for node in nodes:
-                self.signal(node, signal.SIGCONT)
+                if not self._pauses[node]:
+                    self.signal(node, signal.SIGCONT)
 
     @contextlib.contextmanager
     def cut(self, node, others, one_way=False):
@@ -115,7 +121,6 @@ class Lab:
             return decode(os.pread(volume.fileno(), count * SECTOR, sector * SECTOR))
 
     def read_block_map(self, redo_log, timeout):
-        """Returns the listed blocks, and those with an entry in the ring."""
         if self.backend == "stand-in":
             with contextlib.closing(Connection(self._manifest()["array"]["nbd"], redo_log, timeout)) as connection:
                 return read_block_map(lambda offset, length: connection.read_bytes(offset, length, timeout), connection.size)

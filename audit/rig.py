@@ -27,6 +27,8 @@ class Rig:
     def __init__(self, lab, record, seed):
         self.lab, self.record, self.random = lab, record, random.Random(seed)
         self.disks = []  # those that faults are aimed at, which leaves out the streams'
+        self.absent_hosts = set()  # known to be away, so that no guest is run there
+        self.write_through_disks = []
         self._streams, self._stream_numbers = [], itertools.count()
         self._redo_logs = {}  # by disk
         self.watching = threading.Lock()  # held to keep the watcher away from the array
@@ -43,6 +45,8 @@ class Rig:
             for disk, first_value in [(f"clone-{number}", IMAGE_VALUE), (f"blank-{number}", ZEROS)]:
                 if setting:
                     self.lab.operate("disk", setting, disk, "on")
+                if setting == "write-through":
+                    self.write_through_disks.append(disk)
                 self.disks.append(disk)
                 self._add_guest(disk, first_value, setting)
         self.renew_streams()
@@ -62,7 +66,7 @@ class Rig:
 
     def renew_streams(self):
         """Starts two new streams once the latest have half filled their disks, and deletes the disks that are full."""
-        if all(stream.next_sector > SECTORS // 2 for stream in self._streams[-2:]):
+        if len(self._streams) < 2 or all(stream.next_sector > SECTORS // 2 for stream in self._streams[-2:]):
             number = next(self._stream_numbers)
             clone, blank = f"stream-clone-{number}", f"stream-blank-{number}"
             self.lab.operate("disk", "clone", clone, "--from", IMAGE)
@@ -78,6 +82,18 @@ class Rig:
                 self._streams.remove(stream)
                 self._guests.remove(stream)
             self.repeat_until_done("disk", "delete", stream.disk)
+
+    def release_a_stream(self):
+        """Its volume alone must then be the disk."""
+        stream = self.random.choice(self._streams)
+        self._shut_down(stream)
+        with self.watching:
+            self._streams.remove(stream)
+            self._guests.remove(stream)
+        self.repeat_until_done("disk", "release", stream.disk)
+        sent, got = now(), to_runs(self.lab.read_volume(stream.disk, 0, SECTORS, 30))
+        self.record.add("probe", promise="released", disk=stream.disk, sent=sent, got=got, done=now())
+        self.renew_streams()
 
     def owned_disks(self):
         """The listing's rows of the disks that faults are aimed at, if they have an owner."""
@@ -115,11 +131,14 @@ class Rig:
         for host in self.lab.hosts:
             self.observe("daemons", self.lab.is_running(host), f"{host} has ended by itself")
         self.await_guests()
-        self.wait_for("copies", lambda: [d for d in self.lab.disks() if d["state"] in ("waiting", "recovering") or d["short_of_copies"]])
+        self.await_copies()
         self.observe("recovers", True)
 
-    def await_guests(self):
-        targets = {guest: guest.rounds + 2 for guest in self._guests}
+    def await_copies(self):
+        self.wait_for("copies", lambda: [d for d in self.lab.disks() if d["state"] in ("waiting", "recovering") or d["short_of_copies"]])
+
+    def await_guests(self, except_of=()):
+        targets = {guest: guest.rounds + 2 for guest in self._guests if guest.disk not in except_of}
         self.wait_for("guests", lambda: [guest.disk for guest, target in targets.items() if guest.rounds < target])
 
     def wait_for(self, subject, missing):
@@ -165,6 +184,11 @@ class Rig:
         self.wait_for(disk, lambda: runs.extend(self._read_through_any_host(disk, 30)))
         return runs
 
+    def is_served(self, disk):
+        with contextlib.suppress(OSError):
+            return bool(self._read_through_any_host(disk, 2))
+        return False
+
     def read_back(self, promise):
         """Records all of every disk. The guests must be off."""
         for disk in self.all_disks:
@@ -184,6 +208,14 @@ class Rig:
                 self.look(disk, promise=promise)
 
         with _in_threads(probe_disk, self.all_disks):
+            pass
+
+    def try_to_drain(self, disks, seconds):
+        def drain_disk(disk):
+            with contextlib.suppress(CommandFailed):
+                self.drain([disk], timeout=seconds)
+
+        with _in_threads(drain_disk, disks):
             pass
 
     @contextlib.contextmanager
@@ -208,15 +240,16 @@ class Rig:
     def look(self, disk, sector=0, count=SECTORS, timeout=30, **fields):
         """Records a part of a volume and of its block map. The volume is read twice, since a read may meet a write."""
         sent = now()
-        listed, in_ring = self.lab.read_block_map(self._redo_logs[disk], timeout)
+        listed, in_ring, stretches = self.lab.read_block_map(self._redo_logs[disk], timeout)
         unlisted = set(range(sector // BLOCK, (sector + count) // BLOCK)) - listed
-        fields.update(unlisted=sorted(unlisted - in_ring), in_ring=sorted(unlisted & in_ring))
+        fields.update(unlisted=sorted(unlisted - in_ring), in_ring=sorted(unlisted & in_ring), stretches=stretches)
         first, second = (self.lab.read_volume(disk, sector, count, timeout) for _ in range(2))
         got = to_runs(one if one == other else UNKNOWN for one, other in zip(first, second))
         self.record.add("look", disk=disk, sector=sector, sent=sent, got=got, done=now(), **fields)
 
     def _read_through_any_host(self, disk, timeout):
-        return read_once(random.choice(list(self.lab.hosts.values())), disk, 0, SECTORS, timeout)
+        host = random.choice(sorted(self.lab.hosts.keys() - self.absent_hosts))
+        return read_once(self.lab.hosts[host], disk, 0, SECTORS, timeout)
 
     def _add_guest(self, disk, first_value, setting):
         row = next((row for row in self.lab.disks() if row["name"] == disk), {})
@@ -225,7 +258,8 @@ class Rig:
         is_linked = row.get("linked") and self.lab.backend != "stand-in"
         volume = [[ZEROS if is_linked else first_value, SECTORS]]
         self.record.add("disk", disk=disk, setting=setting, got=[[first_value, SECTORS]], volume=volume)
-        guest = (Stream if setting == "stream" else Guest)(disk, self.lab.hosts, self.record, self._seed, setting == "read-only")
+        kind = Stream if setting == "stream" else Guest
+        guest = kind(disk, self.lab.hosts, self.absent_hosts, self.record, self._seed, setting == "read-only")
         self._guests.append(guest)
         guest.start()
         return guest

@@ -148,8 +148,31 @@ class Answers(unittest.TestCase):
         self.assertEqual(broken(write(0, 40, 7, 8, error=errno.EIO)), ["errors"])
 
     def test_what_the_driver_saw_counts(self):
-        for promise in ["recovers", "daemons"]:
+        for promise in ["recovers", "daemons", "named"]:
             self.assertEqual(broken(others=[{"kind": "observation", "at": 1, "promise": promise, "held": False, "otherwise": ""}]), [promise])
+
+
+class Absences(unittest.TestCase):
+    def test_a_disk_takes_a_write_soon_after_its_owner_has_gone_and_before_any_fence(self):
+        failover = {"kind": "failover", "since": 7, "until": 40}
+        self.assertEqual(broken(write(0, 40, 8, 12), failover), [])
+        for wrong in [write(0, 40, 8, 30), write(0, 40, 8, None), write(0, 40, 6.5, 7.1), read([30, 20], 8)]:
+            self.assertEqual(broken(wrong, failover), ["failover"])
+        self.assertEqual(broken(write(0, 40, 8, 12), {**failover, "until": 11}), ["failover"])
+
+    def test_only_the_former_owners_writes_reach_the_volume_before_the_fence(self):
+        window = {"kind": "unfenced", "since": 4.5, "until": 10}
+        self.assertEqual(broken(look([0, 0], 7), look([10, 20], 8), look([30, 20], 11), window), [])
+        self.assertEqual(broken(look([30, 20], 8), window), ["unfenced"])
+
+    def test_no_drain_succeeds_before_the_fence(self):
+        window = {"kind": "unfenced", "since": 4.5, "until": 10}
+        self.assertEqual(broken(drain(7, 11), window), [])
+        self.assertEqual(broken(drain(7, 9), window), ["unfenced"])
+
+    def test_a_released_volume_has_every_write(self):
+        self.assertEqual(broken(probe([30, 20], "released")), [])
+        self.assertEqual(broken(probe([10, 20], "released")), ["released"])
 
 
 class Moments(unittest.TestCase):
