@@ -328,7 +328,6 @@ def _reopen(rig, lost_at, promise, may_lose_seconds, absences, etcd_is_new):
         with contextlib.suppress(CommandFailed):
             rig.lab.operate(*reopen)
         absences.end_after_reopen(etcd_is_new)
-        rig.repeat_until_done(*reopen)
     else:
         rig.lab.operate(*reopen)
     rig.find_redo_logs()
