@@ -324,10 +324,11 @@ def _reopen(rig, lost_at, promise, may_lose_seconds, absences, etcd_is_new):
     since = now()
     reopen = ["disk", "reopen", "--all", "--accept-data-loss"]
     if absences:
-        # The command reopens the disks, and then fails because it can't wait for them to be served.
+        # The command reopens the disks, and then fails because it can't drain them.
         with contextlib.suppress(CommandFailed):
             rig.lab.operate(*reopen)
         absences.end_after_reopen(etcd_is_new)
+        rig.repeat_until_done("drain")
     else:
         rig.lab.operate(*reopen)
     rig.find_redo_logs()
