@@ -7,8 +7,7 @@
 //! has returned. The writer holds a lock on the file for as long as it lives. The file is never flushed, so it says
 //! nothing after a reboot, which is proof by itself.
 
-use super::marks::WriterId;
-use super::writes::Target;
+use crate::fencing::{Target, WriterId};
 use blockpool_block::VolumeId;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};

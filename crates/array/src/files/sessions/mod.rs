@@ -1,35 +1,23 @@
-//! Sessions and fencing (R12) on storage that has neither.
-//!
-//! A session belongs to a [`Writer`] process, and its state is kept on the mount ([`marks`]). Powering a host off takes
-//! its VMs down, so that is the last resort. A session is marked as fenced by the first of:
-//! - its writer, when asked or when its daemon has gone, once its writes have returned ([`answering`]);
-//! - its daemon, if the writer has died, once it can account for every write;
-//! - a later daemon on that machine, on proof that the kernel holds none of the writes ([`holder`], [`in_flight`]);
-//! - whoever has been told that the host is off, if the session was opened before the question.
-//!
-//! A host that ends its own session and opens the next changes nothing on the mount, so it can do so on a full array.
+//! A daemon's sessions, each of which belongs to a [`Writer`] process. This module runs the protocol of
+//! [`crate::fencing`] on real files.
 
-mod answering;
-mod asking;
-mod holder;
+mod blocking;
+pub mod holder;
 mod in_flight;
 mod marks;
-mod writes;
 
-pub use answering::{Answering, LOOK_EVERY};
-pub use holder::{Holder, writes_end_with_process};
+pub use blocking::{SystemClock, block_on};
 pub use in_flight::InFlight;
-pub use marks::{ALL_SESSIONS, Counter, Root, WriterId};
-pub use writes::Writes;
+pub use marks::{MarkFiles, Root};
 
 use super::directory::{Directory, if_present};
 use super::handles::Handle;
 use super::writer::Writer;
+use crate::fencing::{self, ALL_SESSIONS, LOOK_EVERY, StandIn, WriterId};
 use crate::{Change, Error, FenceConfig, Host};
-use answering::PATIENCE;
 use blockpool_block::{SessionId, VolumeId, VolumeName};
 use std::collections::HashSet;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -76,16 +64,16 @@ impl Sessions {
         if let Some(session) = self.state().next_session(directory.generation) {
             return Ok(session);
         }
-        let root = root_of(directory).map_err(|error| self.failure(&error))?;
-        let writer = Writer::start(&root, &self.mount_point, host).map_err(|error| {
+        let root = self.root_of(directory).map_err(|error| self.failure(&error))?;
+        let writer = Writer::start(&root, host).map_err(|error| {
             // An array that is too full for new files still takes marks.
-            settle(&root, host, &mut writers_of(&root, &self.mount_point, host).unwrap_or_default());
+            settle(host, &mut writers_of(&root, host).unwrap_or_default());
             self.failure(&error)
         })?;
         let (successor, session) = (Arc::downgrade(&writer), writer.id().session(0));
-        let (host, mount_point) = (host.clone(), self.mount_point.clone());
+        let host = host.clone();
         self.state().writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
-        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &mount_point, &host, &successor));
+        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &host, &successor));
         Ok(session)
     }
 
@@ -124,52 +112,37 @@ impl Sessions {
         Ok(result)
     }
 
-    /// None if the session is not one of this daemon's. Its earlier sessions are closed too.
+    /// None if the session is not one of this daemon's.
     pub fn fence_own(&self, session: SessionId) -> Option<Result<(), Error>> {
         let (writer, _) = self.state().writer_of(session)?;
-        let (_, number) = WriterId::of(session);
-        writer.writes().close_below(number + 1);
-        let unfinished = writer.writes().unfinished(number..number + 1, PATIENCE);
-        if !unfinished.is_empty() {
-            return Some(Err(Error::StillWriting { volumes: Some(writes::volumes(&unfinished)) }));
-        }
-        let mut state = self.state();
-        state.written.retain(|(of, _)| *of != session);
-        state.unflushable.retain(|(of, _)| *of != session);
-        Some(Ok(()))
+        Some(block_on(writer.writes().give_up(&SystemClock, WriterId::of(session).1)).inspect(|()| {
+            let mut state = self.state();
+            state.written.retain(|(of, _)| *of != session);
+            state.unflushable.retain(|(of, _)| *of != session);
+        }))
     }
 
     pub fn fence_other(&self, directory: &Directory, session: SessionId) -> io::Result<Result<(), Error>> {
         let (writer, number) = WriterId::of(session);
-        asking::ask(&root_of(directory)?.marks(writer), number, self.grace)
+        block_on(fencing::ask(&self.root_of(directory)?.marks(writer), &SystemClock, number, self.grace))
     }
 
     /// Gives the last session of each writer that has not confirmed. It still finds the request if it wakes up.
     pub fn fence_all(&self, directory: &Directory) -> io::Result<Vec<(String, SessionId)>> {
-        let root = &root_of(directory)?;
-        let holders = if_present(Holder::list(root))?.unwrap_or_default();
+        let root = &self.root_of(directory)?;
+        let holders = if_present(holder::list(root))?.unwrap_or_default();
+        let ask = &|writer| block_on(fencing::ask(&root.marks(writer), &SystemClock, ALL_SESSIONS - 1, LEAST_GRACE));
         let answers: Vec<_> = std::thread::scope(|scope| {
-            let ask = |writer| scope.spawn(move || asking::ask(&root.marks(writer), ALL_SESSIONS - 1, LEAST_GRACE));
-            let threads: Vec<_> = holders.iter().map(|holder| ask(holder.writer)).collect();
+            let threads: Vec<_> = holders.iter().map(|holder| scope.spawn(|| ask(holder.writer))).collect();
             threads.into_iter().map(|thread| thread.join().expect("asking doesn't panic")).collect()
         });
         let unfenced = holders.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
         Ok(unfenced.map(|(holder, _)| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
     }
 
-    /// Marks this session and its writer's earlier ones, but no later one: if the report is false, the writer lives and
-    /// opens more. The request comes before the mark, so that such a writer closes the marked sessions at its next look.
     pub fn mark_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
         let (writer, number) = WriterId::of(session);
-        let marks = root_of(directory)?.marks(writer);
-        for counter in [Counter::Revoked, Counter::Fenced] {
-            match marks.raise(counter, number + 1) {
-                // A writer whose file of requests is missing or damaged closes all its sessions by itself.
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {}
-                raised => raised?,
-            }
-        }
-        Ok(())
+        block_on(fencing::report_off(&self.root_of(directory)?.marks(writer), number))
     }
 
     pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
@@ -178,6 +151,10 @@ impl Sessions {
 
     pub fn failure(&self, error: &io::Error) -> Error {
         Error::Failed(format!("{}: {error}", self.mount_point.join(marks::FOLDER).display()))
+    }
+
+    fn root_of(&self, directory: &Directory) -> io::Result<Root> {
+        Ok(Root::new(directory.as_fd().try_clone_to_owned()?, &self.mount_point))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -205,18 +182,14 @@ impl State {
     }
 }
 
-fn root_of(directory: &Directory) -> io::Result<Root> {
-    directory.as_fd().try_clone_to_owned().map(Root::new)
-}
-
-/// Goes on until this host's other writers are all fenced and cleared away, or a later writer has taken the task over.
-fn settle_earlier_writers(root: &Root, mount_point: &Path, host: &Host, successor: &Weak<Writer>) {
+/// Goes on until this host's other writers are all settled, or a later writer has taken the task over.
+fn settle_earlier_writers(root: &Root, host: &Host, successor: &Weak<Writer>) {
     let mut earlier = None;
     while let Some(me) = successor.upgrade().filter(|it| !it.writes().are_all_closed()).map(|writer| writer.id()) {
-        earlier = earlier.or_else(|| writers_of(root, mount_point, host).ok());
+        earlier = earlier.or_else(|| writers_of(root, host).ok());
         if let Some(writers) = &mut earlier {
-            writers.retain(|(holder, _)| holder.writer != me);
-            settle(root, host, writers);
+            writers.retain(|stand_in| stand_in.writer() != me);
+            settle(host, writers);
             if writers.is_empty() {
                 return;
             }
@@ -225,18 +198,12 @@ fn settle_earlier_writers(root: &Root, mount_point: &Path, host: &Host, successo
     }
 }
 
-/// The host's writers, each with the means to answer in its place.
-fn writers_of(root: &Root, mount_point: &Path, host: &Host) -> io::Result<Vec<(Holder, Answering)>> {
-    let holders = Holder::list(root)?.into_iter().filter(|holder| holder.host == host.name);
-    Ok(holders.map(|holder| (holder.clone(), Answering::new(root.marks(holder.writer), mount_point.into()))).collect())
+fn writers_of(root: &Root, host: &Host) -> io::Result<Vec<StandIn<MarkFiles>>> {
+    let holders = holder::list(root)?.into_iter().filter(|holder| holder.host == host.name);
+    Ok(holders.map(|holder| StandIn::new(holder.clone(), root.marks(holder.writer))).collect())
 }
 
-/// Answers once for each dead writer that has left a list of its writes, and keeps those that are still to be settled.
-fn settle(root: &Root, host: &Host, writers: &mut Vec<(Holder, Answering)>) {
-    writers.retain_mut(|(holder, answering)| {
-        if let Some(writes) = holder.writes_left_behind(host) {
-            _ = answering.answer(&writes);
-        }
-        !holder.settle(root, host).unwrap_or(false)
-    });
+/// Stands in once for each of these writers, and keeps those that are still to be settled.
+fn settle(host: &Host, writers: &mut Vec<StandIn<MarkFiles>>) {
+    writers.retain_mut(|stand_in| !block_on(stand_in.for_earlier(host, &SystemClock)));
 }

@@ -11,7 +11,8 @@ mod wire;
 pub use process::serve_writes;
 
 use super::handles::Handle;
-use super::sessions::{ALL_SESSIONS, Answering, Counter, Holder, LOOK_EVERY, Root, WriterId, Writes};
+use super::sessions::{MarkFiles, Root, SystemClock, block_on, holder};
+use crate::fencing::{ALL_SESSIONS, Holder, LOOK_EVERY, StandIn, WriterId, Writes};
 use crate::{Change, Host};
 use blockpool_block::{VolumeId, VolumeName};
 use channels::Channels;
@@ -21,7 +22,6 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -44,22 +44,15 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn start(root: &Root, mount_point: &Path, host: &Host) -> io::Result<Arc<Writer>> {
-        let (holder, lock) = Holder::register(root, host)?;
-        let started = Writer::spawn(root, mount_point, host, holder.clone(), lock);
-        started.inspect_err(|_| holder.unregister(root, host))
+    pub fn start(root: &Root, host: &Host) -> io::Result<Arc<Writer>> {
+        let (holder, lock) = holder::register(root, host)?;
+        Writer::spawn(root, host, holder.clone(), lock).inspect_err(|_| holder::unregister(root, host, &holder))
     }
 
-    fn spawn(
-        root: &Root,
-        mount_point: &Path,
-        host: &Host,
-        holder: Holder,
-        lock: Option<File>,
-    ) -> io::Result<Arc<Writer>> {
+    fn spawn(root: &Root, host: &Host, holder: Holder, lock: Option<File>) -> io::Result<Arc<Writer>> {
         let (control, far_end) = UnixStream::pair()?;
-        let lists_writes = lock.is_some() && !holder.is_proved_over_by_its_end();
-        wire::send(&control, &Start { writer: holder.writer, mount_point: mount_point.into(), lists_writes }, &[])?;
+        let (mount_point, lists_writes) = (root.mount_point.to_path_buf(), lock.is_some() && !holder.holds_lock);
+        wire::send(&control, &Start { writer: holder.writer, mount_point, lists_writes }, &[])?;
         let descriptors: Vec<_> = [root.as_fd()].into_iter().chain(lock.as_ref().map(AsFd::as_fd)).collect();
         wire::send_descriptors(&control, &descriptors)?;
 
@@ -68,12 +61,12 @@ impl Writer {
         command.arg0("blockpool").args(&host.writer_arguments).stdin(OwnedFd::from(far_end)).stdout(Stdio::null());
         let child = command.spawn().map_err(|error| io::Error::other(format!("can't start a writer: {error}")))?;
 
-        let answering = Answering::new(root.marks(holder.writer), mount_point.into());
+        let stand_in = StandIn::new(holder.clone(), root.marks(holder.writer));
         let (writes, lost, is_over) = Default::default();
         let writer =
             Arc::new(Writer { holder, host: host.clone(), channels: Channels::new(control), writes, lost, is_over });
         let watched = Arc::downgrade(&writer);
-        thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, answering))?;
+        thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, stand_in))?;
         Ok(writer)
     }
 
@@ -92,7 +85,7 @@ impl Writer {
 
     /// The volumes to which the dead process left a write that only a reboot can prove over.
     pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
-        let needs_reboot = !self.is_over() && !self.holder.is_proved_over_by_its_end();
+        let needs_reboot = !self.is_over() && !self.holder.holds_lock;
         self.lost.lock().expect("not poisoned").iter().filter(|_| needs_reboot).cloned().collect()
     }
 
@@ -145,22 +138,10 @@ impl Writer {
             }
         }
     }
-
-    /// Does what the dead process would have done. True once all its sessions are marked as fenced.
-    fn stand_in(&self, answering: &mut Answering) -> io::Result<bool> {
-        let marks = answering.marks();
-        let is_marked = marks.get(Counter::Fenced).is_ok_and(|fenced| fenced == ALL_SESSIONS);
-        if is_marked || self.holder.has_surely_ended(&marks.root, &self.host) {
-            self.writes.forget_lost();
-        }
-        let is_fenced = is_marked || answering.answer(&self.writes)? == ALL_SESSIONS;
-        Ok(is_fenced && self.holder.settle(&answering.marks().root, &self.host)?)
-    }
 }
 
-/// Waits for the process to end, and then answers for its sessions until they are fenced. The daemon knows which writes
-/// were never answered, so only their volumes have to wait for proof.
-fn watch(writer: &Weak<Writer>, mut child: Child, mut answering: Answering) {
+/// Waits for the process to end, and then stands in for it until its sessions are fenced.
+fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFiles>) {
     while is_alive(&mut child) {
         writer.upgrade().inspect(|writer| writer.channels.close_idle());
         thread::sleep(CHECK_EVERY);
@@ -171,7 +152,7 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut answering: Answering) {
         writer.channels.break_all();
     }
     while let Some(writer) = writer.upgrade() {
-        match writer.stand_in(&mut answering) {
+        match block_on(stand_in.for_own(&writer.host, &SystemClock, &writer.writes)) {
             Ok(true) => {
                 writer.is_over.store(true, Ordering::Relaxed);
                 break;
@@ -181,7 +162,7 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut answering: Answering) {
         }
         thread::sleep(LOOK_EVERY);
     }
-    drop(answering);
+    drop(stand_in);
     _ = child.wait();
 }
 

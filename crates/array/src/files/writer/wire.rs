@@ -1,6 +1,6 @@
 //! What the daemon and its writer process say to each other. Both are the same build of the same program.
 
-use crate::files::sessions::WriterId;
+use crate::fencing::WriterId;
 use blockpool_block::{DiscardMode, VolumeId};
 use rustix::io::retry_on_intr;
 use rustix::net::{
