@@ -1,12 +1,12 @@
 //! A daemon's sessions, each of which belongs to a [`Writer`] process. This module runs the protocol of
-//! [`crate::fencing`] on real files.
+//! [`crate::fencing`] on real files. Every request blocks, so `block_on` runs a whole step on the calling thread.
 
-mod blocking;
+mod clock;
 pub mod holder;
 mod in_flight;
 mod marks;
 
-pub use blocking::{SystemClock, block_on};
+pub use clock::SystemClock;
 pub use in_flight::InFlight;
 pub use marks::{MarkFiles, Root};
 
@@ -16,6 +16,7 @@ use super::writer::Writer;
 use crate::fencing::{self, ALL_SESSIONS, LOOK_EVERY, StandIn, WriterId};
 use crate::{Change, Error, FenceConfig, Host};
 use blockpool_block::{SessionId, VolumeId, VolumeName};
+use futures::executor::block_on;
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::AsFd;

@@ -11,11 +11,12 @@ mod wire;
 pub use process::serve_writes;
 
 use super::handles::Handle;
-use super::sessions::{MarkFiles, Root, SystemClock, block_on, holder};
+use super::sessions::{MarkFiles, Root, SystemClock, holder};
 use crate::fencing::{ALL_SESSIONS, Holder, LOOK_EVERY, StandIn, WriterId, Writes};
 use crate::{Change, Host};
 use blockpool_block::{VolumeId, VolumeName};
 use channels::Channels;
+use futures::executor::block_on;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -45,8 +46,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn start(root: &Root, host: &Host) -> io::Result<Arc<Writer>> {
-        let (holder, lock) = holder::register(root, host)?;
-        Writer::spawn(root, host, holder.clone(), lock).inspect_err(|_| holder::unregister(root, host, &holder))
+        holder::register(root, host, |holder, lock| Writer::spawn(root, host, holder, lock))
     }
 
     fn spawn(root: &Root, host: &Host, holder: Holder, lock: Option<File>) -> io::Result<Arc<Writer>> {

@@ -1,10 +1,8 @@
-//! Runs the fencing protocol on the calling thread.
+//! Real time, for the fencing protocol.
 
 use crate::fencing::Clock;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
-
-pub use futures::executor::block_on;
 
 pub struct SystemClock;
 
