@@ -4,6 +4,7 @@ mod array;
 mod clients;
 mod digest;
 mod etcd;
+mod hung_writes;
 mod identity;
 mod indexes;
 mod members;
@@ -83,7 +84,7 @@ pub struct Weather {
     pub refused_writes: u64,
     pub late_array_ops: u64,
     pub stragglers: u64,
-    /// A holder answers on the mount, but can't give its session up.
+    /// Writes that hang when their session is to be fenced.
     pub hung_writes: u64,
     /// The chance that a machine which is off is not reported so, each time that a host finds it silent.
     pub missed_reports: u64,
@@ -132,6 +133,8 @@ pub enum Notice {
     },
     /// The trap has paused this machine, for a moment only.
     Trapped(usize),
+    /// A write has landed that a fence had ruled out.
+    BrokenFence(String),
     /// A host did what the interfaces forbid.
     Misuse(String),
 }
@@ -142,7 +145,7 @@ enum Event {
     Etcd(etcd::Call),
     Array(array::Call),
     Members(members::Event),
-    Mount(mount::Request),
+    Mount(mount::Thread),
 }
 
 pub struct Cluster {
@@ -211,7 +214,7 @@ impl Cluster {
                 Event::Etcd(call) => self.apply_etcd(call),
                 Event::Array(call) => self.apply_array(call),
                 Event::Members(event) => self.handle_members(event),
-                Event::Mount(request) => self.look_for_answer(request),
+                Event::Mount(thread) => self.resume(thread),
             }
         }
         if self.notices.is_empty() {

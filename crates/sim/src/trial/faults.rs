@@ -29,6 +29,8 @@ pub enum Fault {
     Churn,
     /// A host answers nowhere for long enough to be found silent, and often another holder of the same log with it.
     Silence,
+    /// The process that makes a host's writes to a shared mount is killed, and its daemon is not.
+    KillWriter,
     /// A host dies for good with all of its rack, if none has yet.
     KillRack,
     /// Every host crashes at once.
@@ -47,6 +49,7 @@ pub enum Fault {
     Doze,
     Depose,
     LoseMount,
+    KillMidWrite,
     MissSeal,
     Bounce,
     Glimpse,
@@ -145,6 +148,7 @@ impl Trial {
             Trap => cluster.set_trap(),
             Churn => self.churn(disk),
             Silence => self.silence(disk, victim),
+            KillWriter => cluster.kill_writer(victim),
             KillRack => self.kill_rack(victim),
             PowerCut => self.after(0, Step::CutPower { downtime: span }),
             GoBack => self.go_back(),
@@ -163,6 +167,7 @@ impl Trial {
             Doze => self.doze(disk),
             Depose => self.depose(disk),
             MissSeal => self.miss_seal(disk),
+            KillMidWrite => self.kill_mid_write(disk),
             LoseMount => self.lose_mount(disk),
             Bounce => self.bounce(disk),
             DeleteBusy => self.delete_busy(disk),

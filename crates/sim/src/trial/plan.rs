@@ -218,6 +218,7 @@ impl Plan {
     /// Hosts fall silent for long, often two at a time, while their disks are on the move.
     fn with_shared_mount(mut self, dice: &mut Dice) -> Plan {
         self.faults.extend([Fault::Silence].repeat(1 + self.faults.len() / dice.pick(&[1, 3])));
+        self.faults.push(Fault::KillWriter);
         let (hung_writes, missed_reports) = (dice.pick(&[0, 0, 50, 100]), dice.pick(&[0, 30, 80]));
         let faults_end = dice.between(10 * SECOND, 40 * SECOND);
         Plan {

@@ -13,6 +13,8 @@ pub enum Symptom {
     EarlyAcknowledgement,
     /// The array holds what was never written there, or has gone back to an older version.
     WrongArray,
+    /// A write landed after a fence had ruled it out.
+    BrokenFence,
     /// An acknowledged write is missing from the array after a drain.
     NotDrained,
     /// A power cut would leave a redo log that can't be read.

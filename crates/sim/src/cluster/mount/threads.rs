@@ -1,0 +1,116 @@
+//! The threads that run the fencing protocol. Each is a future, which stops at every sleep, and before and after every
+//! request to the mount.
+
+use crate::cluster::{Cluster, Event, machine_of};
+use crate::queue::Nanos;
+use blockpool_array::fencing::{Clock, WriterId};
+use blockpool_block::Incarnation;
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{self, Poll, Waker};
+use std::time::Duration;
+
+/// A thread ends with its process, and stands still while its machine's daemon is paused.
+#[derive(Clone, Copy)]
+pub enum Process {
+    Daemon(Incarnation),
+    Writer(WriterId),
+    /// A command on a machine that has no faults.
+    Operator,
+}
+
+/// What a thread does to the cluster as it ends.
+pub type Ending = Box<dyn FnOnce(&mut Cluster)>;
+
+pub struct Thread {
+    process: Process,
+    turn: Rc<Turn>,
+    future: Pin<Box<dyn Future<Output = Ending>>>,
+}
+
+/// What the simulator tells a thread at each of its turns, and what the thread then waits for.
+#[derive(Default)]
+pub struct Turn {
+    now: Cell<Nanos>,
+    mount_fails: Cell<bool>,
+    /// None if it waits for the mount.
+    sleeps_for: Cell<Option<Duration>>,
+}
+
+impl Turn {
+    /// The server does `request` at one moment while the caller waits. A request that fails may have been done.
+    pub async fn on_mount<T>(&self, request: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        for_one_turn(self, None).await;
+        self.check_mount()?;
+        let result = request();
+        for_one_turn(self, None).await;
+        self.check_mount().and(result)
+    }
+
+    fn check_mount(&self) -> io::Result<()> {
+        if self.mount_fails.get() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+}
+
+impl Clock for Turn {
+    fn now(&self) -> Duration {
+        Duration::from_nanos(self.now.get())
+    }
+
+    async fn sleep(&self, span: Duration) {
+        for_one_turn(self, Some(span)).await;
+    }
+}
+
+async fn for_one_turn(turn: &Turn, sleeps_for: Option<Duration>) {
+    turn.sleeps_for.set(sleeps_for);
+    let mut has_waited = false;
+    std::future::poll_fn(|_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending })
+        .await;
+}
+
+impl Cluster {
+    pub(super) fn spawn<End: FnOnce(&mut Cluster) + 'static>(
+        &mut self,
+        process: Process,
+        work: impl AsyncFnOnce(Rc<Turn>) -> End + 'static,
+    ) {
+        let turn = Rc::new(Turn { sleeps_for: Cell::new(Some(Duration::ZERO)), ..Turn::default() });
+        let shared = turn.clone();
+        let future = Box::pin(async move { Box::new(work(shared).await) as Ending });
+        self.events.push(self.now, Event::Mount(Thread { process, turn, future }));
+    }
+
+    pub(in crate::cluster) fn resume(&mut self, mut thread: Thread) {
+        let machine = match thread.process {
+            Process::Daemon(daemon) if self.is_alive(daemon) => Some(machine_of(daemon)),
+            Process::Writer(id) if self.mount.writers[&id.0].is_running() => Some(self.mount.writers[&id.0].machine()),
+            Process::Operator => None,
+            _ => return,
+        };
+        if let Some(machine) = machine.map(|index| &self.machines[index]) {
+            let paused_until = machine.process.as_ref().map_or(0, |process| process.paused_until);
+            let cut_until = if thread.turn.sleeps_for.get().is_none() { machine.array_cut_until } else { 0 };
+            if paused_until.max(cut_until) > self.now {
+                return self.events.push(paused_until.max(cut_until), Event::Mount(thread));
+            }
+        }
+        thread.turn.now.set(self.now);
+        // One fence takes some twenty turns.
+        thread.turn.mount_fails.set(self.dice.percent(self.weather.array_errors) && self.dice.percent(10));
+        match thread.future.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {
+            Poll::Ready(ending) => ending(self),
+            Poll::Pending => {
+                let delay =
+                    thread.turn.sleeps_for.get().map_or_else(|| self.mount_delay(), |it| it.as_nanos() as Nanos);
+                self.events.push(self.now + delay, Event::Mount(thread));
+            }
+        }
+    }
+
+    fn mount_delay(&mut self) -> Nanos {
+        if self.dice.percent(10) { self.array_delay() } else { self.about(self.setup.array_latency / 3) }
+    }
+}
