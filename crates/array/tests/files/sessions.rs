@@ -220,6 +220,24 @@ async fn a_restarted_host_settles_its_earlier_session_and_clears_its_files_away(
 }
 
 #[tokio::test]
+async fn a_host_goes_on_settling_its_earlier_session_when_its_own_writer_is_killed() {
+    let folder = folder();
+    let a = host(&folder, "a", None);
+    let (disk, session) = (create_disk(&a, 4096).await, a.open_session().await.unwrap());
+    a.flush(session, &disk).await.unwrap();
+    let earlier = new_writer(&folder, "a").await;
+    kill_process(earlier, Signal::STOP).unwrap();
+    let _restarted = restart(&folder, "a").await;
+    kill_process(new_writer(&folder, "a").await, Signal::KILL).unwrap();
+    let while_it_lives = host(&folder, "b", None).fence(session).await;
+    // Its own daemon is gone by the time that it dies, so only the restarted one can vouch for it.
+    drop(a);
+    kill_process(earlier, Signal::KILL).unwrap();
+    assert_eq!(while_it_lives, Err(Error::Silent));
+    assert_eq!(host(&folder, "b", grace(20)).fence(session).await, Ok(()));
+}
+
+#[tokio::test]
 async fn a_reboot_is_proof_where_the_end_of_a_process_is_not() {
     let folder = folder();
     let session = session_of_dead_host(&folder, "a").await;

@@ -40,6 +40,8 @@ pub(super) struct Sessions {
 struct State {
     /// This daemon's, until all their sessions are marked as fenced. New sessions go to the last.
     writers: Vec<OwnWriter>,
+    /// The thread that settles earlier writers ends when this is dropped.
+    settling: Arc<()>,
     /// The volumes that each open session has written.
     written: HashSet<(SessionId, VolumeId)>,
     /// Those of them where a flush has failed since. Linux reports that only once, so no later flush can be trusted.
@@ -71,11 +73,12 @@ impl Sessions {
             settle(host, &mut writers_of(&root, host).unwrap_or_default());
             self.failure(&error)
         })?;
-        let (successor, session) = (Arc::downgrade(&writer), writer.id().session(0));
-        let host = host.clone();
-        self.state().writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
-        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &host, &successor));
-        Ok(session)
+        let (id, host, mut state) = (writer.id(), host.clone(), self.state());
+        state.writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
+        state.settling = Arc::default();
+        let task = Arc::downgrade(&state.settling);
+        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &host, id, &task));
+        Ok(id.session(0))
     }
 
     /// Fails unless the session is one of this daemon's, from this directory. A flush on a new mount says nothing about
@@ -183,10 +186,11 @@ impl State {
     }
 }
 
-/// Goes on until this host's other writers are all settled, or a later writer has taken the task over.
-fn settle_earlier_writers(root: &Root, host: &Host, successor: &Weak<Writer>) {
+/// Goes on until this host's other writers are all settled, or a later writer's thread has taken the task over. The end
+/// of `me` doesn't stop it, since a host that has nothing to write starts no later writer.
+fn settle_earlier_writers(root: &Root, host: &Host, me: WriterId, task: &Weak<()>) {
     let mut earlier = None;
-    while let Some(me) = successor.upgrade().filter(|it| !it.writes().are_all_closed()).map(|writer| writer.id()) {
+    while task.strong_count() > 0 {
         earlier = earlier.or_else(|| writers_of(root, host).ok());
         if let Some(writers) = &mut earlier {
             writers.retain(|stand_in| stand_in.writer() != me);

@@ -31,6 +31,8 @@ pub(super) struct Mount {
     writers: BTreeMap<u64, Rc<Writer>>,
     /// As on a cluster file system, and not on NFS. It is chosen when the first writer starts.
     writes_end_with_process: Option<bool>,
+    /// By machine. The thread that settles its earlier writers ends when this is replaced.
+    settling: Map<usize, Rc<()>>,
     reboots: Map<usize, u32>,
     /// The machines that have died as a whole. What they had sent may land until they are reported off, or start again.
     dark: Set<usize>,
@@ -134,7 +136,8 @@ impl Cluster {
                 self.mount.may_change.entry(session).or_insert(volumes.clone()).retain(|it| volumes.contains(it));
             }
             Err(ArrayError::Silent) if self.is_reported_off(machine) => {
-                self.switch_off(machine);
+                self.go_dark(machine);
+                self.end_sessions_on(machine);
                 self.report_off(session);
             }
             Err(_) => {}
@@ -165,7 +168,7 @@ impl Cluster {
         let (id, kernel) = (WriterId(self.mount.writers.len() as u64), self.mount.kernel(machine_of(daemon)));
         let holds_lock = *self.mount.writes_end_with_process.get_or_insert_with(|| self.dice.percent(25));
         let holder = Holder { writer: id, host: kernel.boot.machine.clone(), boot: kernel.boot.clone(), holds_lock };
-        let writer = Rc::new(Writer::new(holder, daemon, self.dice.percent(15)));
+        let writer = Rc::new(Writer::new(holder, daemon, self.dice.pick(&[0, 0, 50, 50, 100])));
         self.mount.writers.insert(id.0, writer.clone());
         self.note(format_args!("{daemon:?} starts {id:?}, with sessions from {:?}", id.session(0)));
 
@@ -174,12 +177,14 @@ impl Cluster {
             _ = Answering::new(Files(own.clone(), turn.clone())).until_all_is_fenced(&*turn, &own.taken).await;
             move |cluster: &mut Cluster| cluster.end_writer(&own)
         });
-        let successor = writer.clone();
+        let task = Rc::new(());
+        let is_current = Rc::downgrade(&task);
+        self.mount.settling.insert(machine_of(daemon), task);
         self.spawn(Process::Daemon(daemon), async move |turn| {
             let listed = kernel.writers.iter().filter(|writer| !writer.is_cleared_away.get());
             let mut earlier =
                 Vec::from_iter(listed.map(|it| StandIn::new(it.holder.clone(), Files(it.clone(), turn.clone()))));
-            while !earlier.is_empty() && !successor.sent.are_all_closed() {
+            while !earlier.is_empty() && is_current.strong_count() > 0 {
                 for mut stand_in in std::mem::take(&mut earlier) {
                     if !stand_in.for_earlier(&kernel, &*turn).await {
                         earlier.push(stand_in);
@@ -211,7 +216,7 @@ impl Cluster {
     /// Call when a daemon starts.
     pub(super) fn reboot_if_dark(&mut self, machine: usize) {
         if self.mount.dark.contains(&machine) {
-            self.switch_off(machine);
+            self.end_sessions_on(machine);
             self.mount.dark.remove(&machine);
             *self.mount.reboots.entry(machine).or_default() += 1;
         }
@@ -223,8 +228,7 @@ impl Cluster {
         self.mount.writers_on(machine).iter().for_each(|writer| drop(writer.end()));
     }
 
-    fn switch_off(&mut self, machine: usize) {
-        self.go_dark(machine);
+    fn end_sessions_on(&mut self, machine: usize) {
         for writer in self.mount.writers_on(machine) {
             writer.sessions().for_each(|session| self.array.end_session(session));
         }

@@ -35,6 +35,7 @@ pub struct Thread {
 pub struct Turn {
     now: Cell<Nanos>,
     mount_fails: Cell<bool>,
+    chance: Cell<u64>,
     /// None if it waits for the mount.
     sleeps_for: Cell<Option<Duration>>,
 }
@@ -47,6 +48,11 @@ impl Turn {
         let result = request();
         for_one_turn(self, None).await;
         self.check_mount().and(result)
+    }
+
+    /// A number below 100, drawn anew for each turn.
+    pub fn chance(&self) -> u64 {
+        self.chance.get()
     }
 
     fn check_mount(&self) -> io::Result<()> {
@@ -98,6 +104,7 @@ impl Cluster {
             }
         }
         thread.turn.now.set(self.now);
+        thread.turn.chance.set(self.dice.below(100));
         // One fence takes some twenty turns.
         thread.turn.mount_fails.set(self.dice.percent(self.weather.array_errors) && self.dice.percent(10));
         match thread.future.as_mut().poll(&mut task::Context::from_waker(Waker::noop())) {

@@ -21,8 +21,8 @@ pub struct Writer {
     left_behind: RefCell<Option<Vec<Target>>>,
     counters: [Cell<u32>; 3],
     unfinished: RefCell<Option<Unfinished>>,
-    /// The array has no room for `unfinished`.
-    lacks_room: bool,
+    /// How often the array has no room for `unfinished`.
+    full_percent: u64,
     pub is_cleared_away: Cell<bool>,
 }
 
@@ -46,7 +46,7 @@ pub struct Kernel {
 }
 
 impl Writer {
-    pub fn new(holder: Holder, daemon: Incarnation, lacks_room: bool) -> Writer {
+    pub fn new(holder: Holder, daemon: Incarnation, full_percent: u64) -> Writer {
         let (sent, taken, sessions_opened, in_flight, left_behind, counters, unfinished, is_cleared_away) =
             Default::default();
         Writer {
@@ -59,7 +59,7 @@ impl Writer {
             left_behind,
             counters,
             unfinished,
-            lacks_room,
+            full_percent,
             is_cleared_away,
         }
     }
@@ -132,7 +132,7 @@ impl Marks for Files {
 
     async fn set_unfinished(&self, unfinished: &Unfinished) -> io::Result<()> {
         let write = || {
-            if self.0.lacks_room {
+            if self.1.chance() < self.0.full_percent {
                 return Err(ErrorKind::StorageFull.into());
             }
             self.0.unfinished.replace(Some(unfinished.clone()));
