@@ -17,6 +17,7 @@ pub(crate) enum Caller {
     Replicas(DiskId),
     Record(DiskId),
     Takeover(DiskId),
+    Fence(DiskId),
     Read(DiskId),
     Continuity(DiskId),
     Destage(DestageOp),
