@@ -94,7 +94,7 @@ impl Cluster {
         match (op, tag.filter(|_| self.is_alive(daemon))) {
             (ArrayOp::OpenSession, Some(tag)) => {
                 let session = self.next_session(daemon);
-                let reply = self.array.open_session(session);
+                let reply = self.open_session(session, daemon);
                 self.answer(daemon, tag, Ok(reply));
             }
             (ArrayOp::OpenSession, None) => {}
