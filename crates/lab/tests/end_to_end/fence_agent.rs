@@ -20,6 +20,7 @@ while [ -e "$here/$nodename-hangs" ]; do sleep 0.1; done
 exit 0
 "#;
 const GRACE: Duration = Duration::from_secs(2);
+const VOUCH: &str = "`blockpool fence host-0 --powered-off`";
 const WRITTEN: [u8; 4096] = [7; 4096];
 
 struct Site {
@@ -194,16 +195,18 @@ fn a_member_that_is_silent_on_the_mount_is_not_asked_about() {
     let site = Site::with(&[0], |spec| spec.backend = Backend::Mount);
     let cluster = &site.cluster;
     site.set("host-0-is-off");
-    cluster.break_mount(MountFault::Hang, Scope { mount: Some("host-0".into()), volume: None }).unwrap();
+    // With a write that hangs, the host can't say over the network that it is quiet.
+    cluster.break_mount(MountFault::Hang, Scope { mount: Some("host-0".into()), volume: Some("d00".into()) }).unwrap();
     let _drain = cluster.command(&["drain", "d00"]).start();
-    wait_until("a write hangs", || cluster.metrics(0).get("blockpool_array_ops_total", "write") >= 1.0);
+    wait_until("its volume hangs", || cluster.metrics(0).get("blockpool_volumes_in_trouble", "hung") >= 1.0);
+    cluster.break_mount(MountFault::Hang, Scope::mount("host-0")).unwrap();
     let _guest = site.move_guest("d00");
     sleep(4 * GRACE);
-    site.assert_is_served_unfenced("d00", "host-0");
-    let status = site.status();
-    assert!(status.contains("host-0 is alive") && !status.contains("--powered-off"), "{status}");
-
+    let (row, status) = (cluster.disk("d00"), site.status());
     cluster.heal_mounts(None).unwrap();
+
+    assert!(row["state"] == "dirty" && row["unfenced"] == json!(["host-0"]), "{row}");
+    assert!(status.contains("host-0 is alive") && !status.contains("--powered-off"), "{status}");
     site.assert_nothing_is_lost();
     assert_eq!(site.asked(), [""; 0]);
 }
@@ -256,20 +259,16 @@ fn the_operator_is_warned_not_to_power_off_two_paused_hosts_that_share_a_log() {
 /// The configuration is one that 0.1.0 took, so the operator has to vouch for the host.
 #[test]
 fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfenced_host() {
-    const VOUCH: &str = "`blockpool fence host-0 --powered-off`";
     let site = Site::with(&[0], |spec| spec.settings.retain(|setting| !setting.contains("supports_status")));
     let cluster = &site.cluster;
     assert!(site.has_logged("the fence agent is never run"));
     cluster.kill(Node::Host(0)).unwrap();
+    wait_until("the host is missed", || site.status().contains("host-0: down"));
     let mut guest = site.move_guest("d00");
     guest.write(0, &WRITTEN);
+    guest.write(8192, &WRITTEN);
+    wait_until("its writes are logged", || cluster.disk("d00")["ring_lasts_seconds"].is_number());
 
-    let commands = ["drain d00", "disk delete d01", "disk release d02"];
-    for mut command in commands.map(|words| cluster.command(&Vec::from_iter(words.split(' '))).start()) {
-        let finished = command.finish();
-        let names_it = finished.stderr.contains("host-0 to be fenced") && finished.stderr.contains(VOUCH);
-        assert!(!finished.status.success() && names_it, "{finished:?}");
-    }
     site.assert_is_served_unfenced("d00", "host-0");
     assert!(cluster.ok("disk list").contains("can't drain until host-0 is fenced"));
     let status = site.status();
@@ -279,12 +278,38 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     let seconds_left = metrics.get("blockpool_unfenced_seconds_left", "former_owner=\"host-0\"");
     assert!(seconds_left > 0.0 && seconds_left.is_finite(), "{seconds_left}");
     assert!(metrics.get("blockpool_disks", "unfenced") >= 1.0 && metrics.get("blockpool_disks", "waiting") == 0.0);
+
+    let commands = ["drain d00", "disk delete d01", "disk release d02"];
+    for mut command in commands.map(|words| cluster.command(&Vec::from_iter(words.split(' '))).start()) {
+        let finished = command.finish();
+        let names_it = finished.stderr.contains("host-0 to be fenced") && finished.stderr.contains(VOUCH);
+        assert!(!finished.status.success() && names_it, "{finished:?}");
+    }
+    // Neither the delete nor the release has left its disk unusable.
+    let _guests = ["d01", "d02"].map(|disk| site.move_guest(disk));
     assert!(cluster.ok("forget host-0").contains(VOUCH));
 
     cluster.ok("fence host-0 --powered-off");
     site.assert_nothing_is_lost();
     assert_eq!(cluster.metrics(3).series("blockpool_unfenced_seconds_left").count(), 0);
     assert_eq!(site.asked(), [""; 0]);
+}
+
+#[test]
+fn the_last_host_says_that_it_cannot_leave_until_the_other_is_fenced() {
+    let site = Site::with(&[0], |spec| spec.hosts = 2);
+    let cluster = &site.cluster;
+    cluster.kill(Node::Host(0)).unwrap();
+    wait_until("the disks wait for the fence", || site.status().contains(VOUCH));
+    let mut evacuation = cluster.command(&["evacuate", "host-1"]).start();
+    let reminders = || fs::read_to_string(cluster.log_path(Node::Host(1))).unwrap().matches(VOUCH).count();
+    // The daemon reminds every 10 s, and the command speaks after 15.
+    wait_until("the daemon has named the host twice", || reminders() >= 2);
+
+    cluster.ok("fence host-0 --powered-off");
+    let said = evacuation.succeeds();
+    assert!(said.contains("host-1 is still leaving") && said.contains(VOUCH), "{said}");
+    assert_eq!(cluster.stored("d00")[..WRITTEN.len()], WRITTEN);
 }
 
 #[test]

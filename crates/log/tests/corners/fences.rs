@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use crate::write;
-use blockpool_block::{BLOCK_BYTES, DiskId, HostId, Incarnation};
+use blockpool_block::{BLOCK_BYTES, DiskId, HostId, Incarnation, SessionId};
 use blockpool_log::{ConnectionId, Reply, Request};
 
 fn hosts(incarnations: &[Incarnation]) -> Vec<HostId> {
@@ -84,6 +84,26 @@ fn the_fourth_dead_owner_must_be_fenced_and_no_other() {
 }
 
 #[test]
+fn a_stretch_in_a_higher_ring_is_applied_too() {
+    let mut rig = Rig::new(6, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(10);
+    for (host, ring) in [(1, 1), (2, 2), (3, 1)] {
+        kill(&mut rig, host - 1);
+        let client = write_on(&mut rig, host, disk);
+        rig.run(10);
+        rig.unfenceable.clear();
+        rig.logs[host].handle_drain(7, &rig.records[&disk]);
+        rig.run(10);
+        assert_eq!((rig.drains.len(), rig.records[&disk].record.rings.in_use().collect()), (host, vec![ring]));
+        rig.request(host, client, write(0));
+        rig.run(10);
+        assert!(rig.logs[host].stats().dirty_bytes > 0, "the next stretch has nothing to apply");
+    }
+}
+
+#[test]
 fn a_power_cut_leaves_every_stretch_to_the_reopen() {
     let (mut old, disk, _) = disk_with_dead_owners(3);
     old.run(10);
@@ -130,6 +150,21 @@ fn a_full_array_drains_through_the_old_ring_once_the_fence_has_come() {
     rig.logs[1].handle_drain(7, &rig.records[&disk]);
     rig.run(30);
     assert_eq!(rig.drains, [Ok(())]);
+}
+
+#[test]
+fn a_disk_that_was_reopened_earlier_fails_over_without_a_fence_like_any_other() {
+    let mut rig = Rig::new(3, 64 << 20);
+    let disk = rig.create("desktop");
+    let mut record = rig.records[&disk].record.clone();
+    record.accept_data_loss();
+    rig.store(record);
+    write_on(&mut rig, 0, disk);
+    rig.run(10);
+    kill(&mut rig, 0);
+    let client = write_on(&mut rig, 1, disk);
+    rig.run(4);
+    assert!(has_blocks(&mut rig, (1, client), 2));
 }
 
 #[test]
@@ -183,4 +218,18 @@ fn nor_are_they_while_one_that_is_still_a_member_cannot_be() {
     let mut rig = waiting_disk(true);
     rig.run(60);
     assert_eq!(rig.fenced, []);
+}
+
+#[test]
+fn a_host_with_one_stuck_session_keeps_those_that_it_opens_later() {
+    let mut rig = Rig::new(3, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(1);
+    let stuck = SessionId(u64::MAX);
+    rig.sessions.insert(0, (rig.records[&disk].record.owner.unwrap(), stuck));
+    (rig.stuck_session, rig.cut_off) = (Some(stuck), vec![0]);
+    write_on(&mut rig, 1, disk);
+    rig.run(60);
+    assert_eq!((hosts(&rig.logs[1].disks()[0].unfenced), &rig.fenced[..]), (vec![HostId(0)], &[0][..]));
 }
