@@ -4,6 +4,7 @@ mod array;
 mod clients;
 mod digest;
 mod etcd;
+mod hung_writes;
 mod identity;
 mod indexes;
 mod members;
@@ -90,7 +91,7 @@ pub struct Weather {
     pub released_ops: u64,
     /// Fences of a stray that succeed after all, between a takeover's flush and its reading of the notes.
     pub late_fences: u64,
-    /// A holder answers on the mount, but can't give its session up.
+    /// Writes that hang when their session is to be fenced.
     pub hung_writes: u64,
     /// The chance that a machine which is off is not reported so, each time that a host finds it silent.
     pub missed_reports: u64,
@@ -146,6 +147,8 @@ pub enum Notice {
     },
     /// The trap has paused this machine, for a moment only.
     Trapped(usize),
+    /// A write has landed that a fence had ruled out.
+    BrokenFence(String),
     /// A host did what the interfaces forbid.
     Misuse(String),
 }
@@ -156,7 +159,7 @@ enum Event {
     Etcd(etcd::Call),
     Array(array::Call),
     Members(members::Event),
-    Mount(mount::Request),
+    Mount(mount::Thread),
 }
 
 pub struct Cluster {
@@ -230,7 +233,7 @@ impl Cluster {
                 Event::Etcd(call) => self.apply_etcd(call),
                 Event::Array(call) => self.apply_array(call),
                 Event::Members(event) => self.handle_members(event),
-                Event::Mount(request) => self.look_for_answer(request),
+                Event::Mount(thread) => self.resume(thread),
             }
         }
         if self.notices.is_empty() {

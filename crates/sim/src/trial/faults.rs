@@ -29,6 +29,8 @@ pub enum Fault {
     Churn,
     /// A host answers nowhere for long enough to be found silent, and often another holder of the same log with it.
     Silence,
+    /// The process that makes a host's writes to a shared mount is killed, and its daemon is not.
+    KillWriter,
     /// A host dies for good with all of its rack, if none has yet.
     KillRack,
     /// The disk's owner becomes a stray (R23).
@@ -53,6 +55,7 @@ pub enum Fault {
     Doze,
     Depose,
     LoseMount,
+    KillMidWrite,
     MissSeal,
     Bounce,
     Glimpse,
@@ -169,6 +172,7 @@ impl Trial {
             Trap => cluster.set_trap(),
             Churn => self.churn(disk),
             Silence => self.silence(disk, victim),
+            KillWriter => cluster.kill_writer(victim),
             KillRack => self.kill_rack(victim),
             LoseOwner => self.lose_owner(disk),
             TrapFailover => cluster.set_trap_for_failover(),
@@ -190,6 +194,7 @@ impl Trial {
             Doze => self.doze(disk),
             Depose => self.depose(disk),
             MissSeal => self.miss_seal(disk),
+            KillMidWrite => self.kill_mid_write(disk),
             LoseMount => self.lose_mount(disk),
             Bounce => self.bounce(disk),
             DeleteBusy => self.delete_busy(disk),
