@@ -33,6 +33,9 @@ now need none.
 **Rings that never got a note are used again.** Each owner that follows a dead one needs a new ring until some first note has landed. Three quick moves would have used all four, and
 then the disk waits for the fence after all. So the record keeps each ring's generation.
 
+**Waiting for a fence must be cheap.** It now lasts hours, beside guests that are at work. Asking a silent holder through the mount takes about 150 requests, and each host with one of its disks
+asked every 4 s. By arithmetic a dead rack of 20 hosts would have taken over half of the array. A holder that was found silent is now asked once a minute, and in between two reads show whether its marks have changed.
+
 ## What `recover` needs
 
 Losing etcd in the middle of a move used to lose nothing, since the new owner logged without step 5. The model forbids that: a successor that opens a ring ignores the batch, and the one after

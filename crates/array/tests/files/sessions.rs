@@ -114,6 +114,22 @@ async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
 }
 
 #[tokio::test]
+async fn a_silent_host_is_not_asked_again_at_every_try() {
+    let folder = folder();
+    let (session, b) = (session_of_dead_host(&folder, "a").await, host(&folder, "b", None));
+    let [request] = &files_in(&folder, "revoked")[..] else { panic!("there should be one holder") };
+    let unasked = fs::metadata(request).unwrap().len();
+    assert_eq!(b.fence(session).await, Err(Error::Silent));
+    assert!(fs::metadata(request).unwrap().len() < unasked);
+
+    fs::File::options().write(true).open(request).unwrap().set_len(unasked).unwrap();
+    assert_eq!(b.fence(session).await, Err(Error::Silent));
+    assert_eq!(fs::metadata(request).unwrap().len(), unasked);
+    b.mark_fenced(session).await.unwrap();
+    assert_eq!(b.fence(session).await, Ok(()));
+}
+
+#[tokio::test]
 async fn a_false_report_ends_the_sessions_that_it_names_and_covers_no_later_one() {
     let folder = folder();
     let (a, b) = (host(&folder, "a", None), host(&folder, "b", None));

@@ -13,19 +13,22 @@ pub use marks::{MarkFiles, Root};
 use super::directory::{Directory, if_present};
 use super::handles::Handle;
 use super::writer::Writer;
-use crate::fencing::{self, ALL_SESSIONS, LOOK_EVERY, StandIn, WriterId};
+use crate::fencing::{self, ALL_SESSIONS, Counter, LOOK_EVERY, Marks, StandIn, WriterId};
 use crate::{Change, Error, FenceConfig, Host};
 use blockpool_block::{SessionId, VolumeId, VolumeName};
 use futures::executor::block_on;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Long enough for a live holder to answer. With no agent the caller only asks again, so it needs no more.
 const LEAST_GRACE: Duration = Duration::from_secs(2);
+/// Asking costs the array over a hundred requests, and every host with one of a dead host's disks tries until the fence
+/// comes, perhaps for hours. So a silent holder is asked again only this often, or when its marks have changed.
+const ASK_SILENT_EVERY: Duration = Duration::from_secs(60);
 
 pub(super) struct Sessions {
     mount_point: PathBuf,
@@ -46,6 +49,8 @@ struct State {
     written: HashSet<(SessionId, VolumeId)>,
     /// Those of them where a flush has failed since. Linux reports that only once, so no later flush can be trusted.
     unflushable: HashSet<(SessionId, VolumeId)>,
+    /// Other hosts' sessions that were lately found silent: when, and with what fence mark and pulse before that.
+    silent: HashMap<SessionId, (Instant, [u32; 2])>,
 }
 
 struct OwnWriter {
@@ -128,7 +133,17 @@ impl Sessions {
 
     pub fn fence_other(&self, directory: &Directory, session: SessionId) -> io::Result<Result<(), Error>> {
         let (writer, number) = WriterId::of(session);
-        block_on(fencing::ask(&self.root_of(directory)?.marks(writer), &SystemClock, number, self.grace))
+        let marks = self.root_of(directory)?.marks(writer);
+        let signs =
+            block_on(async { Some([marks.get(Counter::Fenced).await.ok()?, marks.get(Counter::Pulse).await.ok()?]) });
+        if signs.is_some_and(|signs| self.state().is_still_silent(session, signs)) {
+            return Ok(Err(Error::Silent));
+        }
+        let answer = block_on(fencing::ask(&marks, &SystemClock, number, self.grace))?;
+        if let (Err(Error::Silent), Some(signs)) = (&answer, signs) {
+            self.state().silent.insert(session, (Instant::now(), signs));
+        }
+        Ok(answer)
     }
 
     /// Gives the last session of each writer that has not confirmed. It still finds the request if it wakes up.
@@ -177,6 +192,11 @@ impl State {
         }
         own.next_session += 1;
         Some(own.writer.id().session(own.next_session - 1))
+    }
+
+    fn is_still_silent(&mut self, session: SessionId, signs: [u32; 2]) -> bool {
+        self.silent.retain(|_, (since, _)| since.elapsed() < ASK_SILENT_EVERY);
+        self.silent.get(&session).is_some_and(|(_, before)| *before == signs)
     }
 
     /// With the generation of its directory.
