@@ -66,8 +66,9 @@ fn one_wrong_bit_of_a_volume_an_image_or_a_block_map_is_noticed() {
         assert!(is_noticed(&volume, 2 * BLOCK), "a listed block of {disk}");
         assert_eq!(is_noticed(&volume, 3 * BLOCK), !is_linked, "an unlisted block of {disk}");
         assert_eq!(is_noticed(&image, 3 * BLOCK), *disk == "clone", "the origin of that block");
-        // The file ends with the map's two slots, which for a disk this small have six blocks each.
-        let slots = [12, 6].map(|blocks| fs::metadata(&redo_log).unwrap().len() as usize - blocks * BLOCK);
+        // The first ring is followed by its map's two slots, which for a disk this small have six blocks each.
+        let first_ring_end = 16 * BLOCK + 1536 * MIB;
+        let slots = [first_ring_end, first_ring_end + 6 * BLOCK];
         assert!(slots.iter().any(|slot| is_noticed(&redo_log, slot + 100)), "the block map of {disk}");
     }
 }
