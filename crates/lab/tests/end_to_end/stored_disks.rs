@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, repository, tool};
 use blockpool_lab::cluster::{Backend, Node};
 use blockpool_lab::stored::{self, Storage};
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
