@@ -63,6 +63,30 @@ then recovered from all five faults, with no wrong byte in 22,558 requests. It s
 whole site had been restarted, one NBD handshake took longer than the checker's 3 s, while etcd's members were still finding each
 other on the emulated cores. The limit was left as it is and the run was not repeated, so `torture` has not passed on real NFS.
 
+With R23, `torture` has still not passed there. All three runs have `--seed 11 --slowdown 25 --seconds 30`, on a machine that other work was loading.
+
+| Build | Emulated cores | What happened |
+|---|---|---|
+| Before R23 | 4 | The cores were never idle, and etcd took half of them. Hosts lost their leases with no fault, and the run failed `Recovers` after two faults |
+| With R23, and etcd on one thread (`GOMAXPROCS=1`) | 6 | It recovered from seven faults, among them two owners that nobody fenced, with no wrong byte in 70,723 requests. It failed `Recovers` where the last one had: after the restart of the whole site, one handshake took over 3 s. The power cuts were not reached |
+| The same, optimised, with the change below, at twice the outside load | 6 | etcd stopped answering before the first fault |
+
+No disk went unserved because its takeovers overtook each other. The slow handshake waits for etcd: with no load at all, 32 handshakes right after a restart
+of everything took 0.1 to 3.1 s. I guessed that a host loses the time by giving up on a member after 0.8 s and connecting to the next, and
+let it take the first member's late answer. Handshakes then took 0.3 to 3.2 s, so that change was dropped. The daemon waits 30 s for etcd in a handshake, and
+the checker's 3 s are there to notice a paused host. They are unchanged.
+
+## Failing over without a fence
+
+`scripts/time-failover`, from the end of the dead owner's lease until its last disk has served a read and a write. Each disk has 100 MB unapplied. The target is 5 s.
+The lease ends 2.3 to 2.9 s after the death. Up to a second of each figure is the takeover's wait for a fence.
+
+| Storage | Disks | Each run |
+|---|---:|---|
+| The slow mount | 4 | 1.29 s, 1.30 s |
+| The slow mount | 16 | 1.56 s |
+| NFS 4.2, on four emulated cores | 2 | 4.0 s, and 2.9 s with an optimised build |
+
 ## Tests that skip
 
 A test without namespaces printed a line that the test runner hides, and passed. `Ability` now writes past the runner,
