@@ -15,7 +15,7 @@ and writing notes until its own checks stop it. It stays a stray for between a s
 - A fence can be made to succeed between a takeover's flush and its reading of the notes.
 
 Seeds from 2²⁴ on lose owners amid the other faults, and trap hosts at each step of a takeover, of opening a ring, and of freeing the others.
-Some add power cuts, an array that refuses writes, deletes, old copies of the array, or the loss of etcd. Nine scenes reach what those seldom do.
+Some add power cuts, an array that refuses writes, deletes, old copies of the array, or the loss of etcd. Eleven scenes reach what those seldom do.
 
 ## Checks
 
@@ -32,15 +32,22 @@ must agree with the hosts' reader on the ring and on the listed blocks. These ar
 | Everything ends | After the fences the record is clean, lists one ring, and every block that was written to another has been discarded |
 | `recover` can believe the hosts | If none reports an unlogged write, the array alone has all that was acknowledged |
 
-`tests/failover.rs` counts 28 situations from outside the hosts, and demands ten seeds for each. 33 bugs are planted against R23.
+`tests/failover.rs` counts 28 situations from outside the hosts, and demands ten seeds for each. 35 bugs are planted against R23.
 
-SEEDS
+At 44779ea, 30,000 further failover seeds ran, 18,000 of the first nine scenes, and 14,000 of other kinds. Five failover seeds failed. Two showed the
+last two bugs below, and three a check that was too hasty. That search has not been repeated at full size since the fixes.
 
 ## What it found
 
-**In the code.** An owner that opens a ring writes its first note to both slots. If only one landed and the next owner kept that ring, it logged
-batches under a single note. Damage to that note then led a reader back to the ring before, which looked whole. One failover seed in a hundred
-showed it. Such an owner now repeats the note before its first batch (98c2bc0).
+**Three bugs in the code.**
+
+- An owner that opens a ring writes its first note to both slots. If only one landed and the next owner kept that ring, it logged
+  batches under a single note. Damage to that note then led a reader back to the ring before, which looked whole. One failover seed in a hundred
+  showed it. Such an owner now repeats the note before its first batch (98c2bc0).
+- While a ring was being opened, the check of R25 looked only at the ring before. An old copy that arrived between the first batch and the note
+  passed it. The owner then wrote a note for a batch that was gone, and no takeover could follow the chain. That batch is now a landmark.
+- With write-through, a write keeps its memory until it is applied, but counted against no limit once it was logged. While applying waited for a
+  fence, such writes outgrew the host's memory. Now no more are numbered while one waits and applying is stuck.
 
 **Two things that a provisional batch doesn't get (R27).** The checks had to allow for both, and do so only while the chain ends in such a batch.
 
@@ -61,10 +68,12 @@ Four planted bugs did no harm in 3,000 seeds. By reasoning, each breaks a rule t
 
 ## What failed
 
-- Eleven of the first 36 planted bugs were found by fewer than five of 3,000 seeds, apart from those four seven by none or by luck. Scenes now find each within about 200 seeds.
+- Apart from those four, eight of the first 36 planted bugs were found by fewer than five of 3,000 seeds. Scenes now find each in at least one seed of 20.
+  The rarest are now `LoneNoteNotRepeated` and `OpenerWaitsForPeers`, at one seed in 200.
 - A stray with no client applied everything before the takeover had begun, and one with a client waited half a minute. It now loses its last client
   some seconds after the takeover.
 - The first check for needless waits looked only at the end of the trial, and blamed disks whose log had been out of reach until a moment before.
+  The second blamed an owner that had itself been a stray, and was still backing off from its failed flushes. Such an owner now gets 10 s more.
 
 ## What is left out
 

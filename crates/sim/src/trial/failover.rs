@@ -14,6 +14,9 @@ use blockpool_log::Record;
 
 /// A disk takes writes again this soon after its owner's lease has ended.
 const FAILOVER_TIME: Nanos = 5 * SECOND;
+/// A former stray's own flushes may have been failing. It then rests for 5 s before it learns that its session has
+/// ended, and again before it uses the next.
+const LONGEST_BACKOFFS: Nanos = 10 * SECOND;
 /// A host with this much memory recovers any trial's disk without slices or ranges.
 const AMPLE_MEMORY: usize = 1 << 20;
 
@@ -123,9 +126,20 @@ impl Trial {
             record.waits_for(|host| self.cluster.is_alive(host) && self.is_usable(machine_of(host))).is_empty();
         // A stray that others still hear may be the owner, and its own reads hang.
         let is_heard = |machine| self.cluster.runs_stray(machine) && !self.cluster.is_cut_off(machine);
+        let is_resting = |owner| {
+            self.is_usable(machine_of(owner))
+                && self.cluster.is_alive(owner)
+                && self.cluster.was_stray_within(owner, LONGEST_BACKOFFS)
+        };
         let is_undisturbed =
             self.disks[disk].deletion.is_none() && !self.going_back.is_under_way() && !machines.clone().any(is_heard);
-        has_peers && has_memory && has_log && is_undisturbed && !record.fence_first && self.has_free_ring(disk, &record)
+        has_peers
+            && !record.owner.is_some_and(is_resting)
+            && has_memory
+            && has_log
+            && is_undisturbed
+            && !record.fence_first
+            && self.has_free_ring(disk, &record)
     }
 
     /// Call at every tick. Unless the array misleads it, the disk's owner never finds the redo log damaged.

@@ -63,6 +63,7 @@ pub enum Fault {
     DeleteBusy,
     TimeFailover,
     LeaveDoubt,
+    LoseOwnerOfWriteThrough,
     LeaveDoubtAndLoseEtcd,
 }
 
@@ -200,6 +201,7 @@ impl Trial {
             DeleteBusy => self.delete_busy(disk),
             TimeFailover => self.lose_owner_and_time_failover(disk),
             LeaveDoubt | LeaveDoubtAndLoseEtcd => self.leave_doubt(disk, fault == LeaveDoubtAndLoseEtcd),
+            LoseOwnerOfWriteThrough => self.lose_owner_of_write_through(disk),
             Glimpse => self.glimpse(disk),
             DeleteUnseen => self.delete_unseen(disk),
         }

@@ -43,6 +43,8 @@ pub struct Plan {
     pub stray_crash_percent: u64,
     /// How often etcd is lost just after step 1 of a takeover.
     pub etcd_loss_percent: u64,
+    /// The array is copied as a ring is opened, and set back a few ops later.
+    pub goes_back_while_opening: bool,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -104,7 +106,7 @@ impl Plan {
     }
 
     pub fn goes_back(&self) -> bool {
-        self.faults.contains(&Fault::GoBack)
+        self.goes_back_while_opening || self.faults.contains(&Fault::GoBack)
     }
 
     fn ordinary(dice: &mut Dice, ring_blocks: u64) -> Plan {
@@ -127,6 +129,7 @@ impl Plan {
             lasting_stray_percent: 0,
             stray_crash_percent: 0,
             etcd_loss_percent: 0,
+            goes_back_while_opening: false,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
