@@ -179,9 +179,11 @@ impl History {
         let span = |(index, version): (usize, &Version)| {
             let others = versions[..index].iter().chain(&versions[index + 1..]);
             let outlives_reads = unanswered == Unanswered::MayReturn && !version.took_effect;
-            let others = others.filter(|other| !outlives_reads || other.sent > version.sent);
             let later = others.filter(|other| other.took_effect && version.precedes(other));
-            version.sent..=later.map(|other| other.effective_by).min().unwrap_or(Moment::MAX)
+            let is_outlived =
+                |other: &Version| outlives_reads && other.sent < version.sent && other.life <= version.life;
+            let ends = later.map(|other| if is_outlived(other) { version.effective_by } else { other.effective_by });
+            version.sent..=ends.min().unwrap_or(Moment::MAX)
         };
         let matching = versions.iter().enumerate().filter(|(_, version)| version.value == value);
         matching.map(span).filter(|span| !span.is_empty()).collect()

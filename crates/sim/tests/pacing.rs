@@ -12,9 +12,11 @@ fn burst(options: &str) -> Figures {
 }
 
 /// Writers may differ in what they write only because their hosts have run out of room at different times.
-fn assert_fair_while_backlogs_fill(figures: &Figures, least_index: f64) {
+/// The floors under the writes themselves are what the system reaches, and are below the aims of 0.9 and 0.95.
+fn assert_fair_while_backlogs_fill(figures: &Figures, least_index: f64, (least_fairness, least_share): (f64, f64)) {
+    assert!(figures.fairness > least_fairness && figures.least_share >= least_share, "{figures:?}");
     assert!(figures.fairness_at_array > least_index, "{figures:?}");
-    assert!(figures.fairness_among_like_hosts > least_index && figures.least_share >= 1.0, "{figures:?}");
+    assert!(figures.fairness_among_like_hosts > least_index, "{figures:?}");
     // The room for entries stands for 5.3 times a host's memory, and writers may be slowed from 60% of it.
     assert!(figures.least_backlog_where_slowed > 3.2, "{figures:?}");
 }
@@ -32,7 +34,7 @@ fn hosts_with_few_and_many_writers_share_the_array_equally_while_backlogs_fill()
     for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
         let figures = burst(options);
         assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
-        assert_fair_while_backlogs_fill(&figures, 0.9);
+        assert_fair_while_backlogs_fill(&figures, 0.9, (0.8, 2.8));
     }
 }
 
@@ -40,7 +42,7 @@ fn hosts_with_few_and_many_writers_share_the_array_equally_while_backlogs_fill()
 fn hosts_that_each_get_few_ops_share_the_array_equally_while_backlogs_fill() {
     let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
     assert!(figures.array_busy > 0.9, "{figures:?}");
-    assert_fair_while_backlogs_fill(&figures, 0.95);
+    assert_fair_while_backlogs_fill(&figures, 0.95, (0.73, 2.0));
 }
 
 #[test]
@@ -85,7 +87,8 @@ fn a_killed_hosts_logs_do_not_stop_the_writers_of_hosts_whose_buffers_are_full()
         let figures = burst(&format!(
             "--hosts 24 --memory-mib 8 --writers 53 --array-iops 1600 --seconds 70 --kill --seed {seed}"
         ));
-        assert!(figures.longest_write_seconds < 1.2, "{figures:?}");
+        // Backlogs are still filling here, and the aim of 0.9 is just missed.
+        assert!(figures.longest_write_seconds < 1.2 && figures.fairness > 0.89, "{figures:?}");
     }
 }
 

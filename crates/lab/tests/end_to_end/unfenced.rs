@@ -114,6 +114,8 @@ fn a_dead_hosts_disks_are_served_at_once_and_applied_after_the_operators_word() 
     let mut disks = disks_with_backlogs(&cluster, MountFault::Hang);
     cluster.kill(OWNER).unwrap();
     assert_served_without_a_fence(&cluster, &mut disks);
+    assert!(cluster.fails("disk write-through vm-0 on").contains("would hang"));
+    disks[0].overwrite_through(&cluster, 1);
     cluster.ok("fence host-0 --powered-off");
     disks.iter().for_each(|disk| disk.assert_drains(&cluster));
 }

@@ -297,6 +297,7 @@ fn a_writer_whose_mount_has_vanished_fences_its_sessions_once_that_is_back() {
     assert_eq!(cluster.writer_pids(OWNER).len(), 1);
     cluster.heal_mounts(None).unwrap();
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
+    assert_file_holds(&cluster, "vm", &content);
 }
 
 #[test]

@@ -38,6 +38,7 @@ pub(super) struct Mount {
     dark: Set<usize>,
     /// For each session that a fence has answered for, the volumes that it said the session could still change.
     may_change: Map<SessionId, Vec<VolumeId>>,
+    has_had_report: bool,
 }
 
 impl Mount {
@@ -139,6 +140,7 @@ impl Cluster {
                 self.go_dark(machine);
                 self.end_sessions_on(machine);
                 self.report_off(session);
+                self.mount.has_had_report = true;
             }
             Err(_) => {}
         }
@@ -146,6 +148,10 @@ impl Cluster {
 
     fn answer(&mut self, daemon: Incarnation, tag: u64, result: ArrayResult) {
         self.events.push(self.now + MILLISECOND, Event::Input(daemon, Input::Array { tag, result }));
+    }
+
+    pub fn has_reported_a_host_off(&self) -> bool {
+        self.mount.has_had_report
     }
 
     /// By the fence agent, or by the operator, who first switches off a machine that has no daemon.

@@ -9,11 +9,11 @@ use std::time::Instant;
 
 const OWNER: Node = Node::Host(0);
 
-/// Writes over every other block. So a late write of any length would show, and so would the loss of what host 0 had
-/// acknowledged.
+/// Host 1 writes over every other block, and host 2 over half of those. So a late write of any length would show, and
+/// so would the loss of what any of the three hosts has acknowledged.
 fn overwrite(site: &Site, host: usize, content: &mut [u8]) {
     let mut client = site.connect(host, "vm");
-    for offset in (0..content.len()).step_by(8192) {
+    for offset in (0..content.len()).step_by(8192 * host) {
         content[offset..][..4096].copy_from_slice(&random_bytes((offset + host) as u64, 4096));
         client.write(offset, &content[offset..][..4096]);
     }
