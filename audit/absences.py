@@ -11,20 +11,14 @@ from record import now
 # A redo log has four rings, so the disks of a fourth owner in a row may wait.
 MOST_SERVED_IN_A_ROW = 3
 
-# For each back end, the ways to go away, and whether the host is then unfenced. The stand-in array fences at once. On plain
-# files a dead writer's lock shows that it is dead, and a host that is cut off still answers through the array.
-WAYS = {
-    "stand-in": {"power-off": False, "pause": False, "cut": False},
-    "files": {"power-off": False, "pause": True},
-    "mount": {"power-off": True, "pause": True, "cut": True},
-}
+# On plain files a host that is cut off would still answer through the array, and so be fenced.
+WAYS = {"stand-in": ["power-off", "pause", "cut"], "files": ["power-off", "pause"], "mount": ["power-off", "pause", "cut"]}
 
 
 @dataclasses.dataclass
 class Absence:
     host: str
     way: str
-    is_unfenced: bool
     disks: list  # those that it owned
     since: float
     faults: contextlib.ExitStack
@@ -35,6 +29,7 @@ class Absences:
 
     def __init__(self, rig):
         self._rig, self._absences = rig, []
+        self._are_fenced = rig.lab.backend == "stand-in"  # which fences at once
 
     @property
     def hosts(self):
@@ -42,7 +37,11 @@ class Absences:
 
     @property
     def unfenced_disks(self):
-        return sorted({disk for absence in self._absences if absence.is_unfenced for disk in absence.disks})
+        return sorted({disk for absence in self._unfenced for disk in absence.disks})
+
+    @property
+    def _unfenced(self):
+        return [] if self._are_fenced else self._absences
 
     def add(self):
         """Takes away the host that has most of the earlier absentees' disks. All guests must get back to work meanwhile."""
@@ -51,11 +50,10 @@ class Absences:
         time.sleep(1)
         rig.await_guests(except_of=rig.write_through_disks)
         host, disks = self._next_owner()
-        ways = WAYS[lab.backend]
-        way = rig.random.choices(list(ways), [4 if is_unfenced else 1 for is_unfenced in ways.values()])[0]
+        way = rig.random.choice(WAYS[lab.backend])
         rig.record.add("fault", fault=f"{way} with no fence", subject=host)
         faults = self._take_away(host, way)
-        self._absences.append(Absence(host, way, ways[way], disks, now(), faults))
+        self._absences.append(Absence(host, way, disks, now(), faults))
         time.sleep(0.5)  # Guests leave requests with the host.
         rig.absent_hosts.add(host)
         if len(self._absences) > MOST_SERVED_IN_A_ROW:
@@ -77,8 +75,8 @@ class Absences:
         with rig.watching:
             for disk in self.unfenced_disks:
                 rig.look(disk)
-        for absence in self._absences:
-            for disk in absence.disks if absence.is_unfenced else []:
+        for absence in self._unfenced:
+            for disk in absence.disks:
                 rig.record.add("unfenced", disk=disk, since=absence.since, until=now())
 
     def end(self):
@@ -87,7 +85,7 @@ class Absences:
         for absence in rig.random.sample(self._absences, len(self._absences)):
             absence.faults.close()
             time.sleep(rig.random.uniform(0.5, 1.5))
-            if absence.way == "power-off" and absence.is_unfenced and rig.random.random() < 0.5:
+            if absence.way == "power-off" and not self._are_fenced and rig.random.random() < 0.5:
                 rig.repeat_until_done("fence", absence.host, "--powered-off")
                 time.sleep(3)
             if absence.way == "power-off":
@@ -99,7 +97,7 @@ class Absences:
         """A reopened disk is not served before the fence. A daemon that knew the old etcd has to be restarted."""
         rig, hosts = self._rig, self.hosts
         # A power cut of the array ends every fault of the mounts, so a host that is only cut off can answer there.
-        silent = [absence for absence in self._absences if absence.is_unfenced and absence.way != "cut"]
+        silent = [absence for absence in self._unfenced if absence.way != "cut"]
         time.sleep(2)
         for disk in sorted({disk for absence in silent for disk in absence.disks})[:3]:
             rig.observe("unfenced", not rig.is_served(disk), f"{disk} was served after a reopen, before the fence")
@@ -134,13 +132,13 @@ class Absences:
 
     def _await_service(self, absence):
         rig = self._rig
-        waiting = rig.write_through_disks if self.unfenced_disks else []
+        waiting = rig.write_through_disks if self._unfenced else []
         rig.await_guests(except_of=waiting)
         for disk in absence.disks:
             if disk not in waiting:
                 rig.record.add("failover", disk=disk, since=absence.since, until=now())
         rig.await_copies()
         for row in rig.lab.disks():
-            if absence.is_unfenced and row["name"] in absence.disks and row["owner"] and row["state"] != "recovering":
+            if not self._are_fenced and row["name"] in absence.disks and row["owner"] and row["state"] != "recovering":
                 is_named = row["state"] == "dirty" and absence.host in row["unfenced"]
                 rig.observe("named", is_named, f"{absence.host} is unfenced, but the listing has {row}")
