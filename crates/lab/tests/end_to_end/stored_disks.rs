@@ -28,7 +28,7 @@ fn read_with_wrong_bit(cluster: &Cluster, disk: &str, file: &Path, offset: usize
 fn blocks_by_the_audit(redo_log: &Path) -> Vec<usize> {
     let script = "import os, sys, block_map
 file = os.open(sys.argv[1], os.O_RDONLY)
-listed, in_ring = block_map.read_block_map(lambda at, length: os.pread(file, length, at), os.fstat(file).st_size)
+listed, in_ring, *_ = block_map.read_block_map(lambda at, length: os.pread(file, length, at), os.fstat(file).st_size)
 print(sorted(listed | in_ring))";
     let mut python = tool("python3");
     python.args(["-B", "-c", script]).arg(redo_log).current_dir(repository().join("audit"));
