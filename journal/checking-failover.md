@@ -34,7 +34,7 @@ must agree with the hosts' reader on the ring and on the listed blocks. These ar
 
 `tests/failover.rs` counts 28 situations from outside the hosts, and demands ten seeds for each. 35 bugs are planted against R23.
 
-At 44779ea, 30,000 further failover seeds ran, 18,000 of the first nine scenes, and 14,000 of other kinds. Five failover seeds failed. Two showed the
+At 44779ea, 30,000 further failover seeds ran, 18,000 of the first nine scenes, and 18,000 of other kinds. Five failover seeds failed. Two showed the
 last two bugs below, and three a check that was too hasty. That search has not been repeated at full size since the fixes.
 
 ## What it found
