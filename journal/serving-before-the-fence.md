@@ -64,6 +64,11 @@ The review that followed found no wrong answer in R23, and three faults that wer
 
 It also found that a reopened takeover took a newer note for the one that it had read, and so could serve a mix of two copies (`c979052`).
 
+## What it costs
+
+On the scoreboard no wait moved by a tenth. Each check of the notes reads 12 blocks and not 9, which shows only in `hot-blocks`, as 394 MiB read against 300. The benchmarks on real processes
+were not repeated. Removing power-offs took out 1,868 lines, tests included, but the product as a whole is larger than before.
+
 ## Wrong guesses
 
 - I first held a round between its note and its discards, for the check of ownership. The discards depend only on the note before, so the check can wait for the round's end. With a
