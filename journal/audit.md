@@ -52,3 +52,21 @@ Reading could not tell which of the simulator's exceptions for [going back](goin
 | The same, but dropping that demand once a later copy is put in place | 0 |
 
 The three of those four that were replayed had each accepted a later copy of the whole array, which R25 allows to be older.
+
+## Owners that nobody fences
+
+The audit's guests used to wait out their patience at a dead host, which would have hidden a slow failover. They now leave a host that is known to be away, as under a VM
+manager, and the time to each disk's first write comes from the record. [The results](../docs/audit.md#serving-before-the-fence-5-january-2027) have no violation, but
+four early runs failed, all by wrong guesses in the audit:
+
+- `disk reopen` fails while a former owner is unfenced, and I took that for a refusal. It has reopened the disks, so a second run fails too, and nothing has drained them. That cost three runs, and the guides now say so.
+- I expected a killed host on plain files to be fenced by its lock. It isn't, so a write-through guest rightly waited (seed 902). The audit now expects every absent host on files to be unfenced, which checks more.
+
+The simulator's exceptions for provisional batches were switched off in turn:
+
+| Without the exception for | Seeds that fail |
+|---|---|
+| A write that a read has shown to be gone | 59 of 500 in `DoubtWithoutEtcd`, and none of the 3,000 failover seeds |
+| The same, but only beyond the first acknowledged write of the guest's next life | None of 8,000, so it was narrowed to that |
+| Damage to the newest note | 10 of 500 in `HandoverWithoutEtcd` |
+| A note whose other slot was torn | None of 1,500 failover seeds |
