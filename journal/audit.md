@@ -57,9 +57,9 @@ The three of those four that were replayed had each accepted a later copy of the
 
 The audit's guests used to wait out their patience at a dead host, which would have hidden a slow failover. They now leave a host that is known to be away, as under a VM
 manager, and the time to each disk's first write comes from the record. [The results](../docs/audit.md#serving-before-the-fence-5-january-2027) have no violation, but
-four early runs failed, all by wrong guesses in the audit:
+five early runs failed, all by wrong guesses in the audit:
 
-- `disk reopen` fails while a former owner is unfenced, and I took that for a refusal. It has reopened the disks, so a second run fails too, and nothing has drained them. That cost three runs, and the guides now say so.
+- `disk reopen` fails while a former owner is unfenced, and I took that for a refusal. It has reopened the disks, so a second run fails too, and nothing has drained them. That cost four runs. Two of them compared undrained volumes with their disks, and so reported promise 1 as broken. The guides now say to drain.
 - I expected a killed host on plain files to be fenced by its lock. It isn't, so a write-through guest rightly waited (seed 902). The audit now expects every absent host on files to be unfenced, which checks more.
 
 The simulator's exceptions for provisional batches were switched off in turn:
