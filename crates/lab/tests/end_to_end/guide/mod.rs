@@ -48,6 +48,7 @@ procedures! {
     maintenance::the_site_is_shut_down_and_started: OPERATIONS, ["Shutting the site down"];
     maintenance::the_array_is_moved: OPERATIONS, ["Moving the array"];
     trouble::a_dead_host_and_a_killed_writer_lose_nothing: OPERATIONS, ["Is it safe on my storage?"];
+    trouble::a_write_through_disk_is_freed_before_the_fence: OPERATIONS, ["While a former owner is unfenced"];
     trouble::the_advice_for_alerts_brings_disks_back: OPERATIONS, ["Alerts"];
     power_cuts::each_setting_keeps_what_it_promises: POWER_CUTS, ["What a power cut loses", "After a power cut"];
     power_cuts::damaged_and_old_redo_logs_are_given_up: POWER_CUTS, ["A damaged redo log"];

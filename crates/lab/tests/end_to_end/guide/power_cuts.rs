@@ -3,7 +3,7 @@
 use super::guest::{Guest, assert_nothing_lost, restart_guests, start_guests};
 use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, Site};
-use super::trouble::{start_afresh, vouch_for};
+use super::trouble::{reopen_in_vain, start_afresh, vouch_for};
 use std::fs;
 
 pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
@@ -12,7 +12,8 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
     site.run(guide.quoted("durable-flush").with("NAME", "vm2"));
     site.run(guide.quoted("write-through").with("NAME", "vm3"));
     let reopen = guide.next("disk reopen");
-    for hosts_that_return in [&HOSTS[..], &HOSTS[..2]] {
+    let (all, two) = (&HOSTS[..], &HOSTS[..2]);
+    for (hosts_that_return, fences_late) in [(all, false), (two, false), (all, false), (two, true)] {
         let drained = guests[0].acknowledged();
         site.sh(ANY, "blockpool drain vm1");
         guests.iter().for_each(Guest::goes_on);
@@ -21,10 +22,13 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
 
         site.power_on(hosts_that_return);
         site.wait_until_serving(hosts_that_return);
+        if fences_late {
+            reopen_in_vain(&site, reopen.clone());
+        }
         if !site.is_on("hv3") {
             vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
         }
-        site.run(reopen.clone());
+        site.run(if fences_late { guide.quoted("blockpool drain") } else { reopen.clone() });
         guests = [
             start_afresh(&site, "hv1", &plain, drained),
             start_afresh(&site, "hv2", &durable, durable.flushed),

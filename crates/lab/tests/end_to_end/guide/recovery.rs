@@ -3,7 +3,7 @@
 use super::guest::{Guest, assert_nothing_lost, desktop_image, restart_guests, start_guests};
 use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
-use super::trouble::{start_afresh, vouch_for};
+use super::trouble::{reopen_in_vain, start_afresh, vouch_for};
 use super::{OPERATIONS, RECOVERY};
 
 pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
@@ -43,6 +43,7 @@ pub fn etcd_is_lost_with_one_host(guide: &Procedure) {
     vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
     site.wait_until_serving(&HOSTS[..2]);
     site.run(usual.next("disk reopen"));
+    site.run(guide.quoted("blockpool drain"));
     let [vm1, vm2] = disks.map(|(disk, content)| {
         site.assert_holds("hv1", &disk, &content);
         Guest::start(&site, "hv1", &disk, content)
@@ -63,10 +64,11 @@ pub fn only_the_array_is_left(guide: &Procedure) {
     let installing = Procedure::read(OPERATIONS, &INSTALLING);
     site.set_up_machines(&installing, FenceAgent::Configured);
     site.run(installing.next("array init").with("blockpool array init", guide.next("--abandon-hosts").script().trim()));
-    HOSTS.iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
     let usual = Procedure::read(RECOVERY, &["Recover"]);
     _ = usual.next("blockpool recover");
-    site.run(usual.next("disk reopen"));
+    reopen_in_vain(&site, usual.next("disk reopen"));
+    HOSTS.iter().for_each(|host| vouch_for(&site, guide.quoted("blockpool fence"), host));
+    site.run(guide.quoted("blockpool drain"));
     let kept = dead.iter().zip([drained[0], drained[1], dead[2].flushed]);
     let guests: Vec<Guest> = kept.map(|(dead, earliest)| start_afresh(&site, "hv3", dead, earliest)).collect();
     assert_nothing_lost(&site, "array", guests);

@@ -76,6 +76,30 @@ pub fn a_dead_host_and_a_killed_writer_lose_nothing(guide: &Procedure) {
     assert_nothing_lost(&site, "array", [Guest::start(&site, "hv1", "vm1", content), vm2, vm3]);
 }
 
+pub fn a_write_through_disk_is_freed_before_the_fence(guide: &Procedure) {
+    let site = Site::install_with(FenceAgent::None);
+    let [vm1, vm2, vm3] = start_guests(&site);
+    site.sh(ANY, "blockpool disk write-through vm1 on");
+    site.power_off(&["hv1"]);
+    let dead = vm1.died();
+    let content = site.content("hv3", "vm1");
+    dead.history.assert_had("vm1", &content, dead.acknowledged);
+
+    let switch = site.start(ANY, guide.quoted("write-through DISK off").with("DISK", "vm1").script()).finish();
+    assert!(switch.stderr.contains("the setting is switched"), "{switch:?}");
+    let vm1 = Guest::start(&site, "hv3", "vm1", content);
+    vm1.goes_on();
+    assert_eq!(site.disk("vm1")["unfenced"], json!(["hv1"]));
+    site.sh(ANY, "blockpool fence hv1 --powered-off");
+    assert_nothing_lost(&site, "array", [vm1, vm2, vm3]);
+}
+
+/// For disks that are reopened too early, while a former owner isn't fenced.
+pub fn reopen_in_vain(site: &Site, reopen: Code) {
+    let finished = site.start(ANY, reopen.script()).finish();
+    assert!(!finished.status.success() && finished.stderr.contains("to be fenced"), "{finished:?}");
+}
+
 pub fn the_advice_for_alerts_brings_disks_back(guide: &Procedure) {
     let site = Site::install_with(FenceAgent::None);
     let [vm1, vm2, vm3] = start_guests(&site);
