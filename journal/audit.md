@@ -70,3 +70,5 @@ The simulator's exceptions for provisional batches were switched off in turn:
 | The same, but only beyond the first acknowledged write of the guest's next life | None of 8,000, so it was narrowed to that |
 | Damage to the newest note | 10 of 500 in `HandoverWithoutEtcd` |
 | A note whose other slot was torn | None of 1,500 failover seeds |
+
+After the last fix to the product, the audit ran again on all three back ends with N = 1 and 2, for 300 s each, with seeds 71 and 72. Its 161 faults broke no promise.
