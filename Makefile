@@ -2,7 +2,7 @@
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 
-.PHONY: build demo test audit scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test audit check scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -28,6 +28,11 @@ audit: build
 	@status=0; for backend in $(BACKENDS); do for replicas in $(REPLICAS); do \
 		python3 audit --programs $(TARGET)/release --backend $$backend --replicas $$replicas --seconds $(DURATION) --seed $(SEED) || status=1; \
 	done; done; exit $$status
+
+# A verdict for each promise of docs/promises.md, from what guests got while nodes failed: see check/README.md. Needs root.
+check: build
+	@scripts/install-tools audit
+	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:

@@ -256,7 +256,7 @@ def _restore_snapshot(rig, disks):
     _note(rig, "snapshot")
     with _copy_of_array(rig, "snapshot") as (folder, since, until):
         for disk in disks:
-            rig.lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored")
+            rig.lab.operate("disk", "restore", disk, "--from", folder, "--as", "restored", "--reuse-name")
             rig.record.add("restored", disk=disk, since=since, until=until, got=rig.read_disk("restored"))
             rig.repeat_until_done("disk", "delete", "restored")
 

@@ -1,5 +1,7 @@
 """A small NBD client with simple replies. It raises OSError if the server hangs up, refuses or takes too long."""
 
+import contextlib
+import os
 import select
 import socket
 import struct
@@ -24,6 +26,10 @@ class Connection:
         is_local = parts.scheme == "nbd+unix"
         self._socket = socket.socket(socket.AF_UNIX if is_local else socket.AF_INET)
         self._socket.settimeout(timeout)
+        if is_local:
+            # This process plays many VMs, and the host must take each for a new one.
+            with contextlib.suppress(OSError):
+                os.remove(f"{parse_qs(parts.query)['socket'][0]}.clients/{os.getpid()}/{export}")
         try:
             self._socket.connect(parse_qs(parts.query)["socket"][0] if is_local else (parts.hostname, parts.port))
             self._negotiate(export.encode())

@@ -221,7 +221,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {severity: info, job: blockpool, instance: a}
-            exp_annotations: {summary: "a has had to do without part of an image's index"}
+            exp_annotations: {summary: "a has had to rebuild part of an image's index"}
 
   # 40 minutes of mostly hits, then misses alone. The idle cluster only ever misses.
   - interval: 1m

@@ -142,7 +142,7 @@ groups:
         expr: increase(blockpool_index_blocks_unusable_total[30m]) > 0
         labels: {severity: info}
         annotations:
-          summary: "{{ $labels.instance }} has had to do without part of an image's index"
+          summary: "{{ $labels.instance }} has had to rebuild part of an image's index"
 
       # Only while the array is read at 10 MB/s or more: an idle cluster's hit rate means nothing.
       - alert: BlockpoolHitRateLow

@@ -1,10 +1,11 @@
 //! Asks the operator's fence agent whether a host is off, by the convention of the fence-agents project.
 
 use crate::FenceConfig;
-use rustix::fs::Access;
+use rustix::fs::{Access, MemfdFlags};
 use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
-use std::io;
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -15,6 +16,9 @@ const TIME_LIMIT: Duration = Duration::from_secs(30);
 /// The exit codes of `action=status`.
 const STATUS_ON: i32 = 0;
 const STATUS_OFF: i32 = 2;
+/// What those agents print along with [`STATUS_OFF`].
+const SAYS_OFF: &str = "Status: OFF";
+const MOST_OUTPUT_BYTES: u64 = 1 << 20;
 
 /// What the agent prints goes to this process's log.
 #[derive(Clone, Debug)]
@@ -53,17 +57,30 @@ impl Agent {
         Ok(Agent { program, config: config.clone() })
     }
 
+    /// Shells and Python also exit with 2 when they can't run a script, and a wrapper may discard their complaint. An agent is
+    /// therefore believed only if it says that the host is off (R31).
     pub async fn is_off(&self, host: &str) -> io::Result<bool> {
-        let status = self.run(host).await?;
+        let output = File::from(rustix::fs::memfd_create("fence-agent", MemfdFlags::CLOEXEC)?);
+        let status = self.run(host, &output).await;
+        let said = text_of(output)?;
+        if !said.is_empty() {
+            tracing::info!(host, said, "the fence agent printed this");
+        }
+        let status = status?;
         match status.code() {
             Some(STATUS_ON) => Ok(false),
-            Some(STATUS_OFF) => Ok(true),
+            Some(STATUS_OFF) if said.lines().any(|line| line.trim() == SAYS_OFF) => Ok(true),
+            Some(STATUS_OFF) => Err(io::Error::other(format!(
+                "{} ended with {status}, but may not have run: for off it must print `{SAYS_OFF}`",
+                self.program.display()
+            ))),
             _ => Err(io::Error::other(format!("{} ended with {status}", self.program.display()))),
         }
     }
 
-    async fn run(&self, host: &str) -> io::Result<ExitStatus> {
+    async fn run(&self, host: &str, output: &File) -> io::Result<ExitStatus> {
         let mut command = Command::new(&self.program);
+        command.stdout(output.try_clone()?).stderr(output.try_clone()?);
         let mut agent = command.args(&self.config.command[1..]).stdin(Stdio::piped()).process_group(0).spawn()?;
         let mut stdin = agent.stdin.take().expect("it is piped");
         let finished = async {
@@ -88,6 +105,13 @@ impl Agent {
         lines.extend(configured.map(|(name, value)| (name.as_str(), value.as_str())));
         lines.iter().map(|(name, value)| format!("{name}={value}\n")).collect()
     }
+}
+
+fn text_of(mut output: File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    output.rewind()?;
+    output.take(MOST_OUTPUT_BYTES).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).trim().into())
 }
 
 /// As a shell would: a name without a slash is looked for along `PATH`.

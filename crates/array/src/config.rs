@@ -13,6 +13,11 @@ pub enum ArrayConfig {
     Files {
         directory: PathBuf,
         /// Without one, a dead host is unfenced until it reboots, or until `blockpool fence HOST --powered-off`.
+        ///
+        /// With one, the disks of a host that is off can be drained again without the operator. The time that this
+        /// saves was not measured. There is none by default, since only the site knows how to ask its hosts' power, and
+        /// disks are served without a fence (journal/serving-before-the-fence.md). Set it, and `supports_status`, where
+        /// hosts have a BMC and nobody is on call.
         fence: Option<FenceConfig>,
     },
 }
@@ -37,6 +42,10 @@ pub struct FenceConfig {
     pub grace_seconds: u64,
     /// Given `action=status`, the agent leaves the power alone, and exits with 2 if the host is off and 0 if it is on.
     /// An agent is never run without this word of the operator's.
+    ///
+    /// It gains what `fence` does. It is off by default because a home-made agent may cut the power whatever it is
+    /// asked (journal/power-offs.md). Turn it on once the agent has been seen to leave a running host alone, and to
+    /// answer for the right one (journal/proofs-and-reports.md).
     #[serde(default)]
     pub supports_status: bool,
     /// Lines for every host. They may override `nodename=HOST` and `plug=HOST`, but not `action`.

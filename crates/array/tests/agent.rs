@@ -3,9 +3,9 @@
 use blockpool_array::{Agent, AgentConfigError, FenceConfig};
 use tempfile::TempDir;
 
-/// An agent that notes its input, and ends with this code.
+/// An agent that notes its input, says off, and ends with this code.
 fn config(folder: &TempDir, code: u8) -> FenceConfig {
-    let script = format!("cat >>{}/input; exit {code}", folder.path().display());
+    let script = format!("cat >>{}/input; echo 'Status: OFF'; exit {code}", folder.path().display());
     FenceConfig {
         command: vec!["sh".into(), "-c".into(), script],
         grace_seconds: 0,
@@ -26,6 +26,20 @@ async fn the_agent_is_asked_for_the_status_and_only_its_code_2_means_off() {
         assert_eq!(Agent::new(&config(&folder, code)).unwrap().is_off("a").await.ok(), is_off);
     }
     assert_eq!(input(&folder), "action=status\nip=pdu\nnodename=a\nplug=7\n".repeat(3));
+}
+
+#[tokio::test]
+async fn a_code_2_that_comes_from_the_agents_interpreter_does_not_mean_off() {
+    let folder = tempfile::tempdir().unwrap();
+    let ask = async |script: &str| {
+        let command = vec!["sh".into(), "-c".into(), script.into()];
+        Agent::new(&FenceConfig { command, ..config(&folder, 0) }).unwrap().is_off("a").await.ok()
+    };
+    for broken in ["if then", "sh -c 'if then' 2>&1", "sh -c 'if then' 2>/dev/null", "echo 'Status: ON'; exit 2"] {
+        assert_eq!(ask(broken).await, None, "{broken}");
+    }
+    assert_eq!(ask("echo 'a warning' >&2; echo 'Status: OFF'; exit 2").await, Some(true));
+    assert_eq!(ask("echo 'Status: OFF'; exit 1").await, None);
 }
 
 #[test]

@@ -16,6 +16,11 @@ impl Time {
     pub fn since(self, earlier: Time) -> Duration {
         Duration::from_nanos(self.nanos.saturating_sub(earlier.nanos))
     }
+
+    /// None if that is before the clock began.
+    pub fn earlier_by(self, span: Duration) -> Option<Time> {
+        Some(Time { nanos: self.nanos.checked_sub(span.as_nanos().try_into().ok()?)? })
+    }
 }
 
 impl Add<Duration> for Time {

@@ -8,6 +8,7 @@ fn main() -> std::io::Result<()> {
         ("nbd_client", samples::nbd_client()),
         ("index", samples::index()),
         ("manifest", samples::manifest()),
+        ("saved_log", samples::saved_log()),
         ("block_map", samples::block_map()),
         ("boot_trace", samples::boot_trace()),
     ];

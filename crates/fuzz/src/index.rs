@@ -16,7 +16,8 @@ fn content(addr: BlockAddr, pages: u64) -> Block {
 }
 
 /// The input is two bytes that choose the image's size, one that says whether the record's digest is forged to fit the
-/// header, and then edits of four bytes each. Without a forged digest, every read must be right.
+/// header, and then edits of four bytes each. Without a forged digest, every read must be right. One may wait only
+/// if the digest is forged or several blocks are damaged. Its host must say so, and answer once the index is sound.
 pub fn index(input: &[u8]) {
     let Some((&[size_high, size_low, mode], edits)) = input.split_first_chunk() else { return };
     let (pages, is_forged) = (1 + u64::from(size_high % 80) * 256 + u64::from(size_low), mode % 4 == 0);
@@ -25,16 +26,35 @@ pub fn index(input: &[u8]) {
     used.push(pages - 1);
     let piece = |page: &u64| (*page, Some(index::listing([content(page * ENTRIES, pages).fingerprint()])));
     let (digest, mut blocks) = index::build(Layout::of(&volume), used.iter().map(piece));
+    let sound = BTreeMap::from_iter(blocks.clone());
     edits.as_chunks().0.iter().for_each(|change| edit(&mut blocks, *change));
     let blocks = BTreeMap::from_iter(blocks);
+    let damaged = blocks.iter().filter(|(addr, block)| sound[addr] != **block).count();
+    let is_forged = is_forged && blocks[&0] != sound[&0];
     let digest = if is_forged { blocks[&0].fingerprint() } else { digest };
 
-    let mut bed = Testbed::new(2, 1 << 20, true, Box::new(move |_, addr| Some(content(addr, pages))));
-    bed.array.indexes.insert(Layout::of(&volume).volume().id, blocks);
-    let image = Image { id: ImageId(1), volume, index: Some(digest) };
+    let index = Layout::of(&volume).volume().id;
+    let new_bed = || Testbed::new(2, 1 << 20, true, Box::new(move |_, addr| Some(content(addr, pages))));
+    let (image, mut bed) = (Image { id: ImageId(1), volume, index: Some(digest) }, new_bed());
     for start in used.iter().chain([&(pages / 2)]).map(|page| page * ENTRIES) {
+        bed.array.indexes.insert(index, blocks.clone());
         bed.call(0, |pool, now| pool.read_image(now, 0, 0, &image, start..start + 2));
         bed.run_for(Duration::from_secs(2));
+        let may_wait = is_forged || damaged > 1;
+        if may_wait && bed.found.is_empty() {
+            // The host gives up on the page's home, and may itself have the block that the home lacks.
+            bed.run_for(Duration::from_secs(6));
+        }
+        if may_wait && bed.found.is_empty() {
+            assert_eq!(bed.hosts[0].pool.stats().images_awaiting_index, [image.id], "a read that waits is reported");
+            if is_forged {
+                // No index has this digest.
+                bed = new_bed();
+                continue;
+            }
+            bed.array.indexes.insert(index, sound.clone());
+            bed.run_for(Duration::from_secs(2));
+        }
         let (_, found) = bed.found.pop_front().expect("every read is answered");
         assert!(is_forged || found == [start, start + 1].map(|addr| Some(content(addr, pages))), "at {start}");
     }

@@ -7,11 +7,13 @@ mod index;
 mod nbd;
 mod redo;
 pub mod samples;
+mod saved_log;
 
 pub use block_map::block_map;
 pub use index::index;
 pub use nbd::{nbd_client, nbd_server};
 pub use redo::redo_log;
+pub use saved_log::saved_log;
 
 use blockpool_array::manifests::Manifest;
 use blockpool_pool::boot_trace;

@@ -18,7 +18,9 @@ impl Exports for TwoExports {
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, ()), String> {
         match name {
-            "disk" | "image" => Ok((ExportInfo { size_bytes: SIZE_BYTES, read_only: name == "image" }, ())),
+            "disk" | "image" => {
+                Ok((ExportInfo { size_bytes: SIZE_BYTES, read_only: name == "image", multi_conn: true }, ()))
+            }
             _ => Err(format!("no export is named {name:?}")),
         }
     }

@@ -61,6 +61,14 @@ pub fn index() -> Vec<Vec<u8>> {
         .collect()
 }
 
+/// Headers with no entry and with two runs of zeros.
+pub fn saved_log() -> Vec<Vec<u8>> {
+    let run = |start, end| {
+        [&[start, end, 1, 9][..], &postcard::to_stdvec(&blockpool_block::Fingerprint::ZERO).unwrap()].concat()
+    };
+    vec![[vec![1, 0, 0, 1], vec![0; 40]].concat(), [vec![1, 0, 0, 1, 2], run(0, 4), run(6, 7)].concat()]
+}
+
 /// The first lines of an image's manifest and of a clone's.
 pub fn manifest() -> Vec<Vec<u8>> {
     let volume = |name: &str| Volume::new(name, VolumeId(1), 1 << 30);
@@ -70,6 +78,7 @@ pub fn manifest() -> Vec<Vec<u8>> {
         volume: volume("vm.1"),
         redo_log: volume("_redo.vm.1.0000000000000001.0000000000000001"),
         origin: Some(Origin { image: image.id, volume: image.volume.clone(), linked: true }),
+        origin_index: image.index,
         write_through: false,
         durable_flush: true,
     };

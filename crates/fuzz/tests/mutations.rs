@@ -94,6 +94,13 @@ fn manifest() {
 }
 
 #[test]
+fn saved_log() {
+    let headers = samples::saved_log().into_iter().cycle().take(4000);
+    let inputs = Vec::from_iter(headers.chain(noise(1000, 60, 256)).chain(noise(3000, 60, 3)));
+    fuzz(blockpool_fuzz::saved_log, &inputs, inputs.len(), 8 << 20);
+}
+
+#[test]
 fn index() {
     fuzz(blockpool_fuzz::index, &samples::index(), 10_000, 8 << 20);
 }

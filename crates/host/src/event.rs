@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, ImageId, Incarnation};
+use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
 use blockpool_log::{
     ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
@@ -56,6 +56,8 @@ pub enum Input {
         tag: u64,
         disk: Box<Revised>,
     },
+    /// The driver has found a record that no running host attends to (R29).
+    Abandoned(Box<Revised>),
     /// Stop all writing to a disk that is to be deleted, and keep it so for some seconds (R22). The operator has found
     /// no client of it since reading this record.
     Quiesce {
@@ -65,10 +67,12 @@ pub enum Input {
     /// Load the image's boot trace into the pool of this host's cell.
     Warm(Image),
     /// The operator has found that the image's volume matches its index, and has written that again (R13).
-    ImageChecked(ImageId),
+    ImageChecked(Image),
     /// Hand over or destage all that this host holds. The driver accepts no more clients. The host closes those of
     /// disks once nothing else is known to keep it here.
     Leave,
+    /// Answers [`Output::SaveLogs`]: whether the file is whole and flushed.
+    LogsSaved(bool),
     /// The driver's probes have found that this host has lost the array, or has it again. Only progress depends on it.
     ArrayReachable(bool),
     /// While this holds, writes are logged without waiting for `redo.interval`.
@@ -111,4 +115,10 @@ pub enum Output {
     },
     /// After `Leave`: nothing depends on this host any more.
     Left,
+    /// Write these to a new file on the array, in the place of any earlier one (R29).
+    SaveLogs(Box<blockpool_log::saved::Holdings>),
+    /// Write these to a file of their own, and post that it counts. The host stays (R29).
+    PostLogs(Box<blockpool_log::saved::Holdings>),
+    /// In place of `Left`: post that the last file of `SaveLogs` stands in for this host, and then end.
+    Parted,
 }

@@ -5,6 +5,7 @@ pub mod array;
 pub mod cluster;
 pub mod desktops;
 pub mod fleet;
+pub mod fresh_vm;
 mod json_file;
 pub mod results;
 pub mod scenario;

@@ -169,7 +169,7 @@ fn a_fault_strikes_only_its_mount_and_its_volume() {
     let [file, neighbour, elsewhere] = [first.join("a"), first.join("b"), second.join("a")].map(|it| open_direct(&it));
     let write = |file: &File, offset| errno(file.write_at(&[1; 4096], offset));
     lab.break_mount(MountFault::Fail, Scope { volume: Some("a".into()), ..Scope::mount("host-0") }).unwrap();
-    assert_eq!([&file, &neighbour, &elsewhere].map(|file| write(file, 0)), [Some(libc::EIO), None, None]);
+    assert_eq!([&file, &neighbour, &elsewhere].map(|file| write(file, 0)), [Some(libc::EREMOTEIO), None, None]);
     lab.heal_mounts(Some("host-0")).unwrap();
 
     lab.break_mount(MountFault::Full, Scope::default()).unwrap();

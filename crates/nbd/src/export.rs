@@ -16,6 +16,8 @@ const SEND_FAST_ZERO: u16 = 1 << 11;
 pub struct ExportInfo {
     pub size_bytes: u64,
     pub read_only: bool,
+    /// Whether a client may spread its requests over several connections.
+    pub multi_conn: bool,
 }
 
 /// Why a request is answered with an error. The connection goes on.
@@ -66,10 +68,11 @@ impl ExportInfo {
         let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
         let access = if self.read_only { READ_ONLY } else { writing };
         let fragments = if style == ReplyStyle::Structured { SEND_DONT_FRAGMENT } else { 0 };
-        HAS_FLAGS | SEND_FLUSH | CAN_MULTI_CONN | access | fragments
+        let connections = if self.multi_conn { CAN_MULTI_CONN } else { 0 };
+        HAS_FLAGS | SEND_FLUSH | connections | access | fragments
     }
 
     pub(crate) fn from_flags(size_bytes: u64, flags: u16) -> ExportInfo {
-        ExportInfo { size_bytes, read_only: flags & READ_ONLY != 0 }
+        ExportInfo { size_bytes, read_only: flags & READ_ONLY != 0, multi_conn: flags & CAN_MULTI_CONN != 0 }
     }
 }

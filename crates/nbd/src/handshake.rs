@@ -15,6 +15,12 @@ pub trait Exports {
 
     async fn list(&mut self) -> Result<Vec<String>, String>;
 
+    /// A long list may come in parts, each of which is sent before the next is asked for. This gives the names that
+    /// follow the last one of a part, and none at the end.
+    async fn list_after(&mut self, _last: &str) -> Result<Vec<String>, String> {
+        Ok(Vec::new())
+    }
+
     /// Also called for a client that only asks about the export.
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Self::Export), String>;
 
@@ -57,6 +63,8 @@ pub struct Handshake {
     /// The option being answered, and the answer so far.
     code: u32,
     answer: Vec<u8>,
+    /// The last name of that answer, if it is a list that may go on.
+    listed: Option<String>,
 }
 
 impl Handshake {
@@ -73,7 +81,7 @@ impl Handshake {
             return Err(ProtocolError("the client set a flag that was not offered").into());
         }
         let no_zeroes = flags & u32::from(option::NO_ZEROES) != 0;
-        Ok(Handshake { no_zeroes, style: ReplyStyle::Simple, code: 0, answer: Vec::new() })
+        Ok(Handshake { no_zeroes, style: ReplyStyle::Simple, code: 0, answer: Vec::new(), listed: None })
     }
 
     /// Answers options for as long as the client likes, so the caller should set a time limit.
@@ -95,6 +103,10 @@ impl Handshake {
 
             self.code = code;
             let outcome = self.answer_option(&data, exports, tls).await;
+            while let Some(last) = self.listed.take() {
+                stream.write_all(&std::mem::take(&mut self.answer)).await?;
+                self.list(exports.list_after(&last).await);
+            }
             let answer = std::mem::take(&mut self.answer);
             let sent = stream.write_all(&answer).await.and(stream.flush().await);
             match outcome {
@@ -146,9 +158,10 @@ impl Handshake {
 
     fn list(&mut self, names: Result<Vec<String>, String>) {
         match names {
-            Ok(names) => {
+            Ok(names) if names.is_empty() => self.reply(option::REPLY_ACK, &[]),
+            Ok(mut names) => {
                 names.iter().for_each(|name| self.reply(option::REPLY_SERVER, &option::encode_name(name)));
-                self.reply(option::REPLY_ACK, &[]);
+                self.listed = names.pop();
             }
             Err(message) => self.refuse(option::ERROR_POLICY, &message),
         }

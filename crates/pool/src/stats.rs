@@ -23,12 +23,14 @@ pub struct Stats {
     pub blocks_prefetched_from_hosts_used: u64,
     pub boot_traces_saved: u64,
     pub index_blocks_read: u64,
-    /// Blocks of indexes that were missing, damaged or too slow in coming, and so were done without.
+    /// Blocks of indexes that were missing or damaged, each time that one had to be rebuilt.
     pub index_blocks_unusable: u64,
     /// Blocks from images' volumes that didn't match their index (R13).
     pub image_blocks_mismatched: u64,
     /// The images that gave those, unless the operator has checked them since.
     pub changed_images: Vec<ImageId>,
+    /// The images whose reads have waited for seconds, because their indexes hang or can't be rebuilt.
+    pub images_awaiting_index: Vec<ImageId>,
     /// Primaries spilled to hosts with more room.
     pub blocks_passed: u64,
     /// Directory entries sent again after a change of membership.

@@ -140,6 +140,12 @@ impl History {
         cells_of(addr..addr + 1).all(|cell| self.cells.get(&cell).is_none_or(|versions| has_had(cell, versions)))
     }
 
+    /// Whether each cell of this content is what was last sent there.
+    pub fn was_written_last(&self, addr: BlockAddr, block: &Block) -> bool {
+        let last = |cell| self.cells.get(&cell)?.last();
+        cells_of(addr..addr + 1).all(|cell| last(cell).is_none_or(|last| last.value == Value::of(block, cell)))
+    }
+
     /// The latest moment at which the disk may have held all these values at once.
     pub fn last_moment_of(&self, cells: &[(Cell, Value)], unanswered: Unanswered) -> Result<Moment, String> {
         let is_ordered = |cell: Cell| !self.unordered_blocks.contains(&(cell / CELLS_PER_BLOCK));

@@ -20,6 +20,6 @@ mod trial;
 
 pub use trial::{
     DEAD_RACK_SEEDS, DELETING_SEEDS, FAILOVER_SEEDS, Failure, Findings, GOING_BACK_SEEDS, IDENTITY_SEEDS, INDEX_SEEDS,
-    NEW_DATA_SEEDS, Outcome, POWER_CUT_SEEDS, SHARED_MOUNT_SEEDS, Scene, SeedDigest, Situation, Symptom, Violation,
-    digests, run, run_tampered, search,
+    NEW_DATA_SEEDS, Outcome, POWER_CUT_SEEDS, ROLLBACK_SEEDS, SHARED_MOUNT_SEEDS, Scene, SeedDigest, Situation,
+    Symptom, Violation, digests, run, run_tampered, search,
 };

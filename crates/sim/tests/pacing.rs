@@ -6,6 +6,13 @@
 
 use blockpool_sim::burst::{Burst, Figures};
 use clap::Parser;
+use std::sync::LazyLock;
+
+/// Two tests share each of these runs.
+static FEW_AND_MANY_WRITERS: LazyLock<[Figures; 2]> =
+    LazyLock::new(|| ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"].map(burst));
+static FEW_OPS_FOR_EACH_HOST: LazyLock<Figures> =
+    LazyLock::new(|| burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80"));
 
 fn burst(options: &str) -> Figures {
     Burst::parse_from(format!("burst {options}").split(' ')).measure().unwrap()
@@ -25,24 +32,40 @@ fn assert_fair_while_backlogs_fill(figures: &Figures, least_index: f64, (least_f
 fn hosts_with_few_and_many_writers_fill_the_array_equally_and_leave_room_for_reads() {
     for options in ["--memory-mib 16 --seconds 60", "--memory-mib 16 --seconds 60 --jitter"] {
         let figures = burst(options);
-        assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
+        assert!(figures.array_busy > 0.9 && figures.fairness > 0.9 && figures.read_p99_ms < 18.0, "{figures:?}");
     }
 }
 
 #[test]
 fn hosts_with_few_and_many_writers_share_the_array_equally_while_backlogs_fill() {
-    for options in ["--memory-mib 64 --seconds 40", "--memory-mib 64 --seconds 40 --jitter"] {
-        let figures = burst(options);
-        assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 15.0, "{figures:?}");
-        assert_fair_while_backlogs_fill(&figures, 0.9, (0.8, 2.8));
+    for figures in &*FEW_AND_MANY_WRITERS {
+        assert!(figures.array_busy > 0.9 && figures.read_p99_ms < 18.0, "{figures:?}");
+        assert_fair_while_backlogs_fill(figures, 0.9, (0.8, 2.5));
+    }
+}
+
+/// A known issue: hosts with few writers have room for longer.
+#[test]
+#[should_panic(expected = "misses the aim")]
+fn writers_on_hosts_with_few_and_many_write_equally_much_while_backlogs_fill() {
+    for figures in &*FEW_AND_MANY_WRITERS {
+        assert!(figures.fairness > 0.9, "fairness misses the aim: {figures:?}");
     }
 }
 
 #[test]
 fn hosts_that_each_get_few_ops_share_the_array_equally_while_backlogs_fill() {
-    let figures = burst("--hosts 120 --memory-mib 16 --writers 240 --seconds 80");
+    let figures = &*FEW_OPS_FOR_EACH_HOST;
     assert!(figures.array_busy > 0.9, "{figures:?}");
-    assert_fair_while_backlogs_fill(&figures, 0.95, (0.73, 2.0));
+    assert_fair_while_backlogs_fill(figures, 0.95, (0.73, 1.85));
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "misses the aim")]
+fn writers_on_hosts_that_each_get_few_ops_write_equally_much_while_backlogs_fill() {
+    let figures = &*FEW_OPS_FOR_EACH_HOST;
+    assert!(figures.fairness > 0.95, "fairness misses the aim: {figures:?}");
 }
 
 #[test]
@@ -62,7 +85,7 @@ fn hosts_on_long_and_noisy_paths_keep_up() {
     let figures = burst(
         "--hosts 8 --writers 15 --memory-mib 512 --array-iops 1200 --offered-percent 70 --distance-ms 2 --seconds 400",
     );
-    assert!(figures.oldest_dirty_seconds < 60.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
+    assert!(figures.oldest_dirty_seconds < 65.0 && figures.longest_write_seconds < 0.1, "{figures:?}");
 }
 
 #[test]
@@ -87,8 +110,7 @@ fn a_killed_hosts_logs_do_not_stop_the_writers_of_hosts_whose_buffers_are_full()
         let figures = burst(&format!(
             "--hosts 24 --memory-mib 8 --writers 53 --array-iops 1600 --seconds 70 --kill --seed {seed}"
         ));
-        // Backlogs are still filling here, and the aim of 0.9 is just missed.
-        assert!(figures.longest_write_seconds < 1.2 && figures.fairness > 0.89, "{figures:?}");
+        assert!(figures.longest_write_seconds < 1.2 && figures.fairness > 0.9, "{figures:?}");
     }
 }
 

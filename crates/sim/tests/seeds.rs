@@ -34,6 +34,13 @@ fn every_scene_keeps_the_promises() {
 }
 
 #[test]
+fn seeds_that_once_failed_keep_the_promises() {
+    for seed in [21_841_324, 89_671_005, 95_920_426, 95_983_505] {
+        assert_eq!(run(seed, false).verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let first = run(seed, true);

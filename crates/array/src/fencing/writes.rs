@@ -64,6 +64,11 @@ impl Writes {
         self.state().closed >= ALL_SESSIONS
     }
 
+    /// Lost writes don't count, since they never will.
+    pub fn have_all_returned(&self) -> bool {
+        self.state().in_flight.is_empty()
+    }
+
     /// A daemon's fence of its own session. It closes the earlier ones too.
     pub async fn give_up(&self, clock: &impl Clock, session: u32) -> Result<(), Error> {
         self.close_below(session + 1);

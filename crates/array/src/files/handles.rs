@@ -2,7 +2,7 @@
 
 use super::direct::DirectFile;
 use super::directory::{Attributes, Directory};
-use super::pins::{Pin, PinKind};
+use super::pins::{Pin, PinKind, why_unfenceable};
 use crate::RedoLogName;
 use blockpool_block::{Volume, VolumeId};
 use rustix::fs::FileType;
@@ -21,6 +21,7 @@ pub(super) struct Handle {
     file: DirectFile,
     volume: Volume,
     pinned_by: PinKind,
+    why_unfenceable: Option<&'static str>,
     directory: Arc<Directory>,
     name_may_be_unflushed: AtomicBool,
     flushing: Mutex<()>,
@@ -32,10 +33,15 @@ pub(super) struct Handles(Mutex<HashMap<VolumeId, (Arc<Handle>, Instant)>>);
 impl Handle {
     fn open(directory: &Arc<Directory>, volume: &Volume) -> io::Result<Handle> {
         let (file, pinned_by) = Pin::new(directory, &volume.name, volume.id).open()?;
+        // A linked file is on the folder's own mount, which was checked when the folder was found.
+        let why_unfenceable = match pinned_by {
+            PinKind::Link => None,
+            PinKind::Description => why_unfenceable(directory, file.file())?,
+        };
         // Only a redo log is named in a record before it is made, so only it can be found while its maker is at work.
         let name_may_be_unflushed = AtomicBool::new(RedoLogName::parse(&volume.name).is_some());
         let (volume, directory, flushing) = (volume.clone(), directory.clone(), Mutex::default());
-        let handle = Handle { file, volume, pinned_by, directory, name_may_be_unflushed, flushing };
+        let handle = Handle { file, volume, pinned_by, why_unfenceable, directory, name_may_be_unflushed, flushing };
         handle.check_cheaply().map(|()| handle)
     }
 
@@ -63,6 +69,11 @@ impl Handle {
             self.name_may_be_unflushed.store(false, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// A volume that fails this may be read, but not changed (R31).
+    pub fn check_can_be_fenced(&self) -> io::Result<()> {
+        self.why_unfenceable.map_or(Ok(()), |why| Err(io::Error::new(io::ErrorKind::ReadOnlyFilesystem, why)))
     }
 
     /// Sends no request while all looks well, so on NFS it sees only what this machine has already heard.

@@ -1,13 +1,25 @@
 //! Manifests as files. Each is written as a hidden draft and then linked, so it appears whole and never replaces another.
 //!
 //! The draft of an identity's first manifest lies in a folder of its own, which a retirement removes before anything else.
+//!
+//! The first manifest is removed by way of a *chute*, a folder that one retirement makes for itself before it reads the
+//! marker. `blockpool recover` removes all chutes after it has taken the marker, so one that wakes later removes nothing.
+//! A full array has no room for a chute, so a spare one is kept. A retirement picks that before it reads the marker.
+//!
+//! Each later manifest keeps a second link in the identity's bin, so that losing it doesn't make an older one count.
 
-use super::directory::{Directory, remove_folder};
+use super::directory::{Directory, if_present, remove_folder};
 use super::pins::bin_of;
-use crate::manifests::ManifestName;
+use crate::manifests::{ManifestName, read_file};
 use blockpool_block::VolumeId;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+const CHUTE: &str = ".blockpool/chute.";
+const SPARE_CHUTE: &str = ".blockpool/chute.spare.";
+/// A file in each spare chute. Renaming another over it needs no room.
+const SLOT: &str = "slot";
 
 /// Does nothing if the identity has ended.
 pub(super) fn prepare(directory: &Directory, volume: VolumeId) -> io::Result<()> {
@@ -29,6 +41,11 @@ pub(super) fn add(directory: &Directory, name: ManifestName, content: &[u8]) -> 
     let link = || fs::hard_link(directory.join(&draft), directory.join(name.to_string()));
     let linked = directory.write_new(&draft, content).and_then(|()| link());
     directory.sync(".")?;
+    if linked.is_ok() && name.number > 0 {
+        // The bin may be missing, or go just now with its identity.
+        let keep = fs::rename(directory.join(&draft), directory.join(second_link(name)));
+        _ = keep.and_then(|()| directory.sync(&folder));
+    }
     directory.remove(&draft)?;
     match linked {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
@@ -37,14 +54,82 @@ pub(super) fn add(directory: &Directory, name: ManifestName, content: &[u8]) -> 
     }
 }
 
-pub(super) fn remove(directory: &Directory, name: ManifestName) -> io::Result<()> {
-    if name.number == 0 {
-        // Asking about the bin makes a client of NFS forget that the folder was missing.
-        directory.attributes(&bin_of(name.volume))?;
-        remove_folder(&directory.join(first_drafts(name.volume)))?;
-    }
+pub(super) fn read(directory: &Directory, name: ManifestName) -> io::Result<Option<Vec<u8>>> {
     directory.refresh()?;
-    directory.remove(&name.to_string())
+    match if_present(read_file(&directory.join(name.to_string())))? {
+        None if name.number > 0 => if_present(read_file(&directory.join(second_link(name)))),
+        found => Ok(found),
+    }
+}
+
+/// `check_marker` fails if the array has passed to another cluster.
+pub(super) fn remove(
+    directory: &Directory,
+    name: ManifestName,
+    check_marker: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    if name.number > 0 {
+        directory.refresh()?;
+        return directory.remove(&name.to_string());
+    }
+    // Asking about the bin makes a client of NFS forget that the folder was missing.
+    directory.attributes(&bin_of(name.volume))?;
+    remove_folder(&directory.join(first_drafts(name.volume)))?;
+    let (file, chutes) = (name.to_string(), format!("{CHUTE}{}.", name.volume));
+    let is_there = || directory.refresh().and_then(|_| directory.attributes(&file)).map(|found| found.is_some());
+    if is_there()? {
+        let chute = directory.join(format!("{chutes}{:016x}", rand::random::<u64>()));
+        let move_to = |place| check_marker().and_then(|()| fs::rename(directory.join(&file), place));
+        let moved = fs::create_dir(&chute).and_then(|()| move_to(chute.join(&file)));
+        // A delete must work on a full array too.
+        let moved = moved.or_else(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => move_to(spare_slot(directory)?.ok_or(error)?),
+            _ => Err(error),
+        });
+        match if_present(moved) {
+            Err(error) => return remove_folder(&chute).and(Err(error)),
+            Ok(None) if is_there()? => return Err(io::Error::other("`blockpool recover` has run meanwhile")),
+            Ok(_) => {}
+        }
+    }
+    remove_chutes(directory, &chutes)
+}
+
+pub(super) fn remove_all_chutes(directory: &Directory) -> io::Result<()> {
+    remove_chutes(directory, CHUTE)
+}
+
+/// A new one gets a new name, so it is never one that a paused retirement has picked.
+pub(super) fn keep_spare_chute(directory: &Directory) -> io::Result<()> {
+    if spare_slot(directory)?.is_some() {
+        return Ok(());
+    }
+    let chute = format!("{SPARE_CHUTE}{:016x}", rand::random::<u64>());
+    fs::create_dir(directory.join(&chute))?;
+    directory.write_new(&format!("{chute}/{SLOT}"), &[])?;
+    directory.sync(&chute)?;
+    directory.sync(".blockpool")
+}
+
+fn spare_slot(directory: &Directory) -> io::Result<Option<PathBuf>> {
+    let mut slots = list_chutes(directory, SPARE_CHUTE)?.into_iter().map(|chute| directory.join(chute).join(SLOT));
+    Ok(slots.find(|slot| slot.exists()))
+}
+
+fn remove_chutes(directory: &Directory, prefix: &str) -> io::Result<()> {
+    list_chutes(directory, prefix)?.iter().try_for_each(|chute| remove_folder(&directory.join(chute)))?;
+    directory.sync(".blockpool")
+}
+
+fn list_chutes(directory: &Directory, prefix: &str) -> io::Result<Vec<String>> {
+    directory.attributes(".blockpool")?;
+    let entries = fs::read_dir(directory.join(".blockpool"))?.collect::<io::Result<Vec<_>>>()?;
+    let names = entries.iter().map(|entry| format!(".blockpool/{}", entry.file_name().display()));
+    Ok(names.filter(|name| name.starts_with(prefix)).collect())
+}
+
+fn second_link(name: ManifestName) -> String {
+    format!("{}/manifest-{}", bin_of(name.volume), name.number)
 }
 
 fn first_drafts(volume: VolumeId) -> String {

@@ -1,5 +1,5 @@
-//! How many threads one volume may occupy. Every request to a file takes one, in the daemon and, if it is a write, in
-//! the writer process too, and a hung volume never gives them back.
+//! How many threads one volume may occupy, and all together. Every request to a file takes one, in the daemon and, if it
+//! is a write, in the writer process too. Each takes memory, and a hung volume never gives them back.
 
 use blockpool_block::VolumeId;
 use std::collections::HashMap;
@@ -7,28 +7,44 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A volume can always have this many, whatever the others do: more than a desktop's queue is deep.
-const RESERVED: usize = 64;
-/// For a burst, as when a cold image boots, it may borrow this many more
-const MOST_BORROWED: usize = 448;
-/// from this many that all volumes share.
-const SHARED: usize = 1024;
+/// For each tier, how many threads one volume's reads or its writes may take from it, and how many a small host has in it.
+/// Volumes that hang soon use the last two up, and leave the others the first.
+const TIERS: [(usize, usize); 3] = [
+    (4, 512),
+    // More than a desktop's queue is deep.
+    (60, 128),
+    // For a burst, as when a cold image boots.
+    (448, 128),
+];
+const THREADS_OF_SMALL_HOST: usize = TIERS[0].1 + TIERS[1].1 + TIERS[2].1;
+/// A host has that many for each this much of its memory.
+const SMALL_HOST_BYTES: u64 = 2 << 30;
+const MOST_SCALE: usize = 16;
+/// The part of a thread's stack that is touched, and what the libraries keep for it.
+const THREAD_BYTES: usize = 32 << 10;
 
-/// The limit for a runtime's blocking threads. It is not reached before 200 volumes hang with full queues.
-pub const MOST_FILE_THREADS: usize = SHARED + 200 * RESERVED;
+/// The limit for a runtime's blocking threads, with room for those that do other work on the array.
+pub const MOST_FILE_THREADS: usize = (MOST_SCALE + 2) * THREADS_OF_SMALL_HOST;
 
 /// A volume's failed reads are answered at most this often. Each costs the array several ops, to open the volume and
 /// to look for the marker again, so a guest that tried again at once would fill the array's queue for all.
 const FAILURE_GAP: Duration = Duration::from_millis(4);
 
+/// Reads and writes have an allowance each, so that a guest's queue doesn't hold its disk's destage up.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
 pub struct Threads {
-    volumes: Mutex<HashMap<VolumeId, Weak<Allowance>>>,
-    shared: Arc<Semaphore>,
+    volumes: Mutex<HashMap<(VolumeId, Direction), Weak<Allowance>>>,
+    tiers: [Arc<Semaphore>; TIERS.len()],
+    scale: usize,
 }
 
 struct Allowance {
-    reserved: Arc<Semaphore>,
-    borrowed: Arc<Semaphore>,
+    tiers: [Arc<Semaphore>; TIERS.len()],
     /// Held for a moment by each failed read.
     failures: tokio::sync::Mutex<()>,
 }
@@ -36,7 +52,7 @@ struct Allowance {
 /// The right to one thread, until it is dropped.
 pub struct Turn {
     allowance: Arc<Allowance>,
-    _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
+    _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl Turn {
@@ -46,32 +62,38 @@ impl Turn {
     }
 }
 
-impl Default for Threads {
-    fn default() -> Threads {
-        Threads { volumes: Mutex::default(), shared: Arc::new(Semaphore::new(SHARED)) }
-    }
-}
-
 impl Threads {
-    pub async fn wait_for_turn(&self, volume: VolumeId) -> Turn {
-        let allowance = self.allowance(volume);
+    /// Without a limit on memory, as in a command, there are as many as on the largest host.
+    pub fn new(memory_bytes: Option<u64>) -> Threads {
+        let scale = memory_bytes.map_or(MOST_SCALE, |bytes| ((bytes / SMALL_HOST_BYTES) as usize).clamp(1, MOST_SCALE));
+        Threads { volumes: Mutex::default(), tiers: TIERS.map(|(_, all)| Arc::new(Semaphore::new(scale * all))), scale }
+    }
+
+    /// What they may take beyond a small host's, which count as part of the program.
+    pub fn memory_bytes(&self) -> usize {
+        (self.scale - 1) * THREADS_OF_SMALL_HOST * THREAD_BYTES
+    }
+
+    pub async fn wait_for_turn(&self, volume: VolumeId, direction: Direction) -> Turn {
+        let allowance = self.allowance((volume, direction));
         let take = async |from: &Arc<Semaphore>| from.clone().acquire_owned().await.expect("it is never closed");
-        let borrow = async { (take(&allowance.borrowed).await, Some(take(&self.shared).await)) };
+        let from_tier = async |tier: usize| [take(&allowance.tiers[tier]).await, take(&self.tiers[tier]).await];
         let permits = tokio::select! {
             biased;
-            reserved = take(&allowance.reserved) => (reserved, None),
-            borrowed = borrow => borrowed,
+            permits = from_tier(0) => permits,
+            permits = from_tier(1) => permits,
+            permits = from_tier(2) => permits,
         };
         Turn { allowance, _permits: permits }
     }
 
-    fn allowance(&self, volume: VolumeId) -> Arc<Allowance> {
+    fn allowance(&self, key: (VolumeId, Direction)) -> Arc<Allowance> {
         let mut volumes = self.volumes.lock().expect("not poisoned");
-        volumes.get(&volume).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let [reserved, borrowed] = [RESERVED, MOST_BORROWED].map(|count| Arc::new(Semaphore::new(count)));
-            let allowance = Arc::new(Allowance { reserved, borrowed, failures: Default::default() });
+        volumes.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let tiers = TIERS.map(|(each, _)| Arc::new(Semaphore::new(each)));
+            let allowance = Arc::new(Allowance { tiers, failures: Default::default() });
             volumes.retain(|_, allowance| allowance.strong_count() > 0);
-            volumes.insert(volume, Arc::downgrade(&allowance));
+            volumes.insert(key, Arc::downgrade(&allowance));
             allowance
         })
     }
@@ -79,12 +101,13 @@ impl Threads {
 
 #[cfg(test)]
 mod tests {
+    use super::Direction::{Read, Write};
     use super::*;
     use std::task::{Context, Poll, Waker};
 
     /// Takes turns until one would have to wait.
-    fn take_all(threads: &Threads, volume: u64) -> Vec<Turn> {
-        let try_turn = || match std::pin::pin!(threads.wait_for_turn(VolumeId(volume)))
+    fn take_all(threads: &Threads, volume: u64, direction: Direction) -> Vec<Turn> {
+        let try_turn = || match std::pin::pin!(threads.wait_for_turn(VolumeId(volume), direction))
             .poll(&mut Context::from_waker(Waker::noop()))
         {
             Poll::Ready(turn) => Some(turn),
@@ -95,10 +118,10 @@ mod tests {
 
     #[tokio::test]
     async fn one_volumes_failures_are_answered_one_after_another() {
-        let (threads, began) = (Threads::default(), std::time::Instant::now());
+        let (threads, began) = (Threads::new(None), std::time::Instant::now());
         let mut failures = tokio::task::JoinSet::new();
         for _ in 0..50 {
-            failures.spawn(threads.wait_for_turn(VolumeId(1)).await.pace_failure());
+            failures.spawn(threads.wait_for_turn(VolumeId(1), Read).await.pace_failure());
         }
         failures.join_all().await;
         assert!(began.elapsed() >= 50 * FAILURE_GAP);
@@ -106,12 +129,23 @@ mod tests {
 
     #[test]
     fn hung_volumes_take_a_bounded_number_of_threads_and_leave_each_other_volume_its_own() {
-        let threads = Threads::default();
-        let mut hung: Vec<_> = (0..33).map(|volume| take_all(&threads, volume)).collect();
-        assert_eq!(hung[0].len(), RESERVED + MOST_BORROWED);
-        assert_eq!(hung.iter().map(Vec::len).sum::<usize>(), SHARED + 33 * RESERVED);
-        assert_eq!(take_all(&threads, 100).len(), RESERVED);
+        let threads = Threads::new(Some(8 << 30));
+        let mut hung: Vec<_> = (0..200).map(|volume| take_all(&threads, volume, Read)).collect();
+        assert_eq!(hung[0].len(), 512);
+        assert_eq!(hung.iter().map(Vec::len).sum::<usize>(), 1024 + 200 * 4);
+        assert_eq!(take_all(&threads, 1000, Read).len(), 4);
+        assert_eq!(take_all(&threads, 0, Write).len(), 4);
         hung.clear();
-        assert_eq!(take_all(&threads, 100).len(), RESERVED + MOST_BORROWED);
+        assert_eq!(take_all(&threads, 1000, Read).len(), 512);
+    }
+
+    #[test]
+    fn however_many_volumes_hang_their_threads_keep_to_the_memory_that_is_set_aside() {
+        for memory_bytes in [16 << 20, 8 << 30, 1 << 40] {
+            let threads = Threads::new(Some(memory_bytes));
+            let hung = Vec::from_iter((0..2100).flat_map(|volume| take_all(&threads, volume, Read)));
+            assert_eq!((hung.len() - THREADS_OF_SMALL_HOST) * THREAD_BYTES, threads.memory_bytes());
+            assert!(hung.len() < MOST_FILE_THREADS && threads.memory_bytes() as u64 <= memory_bytes / 64);
+        }
     }
 }

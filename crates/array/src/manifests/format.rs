@@ -1,6 +1,6 @@
 //! What a manifest says, and how it is written and named.
 
-use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
+use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Volume, VolumeId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -25,11 +25,14 @@ pub struct DiskManifest {
     pub volume: Volume,
     pub redo_log: Volume,
     pub origin: Option<Origin>,
+    /// The digest of the origin's index, so that a clone's reads are checked whatever else its image loses (R13).
+    #[serde(default)]
+    pub origin_index: Option<Fingerprint>,
     pub write_through: bool,
     pub durable_flush: bool,
 }
 
-/// The image that a clone began as. Only the image's own manifest has its index, which may be added later.
+/// The image that a clone began as.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub image: ImageId,

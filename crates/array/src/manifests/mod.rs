@@ -46,9 +46,16 @@ pub async fn write(array: &Array, name: ManifestName, manifest: &Manifest) -> Re
 
 /// None if the identity has no manifest, or is retired.
 pub async fn newest(array: &Array, volume: VolumeId) -> Result<Option<Newest>, Error> {
-    let (mut name, mut newest) = (ManifestName::first(volume), None);
+    newest_from(array, ManifestName::first(volume)).await
+}
+
+async fn newest_from(array: &Array, mut name: ManifestName) -> Result<Option<Newest>, Error> {
+    let mut newest = None;
     while let Some(bytes) = array.read_manifest(name).await? {
         newest = Some(Newest::decode(name, &bytes));
+        if name == name.next() {
+            break;
+        }
         name = name.next();
     }
     Ok(newest)
@@ -67,11 +74,10 @@ pub async fn list(array: &Array) -> Result<Vec<ManifestName>, Error> {
     Ok(newest_names(&array.list_all().await?))
 }
 
-/// Reads manifests that [`list`] has named, and leaves out those that have been retired since.
+/// Reads manifests that [`list`] has named, or later ones that have only their second links left. It leaves out those
+/// that have been retired since.
 pub async fn read(array: &Array, names: Vec<ManifestName>) -> Result<Vec<Newest>, Error> {
-    let read =
-        async |name: ManifestName| Ok(array.read_manifest(name).await?.map(|bytes| Newest::decode(name, &bytes)));
-    let reads: Vec<_> = names.into_iter().map(read).collect();
+    let reads: Vec<_> = names.into_iter().map(|name| newest_from(array, name)).collect();
     let found: Vec<Option<Newest>> = stream::iter(reads).buffered(READS_IN_FLIGHT).try_collect::<Vec<_>>().await?;
     Ok(found.into_iter().flatten().collect())
 }
@@ -97,6 +103,17 @@ pub async fn retire(array: &Array, volume: VolumeId) -> Result<(), Error> {
         array.remove_manifest(ManifestName { volume, number }).await?;
     }
     Ok(())
+}
+
+/// Whether the identity has no manifest that counts, even after a power cut.
+pub async fn is_retired(array: &Array, volume: VolumeId) -> Result<bool, Error> {
+    let is_there = || array.has_manifest(ManifestName::first(volume));
+    if is_there().await? {
+        return Ok(false);
+    }
+    array.flush_names().await?;
+    // A power cut just before the flush would have undone the removal.
+    Ok(!is_there().await?)
 }
 
 pub(crate) fn read_file(path: &Path) -> io::Result<Vec<u8>> {

@@ -4,7 +4,7 @@ pub mod command;
 mod connections;
 
 use crate::manifests::ManifestName;
-use crate::{Access, Adoption, Change, Draft, Error, RedoLogName, marker, until_reachable, within};
+use crate::{Access, Adoption, Change, Draft, Error, Mishap, RedoLogName, marker, until_reachable, within};
 use blockpool_block::{ClusterId, Image, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
@@ -158,8 +158,22 @@ impl StandIn {
         Ok(())
     }
 
+    /// The stand-in keeps no such marks.
+    pub async fn mark_unfilled(&self, _: &Volume, _: bool) -> Result<(), Error> {
+        Ok(())
+    }
+
+    pub async fn unfilled_identity(&self, _: &str) -> Result<Option<VolumeId>, Error> {
+        Ok(None)
+    }
+
     pub async fn leads_nowhere(&self, _: &str) -> Result<bool, Error> {
         Ok(false)
+    }
+
+    /// Only blockpool changes the stand-in's volumes.
+    pub async fn mishap(&self, _: &Volume) -> Result<Option<Mishap>, Error> {
+        Ok(None)
     }
 
     /// Every volume of the stand-in is writable.
@@ -228,6 +242,11 @@ impl StandIn {
         self.command(Command::RemoveManifest(name)).await.map(drop)
     }
 
+    /// The stand-in has no chutes. It only reads its marker just before each removal.
+    pub async fn stop_retirements(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// The stand-in replaces its marker in one step.
     pub async fn settle_marker(&self) -> Result<Option<ClusterId>, Error> {
         self.read_marker().await
@@ -240,6 +259,11 @@ impl StandIn {
 
     pub async fn post_notice(&self, folder: &str, name: &str) -> Result<(), Error> {
         self.command(Command::PostNotice { folder: folder.into(), name: name.into() }).await.map(drop)
+    }
+
+    pub async fn post_and_list_notices(&self, folder: &str, name: &str) -> Result<Vec<String>, Error> {
+        self.post_notice(folder, name).await?;
+        self.list_notices(folder).await
     }
 
     pub async fn remove_notice(&self, folder: &str, name: &str) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! R19 on files: the array is known by its marker, and a volume by its identity.
 
-use blockpool_array::{Access, Array, ArrayConfig, Error};
+use blockpool_array::{Access, Array, ArrayConfig, Error, RedoLogName};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use bytes::Bytes;
 use std::fs::{self, File};
@@ -304,4 +304,25 @@ async fn a_delete_that_is_repeated_removes_a_name_that_came_as_it_was_interrupte
     std::fs::rename(path("on-its-way"), path("disk")).unwrap();
     array.delete("disk", disk.id).await.unwrap();
     assert!(!path("disk").exists());
+}
+
+#[tokio::test]
+async fn a_delete_that_found_nothing_leaves_what_is_made_meanwhile_for_its_maker_to_delete() {
+    let folder = super::folder();
+    let (array, path) = (super::host(&folder, "a", None), |name: &str| folder.path().join(name));
+    let name = RedoLogName { disk: "disk".into(), volume: VolumeId(1), id: VolumeId(2) }.to_string();
+    // Having found no pin, the delete looks for an earlier run's note. A pipe in its place holds the delete there.
+    let (bin, note) = (path(&format!(".blockpool/bins/{}", VolumeId(2))), "nameless");
+    fs::create_dir_all(&bin).unwrap();
+    assert!(Command::new("mkfifo").arg(bin.join(note)).status().unwrap().success());
+    let make = async {
+        let held = tokio::fs::File::options().write(true).open(bin.join(note)).await.unwrap();
+        let pin = blockpool_array::identity_link(folder.path(), VolumeId(2));
+        fs::write(&pin, [0; 4096]).and_then(|()| fs::hard_link(&pin, path(&name))).unwrap();
+        drop(held);
+    };
+    tokio::join!(array.delete(&name, VolumeId(2)), make).0.unwrap();
+
+    array.delete(&name, VolumeId(2)).await.unwrap();
+    assert!(!path(&name).exists());
 }

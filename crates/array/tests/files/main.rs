@@ -84,6 +84,15 @@ async fn reads_that_the_host_has_not_taken_hold_up_only_their_own_volume() {
 }
 
 #[tokio::test]
+async fn what_a_file_has_beyond_its_volumes_end_reads_as_zeros() {
+    let folder = folder();
+    let array = host(&folder, "a", None);
+    let disk = create_disk(&array, 4096 + 512).await;
+    std::fs::write(folder.path().join("disk"), bytes(4 * 4096, 9)).unwrap();
+    assert!(array.read(&disk, 4096, 4096).await.unwrap() == [bytes(512, 9), bytes(3584, 0)].concat());
+}
+
+#[tokio::test]
 async fn volumes_are_plain_files_of_any_size() {
     let folder = folder();
     let array = host(&folder, "a", None);

@@ -14,6 +14,7 @@ fn manifest(volume: &Volume, write_through: bool) -> Manifest {
         volume: volume.clone(),
         redo_log: Volume::new(redo_log.to_string(), redo_log.id, u64::MAX),
         origin: Some(Origin { image: ImageId(u64::MAX), volume: volume.clone(), linked: true }),
+        origin_index: Some(blockpool_block::Fingerprint::ZERO),
         write_through,
         durable_flush: false,
     })

@@ -113,6 +113,14 @@ async fn a_silent_hosts_session_is_fenced_only_once_it_is_marked() {
     assert_eq!(tokio::join!(b.fence(session), b.fence(session)), (Ok(()), Ok(())));
 }
 
+/// Its lock is what shows that a writer still lives, and a descriptor for reading is enough to take it.
+#[tokio::test]
+async fn no_other_user_can_open_a_writers_pulse() {
+    let folder = folder();
+    let _daemon = restart(&folder, "a").await;
+    assert_eq!(fs::metadata(&files_in(&folder, "pulse")[0]).unwrap().mode() & 0o077, 0);
+}
+
 #[tokio::test]
 async fn a_silent_host_is_not_asked_again_at_every_try() {
     let folder = folder();

@@ -1,4 +1,7 @@
-//! The grammar of the command line. Its comments are the help text and the manual.
+//! The grammar of the command line. Its doc comments are the help text and the manual.
+//!
+//! Every switch here is off by default. A plain comment says what it gains, why it is off and when to use it. No gain was
+//! measured, unless the comment gives a figure. `--json` and `--watch` only choose the form of the output.
 
 use blockpool_cluster::tls;
 use bytesize::ByteSize;
@@ -50,10 +53,14 @@ pub enum Command {
     /// It then brings back every image and disk that the array describes, and removes nothing. If it is interrupted,
     /// run it again.
     Recover {
-        /// Go on although some daemons don't answer or can't log their writes. What is only in memory is then lost
+        /// Go on although some daemons don't answer. What is only in their memory is then lost
+        // Gains a recovery beside hosts that are dead. Off, since a silent host may hold the only copy of a write. Use
+        // it once each host that the refusal names is known to be lost (journal/abandon-takes-slow-hosts-too.md).
         #[arg(long)]
         abandon_hosts: bool,
         /// Serve the disks at once, instead of leaving each to wait for `blockpool disk reopen`
+        // Saves the reopens. Off, since the operator has then not seen what each disk lacks. Use it when every VM will
+        // be started afresh anyway (journal/plain-name-outlives-reopen.md).
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -96,6 +103,8 @@ pub enum ClusterCommand {
         /// The host's name
         host: String,
         /// Go ahead although it has clients, and close their connections
+        // Gains an evacuation that doesn't wait for VMs to move. Off, since it takes their disks away. Use it when the
+        // host must go and its VMs can't be moved (journal/departures.md).
         #[arg(long)]
         disconnect: bool,
     },
@@ -119,6 +128,8 @@ pub enum ClusterCommand {
         /// The host's name
         host: String,
         /// It is off, or has been. If that is not so, its old writes may land on top of newer ones
+        // Lets a dead host's disks be drained. Off, since blockpool can't check it. Use it only after seeing the
+        // machine off (journal/proofs-and-reports.md).
         #[arg(long)]
         powered_off: bool,
     },
@@ -133,6 +144,8 @@ pub enum ArrayCommand {
     Init {
         /// Do so although this cluster has had another array or another copy of it, or the array is another cluster's
         /// and has no images or disks. Stop every daemon first
+        // Lets a cluster change its array. Off, since a bare mount point or an old copy would pass too. Use it for a
+        // planned move of the array (journal/redo-log-operations.md).
         #[arg(long)]
         take_over: bool,
     },
@@ -149,6 +162,8 @@ pub enum ImageCommand {
         #[command(flatten)]
         reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        // Gains a volume whose content only looks like another format. Off, since a guest would otherwise see a qcow2
+        // file's bytes as its disk. Use it when those bytes are meant, as for a released overlay (journal/overlays.md).
         #[arg(long)]
         as_is: bool,
     },
@@ -159,12 +174,18 @@ pub enum ImageCommand {
         /// The volume's name
         name: String,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        // As for `image import` (journal/overlays.md).
         #[arg(long)]
         as_is: bool,
-        /// Don't read the volume now. The image has no index until `blockpool image index` is run
-        #[arg(long)]
+        /// Only for the lab's stand-in array, whose images are made up and too large to read
+        // Saves reading the image once, and the checks of guests' reads (journal/cost-of-the-fixes.md has what those
+        // cost). Off, and refused on a real array, since nothing would notice a changed image
+        // (journal/changed-image-served.md). Use it only in the lab.
+        #[arg(long, hide = true)]
         no_index: bool,
         /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
+        // Gains a volume that `recover` and `disk restore` can't bring back. Off, since the writes in its redo log are
+        // left out. Use it when both have failed (journal/manifests.md).
         #[arg(long)]
         volume_only: bool,
         #[command(flatten)]
@@ -197,6 +218,8 @@ pub enum ImageCommand {
         /// The image's name
         name: String,
         /// Don't look for qcow2 overlays on the image. Any that there are will stop working, or be corrupted
+        // Gains a removal that a guest's header or a missing volume would block. Off, since a real overlay loses its
+        // base. Use it once the disk that the refusal names is known to be no overlay (journal/overlays.md).
         #[arg(long)]
         ignore_overlays: bool,
     },
@@ -205,6 +228,7 @@ pub enum ImageCommand {
         /// The image's name
         name: String,
         /// Don't look for qcow2 overlays on the image. Any that there are will stop working, or be corrupted
+        // As for `image delete` (journal/overlays.md).
         #[arg(long)]
         ignore_overlays: bool,
     },
@@ -212,8 +236,10 @@ pub enum ImageCommand {
 
 #[derive(Args)]
 pub struct ReuseName {
-    /// Take the name although a deleted or released image with other content had it. A qcow2 overlay that names that
-    /// image by its plain name will read wrong data
+    /// Take the name although a deleted or released image or disk had it. A VM of that disk that still runs will read
+    /// and write the new one, and a qcow2 overlay that names that image by its plain name will read wrong data
+    // Lets a name be used again. Off, since an old VM or overlay would reach the new content. Use it once nothing that
+    // used the name is left (journal/running-vm-gets-next-disk.md).
     #[arg(long)]
     pub reuse_name: bool,
 }
@@ -253,11 +279,13 @@ pub enum DiskCommand {
         /// The volume's name
         name: String,
         /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
+        // As for `image adopt` (journal/manifests.md).
         #[arg(long)]
         volume_only: bool,
         #[command(flatten)]
         reuse: ReuseName,
         /// Accept it even if it looks like qcow2, VMDK, VHDX or another format. Clients will see it unconverted
+        // As for `image import` (journal/overlays.md).
         #[arg(long)]
         as_is: bool,
     },
@@ -280,14 +308,27 @@ pub enum DiskCommand {
         /// The disk's image, if that is gone and is not a file in the folder. It must have exactly the content that it had
         #[arg(long, value_name = "PATH")]
         image: Option<PathBuf>,
+        /// Take a volume or an image although nothing shows that it is the disk's, as for one that had grown or had no index
+        // Gains a restore from files that can't be checked. Off, since the wrong file gives a wrong disk without a
+        // word. Use it when the files' origin is known otherwise (journal/restore-takes-wrong-image.md).
+        #[arg(long)]
+        trust_files: bool,
         /// The identity of the disk's volume, if the snapshot describes several disks of that name
         #[arg(long, value_name = "ID", value_parser = |text: &str| u64::from_str_radix(text, 16))]
         identity: Option<u64>,
         /// The name of the disk's redo log in the folder, for a disk whose manifest is damaged or gone
         #[arg(long, value_name = "FILE", conflicts_with = "identity")]
         redo_log: Option<String>,
+        /// Go on without the blocks that are damaged or unreadable in the snapshot, and name each
+        // Gains all that is sound in a damaged snapshot. Off, since the guide deletes a disk once a trial restore has
+        // succeeded. Use it when there is no better snapshot (journal/bad-sector-defeats-both-notes.md).
+        #[arg(long)]
+        skip_bad_blocks: bool,
         /// Leave the redo log out. Unless the disk was drained or write-through, it may be a mix of older and newer blocks.
-        /// Refused for a linked clone
+        /// A linked clone may have its image's content again where its guest has written zeros
+        // Gains a disk from a snapshot whose redo log is lost or unusable. Off, since the disk may be in no state that
+        // it ever had. Use it for a drained or write-through disk, or as the last resort
+        // (journal/clone-without-map-has-no-way-out.md).
         #[arg(long)]
         volume_only: bool,
         #[command(flatten)]
@@ -340,21 +381,30 @@ pub enum DiskCommand {
     /// Serve a waiting disk again, without the writes that were lost
     ///
     /// For when more than N hosts have crashed, or after `blockpool recover`. The disk comes back as it
-    /// was at its last logged moment, as a physical one does after a power cut. If its redo log is damaged or gone,
-    /// the command says so, moves it aside and starts a new one. The disk may then hold a mix of older and newer blocks.
-    /// If the array has gone back to an old copy, the command says so, and the disk goes back too.
-    /// A linked clone is refused if its redo log has lost the list of the blocks that its guest has written.
+    /// was at its last logged moment, as a physical one does after a power cut. Stop its VM first.
+    /// The command gives up only what the disk is waiting for. If it then finds the redo log damaged, gone or old, it stops and says so.
+    /// For a disk that waits for that reason, it moves the redo log aside and starts a new one, or goes back to the old copy.
+    /// The disk may then hold a mix of older and newer blocks.
+    /// Unless a drain or a reopen has told of that very damage, the command only tells of it, and must be run again.
+    /// A linked clone needs --volume-only if its redo log has lost the list of the blocks that its guest has written.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]
         names: Vec<String>,
-        /// Every disk that waits for this
+        /// Every disk that waits for this. A redo log that can't be read, or that a reopen has found damaged, is given up only by name
+        // Saves naming each disk. Off, since a reopen gives writes up. Use it after a power cut of the whole site
+        // (journal/reopen-gives-up-sound-redo-log.md).
         #[arg(long, conflicts_with = "names")]
         all: bool,
         /// Give up the writes that were acknowledged and had not reached the array
+        // Gains a disk that is served again. Off, since a host that comes back may still have the writes. Use it once
+        // none can (journal/reopen-gives-up-sound-redo-log.md).
         #[arg(long)]
         accept_data_loss: bool,
-        /// Move a redo log that is an old copy aside instead of applying it, because the volume is newer
+        /// Move a redo log that is an old copy aside instead of applying it, because the volume is newer. Or do
+        /// without a linked clone's lost block map: blocks that its guest has set to zeros may be the image's again
+        // Gains a way out for those two cases. Off, since it gives up more than a plain reopen. Use it when a refusal
+        // names it, and the right files can't be put back (journal/clone-without-map-has-no-way-out.md).
         #[arg(long)]
         volume_only: bool,
     },

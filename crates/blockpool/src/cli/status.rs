@@ -4,6 +4,7 @@ use super::print::{self, bytes, seconds};
 use crate::commands::{DiskState, HostRow, HostState, Operator, Severity, Status, Totals};
 use crate::config::Config;
 use anyhow::Result;
+use blockpool_cluster::etcd::EtcdError;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -14,12 +15,12 @@ const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
-    let operator = Operator::connect(config).await?;
+    let operator = Operator::connect(config).await.map_err(with_effects)?;
     if watch {
         keep_live(&operator, json).await;
         return Ok(ExitCode::SUCCESS);
     }
-    let status = operator.status().await?;
+    let status = operator.status().await.map_err(with_effects)?;
     if json {
         print::json(&status)
     } else {
@@ -32,12 +33,23 @@ pub async fn run(config: &Config, watch: bool, json: bool) -> Result<ExitCode> {
     }))
 }
 
+/// Without etcd no host can be found and asked, so this is all that can be said of the guests.
+fn with_effects(error: anyhow::Error) -> anyhow::Error {
+    if !matches!(error.downcast_ref(), Some(EtcdError::Unreachable(_))) {
+        return error;
+    }
+    anyhow::anyhow!(
+        "{error:#}; until it is back, VMs wait if they start or move, have yet to write, lose a peer, or run on a host \
+         whose array is mounted anew"
+    )
+}
+
 /// Returns when nobody reads any more.
 async fn keep_live(operator: &Operator, json: bool) {
     let top = if std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "\n" };
     let mut before: Option<Status> = None;
     loop {
-        let status = operator.status().await;
+        let status = operator.status().await.map_err(with_effects);
         let is_read = match (&status, &before) {
             (Ok(status), _) if json => print::json(status),
             (Err(error), _) if json => {
@@ -148,8 +160,11 @@ fn describe_dirty(status: &Status) -> String {
             disks => format!("unknown for {disks} of the disks, and nothing on the others"),
         };
     }
-    let (oldest, drain) = (seconds(totals.oldest_dirty_seconds), seconds(totals.drain_estimate_seconds));
-    format!("{}, the oldest for {oldest}; a drain would take about {drain}", bytes(totals.dirty_bytes))
+    let drain = match totals.drain_estimate_seconds {
+        Some(estimate) => format!("a drain would take about {}", seconds(estimate)),
+        None => "a drain would have to wait".into(),
+    };
+    format!("{}, the oldest for {}; {drain}", bytes(totals.dirty_bytes), seconds(totals.oldest_dirty_seconds))
 }
 
 fn share(reads: u64, totals: &Totals) -> String {
@@ -170,7 +185,7 @@ fn host_cells(host: &HostRow) -> [String; 11] {
         bytes(totals.dirty_bytes),
         bytes(totals.mirrored_bytes),
         if_dirty(totals.oldest_dirty_seconds),
-        if_dirty(totals.drain_estimate_seconds),
+        totals.drain_estimate_seconds.map_or("waits".into(), if_dirty),
     ];
     if matches!(host.state, HostState::Silent | HostState::Down) {
         cells[3..].fill("-".into());

@@ -8,13 +8,15 @@ use super::notice;
 use super::redo_logs::{read_chain, redo_log_of};
 use anyhow::{Result, anyhow, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
-use blockpool_array::{Array, Draft, RedoLogName};
+use blockpool_array::{Array, Draft, RedoLogName, former_names, identity_link};
 use blockpool_block::{BLOCK_BYTES, Image, Volume, VolumeId};
 use blockpool_cluster::etcd::{Claim, Claimed, Etcd, Named};
+use blockpool_log::redo::Damage;
 use blockpool_log::{CloneOrigin, Version};
 use blockpool_pool::index;
 use std::collections::BTreeSet;
 use std::fmt;
+use std::path::Path;
 
 #[derive(Clone, Copy)]
 pub(super) struct Claims<'a> {
@@ -70,6 +72,9 @@ impl Claims<'_> {
     pub async fn make_way_for_volume(&self, name: &str, claim: &Claim) -> Result<()> {
         self.make_way(name, claim).await?;
         if self.array.has(name).await? && self.etcd.name(name).await?.is_none() {
+            if let Some(id) = self.array.unfilled_identity(name).await? {
+                bail!("{}, and run this again", unfilled(name, id));
+            }
             bail!("a volume named {name} already exists on the array; adopt it, or choose another name");
         }
         Ok(())
@@ -105,11 +110,42 @@ impl Claims<'_> {
         self.give_name(claimed, &volume).await.map(|()| (volume, CloneOrigin { image: image.clone(), linked }))
     }
 
+    /// Makes the claim's volume as a thin copy of another new clone's, and so on storage that can clone.
+    pub async fn copy_clone(&self, claimed: &Claimed, first: &Volume) -> Result<Volume> {
+        let volume = claimed.volume(first.size_bytes);
+        self.array.create_unnamed(&volume, Some(first)).await?;
+        self.give_name(claimed, &volume).await.map(|()| volume)
+    }
+
     /// A volume gets its name only if the claim still stands once the volume has its identity. Whoever takes the claim
     /// later therefore finds the volume, and none is left in the name's way.
     async fn give_name(&self, claimed: &Claimed, volume: &Volume) -> Result<()> {
         self.ensure_held(claimed).await?;
         Ok(self.array.give_name(volume).await?)
+    }
+
+    /// Makes a volume or a clone that the command has yet to fill. Until [`Claims::finish_filling`] the array says so too,
+    /// since the claim may be lost with etcd.
+    pub async fn make_unfilled(
+        &self,
+        claimed: &Claimed,
+        size_bytes: u64,
+        image: Option<&Image>,
+    ) -> Result<(Volume, Option<CloneOrigin>)> {
+        let volume = claimed.volume(size_bytes);
+        let origin = match image {
+            Some(image) => {
+                Some(CloneOrigin { image: image.clone(), linked: self.array.create_clone(&volume, image).await? })
+            }
+            None => self.array.create_unnamed(&volume, None).await.map(|()| None)?,
+        };
+        self.array.mark_unfilled(&volume, true).await?;
+        self.give_name(claimed, &volume).await.map(|()| (volume, origin))
+    }
+
+    /// The volume must have been flushed.
+    pub async fn finish_filling(&self, volume: &Volume) -> Result<()> {
+        Ok(self.array.mark_unfilled(volume, false).await?)
     }
 
     pub async fn ensure_held(&self, claimed: &Claimed) -> Result<()> {
@@ -129,21 +165,40 @@ impl Claims<'_> {
     /// For a claim that another command has taken. That command can't have cleared what this one has made since.
     pub async fn give_up(&self, claimed: &Claimed) -> anyhow::Error {
         if self.is_unpublished(claimed).await.unwrap_or(false) {
-            _ = self.clear_on_array(claimed).await;
+            _ = self.clear_on_array(claimed, async {}).await;
         }
         taken_over(claimed)
     }
 
     /// Removes what a claim stands for, and frees the name.
     pub async fn clear(&self, claimed: &Claimed) -> Result<()> {
+        self.clear_with(claimed, async {}).await
+    }
+
+    /// The same, with a step that comes once no recovery can bring the volume back, and before it is removed.
+    pub async fn clear_with(&self, claimed: &Claimed, once_retired: impl Future<Output = ()>) -> Result<()> {
         self.ensure_held(claimed).await?;
-        let kept_as = self.clear_on_array(claimed).await?;
+        self.remember_name(claimed).await;
+        let kept_as = self.clear_on_array(claimed, once_retired).await?;
         self.etcd.free(claimed).await?;
         if let Some(kept_as) = kept_as {
             let name = &claimed.name;
             bail!("{name} is released, but another file has taken its name; its content is in {kept_as} on the array");
         }
         Ok(())
+    }
+
+    /// Comes before a disk's manifest is retired (R33). A full array must not stop a delete, and etcd has the name too.
+    async fn remember_name(&self, Claimed { name, claim }: &Claimed) {
+        let removes_disk = claim.published_bytes.is_some() && !claim.removes_image();
+        if !removes_disk {
+            return;
+        }
+        // Only etcd knows of clients that no host can recognise, so for their sake a release counts as a delete here.
+        let was_released = !claim.delete_volume && matches!(self.etcd.has_unknown_clients().await, Ok(false));
+        if let Err(why) = former_names::remember(self.array, name, was_released).await {
+            notice(&format!("only etcd will remember that a disk was named {name}: {why}"));
+        }
     }
 
     /// Comes before anything of the identity is removed. `blockpool recover` takes the marker before it lists the
@@ -174,9 +229,9 @@ impl Claims<'_> {
         let chain = read_chain(self.array, redo_log, blocks, Version::default()).await;
         self.array.close(&[redo_log.to_string()]).await?;
         match chain {
-            Ok(chain) => Ok(chain.ok().map(|chain| !chain.ring.is_empty())),
             // A copy lacks the identity and so can't be read. One without a name is what an interrupted removal leaves.
-            Err(_) => Ok(Some(self.array.has(&redo_log.name).await?)),
+            Err(_) | Ok(Err(Damage::Unreadable)) => Ok(Some(self.array.has(&redo_log.name).await?)),
+            Ok(chain) => Ok(chain.ok().map(|chain| !chain.ring.is_empty())),
         }
     }
 
@@ -192,7 +247,11 @@ impl Claims<'_> {
 
     /// Touches only the claim's own volumes, so it does no harm however late it comes (R19).
     /// Gives the name of a released volume that could not keep its own.
-    async fn clear_on_array(&self, claimed: &Claimed) -> Result<Option<String>> {
+    async fn clear_on_array(
+        &self,
+        claimed: &Claimed,
+        once_retired: impl Future<Output = ()>,
+    ) -> Result<Option<String>> {
         let Claimed { name, claim } = claimed;
         // After an interrupted reopen, the manifest names the old redo log and the record the new one.
         let described = match manifests::newest(self.array, claim.volume).await {
@@ -205,6 +264,7 @@ impl Claims<'_> {
             self.array.replace_with(name, Draft { of: claim.volume, id }).await?;
         }
         self.retire(claim.volume).await?;
+        once_retired.await;
         self.delete_drafts(claim.volume, self.etcd.drafts_of(claim.volume).await?).await?;
         for id in BTreeSet::from_iter(described.into_iter().chain(claim.redo_log)) {
             self.clear_redo_log(claimed, id).await?;
@@ -237,6 +297,15 @@ impl Claims<'_> {
 pub(super) fn busy(name: &str, claim: &Claim) -> anyhow::Error {
     let command = claim.command_line(name);
     anyhow!("another command is working on the name {name}; if it was interrupted, run it again: `{command}`")
+}
+
+/// The refusal for a file that an import or a restore of an earlier cluster was filling.
+pub(super) fn unfilled(name: &str, id: VolumeId) -> String {
+    format!(
+        "{name} on the array is an incomplete copy, left by an interrupted import or restore; remove that file and its \
+         hidden name {}",
+        identity_link(Path::new(""), id).display()
+    )
 }
 
 fn taken_over(claimed: &Claimed) -> anyhow::Error {

@@ -41,6 +41,9 @@ impl Operator {
             })?;
             self.etcd.forget_session(*host, *session).await?;
         }
+        if running.is_empty() {
+            self.etcd.mark_powered_off(&entry).await?;
+        }
         Ok(sessions.len())
     }
 

@@ -16,28 +16,37 @@ use blockpool_pool::index::Layout;
 /// Stands for the content of an image that has no index. It matches no content, not even itself.
 const UNKNOWN: Fingerprint = Fingerprint([u8::MAX; size_of::<Fingerprint>()]);
 
-/// Whether a name that an image has had may be given to other content.
+/// Follows the fingerprint if the content was adopted, and the name has never stood for anything else.
+const ORIGINAL: u8 = 1;
+
+/// Whether a name that an image or a disk has had may be given to other content.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NameReuse {
     Refuse,
-    /// The operator's word that no overlay uses the plain name.
+    /// The operator's word that no overlay uses the plain name, and that no VM of an earlier disk is left.
     Allow,
 }
 
 /// Call this under the name's claim, before the image is published.
-pub(super) async fn give_to_image(array: &Array, image: &Image, reuse: NameReuse) -> Result<()> {
+pub(super) async fn give_to_image(array: &Array, image: &Image, is_adopted: bool, reuse: NameReuse) -> Result<()> {
     let (name, content) = (&*image.volume.name, content_of(array, image).await?);
     let memory = memory_of(name);
     let earlier = if reuse == NameReuse::Allow { None } else { recall(array, name).await? };
+    let is_original = match earlier {
+        Some(_) => has_original_content(array, name).await?,
+        // A run that may reuse the name may have been interrupted after it had deleted the memory.
+        None => is_adopted && reuse == NameReuse::Refuse && !array.has(&memory.name).await?,
+    };
     match earlier {
         Some(earlier) => ensure!(earlier == content && content != UNKNOWN, refusal(name)),
         None => make_anew(array, &memory).await?,
     }
-    array.store(&memory, 0, [&content.0[..], name.as_bytes()].concat().into()).await?;
+    let mark = if is_original { ORIGINAL } else { 0 };
+    array.store(&memory, 0, [&content.0[..], &[mark], name.as_bytes()].concat().into()).await?;
     Ok(array.sync(&memory).await?)
 }
 
-/// Call this under the name's claim, before the disk is published. A disk's own name is not remembered.
+/// Call this under the name's claim, before the disk is published. A disk's own name is remembered in etcd.
 pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) -> Result<()> {
     let memory = memory_of(name);
     match reuse {
@@ -46,6 +55,13 @@ pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) ->
         NameReuse::Allow => {}
     }
     Ok(())
+}
+
+/// Whether the name is known to stand for what its volume held when it was first adopted.
+pub(super) async fn has_original_content(array: &Array, name: &str) -> Result<bool> {
+    let memory = memory_of(name);
+    Ok(array.has(&memory.name).await?
+        && array.read(&memory, 0, BLOCK_BYTES).await?[size_of::<Fingerprint>()] == ORIGINAL)
 }
 
 /// A volume of zeros remembers nothing: a disk has taken the name, or its command ended before it had published the image.

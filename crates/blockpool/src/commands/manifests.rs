@@ -1,11 +1,58 @@
 //! Keeping each disk's newest manifest in step with its record.
 
+use super::{Operator, first_failure, notice};
 use anyhow::{Context, Result, bail};
 use blockpool_array::Array;
 use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Origin, Unreadable};
 use blockpool_block::VolumeId;
 use blockpool_cluster::etcd::Etcd;
 use blockpool_log::{CloneOrigin, Record};
+use futures::{StreamExt, stream};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const MENDS_IN_FLIGHT: usize = 64;
+/// Mending must not hold up the drain that does it on the side.
+const MEND_WITHIN: Duration = Duration::from_secs(60);
+
+impl Operator {
+    /// Gives a new manifest to each disk whose newest is lost, damaged or not as its record. It only warns if it fails.
+    pub async fn mend_manifests(&self) {
+        let mended = timeout(MEND_WITHIN, self.try_to_mend_manifests()).await;
+        if let Err(why) = mended.context("the array doesn't answer").and_then(|mended| mended) {
+            eprintln!("blockpool: can't make sure that every disk has a sound manifest: {why:#}");
+        }
+    }
+
+    async fn try_to_mend_manifests(&self) -> Result<()> {
+        let disks = self.etcd.records().await?;
+        let listed = BTreeMap::from_iter(manifests::list(&self.array).await?.into_iter().map(|it| (it.volume, it)));
+        let records = disks.iter().map(|disk| &disk.record).filter(|it| !it.deleted && it.redo_log.is_some());
+        let mends = Vec::from_iter(records.map(|it| self.mend_manifest(it, listed.get(&it.volume.id).copied())));
+        first_failure(stream::iter(mends).buffer_unordered(MENDS_IN_FLIGHT).collect().await)
+    }
+
+    async fn mend_manifest(&self, record: &Record, listed: Option<ManifestName>) -> Result<()> {
+        let found = manifests::read(&self.array, Vec::from_iter(listed)).await?.pop();
+        let is_listed = found.as_ref().map(|found| found.name) == listed;
+        let found = found.and_then(|found| found.content.ok());
+        // A setting that only the manifest has may be one that is being switched on, whose swap is yet to come.
+        let keep_switches = |record: &mut Record| {
+            if let Some(Manifest::Disk(disk)) = &found {
+                record.write_through |= disk.write_through;
+                record.durable_flush |= disk.durable_flush;
+            }
+        };
+        let mut expected = record.clone();
+        keep_switches(&mut expected);
+        if !is_listed || found != Some(describe(&expected)?) {
+            update_manifest(&self.etcd, &self.array, record, keep_switches).await?;
+            notice(&format!("the manifest of disk {} was not as its record, and is written again", record.volume));
+        }
+        Ok(())
+    }
+}
 
 /// What the array must say of the disk with this record.
 pub(super) fn describe(record: &Record) -> Result<Manifest> {
@@ -15,6 +62,7 @@ pub(super) fn describe(record: &Record) -> Result<Manifest> {
         volume: record.volume.clone(),
         redo_log: record.redo_log.clone().with_context(|| format!("disk {} has no redo log", record.volume))?,
         origin: record.origin.clone().map(origin),
+        origin_index: record.origin.as_ref().and_then(|origin| origin.image.index),
         write_through: record.write_through,
         durable_flush: record.durable_flush,
     }))

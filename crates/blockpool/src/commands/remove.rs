@@ -4,6 +4,7 @@ use super::claims::busy;
 use super::filling::fill_draft;
 use super::{Operator, Overlays, notice};
 use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::Mishap;
 use blockpool_block::{DiskId, Image, VolumeId};
 use blockpool_cluster::etcd::{Claimed, Fate, Name, Named};
 use blockpool_log::Revised;
@@ -126,6 +127,10 @@ impl Operator {
             if disk.record.deleted {
                 return Ok(None);
             } else if self.is_drained(&disk.record).await? {
+                // A file that has only lost its name gets one again in the release, from its hidden name.
+                if let Some(mishap) = self.mishap_of(&disk.record.volume).await.filter(|it| *it != Mishap::Displaced) {
+                    bail!("can't release disk {name}: {mishap}; put its volume back, or delete the disk");
+                }
                 return self.claim_whole_disk(disk).await;
             }
             self.drain_disk(disk).await?;
@@ -148,15 +153,19 @@ impl Operator {
         let (volume, draft) = (&disk.record.volume, VolumeId(rand::random()));
         let earlier = self.etcd.drafts_of(volume.id).await?;
         let Some(disk) = self.etcd.begin_draft(&disk, draft).await? else { return Ok(None) };
-        self.claims().delete_drafts(volume.id, earlier).await?;
+        self.claims().delete_drafts(volume.id, earlier.iter().copied()).await?;
         let fill = async {
-            let fate = fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
+            let filled =
+                fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
             let cannot_fill = || format!("can't fill {volume} in, so it stays a disk");
-            let fate = fate.with_context(cannot_fill)?;
+            let filled = filled.with_context(cannot_fill)?;
             // The block map goes with the release, and then nothing says which blocks came from a changed image.
-            if let (Fate::Replaced { .. }, Some(origin)) = (&fate, &disk.record.origin) {
-                self.ensure_unchanged(&origin.image).await.with_context(cannot_fill)?;
+            if let (Some(filled), Some(origin)) = (&filled, &disk.record.origin) {
+                self.ensure_is_true_copy(&origin.image, &filled.draft, &filled.listed)
+                    .await
+                    .with_context(cannot_fill)?;
             }
+            let fate = if filled.is_some() { Fate::Replaced { draft } } else { Fate::Kept };
             self.ensure_no_clients(Kind::Disk, &volume.name).await.map(|()| fate)
         };
         let filled = fill.await;
@@ -166,6 +175,13 @@ impl Operator {
             Ok(fate) if is_current => self.retire(&disk, fate, &members).await,
             _ => {
                 self.claims().delete_drafts(volume.id, [draft]).await?;
+                // Starting again would void the other run's draft, and that run would do the same in turn.
+                let is_overtaken =
+                    self.etcd.drafts_of(volume.id).await?.iter().any(|id| *id != draft && !earlier.contains(id));
+                ensure!(
+                    !is_overtaken,
+                    "another command has taken the release of {volume} over; if that was interrupted, run this again"
+                );
                 filled.err().filter(|_| is_current).map_or(Ok(None), Err)
             }
         }
@@ -189,8 +205,19 @@ impl Operator {
         Ok(Some(claimed))
     }
 
+    /// A tombstone's age proves nothing, since clocks may be wrong and a host may be cut off for any time (R22).
     pub(super) async fn prune_tombstones(&self) -> Result<()> {
-        Ok(self.etcd.prune_tombstones(KEEP_TOMBSTONES).await?)
+        let is_needless = async |disks: Vec<DiskId>| {
+            let survey = self.contacts.survey().await?;
+            let holds_one = |host: &blockpool_host::Status| {
+                let held = host.held_logs.iter().map(|log| log.disk);
+                let held = held.chain(host.mirrored_segments.iter().map(|(disk, _)| *disk));
+                held.chain(host.disks.iter().map(|disk| disk.id)).any(|disk| disks.contains(&disk))
+            };
+            let all_answer = survey.hosts.values().all(|entry| entry.retired || survey.has_answered(entry.id));
+            anyhow::Ok(all_answer && !survey.answers().any(|status| holds_one(&status.host)))
+        };
+        self.etcd.prune_tombstones_if(KEEP_TOMBSTONES, is_needless).await
     }
 }
 

@@ -88,9 +88,11 @@ impl Operator {
         Ok(Cell::all(self.etcd.splits().await?).map(of_cell).filter(|cell: &LiveHosts| !cell.is_empty()).collect())
     }
 
-    /// Any one host passes it on to the others.
+    /// Any one host of the pool passes it on to the others.
     pub(super) async fn start_warming(&self, cell: &LiveHosts, image: &Image) -> Result<()> {
-        for host in cell.values() {
+        let mut hosts = Vec::from_iter(cell.values());
+        hosts.sort_by_key(|host| host.member.unshared);
+        for host in hosts {
             let ask = async { self.contacts.client(host.address).await.ok()?.warm(image.clone()).await.ok() };
             if let Ok(Some(())) = timeout(ANSWER_WITHIN, ask).await {
                 return Ok(());

@@ -1,8 +1,12 @@
-//! Accepts connections and sees them through their handshakes, on the background thread.
+//! Accepts connections and sees them through their handshakes.
+//!
+//! Anybody can make a TLS listener work, by replaying a hello. So those listeners have a thread of their own, and a
+//! caller reaches the background thread, on which guests' reads of the array depend, only with a certificate (R30).
 
-use super::acceptor::accept_forever;
+use super::acceptor::{Heard, accept_forever};
 use super::catalog::Catalog;
 use super::mailbox::{Event, Mailbox};
+use super::plain_names::Process;
 use blockpool_array::Array;
 use blockpool_block::Incarnation;
 use blockpool_cluster::links::{self, Answer, Caller, Question};
@@ -13,11 +17,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream, UnixListener};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Handshakes {
@@ -26,36 +33,50 @@ pub struct Handshakes {
     pub array: Array,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
+    pub background: Handle,
 }
 
 impl Handshakes {
     pub async fn serve_port(self, listener: TcpListener, tls: Arc<ServerConfig>, me: Incarnation) {
         accept_forever(
-            HANDSHAKE_TIMEOUT,
+            PORT_TIMEOUT,
             || listener.accept(),
-            |socket| self.clone().greet_caller(socket, tls.clone(), me),
+            |socket, heard| self.clone().greet_caller(socket, heard, tls.clone(), me),
         )
         .await;
     }
 
     pub async fn serve_nbd_unix(self, listener: UnixListener) {
-        accept_forever(HANDSHAKE_TIMEOUT, || listener.accept(), |socket| self.clone().greet_client(socket)).await;
+        accept_forever(
+            HANDSHAKE_TIMEOUT,
+            || listener.accept(),
+            |socket, heard| self.clone().greet_unix_client(socket, heard),
+        )
+        .await;
     }
 
     pub async fn serve_nbd_tcp(self, listener: TcpListener, tls: Option<Arc<ServerConfig>>) {
         accept_forever(
             HANDSHAKE_TIMEOUT,
             || listener.accept(),
-            |socket| self.clone().greet_tcp_client(socket, tls.clone()),
+            |socket, heard| self.clone().greet_tcp_client(socket, heard, tls.clone()),
         )
         .await;
     }
 
-    async fn greet_caller(self, socket: TcpStream, tls: Arc<ServerConfig>, me: Incarnation) -> io::Result<()> {
+    async fn greet_caller(
+        self,
+        socket: TcpStream,
+        heard: Heard,
+        tls: Arc<ServerConfig>,
+        me: Incarnation,
+    ) -> io::Result<()> {
+        heard.await_first_byte(&socket).await?;
         match links::answer(tls, socket, me).await? {
             Caller::Host(greeted) => self.mailbox.post(Event::Answered(Box::new(greeted))),
             Caller::Operator(stream) => {
-                tokio::spawn(links::serve_operator(stream, move |question| self.clone().answer(question)));
+                let background = self.background.clone();
+                background.spawn(links::serve_operator(stream, move |question| self.clone().answer(question)));
             }
         }
         Ok(())
@@ -105,28 +126,44 @@ impl Handshakes {
         Some(Answer::Status(Box::new(status)))
     }
 
-    async fn greet_tcp_client(self, mut socket: TcpStream, tls: Option<Arc<ServerConfig>>) -> io::Result<()> {
+    async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
+        self.catalog.processes = Process::at_other_end(&socket);
+        self.catalog.is_local = true;
+        self.greet_client(socket, heard).await
+    }
+
+    async fn greet_tcp_client(
+        self,
+        mut socket: TcpStream,
+        heard: Heard,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         blockpool_nbd::keep_alive(&socket)?;
-        let Some(tls) = tls else { return self.greet_client(socket).await };
+        let Some(tls) = tls else { return self.greet_client(socket, heard).await };
         let mut handshake = Handshake::greet(&mut socket).await?;
+        heard.note();
         match handshake.negotiate(&mut socket, &mut self.catalog.clone(), Tls::Required).await? {
             Outcome::StartTls => {
                 let stream = TlsStream::from(TlsAcceptor::from(tls).accept(socket).await?);
-                self.negotiate(handshake, stream, Tls::Started).await
+                // The set ends its task if this exchange is ended.
+                let (mut rest, background) = (JoinSet::new(), self.background.clone());
+                rest.spawn_on(self.negotiate(handshake, stream, Tls::Started), &background);
+                rest.join_next().await.expect("it has a task")?
             }
             _ => Ok(()),
         }
     }
 
-    async fn greet_client(self, mut stream: impl ClientStream) -> io::Result<()> {
+    async fn greet_client(self, mut stream: impl ClientStream, heard: Heard) -> io::Result<()> {
         let handshake = Handshake::greet(&mut stream).await?;
+        heard.note();
         self.negotiate(handshake, stream, Tls::Off).await
     }
 
     async fn negotiate(mut self, mut handshake: Handshake, mut stream: impl ClientStream, tls: Tls) -> io::Result<()> {
         if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self.catalog, tls).await? {
-            self.mailbox.post(Event::Client(stream.try_into()?, client));
+            self.mailbox.post(Event::Client(stream.try_into()?, Box::new(client)));
         }
         Ok(())
     }

@@ -58,7 +58,7 @@ fn reserve(bytes: usize) -> Range<usize> {
     unsafe {
         // Without a limit each thread that does file I/O keeps an arena of freed buffers. With too low a limit the
         // background thread's allocations land between the blocks, and leave gaps that no block fits.
-        libc::mallopt(libc::M_ARENA_MAX, 4);
+        libc::mallopt(libc::M_ARENA_MAX, 5);
         // One allocation grows the heap by the whole amount, and the heap then keeps it, with its advice.
         libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
         libc::mallopt(libc::M_MMAP_MAX, 0);

@@ -28,6 +28,30 @@ pub fn prepare() {
     }
 }
 
+/// A closed terminal or a request to reload must not be a crash. There is nothing to reload.
+pub fn ignore_hangups() {
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+}
+
+/// Call before reporting a fatal error. Standard error may have a reader that has stalled, and a daemon that waited for
+/// it would never be restarted (R30).
+pub fn end_soon() {
+    const SECONDS: u32 = 10;
+    // SAFETY: the signal has no handler, and ends the process.
+    unsafe { libc::alarm(SECONDS) };
+}
+
+pub fn end_soon_after_fatal_panics() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if cfg!(panic = "abort") || std::thread::current().name() == Some("main") {
+            end_soon();
+        }
+        report(panic);
+    }));
+}
+
 /// Signals that ask the daemon to end often reach its whole group, and the writer must outlast it.
 pub fn prepare_writer() {
     for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM] {

@@ -9,9 +9,13 @@ use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
 use blockpool_host::Export;
+use blockpool_log::redo::Damage;
 use blockpool_log::{Record, Revised};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, SortOrder, SortTarget, TxnOp};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+
+const NAMES_AT_ONCE: i64 = 32;
 
 /// What a name stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +84,15 @@ pub enum Fate {
     Replaced {
         draft: VolumeId,
     },
+}
+
+/// What is remembered of the disk that last had a name, for as long as nothing else has it (R33).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerDisk {
+    /// Its volume was kept.
+    pub was_released: bool,
+    /// Every host was a member from before the disk was made until it was removed.
+    pub hosts_were_steady: bool,
 }
 
 /// A name as it was read.
@@ -155,9 +168,26 @@ impl Etcd {
         Ok(records.any(|record| record.deleted && *record.volume.name == *name))
     }
 
-    pub async fn export_names(&self) -> Result<Vec<String>, EtcdError> {
-        let names = self.names().await?.into_iter();
-        Ok(names.filter(|name| !matches!(name.named, Named::Claimed(_))).map(|name| name.name).collect())
+    pub async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>, EtcdError> {
+        self.read(vec![get(&keys::former_disk(name))]).await?.first(0).map(decode).transpose()
+    }
+
+    /// The first few after this name, in alphabetical order. Empty only if there are no more.
+    pub async fn export_names_after(&self, last: &str) -> Result<Vec<String>, EtcdError> {
+        let mut last = last.to_owned();
+        loop {
+            let some = GetOptions::new().with_range(keys::END_OF_NAMES).with_limit(NAMES_AT_ONCE);
+            let outcome = self.read(vec![TxnOp::get(keys::name(&last) + "\0", Some(some))]).await?;
+            let mut exports = Vec::new();
+            for stored in outcome.all(0) {
+                let Name { name, named, .. } = decode_name(stored)?;
+                exports.extend((!matches!(named, Named::Claimed(_))).then(|| name.clone()));
+                last = name;
+            }
+            if !exports.is_empty() || outcome.all(0).is_empty() {
+                return Ok(exports);
+            }
+        }
     }
 
     pub async fn name(&self, name: &str) -> Result<Option<Name>, EtcdError> {
@@ -230,12 +260,62 @@ impl Etcd {
             ..Claim::to_remove("disk", &disk.record.volume, fate == Fate::Deleted)
         };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
-        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date]).await
+        let hosts_were_steady = self.are_hosts_steady_since_creation_of(&key).await?;
+        let former = FormerDisk { was_released: fate != Fate::Deleted, hosts_were_steady };
+        let memory = put(&keys::former_disk(&disk.record.volume.name), encode(&former));
+        let report = delete(&keys::reported_damage(disk.record.id));
+        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date, memory, report]).await
+    }
+
+    /// Notes that the operator is being told of this damage. Gives whether that is news since the disk's last reopen or drain.
+    /// Nothing is noted, and nothing is news, if the disk has been reopened or removed since the record was read.
+    pub async fn report_damage(&self, record: &Record, damage: Damage) -> Result<bool, EtcdError> {
+        let (key, value) = (keys::reported_damage(record.id), encode(&(record.reopen_token, damage)));
+        let is_current = |now: &Revised| !now.record.deleted && now.record.reopen_token == record.reopen_token;
+        while let Some(now) = self.record(record.id).await?.filter(is_current) {
+            let when = vec![unchanged(&keys::record(record.id), now.revision.0.cast_signed())];
+            let outcome = self.txn(when, vec![get(&key), put(&key, value.clone())], vec![]).await?;
+            if outcome.held {
+                return Ok(outcome.first(0).is_none_or(|known| known.value() != value));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Those of the disks whose damage has been noted.
+    pub async fn with_reported_damage(&self, mut disks: HashSet<DiskId>) -> Result<HashSet<DiskId>, EtcdError> {
+        let outcome = self.read(vec![get_all(keys::REPORTED_DAMAGE)]).await?;
+        let noted: HashSet<&[u8]> = outcome.all(0).iter().map(KeyValue::key).collect();
+        disks.retain(|disk| noted.contains(keys::reported_damage(*disk).as_bytes()));
+        Ok(disks)
+    }
+
+    pub async fn forget_reported_damage(&self, disk: DiskId) -> Result<(), EtcdError> {
+        self.txn(vec![], vec![delete(&keys::reported_damage(disk))], vec![]).await.map(drop)
+    }
+
+    pub async fn note_unknown_client(&self) -> Result<(), EtcdError> {
+        self.txn(vec![], vec![put(keys::UNKNOWN_CLIENTS, Vec::new())], vec![]).await.map(drop)
+    }
+
+    /// Whether there may be VMs that no host would recognise if they reconnected by a plain name (R33).
+    pub async fn has_unknown_clients(&self) -> Result<bool, EtcdError> {
+        Ok(self.read(vec![get(keys::UNKNOWN_CLIENTS)]).await?.first(0).is_some())
+    }
+
+    /// A host that restarts, or is cut off for long, loses its member's key and makes a new one.
+    async fn are_hosts_steady_since_creation_of(&self, key: &str) -> Result<bool, EtcdError> {
+        let newest = GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Descend).with_limit(1);
+        let gets = vec![get(key), TxnOp::get(keys::MEMBERS, Some(newest)), count_all(keys::HOSTS)];
+        let outcome = self.read(gets).await?;
+        let [made, joined] = [0, 1].map(|index| outcome.first(index).map(KeyValue::create_revision));
+        Ok(joined < made && outcome.count(1) == outcome.count(2))
     }
 
     /// Whether the claim still stood.
     pub async fn publish_image(&self, claimed: &Claimed, image: Image) -> Result<bool, EtcdError> {
-        self.set_name(&claimed.name, Named::Image(image), vec![claimed.is_held()], vec![]).await
+        let forget = delete(&keys::former_disk(&claimed.name));
+        self.set_name(&claimed.name, Named::Image(image), vec![claimed.is_held()], vec![forget]).await
     }
 
     /// Whether the name still stood for `old`, or stands for `new` already.
@@ -247,7 +327,8 @@ impl Etcd {
     pub async fn publish_disk(&self, claimed: &Claimed, record: &Record) -> Result<bool, EtcdError> {
         let key = keys::record(record.id);
         let when = vec![claimed.is_held(), unchanged(&key, 0)];
-        self.set_name(&claimed.name, Named::Disk(record.id), when, vec![put(&key, encode(record))]).await
+        let also = vec![put(&key, encode(record)), delete(&keys::former_disk(&claimed.name))];
+        self.set_name(&claimed.name, Named::Disk(record.id), when, also).await
     }
 
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {

@@ -112,8 +112,8 @@ impl Lease {
         let join = TxnOp::put(key, value, Some(PutOptions::new().with_lease(lease)));
         let mut then = vec![join];
         // The operator took it for gone when it was only paused or cut off.
-        if entry.retired {
-            then.push(put(&host_key, encode(&HostEntry { retired: false, ..entry.clone() })));
+        if entry.retired || entry.powered_off {
+            then.push(put(&host_key, encode(&HostEntry { retired: false, powered_off: false, ..entry.clone() })));
         }
         let when = vec![unchanged(&host_key, stored.mod_revision()), same_replicas];
         let outcome = self.etcd.txn(when, then, vec![get(keys::REPLICAS)]).await?;

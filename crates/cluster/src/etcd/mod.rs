@@ -9,13 +9,16 @@ mod error;
 mod keys;
 mod lease;
 mod membership;
+mod progress;
 mod rebuild;
 mod records;
 mod registry;
 
-pub use catalog::{Claim, Claimed, Fate, Name, Named};
+pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named};
 pub use client::Etcd;
 pub use error::EtcdError;
+pub use keys::may_have_name;
 pub use membership::{LiveHost, Membership, Roster};
+pub use progress::Progress;
 pub use rebuild::{Rebuild, Succession, Vacancy};
 pub use registry::HostEntry;

@@ -71,7 +71,18 @@ impl Rebuild {
         let id = Incarnation { host: self.etcd.host_number(host_name).await?, run: 0 };
         let (name, address) = (host_name.to_owned(), SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
         // A retired host isn't missed, and a daemon at any address may take its name.
-        let entry = HostEntry { id, domain: name.clone(), name, address, replicas: 0, retired: true };
+        let entry = HostEntry {
+            id,
+            domain: name.clone(),
+            name,
+            address,
+            is_forwarded: false,
+            replicas: 0,
+            wished_replicas: None,
+            retired: true,
+            powered_off: false,
+            replaced: Vec::new(),
+        };
         let puts = [(keys::host(id.host), encode(&entry)), (keys::session(id, session), encode(&(id, session)))];
         self.write(puts.into_iter().map(|(key, value)| put(&key, value)).collect()).await.map(|()| id)
     }

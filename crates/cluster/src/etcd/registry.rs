@@ -14,9 +14,31 @@ pub struct HostEntry {
     pub name: String,
     pub domain: String,
     pub address: SocketAddr,
+    /// The daemon doesn't listen at that address itself, so it may run although nothing does (R28).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forwarded: bool,
     pub replicas: usize,
+    /// The N of a later daemon of this host, which was refused for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wished_replicas: Option<usize>,
     /// The operator has said that it is gone for good. Records may still name it.
     pub retired: bool,
+    /// The operator has said that this incarnation's machine is off (R28).
+    #[serde(default)]
+    pub powered_off: bool,
+    /// Daemons that had this name at other addresses. The operator forgot them, but they may still serve clients.
+    #[serde(default)]
+    pub replaced: Vec<(Incarnation, SocketAddr)>,
+}
+
+impl HostEntry {
+    /// An entry for each daemon that this one has replaced.
+    pub fn predecessors(&self) -> impl Iterator<Item = HostEntry> {
+        self.replaced.iter().map(|&(id, address)| {
+            let name = format!("{} (the one that was replaced, at {address})", self.name);
+            HostEntry { id, name, address, retired: true, replaced: Vec::new(), ..self.clone() }
+        })
+    }
 }
 
 impl Etcd {
@@ -28,7 +50,7 @@ impl Etcd {
         address: SocketAddr,
         replicas: usize,
     ) -> Result<Incarnation, EtcdError> {
-        self.register_if(name, domain, address, replicas, async |_| Ok::<_, EtcdError>(())).await
+        self.register_if(name, domain, (address, false), replicas, async |_| Ok::<_, EtcdError>(())).await
     }
 
     /// As [`register`](Etcd::register), unless `may_replace` objects to the name's last entry. It is asked again if
@@ -37,7 +59,7 @@ impl Etcd {
         &self,
         name: &str,
         domain: &str,
-        address: SocketAddr,
+        (address, is_forwarded): (SocketAddr, bool),
         replicas: usize,
         may_replace: impl AsyncFn(&HostEntry) -> Result<(), E>,
     ) -> Result<Incarnation, E> {
@@ -51,9 +73,28 @@ impl Etcd {
             }
             self.agree_on_replicas(host, replicas).await?;
             // The clock keeps runs rising even if etcd was lost and has forgotten some.
-            let run = before.map_or(0, |before| before.id.run + 1).max(unix_seconds());
+            let run = before.as_ref().map_or(0, |before| before.id.run + 1).max(unix_seconds());
             let id = Incarnation { host, run };
-            let entry = HostEntry { id, name: name.into(), domain: domain.into(), address, replicas, retired: false };
+            let mut replaced = Vec::new();
+            if let Some(before) = before {
+                replaced = before.replaced;
+                replaced.extend((!before.powered_off).then_some((before.id, before.address)));
+                // An entry that `blockpool recover` has made has no address.
+                replaced.retain(|(_, old)| *old != address && old.port() != 0);
+            }
+            let (name, domain) = (name.into(), domain.into());
+            let entry = HostEntry {
+                id,
+                name,
+                domain,
+                address,
+                is_forwarded,
+                replicas,
+                wished_replicas: None,
+                retired: false,
+                powered_off: false,
+                replaced,
+            };
             let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
             if self.txn(when, vec![put(&key, encode(&entry)), delete(&keys::member(host))], vec![]).await?.held {
                 return Ok(id);
@@ -72,13 +113,27 @@ impl Etcd {
 
     /// Whether it had not started again since this entry was read.
     pub async fn retire(&self, entry: &HostEntry) -> Result<bool, EtcdError> {
+        self.change_host(entry, |now| now.retired = true).await
+    }
+
+    /// The same. Only for a daemon that knows this entry's to have ended.
+    pub async fn wish_for_replicas(&self, entry: &HostEntry, replicas: usize) -> Result<bool, EtcdError> {
+        self.change_host(entry, |now| now.wished_replicas = Some(replicas)).await
+    }
+
+    /// Does nothing if it has started again since this entry was read.
+    pub async fn mark_powered_off(&self, entry: &HostEntry) -> Result<(), EtcdError> {
+        self.change_host(entry, |now| now.powered_off = true).await.map(drop)
+    }
+
+    async fn change_host(&self, entry: &HostEntry, change: impl FnOnce(&mut HostEntry)) -> Result<bool, EtcdError> {
         let key = keys::host(entry.id.host);
         let outcome = self.read(vec![get(&key)]).await?;
         let Some(stored) = outcome.first(0) else { return Ok(false) };
         let mut now: HostEntry = decode(stored)?;
-        now.retired = true;
-        let (when, retire) = (unchanged(&key, stored.mod_revision()), put(&key, encode(&now)));
-        Ok(now.id == entry.id && self.txn(vec![when], vec![retire], vec![]).await?.held)
+        change(&mut now);
+        let (when, changed) = (unchanged(&key, stored.mod_revision()), put(&key, encode(&now)));
+        Ok(now.id == entry.id && self.txn(vec![when], vec![changed], vec![]).await?.held)
     }
 
     /// N, once a host has registered.

@@ -4,7 +4,7 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Incarnation};
+use blockpool_block::{DiskId, Fingerprint, Image, Incarnation};
 use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -36,6 +36,12 @@ pub struct HostStatus {
     pub rss_bytes: u64,
     /// NBD connections, by export.
     pub clients: BTreeMap<String, usize>,
+    /// Those of them whose clients have gone, and have left requests waiting.
+    #[serde(default)]
+    pub departed_clients: BTreeMap<String, usize>,
+    /// VMs may have outlived the host's last daemon, and reconnect to this one.
+    #[serde(default)]
+    pub may_inherit_clients: bool,
     #[serde(default)]
     pub array: ArrayHealth,
     pub host: blockpool_host::Status,
@@ -52,7 +58,7 @@ pub enum Question {
     /// Start loading the image's boot trace into the pool of this host's cell.
     Warm(Image),
     /// The image's volume matches its index, which has just been written again.
-    ImageChecked(ImageId),
+    ImageChecked(Image),
     /// Which of these blocks are in this host's memory?
     Holds(Vec<Fingerprint>),
     Leave,
@@ -123,7 +129,7 @@ impl HostClient {
         Ok(())
     }
 
-    pub async fn image_checked(&self, image: ImageId) -> io::Result<()> {
+    pub async fn image_checked(&self, image: Image) -> io::Result<()> {
         let Answer::Noted = self.ask(Question::ImageChecked(image)).await? else { return Err(wrong_answer()) };
         Ok(())
     }

@@ -56,7 +56,7 @@ impl Exports for Visitor {
 
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Arc<Shared>), String> {
         let volume = self.array.volumes.get(name).map_err(|error| error.to_string())?;
-        Ok((ExportInfo { size_bytes: volume.size_bytes, read_only: false }, volume))
+        Ok((ExportInfo { size_bytes: volume.size_bytes, read_only: false, multi_conn: true }, volume))
     }
 
     async fn extension(&mut self, code: u32, data: &[u8]) -> Option<Result<Vec<u8>, String>> {

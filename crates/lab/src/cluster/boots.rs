@@ -19,6 +19,8 @@ const ALL_FENCED_BYTES: u64 = 4096;
 /// Call this once all of the node's processes have ended.
 pub(super) fn power_off(layout: &Layout, node: Node) {
     _ = fs::remove_file(layout.boot_file(node));
+    // A real host keeps it under /run.
+    _ = fs::remove_file(layout.socket(node));
 }
 
 /// Call this before a node starts. It does nothing for a host that has not been powered off since it last started.
@@ -27,12 +29,14 @@ pub(super) fn power_on(layout: &Layout, node: Node) -> Result<()> {
     if !matches!(node, Node::Host(_)) || !is_on_network_mount || layout.boot_file(node).exists() {
         return Ok(());
     }
-    move_writers_to_earlier_boot(&layout.volumes().join(SESSIONS), &node.to_string())
+    move_writers_to_earlier_boot(&layout.volumes(), &node.to_string())
         .with_context(|| format!("can't reboot {node}"))?;
     Ok(fs::write(layout.boot_file(node), "")?)
 }
 
-fn move_writers_to_earlier_boot(sessions: &Path, host: &str) -> Result<()> {
+/// `array` is the folder as its server has it. None of the host's processes may be running.
+pub fn move_writers_to_earlier_boot(array: &Path, host: &str) -> Result<()> {
+    let sessions = array.join(SESSIONS);
     let holders = sessions.join("holders");
     for entry in fs::read_dir(&holders).into_iter().flatten() {
         let name = entry?.file_name().to_string_lossy().into_owned();

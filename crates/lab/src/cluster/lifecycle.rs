@@ -41,7 +41,7 @@ impl Lab {
         json_file::replace(&Layout::file(dir), &layout)?;
 
         // From here on, an error drops the lab, which ends whatever has started.
-        let lab = Lab { guardian: Some(Guardian::start(&layout)?), layout };
+        let lab = Lab { guardian: Some(Guardian::start(&layout)?), layout, _ports: Some(ports) };
         lab.start_all()?;
         Ok(lab)
     }

@@ -18,6 +18,7 @@ mod ports;
 mod process;
 mod spec;
 
+pub use boots::move_writers_to_earlier_boot;
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
 pub use mounts::OPERATORS_MOUNT;
@@ -45,12 +46,14 @@ pub enum Node {
 pub struct Lab {
     layout: Layout,
     guardian: Option<Guardian>,
+    /// Its maker keeps the claim too, which would otherwise end in a power cut of all its processes.
+    _ports: Option<ports::Ports>,
 }
 
 impl Lab {
     /// Picks up a lab that is running, and leaves it running.
     pub fn open(dir: &Path) -> Result<Lab> {
-        Ok(Lab { layout: Layout::load(dir)?, guardian: None })
+        Ok(Lab { layout: Layout::load(dir)?, guardian: None, _ports: None })
     }
 
     pub fn dir(&self) -> &Path {

@@ -46,7 +46,7 @@ impl Lab {
     }
 
     /// Before each change or flush, the mount connects to `socket` and describes it in one line. It goes ahead once it
-    /// gets a byte, and fails with `EIO` if the connection is closed instead.
+    /// gets a byte, and fails with `EREMOTEIO` if the connection is closed instead.
     pub fn supervise_mount(&self, mount: &str, socket: &Path) -> Result<()> {
         self.control_mounts(async |array| array.supervise_mount(mount, socket).await)
     }

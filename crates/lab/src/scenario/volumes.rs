@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use blockpool::commands::{Companions, Content, Operator};
+use blockpool::commands::{CloneSource, Companions, Content, Operator};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
@@ -114,7 +114,8 @@ impl Volumes {
             )),
             // Another build would have to read all of the image for an index, if it knows of them at all.
             Admin::Commands(lab) => {
-                let knows_indexes = lab.run(&["image", "adopt", "--help"])?.contains("--no-index");
+                // Later builds leave the option out of their help.
+                let knows_indexes = lab.run(&["image", "adopt", "--no-index", "--help"]).is_ok();
                 let flags: &[&str] = if knows_indexes { &["--no-index"] } else { &[] };
                 lab.run(&[&["image", "adopt", &name], flags].concat()).map(drop)
             }
@@ -128,7 +129,7 @@ impl Volumes {
             Admin::Nobody => clones
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
-            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones))?,
+            Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, CloneSource::Trusted))?,
             Admin::Commands(lab) => clone_by_command(lab, &clones)?,
         }
         if self.has_mounts { self.make_thin(&clones) } else { Ok(()) }

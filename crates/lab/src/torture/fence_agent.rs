@@ -35,6 +35,7 @@ impl FenceAgent {
         };
         let mut requests = File::options().create(true).append(true).open(self.dir.join(REQUESTS))?;
         requests.write_all(format!("{action} {host}: {answer}\n").as_bytes())?;
+        println!("Status: {}", answer.to_uppercase());
         std::process::exit(code)
     }
 }

@@ -43,8 +43,8 @@ impl Dialler {
         let name = self.recorder.history().exports[export].name.clone();
         let template = if let Via::Host(host) = via { &*self.hosts[host] } else { &*self.array };
         let uri = template.replace("{disk}", &name).parse()?;
-        let client = tokio::time::timeout(HANDSHAKE_LIMIT, Client::connect(&uri)).await;
-        let client = client.context("no handshake").and_then(|client| Ok(client?));
+        let client = tokio::time::timeout(HANDSHAKE_LIMIT, crate::fresh_vm::connect(&uri)).await;
+        let client = client.context("no handshake").and_then(|client| client);
         let client = client.with_context(|| format!("can't open {name} via {via:?}"))?;
         let mut history = self.recorder.history();
         history.connections.push(Connection { export, via, abandoned: NEVER });

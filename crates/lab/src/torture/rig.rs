@@ -162,12 +162,12 @@ impl<'a> Rig<'a> {
 
     pub fn clone_disk(&self, name: &str, image: usize) -> Result<usize> {
         let image = self.recorder.history().exports[image].clone();
-        self.operate(&["disk", "clone", name, "--from", &image.name])?;
+        self.operate(&["disk", "clone", name, "--from", &image.name, "--reuse-name"])?;
         Ok(self.add_export(Export { name: name.to_owned(), ..image }))
     }
 
     pub fn create_disk(&self, name: &str, bytes: u64) -> Result<usize> {
-        self.operate(&["disk", "create", name, "--size", &bytes.to_string()])?;
+        self.operate(&["disk", "create", name, "--size", &bytes.to_string(), "--reuse-name"])?;
         let sectors = (bytes / SECTOR_BYTES as u64) as u32;
         Ok(self.add_export(Export { name: name.to_owned(), sectors, initial: Stamp::ZERO, is_deleted: false }))
     }

@@ -5,6 +5,7 @@ use super::clerk::Office;
 use super::episode::Episode;
 use super::fault::Deck;
 use super::guest::{Guest, Habits};
+use super::history::{Via, What};
 use super::report::{Report, percentiles};
 use super::rig::{Rig, on_new_lab};
 use super::streams::{Streams, count_direct_writes};
@@ -40,7 +41,8 @@ pub struct Plan {
     /// Picks the faults and the requests. How they interleave is up to the machine.
     pub seed: u64,
     /// Faults go on for at least this long, and until there have been at least `faults`. On the mount they also go
-    /// on until each of its own kinds has been dealt. With files there are absences besides, which count for neither.
+    /// on until each of its own kinds has been dealt, and with the stand-in array and no crowd until a write has met a
+    /// host with too few peers. With files there are absences besides, which count for neither.
     pub duration: Duration,
     pub faults: u64,
     /// How often the whole site loses power under load, once the faults are over.
@@ -167,7 +169,14 @@ fn play_episodes(
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
     let (mut end, mut deck) = (Instant::now() + plan.duration, Deck::new(rig.lab.spec(), plan.crowd));
     let (mut absences, mut recoveries) = (Absences::new(rig, images[0], plan.seed.rotate_left(16))?, Vec::new());
-    while Instant::now() < end || report.faults < plan.faults || deck.owes_faults() || absences.owes_faults() {
+    let (is_plain, switched) = (plan.backend == Backend::StandIn && !plan.crowd, guests[0].export);
+    let owes_starving = |faults| is_plain && faults < 5 * plan.faults && !has_written_with_too_few_peers(rig, switched);
+    while Instant::now() < end
+        || report.faults < plan.faults
+        || deck.owes_faults()
+        || absences.owes_faults()
+        || owes_starving(report.faults)
+    {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);
         guests[..DISKS].iter().for_each(|guest| guest.set_habits(draw_habits(random, is_flood).slowed(plan.slowdown)));
@@ -202,6 +211,18 @@ fn play_episodes(
     report.figures["recovery_ms"] = percentiles(recoveries);
     guests.iter().for_each(|guest| guest.set_habits(AT_WORK.slowed(plan.slowdown)));
     Ok(())
+}
+
+/// Few faults leave a host with too few peers, and that host may have no guest. The `switched` disk doesn't count, since
+/// it is safe without peers while it is written through.
+fn has_written_with_too_few_peers(rig: &Rig, switched: usize) -> bool {
+    let history = rig.recorder.history();
+    history.events.iter().any(|event| {
+        let What::TooFewPeers { host } = event.what else { return false };
+        let during = history.requests.iter().filter(|request| (event.from..event.until).contains(&request.sent));
+        let mut lines = during.filter(|request| request.action.written().is_some()).map(|it| history.connection_of(it));
+        lines.any(|line| line.via == Via::Host(host) && line.export != switched)
+    })
 }
 
 /// Some guests wait out any fault, and the others are restarted elsewhere, before or after the leases end.

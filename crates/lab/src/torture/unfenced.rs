@@ -6,7 +6,7 @@
 
 use super::check::Promise;
 use super::fault::Fault;
-use super::guest::Guest;
+use super::guest::{Guest, Habits};
 use super::history::{Action, Via};
 use super::line::Line;
 use super::rig::Rig;
@@ -27,6 +27,7 @@ const PROBE: &str = "probe";
 const PROBE_BLOCKS: u32 = 64;
 /// For how long a drain gets the chance to do wrong.
 const A_WHILE: Duration = Duration::from_secs(3);
+const MOST_ROUNDS: usize = 4;
 
 pub struct Absences<'a> {
     rig: &'a Rig<'a>,
@@ -60,8 +61,10 @@ impl<'a> Absences<'a> {
         self.counts
     }
 
+    /// On a busy machine the owner may not have got as far as the probe's volume, and then all kinds are played again.
     pub fn owes_faults(&self) -> bool {
-        self.counts.absences < self.possible.len()
+        let owes_late_write = self.rig.lab.spec().backend == Backend::Mount && self.counts.late_writes_to_volume == 0;
+        self.counts.absences < self.possible.len() * if owes_late_write { MOST_ROUNDS } else { 1 }
     }
 
     /// Each kind in turn: after every episode until all have been played, and then after one in three.
@@ -74,7 +77,8 @@ impl<'a> Absences<'a> {
     pub fn play(&mut self, fault: Fault, guests: &[Guest]) -> Result<()> {
         let (rig, probe) = (self.rig, self.probe.context("no absence is possible")?);
         let _no_clerks = rig.fences_come.write();
-        let host = self.host_other_than(&[]);
+        let resident = &guests[self.random.index(guests.len())];
+        let (habits, host) = (resident.habits(), self.keep_at_its_host(resident)?);
         let (owner, mut absent) = (Node::Host(host), vec![Node::Host(host)]);
         let line = rig.connect(probe, Via::Host(host))?;
         self.write(&line, 1)?;
@@ -85,6 +89,7 @@ impl<'a> Absences<'a> {
         fence_agent::set_reachable(rig.lab, false)?;
         self.take_away(fault, owner, &line)?;
         let (since, moves_before) = (rig.recorder.now(), moves(guests));
+        resident.set_habits(habits);
         let volume = self.probe_volume()?;
         let mut successor = self.serve_elsewhere(&absent, guests)?;
         // So the chain gets a second stretch.
@@ -129,6 +134,13 @@ impl<'a> Absences<'a> {
         absent.retain(|host| !rig.lab.is_running(*host));
         rig.start_hosts(&absent)?;
         rig.await_copies(&[])
+    }
+
+    /// Gives the host that owns the guest's disk from now on. Of many hosts, one that is drawn by lot often owns none.
+    fn keep_at_its_host(&self, guest: &Guest) -> Result<usize> {
+        guest.set_habits(Habits { stay: None, patience: None, ..guest.habits() });
+        self.rig.await_guests(std::slice::from_ref(guest), self.rig.recorder.now(), Guest::working_here_since)?;
+        self.rig.eventually(|| guest.host().context("the guest is on the move"))
     }
 
     /// On the mount it leaves writes on their way, to the probe's volume and to all that the host is working on.

@@ -174,6 +174,7 @@ fn a_bad_configuration_is_named_with_what_is_wrong() {
         (format!("replcias = 2\n{good}"), "replcias"),
         (good.replace("replicas = 1", "replicas = -1"), "line"),
         (good.replace("replicas = 1", "replicas = 0"), "replicas"),
+        (good.replace("replicas = 1", "replicas = 64"), "replicas"),
         (format!("{good}\n[host]\nname = 7"), "line"),
     ] {
         std::fs::write(&path, text).unwrap();

@@ -38,7 +38,7 @@ fn dirty_data_is_discarded_and_never_written_out() {
     let written = bytes_written(&cluster);
     assert!(written < 12 * MIB, "{written} bytes of a deleted disk were written to the array");
 
-    cluster.ok("disk create vm --size 64KiB");
+    cluster.ok("disk create vm --size 64KiB --reuse-name");
     assert_same("the new disk", &cluster.connect(1, "vm").read(0, 65536), &[0; 65536]);
     let new_notes = 2 * 4096;
     assert_eq!(bytes_written(&cluster), written + new_notes, "the deleted disk was still being written");
@@ -76,7 +76,7 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
     let cluster = on_files();
     cluster.import("golden", &random_bytes(1, MIB));
     for round in 0..12 {
-        cluster.ok("disk clone a b --from golden");
+        cluster.ok("disk clone a b --from golden --reuse-name");
         let content = random_bytes(round, 64 << 10);
         cluster.connect(0, "a").write(0, &content);
         cluster.connect(1, "b").write(0, &content);
@@ -103,7 +103,7 @@ fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
 
     drop(client);
     cluster.ok("disk delete vm");
-    cluster.ok("disk create vm --size 1MiB");
+    cluster.ok("disk create vm --size 1MiB --reuse-name");
     cluster.connect(0, "vm").write(0, &[7; 4096]);
     cluster.ok("drain");
     late.signal(Signal::CONT);
@@ -122,6 +122,34 @@ async fn a_disk_that_is_being_deleted_is_not_released() {
     assert!(cluster.fails("disk release vm").contains("blockpool disk delete vm"));
     cluster.ok("disk delete vm");
     assert!(!cluster.volumes_dir().join("vm").exists());
+}
+
+#[tokio::test]
+async fn a_disk_whose_writes_an_interrupted_delete_has_discarded_is_not_recovered() {
+    let cluster = Cluster::with(|spec| {
+        spec.backend = Backend::Files;
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    let etcd = cluster.connect_etcd().await;
+    let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
+    let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
+    // The command's steps, up to its swap. The hosts then find the tombstone by themselves.
+    let mut quiesced = None;
+    loop {
+        let Some(Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("vm is gone") };
+        if quiesced != Some(disk.record.epoch) {
+            quiesced = host.quiesce(*disk).await.unwrap().ok();
+        } else if etcd.claim_disk(&disk, blockpool_cluster::etcd::Fate::Deleted).await.unwrap().is_some() {
+            break;
+        }
+    }
+    wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
+
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("disks: 0."), "{said}");
 }
 
 #[tokio::test]

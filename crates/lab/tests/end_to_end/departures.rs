@@ -165,3 +165,140 @@ fn a_peer_without_the_array_passes_an_orphaned_log_to_a_host_that_has_it() {
     assert_same("the volume", &std::fs::read(cluster.volumes_dir().join("vm")).unwrap()[..content.len()], &content);
     cluster.ok(&format!("evacuate host-{peer}"));
 }
+
+#[test]
+fn hosts_that_are_stopped_after_etcd_log_everything_and_end() {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 3);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (guest, content, _) = dirty_disk(&cluster);
+    cluster.kill(Node::Etcd(0)).unwrap();
+    drop(guest);
+    let hosts = [0, 1, 2].map(Node::Host);
+    hosts.iter().for_each(|host| cluster.signal_daemon(*host, libc::SIGTERM));
+    hosts.iter().for_each(|host| assert!(cluster.wait_for_exit(*host).unwrap().unwrap().success()));
+    cluster.cut_power();
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+}
+
+#[test]
+fn guests_that_have_gone_while_their_writes_waited_for_etcd_keep_no_host() {
+    const DISCONNECT: u16 = 2;
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (guest, content, _) = dirty_disk(&cluster);
+    let (mut killed, mut stopped) = (cluster.connect(1, "vm"), cluster.connect(1, "vm"));
+    cluster.kill(Node::Etcd(0)).unwrap();
+    stopped.start_write(MIB, &[7; 4096]);
+    stopped.send(&nbd::request(DISCONNECT, 0, 0)).unwrap();
+    killed.start_write(2 * MIB, &[7; 4096]);
+    drop((guest, killed, stopped));
+    let hosts = [0, 1].map(Node::Host);
+    hosts.iter().for_each(|host| cluster.signal_daemon(*host, libc::SIGTERM));
+    hosts.iter().for_each(|host| assert!(cluster.wait_for_exit(*host).unwrap().unwrap().success()));
+    cluster.cut_power();
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+}
+
+#[test]
+fn a_shutdown_without_etcd_saves_the_writes_of_a_dead_owner_and_no_reopen_gives_them_up() {
+    for backend in [Backend::Files, Backend::StandIn] {
+        let cluster = Cluster::with(|spec| {
+            (spec.backend, spec.hosts) = (backend, 3);
+            spec.settings = vec!["redo.interval='1h'".into()];
+        });
+        let (_guest, content, _) = dirty_disk(&cluster);
+        cluster.kill(Node::Etcd(0)).unwrap();
+        cluster.kill(Node::Host(0)).unwrap();
+        let hosts = [1, 2].map(Node::Host);
+        hosts.iter().for_each(|host| cluster.signal_daemon(*host, libc::SIGTERM));
+        hosts.iter().for_each(|host| assert!(cluster.wait_for_exit(*host).unwrap().unwrap().success()));
+        cluster.cut_power();
+        cluster.fails("disk reopen vm --accept-data-loss");
+        assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+        cluster.ok("drain");
+    }
+}
+
+#[test]
+fn a_host_that_a_guest_keeps_saves_the_writes_of_a_dead_owner() {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (_guest, content, _) = dirty_disk(&cluster);
+    let mut waiting = cluster.connect(1, "vm");
+    cluster.kill(Node::Etcd(0)).unwrap();
+    cluster.kill(Node::Host(0)).unwrap();
+    waiting.start_write(MIB, &[7; 4096]);
+    cluster.signal_daemon(Node::Host(1), libc::SIGTERM);
+    let log = cluster.dir().join("logs/host-1.log");
+    wait_until("the logs are saved", || std::fs::read_to_string(&log).unwrap().contains("are saved on the array"));
+    cluster.cut_power();
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+}
+
+#[test]
+fn what_daemons_have_saved_as_they_ended_outlasts_the_loss_of_etcd() {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (_guest, content, _) = dirty_disk(&cluster);
+    cluster.kill(Node::Etcd(0)).unwrap();
+    cluster.kill(Node::Host(0)).unwrap();
+    assert!(cluster.terminate(Node::Host(1)).unwrap().unwrap().success());
+    cluster.lose_etcd();
+    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    (0..2).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
+}
+
+#[test]
+fn a_site_is_shut_down_beside_a_dead_host_and_needs_no_reopen() {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 3);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (_guest, _, _) = dirty_disk(&cluster);
+    cluster.kill(Node::Host(0)).unwrap();
+    let (mut guest, content) = (cluster.connect(1, "vm"), random_bytes(2, MIB));
+    guest.write(0, &content);
+    cluster.assert_waits_for_a_fence("vm");
+    let hosts = [2, 1].map(Node::Host);
+    hosts.iter().for_each(|host| cluster.signal_daemon(*host, libc::SIGTERM));
+    hosts.iter().for_each(|host| assert!(cluster.wait_for_exit(*host).unwrap().unwrap().success()));
+    hosts.iter().for_each(|host| cluster.restart(*host).unwrap());
+    cluster.wait_for_state("vm", "dirty");
+    assert_same("the disk", &cluster.connect(2, "vm").read(0, content.len()), &content);
+    cluster.ok("fence host-0 --powered-off");
+    cluster.ok("drain");
+    assert_same("the volume", &cluster.volume("vm")[..content.len()], &content);
+}
+
+#[test]
+fn a_disk_that_a_leaving_host_could_only_log_is_applied_unasked() {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts) = (Backend::Files, 2);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    let (_guest, content, _) = dirty_disk(&cluster);
+    cluster.kill(Node::Host(0)).unwrap();
+    assert!(cluster.terminate(Node::Host(1)).unwrap().unwrap().success());
+    cluster.ok("fence host-0 --powered-off");
+    cluster.restart(Node::Host(1)).unwrap();
+    cluster.wait_for_state("vm", "clean");
+    assert_same("the volume", &cluster.volume("vm")[..content.len()], &content);
+}
+
+#[test]
+fn a_hangup_does_not_end_the_daemon() {
+    let cluster = cluster_on(Backend::Files, 2);
+    let (mut guest, content, _) = dirty_disk(&cluster);
+    cluster.signal_daemon(Node::Host(0), libc::SIGHUP);
+    assert_same("the disk", &guest.read(0, content.len()), &content);
+    assert!(cluster.terminate(Node::Host(0)).unwrap().unwrap().success());
+}

@@ -25,17 +25,20 @@ fn a_stream_is_written_once(backend: Backend) {
     cluster.ok(&format!("disk create blank --size {STREAM_BYTES}"));
     let spent = || {
         let metrics = cluster.array_metrics();
-        ["array_ops_total", "array_bytes_total"].map(|name| metrics.sum(name) - metrics.get(name, "other"))
+        let [ops, bytes] =
+            ["array_ops_total", "array_bytes_total"].map(|name| metrics.sum(name) - metrics.get(name, "other"));
+        [ops, bytes, metrics.get("array_ops_total", "read")]
     };
     for (seed, disk) in [(1, "clone"), (2, "blank")] {
         let (content, before) = (random_bytes(seed, STREAM_BYTES), spent());
         cluster.connect(0, disk).write(0, &content);
         cluster.ok(&format!("drain {disk}"));
         let after = spent();
-        let ops = (after[0] - before[0]) / (STREAM_BYTES / OP_BYTES) as f64;
+        let [ops, reads] = [0, 2].map(|index| (after[index] - before[index]) / (STREAM_BYTES / OP_BYTES) as f64);
         let bytes = (after[1] - before[1]) / STREAM_BYTES as f64;
         let cost = format!("{disk} took {ops:.3} times the ops and {bytes:.3} times the bytes of writing in place");
-        assert!(ops <= 1.1 && bytes <= 1.1, "{cost}");
+        // Each round is checked for a rollback (R34), with about as many reads as it has ops of its own.
+        assert!(ops - reads <= 1.1 && reads <= 0.1 && bytes <= 1.1, "{cost}, and {reads:.3} of those ops were reads");
         cluster.assert_holds(1, disk, &content);
     }
 }
@@ -124,9 +127,10 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         assert_same("the reopened disk", &cluster.content(&cluster.uri(1, disk)), content);
         cluster.ok(&format!("drain {disk}"));
         assert_same("the disk on the array", &cluster.stored_after_loss(disk), content);
-        assert_same("what was left over", &volume(disk)[MIB..][..lost.len()], &lost);
+        let began_as = if cluster.disk(disk)["linked"] == true { &[0; MIB] } else { &content[MIB..2 * MIB] };
+        assert_same("where the lost write was", &volume(disk)[MIB..][..lost.len()], began_as);
 
-        // A backup of the volume alone must have the zeros that a guest writes over leftovers.
+        // A backup of the volume alone must have the zeros that a guest writes where leftovers were.
         let (zeros, mut content) = (MIB..MIB + 2 * BLOCK, content.clone());
         content[zeros.clone()].fill(0);
         cluster.connect(1, disk).write(zeros.start, &content[zeros.clone()]);

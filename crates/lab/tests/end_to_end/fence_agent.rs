@@ -16,7 +16,7 @@ here=$(dirname "$0"); eval "$(grep -E '^(action|nodename)=')"
 echo "$action $nodename" >>"$here/asked"
 while [ -e "$here/$nodename-hangs" ]; do sleep 0.1; done
 [ -e "$here/fails" ] && exit 1
-[ -e "$here/$nodename-is-off" ] && exit 2
+[ -e "$here/$nodename-is-off" ] && echo 'Status: OFF' && exit 2
 exit 0
 "#;
 const GRACE: Duration = Duration::from_secs(2);
@@ -296,20 +296,49 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
 }
 
 #[test]
-fn the_last_host_says_that_it_cannot_leave_until_the_other_is_fenced() {
-    let site = Site::with(&[0], |spec| spec.hosts = 2);
+fn the_last_host_logs_what_it_has_inherited_and_leaves_before_the_other_is_fenced() {
+    let site = last_host_beside_a_dead_one(Backend::Files);
+    site.cluster.ok("evacuate host-1");
+    assert_drains_once_it_is_back(&site);
+}
+
+fn assert_drains_once_it_is_back(site: &Site) {
     let cluster = &site.cluster;
-    cluster.kill(Node::Host(0)).unwrap();
+    assert!(cluster.wait_for_exit(Node::Host(1)).unwrap().unwrap().success());
+    cluster.restart(Node::Host(1)).unwrap();
+    cluster.ok("fence host-0 --powered-off");
+    cluster.ok("drain");
+    site.guests.iter().for_each(|(disk, _)| assert_eq!(cluster.stored(disk)[..WRITTEN.len()], WRITTEN));
+}
+
+/// Its disks' writes are not logged.
+fn last_host_beside_a_dead_one(backend: Backend) -> Site {
+    let site = Site::with(&[0], |spec| {
+        (spec.hosts, spec.backend) = (2, backend);
+        spec.settings.push("redo.interval = '1h'".into());
+    });
+    site.cluster.kill(Node::Host(0)).unwrap();
     wait_until("the disks wait for the fence", || site.status().contains(VOUCH));
+    site
+}
+
+#[test]
+fn the_last_host_that_has_no_room_to_log_names_the_host_that_is_not_fenced() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let site = last_host_beside_a_dead_one(Backend::Mount);
+    let cluster = &site.cluster;
+    cluster.break_mount(MountFault::Full, Scope::mount(Node::Host(1))).unwrap();
     let mut evacuation = cluster.command(&["evacuate", "host-1"]).start();
     let reminders = || fs::read_to_string(cluster.log_path(Node::Host(1))).unwrap().matches(VOUCH).count();
     // The daemon reminds every 10 s, and the command speaks after 15.
     wait_until("the daemon has named the host twice", || reminders() >= 2);
 
-    cluster.ok("fence host-0 --powered-off");
+    cluster.heal_mounts(None).unwrap();
     let said = evacuation.succeeds();
     assert!(said.contains("host-1 is still leaving") && said.contains(VOUCH), "{said}");
-    assert_eq!(cluster.stored("d00")[..WRITTEN.len()], WRITTEN);
+    assert_drains_once_it_is_back(&site);
 }
 
 #[test]

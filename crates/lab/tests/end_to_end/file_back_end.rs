@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 /// Keeps what it is told, and exits with the code that the test has put beside it.
-const AGENT: &str = r#"cat >>"$0/asked"; exit $(cat "$0/code")"#;
+const AGENT: &str = r#"cat >>"$0/asked"; code=$(cat "$0/code"); [ "$code" != 2 ] || echo "Status: OFF"; exit $code"#;
 const ON: &str = "0";
 const FAILED: &str = "1";
 const OFF: &str = "2";

@@ -1,11 +1,14 @@
 //! Thousands of abusive connections neither take a host's memory nor lock honest callers out.
 
-use crate::harness::{Cluster, MIB, Workload, assert_same, nbd, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
 use blockpool::config::Config;
+use blockpool_lab::cluster::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const MEMORY: usize = 64 * MIB;
 /// What the guide allows on top of the configured memory.
@@ -95,4 +98,60 @@ fn strangers_who_never_finish_are_bounded_on_every_listener() {
         strangers.retain_mut(is_open);
         strangers.is_empty()
     });
+}
+
+#[test]
+fn silent_strangers_who_always_call_again_do_not_keep_the_operator_out() {
+    // Enough to fill the daemon's places, and most of the kernel's backlog.
+    const STRANGERS: usize = 4500;
+    let cluster = small_cluster();
+    let port = Config::load(&cluster.dir().join("config/host-0.toml")).unwrap().host.unwrap().listen;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let calls = Arc::new(AtomicUsize::new(0));
+    for calls in std::iter::repeat_n(calls.clone(), STRANGERS) {
+        runtime.spawn(async move {
+            loop {
+                let Ok(stranger) = tokio::net::TcpStream::connect(port).await else { continue };
+                // Otherwise each call would take a port for a minute.
+                stranger.set_zero_linger().unwrap();
+                calls.fetch_add(1, Ordering::Relaxed);
+                let _ = stranger.peek(&mut [0]).await;
+            }
+        });
+    }
+    wait_until("the flood has built up", || calls.load(Ordering::Relaxed) > 2 * STRANGERS);
+    wait_until("status reaches every host", || {
+        cluster.command(&["status"]).start().finish().stdout.contains("OK: 3 of 3 hosts up")
+    });
+    assert_kept_to_its_memory(&cluster);
+}
+
+/// A guest's read of the array waits for the background thread, and waited there behind every stranger's handshake.
+#[test]
+fn replayed_tls_hellos_leave_the_background_thread_alone() {
+    let cluster = small_cluster();
+    let port = Config::load(&cluster.dir().join("config/host-0.toml")).unwrap().host.unwrap().listen.port();
+    let daemon = procfs::process::Process::new(cluster.pid(Node::Host(0)).cast_signed()).unwrap();
+    let ticks = || {
+        let threads = daemon.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
+        let background = threads.filter(|stat| stat.comm == "background").map(|stat| stat.utime + stat.stime).sum();
+        [background, daemon.stat().map(|stat| stat.utime + stat.stime).unwrap()]
+    };
+    let before: [u64; 2] = ticks();
+    let replay = format!(
+        "import contextlib, socket, ssl, struct
+out = ssl.MemoryBIO()
+with contextlib.suppress(ssl.SSLWantReadError):
+    ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), out, server_hostname='host').do_handshake()
+hello = out.read()
+for _ in range(5000):
+    with socket.create_connection(('127.0.0.1', {port})) as stranger:
+        stranger.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
+        stranger.send(hello)
+        assert stranger.recv(1) == hello[:1]"
+    );
+    tool("/usr/bin/python3").args(["-c", &replay]).succeeds();
+    let [background, all] = [0, 1].map(|index| ticks()[index].saturating_sub(before[index]));
+    println!("the background thread ran for {background} of the daemon's {all} ticks");
+    assert!(2 * background < all);
 }

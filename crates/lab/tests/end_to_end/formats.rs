@@ -18,6 +18,28 @@ fn compare(cluster: &Cluster, overlay: &str) -> std::process::Command {
     compare
 }
 
+/// A guest may have written the header that a refusal is about (R33).
+#[track_caller]
+fn assert_advises_no_tool(refusal: &str) {
+    assert!(!["`", "qemu-img", "convert", "rebase", "delete"].iter().any(|word| refusal.contains(word)), "{refusal}");
+}
+
+#[test]
+fn a_header_that_a_guest_has_written_gets_the_operator_no_command_to_run_on_its_disk() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.import("golden", &random_bytes(1, MIB));
+    cluster.ok("disk create vm --size 1MiB");
+    create_overlay(&cluster.uri(0, "golden"), &cluster.path("header"));
+    let mut content = fs::read(cluster.path("header")).unwrap();
+    content.resize(MIB, 0);
+    cluster.connect(0, "vm").write(0, &content);
+    assert_advises_no_tool(&cluster.fails("image delete golden"));
+    cluster.ok("disk release vm");
+    assert_advises_no_tool(&cluster.fails("disk adopt vm"));
+    cluster.ok("disk adopt vm --as-is");
+    cluster.assert_holds(1, "vm", &content);
+}
+
 #[test]
 fn an_image_is_not_taken_from_under_the_overlays_in_disks() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
@@ -89,7 +111,10 @@ fn an_images_name_goes_to_other_content_only_on_the_operators_word() {
         cluster.fails(&format!("image import golden {patched} --reuse-name"));
 
         cluster.ok("image release golden");
-        ["disk adopt golden", "image adopt golden --no-index"].into_iter().for_each(assert_refused);
+        assert_refused("disk adopt golden");
+        if backend == Backend::StandIn {
+            assert_refused("image adopt golden --no-index");
+        }
         cluster.ok("image adopt golden");
         cluster.ok("image delete golden");
         [&patched, &longer].iter().for_each(|file| assert_refused(&format!("image import golden {file}")));
@@ -103,7 +128,11 @@ fn an_images_name_goes_to_other_content_only_on_the_operators_word() {
         assert_refused(&format!("image import golden {}", cluster.path("golden.raw")));
         cluster.ok("disk create golden --size 1MiB --reuse-name");
         cluster.ok("disk delete golden");
-        cluster.ok("disk create golden --size 1MiB");
+        // The image is forgotten by now, and the disk is not.
+        assert!(cluster.fails("disk create golden --size 1MiB").contains("an earlier disk"));
+        cluster.ok("disk create golden --size 1MiB --reuse-name");
+        cluster.ok("disk release golden");
+        cluster.ok("disk adopt golden");
     }
 }
 
@@ -142,22 +171,24 @@ fn an_overlay_that_is_kept_elsewhere_never_gets_a_new_image_of_the_same_name() {
 }
 
 #[test]
-fn files_that_are_not_raw_are_refused_with_the_command_that_converts_them() {
+fn files_that_are_not_raw_are_refused_and_no_tool_is_advised_that_would_follow_their_headers() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let raw = cluster.file("source.raw", &random_bytes(1, MIB));
     for format in ["qcow", "qcow2", "qed", "vmdk", "vhdx", "vpc", "vdi", "parallels"] {
         let file = cluster.volumes_dir().join(format).to_str().unwrap().to_owned();
         tool("qemu-img").args(["convert", "-f", "raw", "-O", format, &raw, &file]).succeeds();
         let before = std::fs::read(&file).unwrap();
-        let advice = format!("qemu-img convert -f {format} -O raw");
         for command in ["image import golden {file}", "image adopt {name}", "disk adopt {name}"] {
             let refusal = cluster.fails(&command.replace("{file}", &file).replace("{name}", format));
-            assert!(refusal.contains(&advice), "{refusal}");
+            assert!(refusal.contains(&format!("like a {format} file")) && refusal.contains("--as-is"), "{refusal}");
+            assert_advises_no_tool(&refusal);
         }
         assert!(std::fs::read(&file).unwrap() == before, "a refusal changed the {format} file");
     }
     tool("gzip").args(["-k", &raw]).succeeds();
-    assert!(cluster.fails(&format!("image import golden {raw}.gz")).contains("gzip -d"));
+    let refusal = cluster.fails(&format!("image import golden {raw}.gz"));
+    assert!(refusal.contains("like a gzip file"), "{refusal}");
+    assert_advises_no_tool(&refusal);
     for list in ["image list --json", "disk list --json"] {
         assert_eq!(serde_json::from_str::<Value>(&cluster.ok(list)).unwrap(), Value::Array(Vec::new()));
     }

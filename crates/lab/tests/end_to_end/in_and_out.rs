@@ -45,12 +45,12 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden --no-index");
-    // Each volume's first block is read, to see that it is raw. The disk's redo log gets its two slots for notes,
-    // and the image's name is remembered with a fingerprint.
-    let remembered = 32 + "golden".len();
+    // Each volume's first block is read, to see that it is raw, and so is the place of a label. The disk's redo log gets its two
+    // slots for notes, and the image's name is remembered with a fingerprint and a mark.
+    let remembered = 33 + "golden".len();
     assert_eq!(
         (array_bytes(&cluster, "read"), array_bytes(&cluster, "write")),
-        (2 * 4096, written + 2 * 4096 + remembered)
+        (2 * (4096 + 1000), written + 2 * 4096 + remembered)
     );
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
@@ -78,9 +78,10 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     cluster.import("golden", &random_bytes(1, MIB));
     cluster.ok("disk clone vm --from golden");
     let (mut reader, mut writer) = (cluster.connect(1, "golden"), cluster.connect(0, "vm"));
-    reader.read(0, MIB);
     writer.write(0, &[7; 8192]);
+    // Before the read, which becomes a boot trace after a while.
     let images: Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
+    reader.read(0, MIB);
     let pinned = cluster.pinned_name("golden");
     assert_eq!(
         images,
@@ -99,7 +100,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
 
     let image = random_bytes(2, 2 * MIB);
     cluster.import_anew("golden", &image);
-    cluster.ok("disk clone vm --from golden");
+    cluster.ok("disk clone vm --from golden --reuse-name");
     // Without etcd, a host falls back on what it last knew of a name.
     cluster.kill(Node::Etcd(0)).unwrap();
     assert!(!is_exported(&cluster, 1, "golden"));
@@ -116,8 +117,33 @@ fn an_image_is_not_deleted_behind_a_host_that_is_cut_off() {
     cluster.pause(Node::Host(2));
     wait_until("it has expired", || cluster.metrics(0).sum("blockpool_members") == 2.0);
     assert!(cluster.fails("image delete golden").contains("host-2"));
+    // Its port refuses connections now, as a firewall may, and its VM would reconnect to the next daemon.
     cluster.kill(Node::Host(2)).unwrap();
+    assert!(cluster.fails("image delete golden").contains("host-2 doesn't answer"));
+    cluster.ok("forget host-2");
     cluster.ok("image delete golden");
+}
+
+#[test]
+fn a_member_whose_port_refuses_the_command_does_not_count_as_having_no_clients() {
+    let cluster = Cluster::start();
+    let content = random_bytes(1, MIB);
+    cluster.import("golden", &content);
+    cluster.ok("disk create vm --size 1MiB");
+    let (mut reader, mut guest) = (cluster.connect(2, "golden"), cluster.connect(2, "vm"));
+    // Commands take a host's address from this entry, and nothing listens on port 1.
+    let entries = cluster.etcdctl().args(["get", "--prefix", "/blockpool/hosts/"]).succeeds();
+    let lines: Vec<&str> = entries.lines().collect();
+    let [key, entry] = lines.chunks(2).find(|pair| pair[1].contains("\"host-2\"")).unwrap() else { panic!() };
+    let mut entry: Value = serde_json::from_str(entry).unwrap();
+    entry["address"] = json!("127.0.0.1:1");
+    cluster.etcdctl().args(["put", key, &entry.to_string()]).succeeds();
+
+    for command in ["image delete golden", "image release golden", "disk delete vm", "disk release vm"] {
+        assert!(cluster.fails(command).contains("host-2 doesn't answer"), "{command}");
+    }
+    assert_same("the image", &reader.read(0, MIB), &content);
+    assert_same("the disk", &guest.read(0, MIB), &[0; MIB]);
 }
 
 #[test]

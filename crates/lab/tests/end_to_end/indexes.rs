@@ -2,9 +2,11 @@
 
 use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
 use crate::in_and_out::{array_bytes, on_array};
+use blockpool::commands::{Companions, Content, Indexing, Operator};
 use blockpool_block::{Volume, VolumeId};
-use blockpool_lab::cluster::Backend;
+use blockpool_lab::cluster::{ArraySpec, Backend};
 use blockpool_pool::boot_trace::{self, Boot, Step};
+use rustix::process::Signal;
 use serde_json::Value;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -19,6 +21,12 @@ fn on_files() -> Cluster {
 pub fn row(cluster: &Cluster, image: &str) -> Value {
     let rows: Vec<Value> = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
     rows.into_iter().find(|row| row["name"] == image).expect("the image should be listed")
+}
+
+/// As the lab does. No command does this on files.
+async fn adopt_without_index(cluster: &Cluster, name: &str) {
+    let operator = Operator::connect(&cluster.config()).await.unwrap();
+    operator.adopt_image(name, Content::AsItIs, Indexing::Skip, Companions::Respect).await.unwrap();
 }
 
 fn index_files(cluster: &Cluster) -> Vec<PathBuf> {
@@ -52,11 +60,12 @@ fn adopting_an_image_reads_its_content_once_and_none_of_its_holes() {
     });
     let written = array_bytes(&cluster, "write");
     cluster.ok("image adopt golden");
-    // Besides the content: its first block, to see that it is raw, the two slots of its boot trace, and its index's header.
-    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 4 * BLOCK);
+    // Besides the content: its first block, to see that it is raw, the two slots of its boot trace, its index's header,
+    // and the two places of a label.
+    assert_eq!(array_bytes(&cluster, "read"), 2 * MIB + 4 * BLOCK + 2000);
     assert_eq!(row(&cluster, "golden")["indexed"], true);
-    // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint.
-    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 32 + "golden".len());
+    // The header, and for each stretch two pieces and two blocks above them. The name is remembered with a fingerprint and a mark.
+    assert_eq!(array_bytes(&cluster, "write") - written, 9 * BLOCK + 33 + "golden".len());
     assert_same("the image", &cluster.connect(0, "golden").read(70 << 30, MIB), &content);
 }
 
@@ -90,7 +99,8 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     let (cluster, content) = (on_files(), random_bytes(1, 4 * MIB));
     let image = cluster.volumes_dir().join("golden");
     fs::write(&image, &content).unwrap();
-    cluster.ok("image adopt golden --no-index");
+    assert!(cluster.fails("image adopt golden --no-index").contains("needs an index"));
+    tokio::runtime::Runtime::new().unwrap().block_on(adopt_without_index(&cluster, "golden"));
     cluster.ok("disk clone vm --from golden");
     let mut client = cluster.connect(0, "vm");
     client.write(0, &content[..BLOCK]);
@@ -121,11 +131,26 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     assert_same("the index", &fs::read(index).unwrap(), &whole);
 }
 
+#[test]
+fn a_reader_from_before_the_index_reads_no_changed_block_and_nor_does_a_clone() {
+    let (cluster, content) = (on_files(), random_bytes(1, 64 * MIB));
+    fs::write(cluster.volumes_dir().join("golden"), &content).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(adopt_without_index(&cluster, "golden"));
+    cluster.ok("disk clone vm --from golden");
+    let mut clients = [cluster.connect(0, "golden"), cluster.connect(1, "vm")];
+    clients[1].write(0, &[1; BLOCK]);
+    cluster.ok("image index golden");
+    overwrite_volume(&cluster, "golden", 32 * MIB, &vec![0x66; 8 * MIB]);
+    for offset in (32..40).map(|mib| mib * MIB) {
+        clients.iter_mut().for_each(|client| assert_read_fails(client, offset));
+    }
+}
+
 pub fn total(cluster: &Cluster, metric: &str) -> usize {
     (0..3).map(|host| cluster.metrics(host).sum(metric) as usize).sum()
 }
 
-/// Has the hosts read the index of a 4 MiB image, which they do only along a boot trace: this one has each page's last block.
+/// Has the hosts read the index of a 4 MiB image along a boot trace, which has each page's last block.
 fn load_pieces(cluster: &Cluster, image: &str) {
     let is_trace = |path: &PathBuf| path.to_string_lossy().contains("/_blockpool-trace-");
     let trace = fs::read_dir(cluster.volumes_dir()).unwrap().map(|entry| entry.unwrap().path()).find(is_trace).unwrap();
@@ -137,19 +162,19 @@ fn load_pieces(cluster: &Cluster, image: &str) {
 }
 
 #[test]
-fn a_damaged_foreign_or_missing_index_changes_no_read() {
+fn a_damaged_or_foreign_index_changes_no_read() {
     let cluster = on_files();
     cluster.import("other", &random_bytes(9, 4 * MIB));
     let foreign = fs::read(&index_files(&cluster)[0]).unwrap();
     cluster.ok("image delete other");
-    let harms: [&dyn Fn(&Path); 4] = [
+    let harms: [&dyn Fn(&Path); 3] = [
         &|index| overwrite(index, 2 * BLOCK, &[0; 3 * BLOCK]),
-        &|index| overwrite(index, 0, &foreign),
-        &|index| fs::write(index, b"").unwrap(),
-        &|index| fs::remove_file(index).unwrap(),
+        &|index| overwrite(index, 0, &foreign[..BLOCK]),
+        &|index| overwrite(index, BLOCK, &foreign[BLOCK..]),
     ];
     for (seed, harm) in (0..).zip(harms) {
-        let (content, before) = (random_bytes(seed, 4 * MIB), total(&cluster, "blockpool_index_blocks_unusable_total"));
+        let content = random_bytes(seed, 4 * MIB - 5);
+        let before = total(&cluster, "blockpool_index_blocks_unusable_total");
         cluster.import_anew("golden", &content);
         harm(&index_files(&cluster)[0]);
         load_pieces(&cluster, "golden");
@@ -161,6 +186,64 @@ fn a_damaged_foreign_or_missing_index_changes_no_read() {
     cluster.ok("status");
 }
 
+#[test]
+fn reads_wait_for_an_index_that_is_wholly_lost_until_it_is_written_again() {
+    let cluster = on_files();
+    let harms: [&dyn Fn(&Path); 3] = [
+        &|index| overwrite(index, 0, &random_bytes(9, 9 * BLOCK)),
+        &|index| fs::write(index, b"").unwrap(),
+        &|index| fs::remove_file(index).unwrap(),
+    ];
+    for (seed, harm) in (0..).zip(harms) {
+        let content = random_bytes(seed, 4 * MIB);
+        cluster.import_anew("golden", &content);
+        harm(&index_files(&cluster)[0]);
+        let status = || cluster.command(&["status"]).start().finish().stdout;
+        let mut client = cluster.connect(0, "golden");
+        std::thread::scope(|scope| {
+            let read = scope.spawn(|| client.read(0, content.len()));
+            wait_until("status says why", || status().contains("golden: reads of the image wait for its index"));
+            assert!(!read.is_finished());
+            cluster.ok("image index golden");
+            assert_same("the image", &read.join().unwrap(), &content);
+        });
+        wait_until("nothing waits", || !status().contains("wait for its index"));
+        drop(client);
+        cluster.ok("image delete golden");
+    }
+    assert_eq!(total(&cluster, "blockpool_image_blocks_mismatched_total"), 0);
+    cluster.ok("status");
+}
+
+#[test]
+fn no_whole_clone_is_copied_from_a_changed_image() {
+    let (cluster, content) = (Cluster::start(), random_bytes(1, 4 * MIB));
+    cluster.import("golden", &content);
+    overwrite_volume(&cluster, "golden", MIB, b"change");
+    assert!(cluster.fails("disk clone vm-0 vm-1 --from golden").contains("has changed"));
+    assert!(!cluster.ok("disk list").contains("vm-"));
+
+    overwrite_volume(&cluster, "golden", MIB, &content[MIB..][..BLOCK]);
+    cluster.ok("disk clone vm-0 vm-1 --from golden");
+    assert_same("the clone's volume", &cluster.content(&cluster.array_uri("vm-1")), &content);
+}
+
+#[test]
+fn nor_from_one_that_is_mended_between_the_copying_and_the_check() {
+    let (cluster, content, last) = (Cluster::start(), random_bytes(1, 64 * MIB), 64 * MIB - BLOCK);
+    cluster.import("golden", &content);
+    overwrite_volume(&cluster, "golden", last, b"change");
+    // The check comes to the last page after 15 s at the soonest.
+    cluster.restart_array_as(ArraySpec { iops: 50, ..cluster.spec().array.clone() }).unwrap();
+    let mut clone = cluster.command(&["disk", "clone", "vm", "twin", "--from", "golden"]).start();
+    wait_until("the check has begun", || array_bytes(&cluster, "read") >= MIB);
+    clone.signal(Signal::STOP);
+    overwrite_volume(&cluster, "golden", last, &content[last..]);
+    clone.signal(Signal::CONT);
+    assert!(clone.finish().stderr.contains("has changed"), "the clone has the change");
+    assert_eq!(cluster.ok("disk list --json").trim(), "[]");
+}
+
 /// Leaves the block at 1 MiB of `golden` changed and noticed, with `vm` a clone from before. Then calls `read_clone`,
 /// and mends the image.
 fn with_changed_image(backend: Backend, read_clone: impl FnOnce(nbd::Client, &[u8])) {
@@ -168,7 +251,6 @@ fn with_changed_image(backend: Backend, read_clone: impl FnOnce(nbd::Client, &[u
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
     overwrite_volume(&cluster, "golden", MIB, b"change");
-    load_pieces(&cluster, "golden");
 
     let mut client = cluster.connect(0, "golden");
     assert_read_fails(&mut client, MIB);
@@ -263,7 +345,8 @@ fn an_image_that_came_before_its_predecessors_first_boot_borrows_a_trace_when_it
     let [first, second] = ["vm-1", "vm-2"].map(|name| {
         let before = array_bytes(&cluster, "read");
         cluster.ok(&format!("disk clone {name} --from unrelated"));
-        array_bytes(&cluster, "read") - before
+        // A whole clone's image is read through.
+        array_bytes(&cluster, "read") - before - 64 * MIB
     });
     assert!(first > 128 * BLOCK && second < 32 * BLOCK, "only the first reads the index: {first} and {second} bytes");
     assert_eq!(row(&cluster, "unrelated")["boot_bytes"], Value::Null);

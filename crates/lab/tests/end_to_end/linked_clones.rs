@@ -41,7 +41,7 @@ fn write(cluster: &Cluster, content: &mut [u8], offset: usize, data: &[u8]) {
 }
 
 /// Runs a command through a host's mount, which a command that is held up in the operator's doesn't block.
-fn on_host(cluster: &Cluster, words: &str) -> String {
+pub fn on_host(cluster: &Cluster, words: &str) -> String {
     cluster.ok(&format!("--config {}/config/host-1.toml {words}", cluster.dir().display()))
 }
 
@@ -106,13 +106,90 @@ fn no_copy_of_a_linked_clones_volume_is_taken_for_a_disk_or_an_image() {
         "disk adopt copy --volume-only --as-is".into(),
         "image adopt copy --volume-only --as-is".into(),
         format!("image import other {} --as-is", copy.display()),
-        format!("disk restore vm --from {snapshot} --as other --volume-only"),
     ] {
         assert!(cluster.fails(&command).contains("linked clone"), "{command}");
     }
     cluster.ok(&format!("disk restore vm --from {snapshot} --as other"));
     assert_eq!(cluster.disk("other")["linked"], true);
     cluster.assert_holds(0, "other", &content);
+}
+
+#[test]
+fn nor_is_a_copy_whose_size_has_been_rounded_up() {
+    let Some((cluster, _)) = with_linked_clone(Backend::Files) else { return };
+    let (converted, padded) = (file_of(&cluster, "converted"), file_of(&cluster, "padded"));
+    tool("qemu-img").args(["convert", "-f", "raw", "-O", "raw"]).arg(file_of(&cluster, "vm")).arg(converted).succeeds();
+    let mut bytes = cluster.volume("vm");
+    bytes.resize(bytes.len().next_multiple_of(4096), 0);
+    fs::write(padded, bytes).unwrap();
+    let assert_refused = |option: &str| {
+        for copy in ["converted", "padded"] {
+            let import = format!("image import other {}", file_of(&cluster, copy).display());
+            for command in [format!("disk adopt {copy}"), format!("image adopt {copy}"), import] {
+                assert!(cluster.fails(&format!("{command}{option}")).contains("linked clone"), "{command}");
+            }
+        }
+    };
+    assert_refused(" --as-is");
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+    assert_refused("");
+}
+
+#[test]
+fn nor_is_a_copy_that_has_been_grown() {
+    let Some((cluster, _)) = with_linked_clone(Backend::Files) else { return };
+    let mut bytes = cluster.volume("vm");
+    bytes.resize(bytes.len().next_multiple_of(MIB) + MIB, 0);
+    fs::write(file_of(&cluster, "grown"), bytes).unwrap();
+    let import = format!("image import other {}", file_of(&cluster, "grown").display());
+    for command in ["disk adopt grown", "image adopt grown", &import] {
+        assert!(cluster.fails(&format!("{command} --as-is")).contains("linked clone"), "{command}");
+    }
+}
+
+#[test]
+fn nor_is_a_copy_that_has_been_grown_by_a_hole_once_its_image_is_gone() {
+    let Some((cluster, _)) = with_linked_clone(Backend::Files) else { return };
+    let grown = file_of(&cluster, "grown");
+    fs::write(&grown, cluster.volume("vm")).unwrap();
+    fs::File::options().write(true).open(&grown).unwrap().set_len(1 << 30).unwrap();
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+    for command in ["disk adopt grown", "image adopt grown", &format!("image import other {}", grown.display())] {
+        assert!(cluster.fails(command).contains("linked clone"), "{command}");
+    }
+}
+
+#[test]
+fn a_guest_cannot_give_its_disk_a_label_that_counts() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let size = MIB + 1000;
+    cluster.import("odd", &vec![1; size]);
+    fs::write(file_of(&cluster, "file"), vec![1; size]).unwrap();
+    for command in [&format!("disk create vm --size {size}"), "disk clone vm --from odd", "disk adopt file"] {
+        assert!(cluster.fails(command).contains("multiple of 512"), "{command}");
+    }
+
+    let origin = r#"{"image": 1, "volume": {"name": "victim", "id": 1, "size_bytes": 1048576}, "linked": true}"#;
+    let title = "This file is not a whole disk. It is the volume of a blockpool linked clone of";
+    let mut content = [vec![7; MIB], format!("{:1000}", format!("{title}\n{origin}")).into(), vec![0; 24]].concat();
+    cluster.ok(&format!("disk create vm --size {}", content.len()));
+    cluster.ok("disk create victim --size 1MiB");
+    cluster.connect(0, "vm").write(0, &content);
+    cluster.ok("drain");
+    let (snapshot, redo_log) = (snapshot(&cluster), cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned());
+    cluster.ok("disk release vm");
+    assert!(!cluster.fails("disk adopt vm").contains("victim"));
+    cluster.ok("disk adopt vm --as-is");
+    cluster.assert_holds(1, "vm", &content);
+
+    // An earlier version allowed the very size, so a snapshot may have such a disk.
+    content.truncate(size);
+    fs::write(format!("{snapshot}/vm"), &content).unwrap();
+    let refusal = cluster.fails(&format!("disk restore vm --from {snapshot} --as back --redo-log {redo_log}"));
+    assert!(refusal.contains("label") && !refusal.contains("victim"), "{refusal}");
+    assert!(!cluster.ok("image list").contains("victim"));
 }
 
 #[test]
@@ -141,33 +218,67 @@ fn a_recovered_linked_clone_is_still_linked_and_still_holds_its_image() {
     assert_released(&cluster, &content);
 }
 
+fn volume_of(cluster: &Cluster, backend: Backend, disk: &str) -> String {
+    match backend {
+        Backend::StandIn => cluster.array_uri(disk),
+        _ => file_of(cluster, disk).display().to_string(),
+    }
+}
+
+/// A cluster whose hosts have all been killed, with a clone and a blank disk, and what each of those holds.
+fn with_leftovers(backend: Backend) -> (Cluster, [(&'static str, Vec<u8>); 2]) {
+    let (cluster, image) = (Cluster::with(|spec| spec.backend = backend), [[5; MIB], [0; MIB]].concat());
+    cluster.import("golden", &image);
+    cluster.ok("disk clone clone --from golden");
+    cluster.ok("disk create blank --size 2MiB");
+    let mut disks = [("clone", image), ("blank", vec![0; 2 * MIB])];
+    let _guests = disks.each_mut().map(|(disk, content)| {
+        let mut guest = cluster.connect(0, disk);
+        content[..4096].fill(7);
+        guest.write(0, &content[..4096]);
+        guest
+    });
+    cluster.ok("drain");
+    cluster.kill_all_hosts().unwrap();
+    for (disk, _) in &disks {
+        // What a direct write leaves if its batch is never logged. It spans both halves of the image.
+        let volume = volume_of(&cluster, backend, disk);
+        tool("qemu-io").args(["-f", "raw", "-c", "write -P 9 768k 512k", &volume]).succeeds();
+    }
+    (cluster, disks)
+}
+
 #[test]
-fn leftovers_of_lost_writes_are_neither_served_nor_restored_nor_released() {
+fn a_reopen_takes_lost_writes_off_the_volume_so_that_no_later_damage_brings_them_back() {
     for backend in [Backend::StandIn, Backend::Files] {
-        let (cluster, image) = (Cluster::with(|spec| spec.backend = backend), [[5; MIB], [0; MIB]].concat());
-        cluster.import("golden", &image);
-        cluster.ok("disk clone clone --from golden");
-        cluster.ok("disk create blank --size 2MiB");
-        let mut disks = [("clone", image), ("blank", vec![0; 2 * MIB])];
-        let _guests = disks.each_mut().map(|(disk, content)| {
-            let mut guest = cluster.connect(0, disk);
-            content[..4096].fill(7);
-            guest.write(0, &content[..4096]);
-            guest
-        });
-        cluster.ok("drain");
-        cluster.kill_all_hosts().unwrap();
-        let volume = |disk: &str| match backend {
-            Backend::StandIn => cluster.array_uri(disk),
-            _ => file_of(&cluster, disk).display().to_string(),
-        };
-        for (disk, _) in &disks {
-            // What a direct write leaves if its batch is never logged. It spans both halves of the image.
-            tool("qemu-io").args(["-f", "raw", "-c", "write -P 9 768k 512k", &volume(disk)]).succeeds();
-        }
+        let (cluster, disks) = with_leftovers(backend);
         cluster.start_all_hosts().unwrap();
         disks.iter().for_each(|(disk, _)| cluster.wait_for_state(disk, "waiting"));
         cluster.ok("disk reopen --all --accept-data-loss");
+        for (disk, content) in &disks {
+            if cluster.disk(disk)["linked"] == false {
+                assert_same(disk, &cluster.content(&volume_of(&cluster, backend, disk)), content);
+            }
+            if backend == Backend::Files {
+                wait_until("it is clean", || cluster.disk(disk)["state"] == "clean");
+                RedoFile::of(&cluster, disk).overwrite_notes();
+                assert!(cluster.fails(&format!("drain {disk}")).contains("no readable note"));
+                cluster.ok(&format!("disk reopen {disk} --accept-data-loss --volume-only"));
+            }
+            assert_same(disk, &cluster.content(&cluster.uri(1, disk)), content);
+        }
+    }
+}
+
+#[test]
+fn leftovers_of_lost_writes_are_neither_served_nor_restored_nor_released() {
+    for backend in [Backend::StandIn, Backend::Files] {
+        let (cluster, disks) = with_leftovers(backend);
+        let volume = |disk: &str| volume_of(&cluster, backend, disk);
+        // Unlike a reopen, this leaves them on the volumes until the next drain.
+        cluster.lose_etcd();
+        cluster.ok("recover --abandon-hosts --accept-data-loss");
+        cluster.start_all_hosts().unwrap();
 
         let snapshot = (backend == Backend::Files).then(|| snapshot(&cluster));
         for (disk, content) in &disks {
@@ -297,11 +408,103 @@ fn a_linked_clone_without_a_current_block_map_waits_and_is_never_filled_in() {
     for (wrong, damage) in [(&old, "ends before"), (&vec![0xee; MIB], "no readable note")] {
         put(wrong);
         assert!(cluster.fails("disk release vm").contains(damage));
-        let refusal = cluster.fails("disk reopen vm --accept-data-loss --volume-only");
-        assert!(refusal.contains("goes on waiting") && refusal.contains("restore"), "{refusal}");
+        // An old copy that is reopened takes the disk back, as it does any other.
+        if wrong != &old {
+            let refusal = cluster.fails("disk reopen vm --accept-data-loss");
+            assert!(refusal.contains("goes on waiting") && refusal.contains("restore"), "{refusal}");
+        }
         assert_same("the volume", &fs::read(file_of(&cluster, "vm")).unwrap(), &volume);
         put(&right);
         assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
         wait_until("it is clean", || cluster.ok("drain").is_empty() && cluster.disk("vm")["state"] == "clean");
+    }
+}
+
+#[test]
+fn a_linked_clone_keeps_the_zeros_that_follow_a_bad_header() {
+    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
+    let redo_log = RedoFile::of(&cluster, "vm");
+    let first = redo_log.log(&content[..4096]);
+    content[8 * 4096..12 * 4096].fill(0);
+    redo_log.log(&content[..12 * 4096]);
+    redo_log.spoil(first);
+    cluster.ok(&format!("disk restore vm --from {} --as saved --volume-only", snapshot(&cluster)));
+    cluster.assert_holds(0, "saved", &content);
+    assert!(cluster.fails("drain vm").contains("redo log"));
+    cluster.ok("disk reopen vm --accept-data-loss");
+    cluster.assert_holds(1, "vm", &content);
+}
+
+#[test]
+fn a_linked_clone_that_does_without_its_block_map_loses_only_zeros_and_says_so() {
+    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
+    content[MIB..][..8192].copy_from_slice(&random_bytes(1, 2 * MIB)[MIB..][..8192]);
+    RedoFile::of(&cluster, "vm").overwrite_notes();
+    assert!(cluster.fails("drain vm").contains("no readable note"));
+    for (disk, command) in [
+        ("saved", format!("disk restore vm --from {} --as saved --volume-only", snapshot(&cluster))),
+        ("vm", "disk reopen vm --accept-data-loss --volume-only".into()),
+    ] {
+        assert!(cluster.ok(&command).contains("set to zeros"), "{command}");
+        cluster.assert_holds(1, disk, &content);
+    }
+    cluster.ok("disk release vm");
+    assert_released(&cluster, &content);
+}
+
+#[test]
+fn a_linked_clone_that_sets_an_old_redo_log_aside_keeps_its_newer_volume() {
+    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
+    let (path, mut old) = (RedoFile::of(&cluster, "vm").path, vec![0; 4 * MIB]);
+    File::open(&path).unwrap().read_exact_at(&mut old, 0).unwrap();
+    write(&cluster, &mut content, MIB / 2, &[3; 8192]);
+    File::options().write(true).open(&path).unwrap().write_all_at(&old, 0).unwrap();
+    assert!(cluster.fails("drain vm").contains("ends before"));
+    cluster.ok("disk reopen vm --accept-data-loss --volume-only");
+    cluster.assert_holds(1, "vm", &content);
+}
+
+/// A library that makes every read of one byte of one file fail.
+const BAD_SECTOR: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *buffer, size_t length, off64_t offset) {
+  struct stat file;
+  if (fstat(fd, &file) || file.st_ino != INODE || offset > BYTE || offset + (off64_t)length <= BYTE)
+    return syscall(SYS_pread64, fd, buffer, length, offset);
+  errno = EIO;
+  return -1;
+}
+"#;
+
+#[test]
+fn a_bad_sector_in_a_snapshots_volume_costs_only_its_block() {
+    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
+    write(&cluster, &mut content, MIB / 2, &[3; 3 * 4096]);
+    cluster.ok("drain vm");
+    let (snapshot, bad) = (snapshot(&cluster), MIB / 2 + 4096);
+    let [source, library] = ["bad.c", "bad.so"].map(|name| cluster.path(name));
+    fs::write(&source, BAD_SECTOR).unwrap();
+    let inode = fs::metadata(format!("{snapshot}/vm")).unwrap().ino();
+    let place = [format!("-DINODE={inode}UL"), format!("-DBYTE={bad}")];
+    tool("cc").args(["-shared", "-fPIC", "-o", &library, &source]).args(place).succeeds();
+    let restore = |arguments: &str| {
+        let mut command = cluster.command(&["disk", "restore", "vm", "--from", &snapshot]);
+        command.args(arguments.split(' ')).env("LD_PRELOAD", &library).start().finish()
+    };
+
+    for (name, option) in [("whole", ""), ("alone", " --volume-only")] {
+        let refused = restore(&format!("--as {name}{option}"));
+        assert!(!refused.status.success() && refused.stderr.contains("add --skip-bad-blocks"), "{}", refused.stderr);
+        let restored = restore(&format!("--as {name}{option} --skip-bad-blocks"));
+        let said = restored.stdout + &restored.stderr;
+        assert!(restored.status.success() && said.contains(&format!("lost the 4 KiB at byte {bad}")), "{said}");
+        // Without the redo log, blocks of zeros are the image's again, so only the written ones are compared.
+        content[bad..][..4096].fill(0);
+        let range = if option.is_empty() { 0..content.len() } else { MIB / 2..MIB / 2 + 3 * 4096 };
+        assert_same(name, &cluster.connect(1, name).read(range.start, range.len()), &content[range]);
     }
 }

@@ -1,9 +1,12 @@
-//! Who may start under a host's name, and with what clock.
+//! Who may start under a host's name, and with what settings, clock and log.
 
-use crate::harness::{Background, Cluster, Run, program, tool, wait_until};
+use crate::harness::{Background, Cluster, MIB, PATIENCE, Run, assert_same, program, random_bytes, tool, wait_until};
 use blockpool::config::{Config, HostConfig};
 use blockpool_lab::cluster::Node;
-use std::net::{SocketAddr, TcpListener};
+use rustix::process::Signal;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 /// The path of a changed copy of host 0's configuration.
@@ -102,4 +105,111 @@ fn a_host_whose_clock_says_1970_starts_and_serves() {
     let mut client = cluster.connect(0, "vm");
     client.write(0, &[1; 1 << 20]);
     cluster.assert_holds(1, "vm", &[1; 1 << 20]);
+}
+
+/// The path of a copy of host 0's configuration, with another N.
+fn with_replicas(cluster: &Cluster, replicas: usize, name: &str, change: impl FnOnce(&mut HostConfig)) -> String {
+    let path = configuration(cluster, name, change);
+    let config = Config { replicas, ..Config::load(path.as_ref()).unwrap() };
+    cluster.file(&format!("{name}.toml"), config.to_toml().as_bytes())
+}
+
+#[test]
+fn n_is_changed_only_once_every_host_has_been_started_with_the_new_one() {
+    let cluster = Cluster::start();
+    let old_host = with_replicas(&cluster, 2, "old", |_| {});
+    let new_host = with_replicas(&cluster, 2, "new", |host| {
+        move_elsewhere(host);
+        host.name = "newcomer".into();
+    });
+    let others = [Node::Host(1), Node::Host(2)];
+    let wait_for = |words| wait_until(words, || cluster.command(&["status"]).start().finish().stdout.contains(words));
+    let has_no_members = || cluster.etcdctl().args(["get", "--prefix", "/blockpool/members/"]).succeeds().is_empty();
+
+    cluster.kill(Node::Host(0)).unwrap();
+    others.into_iter().for_each(|host| cluster.pause(host));
+    wait_until("every lease has ended", has_no_members);
+    assert!(refusal(&old_host).contains("replicas is 2 here but 1"));
+    others.into_iter().for_each(|host| cluster.resume(host));
+    wait_for("2 of 3 hosts up");
+
+    others.into_iter().for_each(|host| cluster.kill(host).unwrap());
+    wait_until("every lease has ended", has_no_members);
+    assert!(refusal(&new_host).contains("replicas is 2 here but 1"));
+    assert!(refusal(&old_host).contains("replicas is 2 here but 1"));
+
+    let [second, third] = [1, 2].map(|host| {
+        let config = Config::load(&cluster.dir().join(format!("config/host-{host}.toml"))).unwrap();
+        cluster.file(&format!("changed-{host}.toml"), Config { replicas: 2, ..config }.to_toml().as_bytes())
+    });
+    assert!(refusal(&second).contains("host-2 has not"));
+    let _last = daemon(&third).start();
+    wait_for("1 of 3 hosts up, N=2");
+    let _restarted = [old_host, second].map(|host| daemon(&host).start());
+    wait_for("3 of 3 hosts up, N=2");
+}
+
+#[test]
+fn a_host_that_does_not_share_its_cache_neither_gives_hits_nor_gets_them() {
+    let cluster = Cluster::with(|spec| spec.hosts = 2);
+    cluster.kill(Node::Host(0)).unwrap();
+    let mut unshared = daemon(&configuration(&cluster, "unshared", |host| host.sharing = false)).start();
+    wait_until("both hosts serve", || {
+        assert!(unshared.is_running());
+        UnixStream::connect(cluster.socket(0)).is_ok()
+            && cluster.command(&["status"]).start().finish().stdout.contains("OK: 2 of 2 hosts up")
+    });
+    let read_bytes = || cluster.array_metrics().get("array_bytes_total", "op=\"read\"") as usize;
+    for (seed, hosts) in [(1, [0, 1]), (2, [1, 0])] {
+        let (name, image) = (format!("image-{seed}"), random_bytes(seed, 16 * MIB));
+        cluster.import(&name, &image);
+        for host in hosts {
+            let before = read_bytes();
+            assert_same(&name, &cluster.content(&cluster.uri(host, &name)), &image);
+            assert!(read_bytes() - before >= image.len(), "host {host} had hits in {name}");
+        }
+    }
+}
+
+#[test]
+fn a_daemon_whose_log_nobody_reads_goes_on_serving() {
+    let cluster = Cluster::start();
+    cluster.ok("disk create vm --size 1MiB");
+    let same = configuration(&cluster, "same", |_| {});
+    cluster.kill(Node::Host(0)).unwrap();
+    let pipe = cluster.path("journal");
+    tool("mkfifo").arg(&pipe).succeeds();
+    let _unread = std::fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"exec "$0" --config "$1" host 2>"$2""#]).arg(program("blockpool")).args([&same, &pipe]);
+    let mut started = shell.start();
+    wait_until("host 0 listens", || UnixStream::connect(cluster.socket(0)).is_ok());
+    wait_until_all_are_up(&cluster, &mut started);
+
+    // Each refusal is a line, and together they are several times what a pipe holds.
+    let port = Config::load(same.as_ref()).unwrap().host.unwrap().listen;
+    for _ in 0..2000 {
+        let mut stranger = TcpStream::connect(port).unwrap();
+        stranger.set_read_timeout(Some(PATIENCE)).unwrap();
+        stranger.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+        let hung_up = stranger.read_to_end(&mut Vec::new());
+        assert!(!hung_up.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "the daemon hangs");
+    }
+    cluster.connect(0, "vm").write(0, &[1; MIB]);
+    cluster.assert_holds(0, "vm", &[1; MIB]);
+    started.signal(Signal::TERM);
+    started.succeeds();
+}
+
+#[test]
+fn a_daemon_that_fails_ends_although_nobody_reads_its_log() {
+    let cluster = Cluster::start();
+    let twin = configuration(&cluster, "twin", move_elsewhere);
+    let (_unread, mut pipe) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(&[0; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&pipe, false).unwrap();
+    let mut started = daemon(&twin).stderr(pipe).spawn().unwrap();
+    wait_until("the daemon has ended", || started.try_wait().unwrap().is_some());
+    assert!(!started.wait().unwrap().success());
 }

@@ -102,10 +102,12 @@ fn a_disk_that_lost_its_log_waits_says_for_whom_and_is_reopened_only_on_the_oper
     let mut reader = cluster.connect(3, "vm");
     reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
     assert!(cluster.fails("disk reopen vm").contains("--accept-data-loss"));
+    assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("in use on host-3"));
     assert_eq!(cluster.disk("vm")["state"], "waiting");
+    drop(reader);
     cluster.ok("disk reopen vm --accept-data-loss");
-    assert_eq!(reader.reply().unwrap(), 0);
-    assert_eq!(cluster.connect(3, "vm").read(0, 4096), [1; 4096]);
+    let mut reader = cluster.connect(3, "vm");
+    assert_eq!(reader.read(0, 4096), [1; 4096]);
     wait_for_status(&cluster, 0, "1 dirty");
     drop(reader);
     wait_for_status(&cluster, 0, "1 clean");

@@ -259,3 +259,16 @@ fn an_owner_that_has_lost_the_array_with_writes_under_way_keeps_no_disk_from_a_h
     let_late_writes_land(&cluster);
     disks.iter().for_each(|disk| disk.assert_drains(&cluster));
 }
+
+#[test]
+fn write_through_is_not_switched_on_for_a_disk_whose_owner_has_only_just_fallen_silent() {
+    let cluster = Cluster::with(|it| it.backend = Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[1; 4096]);
+    cluster.pause(OWNER);
+    let said = cluster.fails("disk write-through vm on");
+    assert!(said.contains("would hang"), "{said}");
+    cluster.connect(1, "vm").write(4096, &[2; 4096]);
+    assert_same("the disk", &cluster.content(&cluster.uri(1, "vm"))[..8192], &[[1; 4096], [2; 4096]].concat());
+}

@@ -57,7 +57,7 @@ fn a_bitmap_becomes_the_block_map_and_one_that_is_damaged_or_anothers_lists_ever
     }
     assert_same("the image", &served(&cluster, "gold"), &image);
     let images = cluster.ok("image list --json");
-    assert!(images.contains("\"indexed\":false") && images.contains("\"clones\":3"), "{images}");
+    assert!(images.contains("\"indexed\":true") && images.contains("\"clones\":3"), "{images}");
     assert!(!cluster.volumes_dir().join("_blockpool-metadata").exists());
 }
 
@@ -108,4 +108,23 @@ fn a_cluster_that_was_not_drained_or_not_saved_whole_is_refused() {
         assert!(cluster.fails(&format!("upgrade {}", cluster.file("old.json", saved.as_bytes()))).contains(refusal));
     }
     assert_eq!(cluster.ok("image list --json").trim(), "[]");
+}
+
+#[test]
+fn nothing_is_adopted_while_a_daemon_of_0_1_0_may_still_write() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let (_, volume) = old_array(&cluster, &[]);
+    let session = cluster.volumes_dir().join(".sessions/5be0c1d2a3f49687");
+    fs::create_dir_all(&session).unwrap();
+    for (file, content) in [("holder", "hv4\nmachine\nboot\n"), ("revoked", ""), ("fenced", "")] {
+        fs::write(session.join(file), content).unwrap();
+    }
+    let upgrade = format!("upgrade {}", cluster.file("old.json", OLD_ETCD.as_bytes()));
+    for command in [&upgrade, "disk adopt vm1", "image adopt vm1"] {
+        assert!(cluster.fails(command).contains("may still run on hv4"), "{command}");
+    }
+    ["image", "disk"].iter().for_each(|kind| assert_eq!(cluster.ok(&format!("{kind} list --json")).trim(), "[]"));
+    fs::write(session.join("fenced"), "yes\n").unwrap();
+    cluster.ok(&upgrade);
+    assert_same("the disk", &served(&cluster, "vm1"), &volume);
 }

@@ -114,6 +114,28 @@ fn a_killed_writers_unanswered_write_holds_up_its_disks_drain_until_a_reboot_and
     assert_file_holds(&cluster, "stuck", &new);
 }
 
+#[test]
+fn a_write_that_the_mount_has_given_up_holds_up_its_disks_drain_until_a_reboot_and_no_other() {
+    let Some(cluster) = cluster() else { return };
+    let (mut stuck, mut sound) = (used_disk(&cluster, "stuck"), used_disk(&cluster, "sound"));
+    let (old, new) = (random_bytes(2, MIB), random_bytes(3, MIB));
+    let scope = Scope { volume: Some("stuck".into()), ..Scope::mount(OWNER) };
+    cluster.break_mount(MountFault::AbandonedWrites, scope).unwrap();
+    stuck.write(0, &old);
+    let drain = cluster.command(&["drain", "stuck"]).start();
+    wait_until("a write has failed", || cluster.metrics(0).sum("blockpool_volumes_in_trouble") >= 1.0);
+    drop(drain);
+    sound.write(0, &old);
+    assert_file_holds(&cluster, "sound", &old);
+
+    // The next daemon learns of the write from the writer's list.
+    cluster.restart_daemon(OWNER).unwrap();
+    move_without_a_fence(&cluster, "stuck", &new);
+    cluster.heal_mounts(None).unwrap();
+    cluster.restart(OWNER).unwrap();
+    assert_file_holds(&cluster, "stuck", &new);
+}
+
 /// As `systemctl kill` and a restart of the unit do: the daemon and its writer end together, and the machine stays up.
 fn kill_unit_and_start_it(cluster: &Cluster) {
     cluster.pause(OWNER);
@@ -182,7 +204,7 @@ fn an_agent_that_once_reports_a_live_host_off_leaves_its_later_sessions_to_be_fe
     }
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Mount;
-        spec.settings.push("array.fence.command = ['sh', '-c', 'exit 2']".into());
+        spec.settings.push("array.fence.command = ['sh', '-c', 'echo Status: OFF; exit 2']".into());
         spec.settings.extend(["array.fence.supports_status = true".into(), "array.fence.grace_seconds = 2".into()]);
     });
     assert_fencing_outlasts_a_false_report(&cluster, || {});

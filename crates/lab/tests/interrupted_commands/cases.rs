@@ -124,17 +124,22 @@ pub const CASES: &[Case] = &[
     Case {
         remark: "of a linked clone",
         content: half_written,
-        ..case("disk restore NAME --from NAME.snapshot", snapshot_of_deleted_clone, Kind::Nothing, Kind::CLONE)
+        ..case(
+            "disk restore NAME --from NAME.snapshot --reuse-name",
+            snapshot_of_deleted_clone,
+            Kind::Nothing,
+            Kind::CLONE,
+        )
     },
     Case {
         remark: "of a linked clone",
         content: half_written,
         ..case("disk release NAME", half_written_clone, Kind::CLONE, Kind::Volume)
     },
-    case("disk restore NAME --from NAME.snapshot", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
+    case("disk restore NAME --from NAME.snapshot --reuse-name", snapshot_of_deleted_disk, Kind::Nothing, Kind::DURABLE),
     Case {
         content: |_| content(DRAINED),
-        ..case("disk adopt NAME --volume-only", volume_with_redo_log, Kind::Volume, Kind::DISK)
+        ..case("disk adopt NAME --volume-only --reuse-name", volume_with_redo_log, Kind::Volume, Kind::DISK)
     },
     case("disk adopt NAME", volume, Kind::Volume, Kind::DISK),
     case("upgrade NAME.json", clone_of_version_0_1_0, Kind::Volume, Kind::CLONE),
@@ -180,7 +185,7 @@ pub fn image(site: &Site, name: &str) -> Result<()> {
 
 fn unindexed_image(site: &Site, name: &str) -> Result<()> {
     volume(site, name)?;
-    site.run(&format!("image adopt {name} --no-index"))
+    site.adopt_without_index(name)
 }
 
 pub fn clean_disk(site: &Site, name: &str) -> Result<()> {
@@ -235,9 +240,7 @@ fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
     let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
     write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
     write(layout.address(batch.start), &[0; BLOCK_BYTES])?;
-    // The damage comes to light when a host takes the disk over.
-    let _guest = site.start_write(name, &half_written(name)[..BLOCK_BYTES])?;
-    wait_until_waiting(site, name)
+    bring_damage_to_light(site, name, &half_written(name)[..BLOCK_BYTES])
 }
 
 fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
@@ -287,9 +290,7 @@ fn disk_with_damaged_redo_log(site: &Site, name: &str) -> Result<()> {
     clean_disk(site, name)?;
     let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
     fs::File::options().write(true).open(redo_log)?.write_all_at(&[0xee; 1 << 16], 0)?;
-    // The damage comes to light when a host takes the disk over.
-    let _guest = site.start_write(name, &content(name))?;
-    wait_until_waiting(site, name)
+    bring_damage_to_light(site, name, &content(name))
 }
 
 /// Copies the array to `NAME.snapshot` while a disk's content is in its redo log alone, and deletes that disk.
@@ -393,6 +394,16 @@ pub fn drain_dirty_disks(site: &Site) -> Result<()> {
     dirty.try_for_each(|row| site.attempt(&format!("drain {}", row["name"].as_str().unwrap())).map(drop))
 }
 
+/// A host finds it when it takes the disk over for this write, and the first reopen only tells of it.
+fn bring_damage_to_light(site: &Site, name: &str, write: &[u8]) -> Result<()> {
+    let guest = site.start_write(name, write)?;
+    wait_until_waiting(site, name).map(|()| guest.abort())?;
+    let first = site.attempt(&format!("disk reopen {name} --accept-data-loss"))?;
+    ensure!(!first.succeeded, "damage was given up before any command had told of it");
+    ensure!(first.said.contains("to give that up run this again"), "the first reopen says: {}", first.said);
+    Ok(())
+}
+
 fn wait_until_waiting(site: &Site, name: &str) -> Result<()> {
     wait_until("the disk waits", || Ok(Listing::of(site)?.kind(site, name) == Kind::Waiting))
 }
@@ -415,6 +426,8 @@ fn state_of_last_host(site: &Site) -> Result<Value> {
 }
 
 fn copy(from: &std::path::Path, to: &std::path::Path) -> Result<()> {
-    ensure!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status()?.success(), "cp failed");
-    Ok(())
+    // It fails if a host removes an old notice under its hands.
+    wait_until("cp succeeds", || {
+        Ok(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]).status()?.success())
+    })
 }

@@ -7,20 +7,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 const BINS: &str = ".blockpool/bins";
+/// These notices go with their files.
+const SAVED_FILES: &str = ".blockpool/notices/saved/";
 
-/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and every cluster
-/// that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
+/// Hosts add these as they start and work. The record of a deleted disk is kept for a week, and its name until it
+/// is used again. Every cluster that has ended leaves its notices and the name of its successor, for daemons and commands that wake late.
 const NOT_COUNTED: &[&str] = &[
     ".sessions",
     ".blockpool/notices",
     ".blockpool/marker.after-",
     ".blockpool/visits",
+    ".blockpool/chute.spare.",
     "/blockpool/latest-visit",
+    "/blockpool/progress/",
     "/blockpool/members/",
     "/blockpool/sessions/",
     "/blockpool/last-change/",
     "/blockpool/tombstones/",
     "/blockpool/records/",
+    "/blockpool/former-disks/",
 ];
 
 #[derive(Clone, Debug, Default)]
@@ -29,7 +34,9 @@ pub struct Inventory(BTreeMap<String, isize>);
 impl Inventory {
     pub fn of(names: impl IntoIterator<Item = String>) -> Inventory {
         let mut counts = BTreeMap::new();
-        let counted = names.into_iter().filter(|name| !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix)));
+        let counts_for =
+            |name: &String| name.starts_with(SAVED_FILES) || !NOT_COUNTED.iter().any(|prefix| name.starts_with(prefix));
+        let counted = names.into_iter().filter(counts_for);
         for name in counted.filter(|name| !is_in_a_bin(name)).map(without_manifest_number).collect::<BTreeSet<_>>() {
             *counts.entry(kind_of(&name)).or_default() += 1;
         }

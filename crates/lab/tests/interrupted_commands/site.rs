@@ -5,6 +5,7 @@ use crate::inventory::{Inventory, paths_under};
 use crate::relay;
 use crate::state::SIZE_BYTES;
 use anyhow::{Context, Result, anyhow, ensure};
+use blockpool::commands::{Companions, Content, Indexing, Operator};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_lab::array::{Loss, Lost};
@@ -128,6 +129,15 @@ impl Site {
         Ok(())
     }
 
+    /// As the lab does. No command does this on files.
+    pub fn adopt_without_index(&self, name: &str) -> Result<()> {
+        let config = Config::load(&self.lab.config_path())?;
+        self.runtime.block_on(async {
+            let operator = Operator::connect(&config).await?;
+            operator.adopt_image(name, Content::AsItIs, Indexing::Skip, Companions::Respect).await
+        })
+    }
+
     /// Gives what a command that only looks has printed, and keeps it out of the transcript.
     pub fn query(&self, command: &str) -> Result<String> {
         let Output { stdout, stderr, .. } = self.output(command)?;
@@ -151,10 +161,15 @@ impl Site {
         Ok(GatedRun { site: self, command: command.to_owned(), pid, gate: gate.clone(), output, relay })
     }
 
-    /// None if there is no answer in time.
+    /// None if there is no answer in time. It then hangs up, since a disk with a client can't be reopened.
     pub fn read(&self, name: &str, limit: Duration) -> Result<Option<Vec<u8>>> {
-        let read = async { anyhow::Ok(self.connect(0, name).await?.read(0, SIZE_BYTES as u32).await?.to_vec()) };
-        self.within(limit, read).transpose().with_context(|| format!("can't read {name}"))
+        let mut client = None;
+        let read = async {
+            anyhow::Ok(client.insert(self.connect(0, name).await?).read(0, SIZE_BYTES as u32).await?.to_vec())
+        };
+        let content = self.within(limit, read);
+        client.filter(|_| content.is_none()).inspect(Client::abort);
+        content.transpose().with_context(|| format!("can't read {name}"))
     }
 
     /// Writes the whole disk through a host, and flushes as a guest would. The disk stays dirty for as long as the
@@ -239,7 +254,7 @@ impl Site {
     }
 
     async fn connect(&self, host: usize, name: &str) -> Result<Client> {
-        Ok(Client::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await?)
+        blockpool_lab::fresh_vm::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await
     }
 
     fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {

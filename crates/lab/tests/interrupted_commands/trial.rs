@@ -178,6 +178,10 @@ impl<'a> Bench<'a> {
         site.hang_up();
         self.finished.insert(subject.name.clone(), end);
         self.check(&[&subject.name])?;
+        if self.case.reach == Reach::Recovery {
+            // As `recover` says. Until then a disk may need its saved log.
+            site.run("drain")?;
+        }
         let growth = site.inventory()?.since(&at_first);
         match step {
             Some(_) => growth.ensure_within(&self.usual_growth)?,
@@ -211,8 +215,7 @@ impl<'a> Bench<'a> {
     /// Does as the stopped run advised, and runs the command again.
     fn repeat(&self, subject: &Subject, first: Ending, step: Option<usize>) -> Result<State> {
         if !first.succeeded {
-            // A host that has neither etcd nor the mount that its session used can log nothing, and `recover` refuses.
-            let all = Loss { mount: (self.case.reach == Reach::Recovery).then(|| OPERATORS_MOUNT.into()), seed: None };
+            let all = Loss::default();
             match self.way {
                 Way::Outage | Way::Killed => _ = self.site.cut_power(all)?,
                 Way::KilledAndTorn => _ = self.site.cut_power(Loss { seed: step.map(|step| step as u64), ..all })?,
@@ -228,12 +231,12 @@ impl<'a> Bench<'a> {
     }
 
     /// The second run may be refused only because the job is done, which [`Bench::conclude`] will show.
-    fn run_again(&self, subject: &Subject) -> Result<()> {
+    fn run_again(&self, subject: &Subject) -> Result<Ending> {
         let second = self.site.attempt(&subject.command)?;
         if !second.succeeded {
             self.follow_advice(subject, &second)?;
         }
-        Ok(())
+        Ok(second)
     }
 
     /// Lets a second run go to the end and puts its result to use, and only then lets the first go on.
@@ -283,7 +286,7 @@ impl<'a> Bench<'a> {
                 return Ok(std::fs::write(site.volume(name), &newer).map(|()| Kind::Volume.holding(newer))?);
             }
             Kind::Nothing if may_reuse_name => {
-                site.run(&format!("disk create {name} --size {SIZE_BYTES}"))?;
+                site.run(&format!("disk create {name} --size {SIZE_BYTES} --reuse-name"))?;
                 kind = Kind::DISK;
             }
             Kind::Disk { .. } => {}
@@ -352,8 +355,6 @@ impl<'a> Bench<'a> {
     }
 
     fn finish(&mut self) -> Result<()> {
-        // Hosts whose mounts have been replaced need etcd in order to log anything.
-        cases::drain_dirty_disks(self.site)?;
         self.site.lose_etcd()?;
         self.site.run(RECOVER)?;
         cases::replace_old_daemons(self.site)?;
@@ -372,18 +373,17 @@ impl<'a> Bench<'a> {
 
     fn repeat_after_recovery(&self, subject: &Subject) -> Result<State> {
         let (site, name) = (self.site, &subject.name);
-        // A delete discards unlogged writes before it retires the manifest (R22), so its clone may be back without them.
-        let is_delete = subject.before.kind == Kind::CLONE && subject.after.kind == Kind::Nothing;
-        if !is_delete || Listing::of(site)?.state(site, name)? != Kind::CLONE.holding(content(GOLDEN)) {
-            self.check_halfway(subject)?;
-        }
+        self.check_halfway(subject)?;
         // Only etcd knew that a file without a manifest was the command's, so now only the operator may remove it (R26).
         let was_or_will_be_nothing = subject.before.kind == Kind::Nothing || subject.after.kind == Kind::Nothing;
         if was_or_will_be_nothing && Listing::of(site)?.kind(site, name) == Kind::Volume {
             site.note(format!("the operator removes the file {name}"));
             std::fs::remove_file(site.volume(name))?;
         }
-        self.run_again(subject)?;
+        // Nor does anything else know that the operator has been told of a disk's damage (R28).
+        if self.run_again(subject)?.said.contains("to give that up run this again") {
+            self.run_again(subject)?;
+        }
         self.conclude(subject)?;
         Listing::of(site)?.ensure(site, name, &subject.after).map(|()| subject.after.clone())
     }

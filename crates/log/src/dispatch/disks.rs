@@ -1,6 +1,7 @@
 //! The disks that a host has something to do with, and which of them need a step.
 
 use crate::interface::client::ConnectionId;
+use crate::policy::backpressure::memory::Memory;
 use crate::safety::disk::Disk;
 use crate::safety::metadata::record::{Record, Revised};
 use crate::safety::owner::Owner;
@@ -40,6 +41,10 @@ impl Disks {
 
     pub fn iter(&self) -> impl Iterator<Item = &Disk> {
         self.by_id.values().map(|slot| &slot.disk)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Disk> {
+        self.by_id.values_mut().map(|slot| &mut slot.disk)
     }
 
     pub fn owners(&self) -> impl Iterator<Item = &Owner> {
@@ -131,9 +136,38 @@ impl Disks {
         self.map_bytes
     }
 
+    /// Holds all maps to their shares of memory (R30).
+    pub fn fit_maps(&mut self, memory: &mut Memory) {
+        let (mut block_map_bytes, mut scattered_bytes) = (0, 0);
+        for owner in self.owners_mut() {
+            block_map_bytes += owner.contents().listed().bytes();
+            scattered_bytes += owner.contents().listed().scattered_bytes();
+        }
+        memory.set_block_map_bytes(scattered_bytes);
+        self.limit_block_maps_to(memory.limits().block_map_bytes);
+        let room = memory.limits().map_bytes.saturating_sub(scattered_bytes);
+        self.map_bytes = block_map_bytes + self.shrink_maps_to(room);
+    }
+
+    /// Stops the writers whose block maps have more than an equal share of what the smaller ones leave.
+    ///
+    /// A map doesn't shrink when its share does. So each is also held to what all together leave of twice the room.
+    fn limit_block_maps_to(&mut self, mut room: usize) {
+        let mut owners: Vec<_> = self.owners_mut().collect();
+        let taken = owners.iter().map(|owner| owner.contents().listed().scattered_bytes().min(room)).sum();
+        let free = (2 * room).saturating_sub(taken);
+        owners.sort_by_key(|owner| owner.contents().listed().scattered_bytes());
+        let count = owners.len();
+        for (done, owner) in owners.into_iter().enumerate() {
+            let (bytes, share) = (owner.contents().listed().scattered_bytes(), room / (count - done));
+            owner.set_block_map_full(bytes > share.min(free));
+            room -= bytes.min(share);
+        }
+    }
+
     /// Fits the fingerprint maps into `room` bytes. The largest give way, so that one disk's scan doesn't cost the
-    /// others their maps.
-    pub fn shrink_maps_to(&mut self, mut room: usize) {
+    /// others their maps. Returns what they take.
+    fn shrink_maps_to(&mut self, mut room: usize) -> usize {
         let mut owners: Vec<_> = self.owners_mut().collect();
         owners.sort_by_key(|owner| owner.contents().maps().own.bytes());
         let (count, mut map_bytes) = (owners.len(), 0);
@@ -141,8 +175,8 @@ impl Disks {
             owner.shrink_map_to(room / (count - done));
             let maps = owner.contents().maps();
             room -= maps.own.bytes();
-            map_bytes += maps.own.bytes() + owner.contents().listed().bytes();
+            map_bytes += maps.own.bytes();
         }
-        self.map_bytes = map_bytes;
+        map_bytes
     }
 }

@@ -1,6 +1,6 @@
 //! What clients and operators ask of a disk, and what they are told.
 
-use super::ids::{Epoch, SegmentId};
+use super::ids::{Epoch, SegmentId, Version};
 use crate::safety::redo::Damage;
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fingerprint, Incarnation};
 use bytes::Bytes;
@@ -112,8 +112,13 @@ pub struct DiskStatus {
     /// only what it has gathered so far.
     pub unlogged_bytes: u64,
     pub oldest_unlogged: Duration,
+    /// An owner's logged mark, or the one that a takeover requires of the chain. Either may be beyond the record's.
+    #[serde(default)]
+    pub logged: Version,
     /// Why a takeover can't use the redo log, or an owner can't apply all of it.
     pub redo_damage: Option<Damage>,
+    /// The damage is bad blocks, and other writes have yet to reach the volume. A new redo log would lose those too (R32).
+    pub applies_sound_blocks: bool,
     /// It has dirty data, and fewer than N peers that answer.
     pub short_of_copies: bool,
     /// The one segment whose peers have acknowledged the whole log. None while peers are being replaced.
@@ -141,7 +146,9 @@ impl DiskStatus {
             oldest_dirty: Duration::ZERO,
             unlogged_bytes: 0,
             oldest_unlogged: Duration::ZERO,
+            logged: Version::default(),
             redo_damage: None,
+            applies_sound_blocks: false,
             short_of_copies: false,
             whole_segment: None,
             waits_to_seal: Vec::new(),
@@ -171,6 +178,8 @@ pub enum Throttled {
     BuffersFull,
     PeerFull,
     NoPeers,
+    /// Its writes have been so scattered that this host has no memory for a longer list of them (R30).
+    BlockMapFull,
 }
 
 /// Counts since the start, and sizes now.

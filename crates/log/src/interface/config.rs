@@ -6,6 +6,9 @@ use std::time::Duration;
 /// A batch for each of 4,000 quiet disks this often takes 1,600 ops a second.
 pub const USUAL_REDO_INTERVAL: Duration = Duration::from_secs(5);
 
+/// An append has a bit for each peer that it awaits, and a mask of all 64 would overflow.
+pub const MAX_REPLICAS: usize = 63;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: Incarnation,

@@ -17,6 +17,13 @@ pub struct SegmentId {
     pub index: u32,
 }
 
+impl SegmentId {
+    /// No segment of the epoch comes after this.
+    pub(crate) fn last_of(epoch: Epoch) -> SegmentId {
+        SegmentId { epoch, index: u32::MAX }
+    }
+}
+
 /// Orders a disk's writes. Each block of a write has its own, but a trim has one for its whole range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {

@@ -4,6 +4,7 @@ use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
 use super::etcd::EtcdOp;
 use super::ids::Epoch;
 use super::message::Message;
+use crate::safety::saved::Holdings;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation};
 
 /// An output with a `tag` gets one answer, which must carry the same tag.
@@ -52,5 +53,11 @@ pub enum Output {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
     },
+    /// Write these to a new file on the array, in the place of any earlier one, and call `handle_logs_saved` (R29).
+    SaveLogs(Box<Holdings>),
+    /// Write these to a file of their own, and post that it counts. They can no longer change, and the host stays (R29).
+    PostLogs(Box<Holdings>),
     Left,
+    /// In place of `Left`: post that the last file of `SaveLogs` stands in for this host, and then end.
+    Parted,
 }

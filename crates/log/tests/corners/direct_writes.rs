@@ -1,9 +1,11 @@
 //! Which writes go straight to a blank disk's volume, at the thresholds of a usual ring (R24).
 
-use crate::rig::Rig;
+use crate::rig::{DISK_BYTES, Rig};
 use crate::{MEMORY, write};
-use blockpool_block::{ArrayError, BLOCK_BYTES, Block, BlockRange, DiskId};
-use blockpool_log::{ConnectionId, Reply, Request};
+use blockpool_block::{ArrayError, BLOCK_BYTES, Block, BlockRange, DiskId, Time};
+use blockpool_log::{ConnectionId, Record, Reply, Request, redo};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 
 struct Guest {
     rig: Rig,
@@ -114,4 +116,50 @@ fn a_map_that_outgrows_its_note_is_read_back_by_the_next_owner() {
     for addr in [0, 100_010, 199_922] {
         assert_eq!(guest.read_elsewhere(addr), written(addr));
     }
+}
+
+#[test]
+fn a_drain_beside_a_busy_guest_returns_only_once_a_note_lists_its_blocks() {
+    let mut guest = Guest::new(Rig::new(2, MEMORY));
+    guest.write([1]);
+    let Guest { mut rig, disk, client } = guest;
+    rig.request(0, client, write(2));
+    rig.run(1);
+    rig.logs[0].handle_drain(0, &rig.records[&disk]);
+    for addr in 1000..1100 {
+        rig.request(0, client, write(addr));
+        rig.run_millis(10 * u64::from(rig.drains.is_empty()));
+    }
+    assert_eq!(rig.drains, [Ok(())]);
+    // Damage may take any batch, so only the notes are left.
+    let stored = &rig.stored[&rig.records[&disk].record.redo_log.as_ref().unwrap().id];
+    let block = |addr| stored.get(&addr).filter(|_| redo::NOTES.contains(&addr)).cloned().unwrap_or(Block::ZERO);
+    let read = async |range: BlockRange| Ok::<_, ()>(range.map(block).collect());
+    let map = redo::noted_map(redo::Layout::for_disk(DISK_BYTES), DISK_BYTES / BLOCK_BYTES as u64, read);
+    let Poll::Ready(Ok(Ok(listed))) = pin!(map).poll(&mut Context::from_waker(Waker::noop())) else { panic!("no map") };
+    assert!(listed.contains_all(&(1..3)));
+}
+
+#[test]
+fn named_leftovers_leave_the_volume_and_take_no_write_of_a_guest_with_them() {
+    let mut guest = Guest::new(Rig::new(2, MEMORY));
+    guest.write([10]);
+    guest.rig.run(60);
+    guest.write([20]);
+    let Guest { rig, disk, client } = &mut guest;
+    let record = rig.records[disk].record.clone();
+    let volume = record.volume.id;
+    rig.stored.entry(volume).or_default().extend((0..101).filter(|addr| *addr != 10).map(|addr| (addr, written(999))));
+    rig.store(Record { has_leftovers: true, leftovers: vec![0..50, 50..100], ..record });
+    rig.request(0, *client, write(30));
+    rig.logs[0].handle_drain(0, &rig.records[disk]);
+    while rig.drains.is_empty() && rig.now.since(Time::default()).as_secs() < 200 {
+        rig.request(0, *client, write(40));
+        rig.run_millis(10);
+    }
+    assert_eq!(rig.drains, [Ok(())]);
+    rig.run(60);
+    let held = rig.stored[&volume].iter().filter(|(_, block)| !block.is_zero()).map(|(addr, it)| (*addr, it.clone()));
+    let expected = [10, 20, 30, 40].map(|addr| (addr, written(addr))).into_iter().chain([(100, written(999))]);
+    assert!(held.eq(expected));
 }

@@ -249,3 +249,21 @@ fn a_host_with_one_stuck_session_keeps_those_that_it_opens_later() {
     rig.run(60);
     assert_eq!((hosts(&rig.logs[1].disks()[0].unfenced), &rig.fenced[..]), (vec![HostId(0)], &[0][..]));
 }
+
+/// A known issue: with neither peers nor a fence, a takeover can't reach the swap after which it may serve.
+#[test]
+#[should_panic(expected = "the read waits for the fence")]
+fn a_dead_owners_disk_is_read_although_too_few_hosts_are_left() {
+    let mut rig = Rig::new(2, 64 << 20);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk);
+    rig.run(10);
+    kill(&mut rig, 0);
+    let client = rig.connect(1, disk);
+    rig.run(30);
+    let is_read = has_blocks(&mut rig, (1, client), 1);
+    rig.unfenceable.clear();
+    rig.run(60);
+    assert!(has_blocks(&mut rig, (1, client), 1), "not even the fence helps");
+    assert!(is_read, "the read waits for the fence");
+}

@@ -1,6 +1,7 @@
 //! Corners that the simulator's small disks and short runs don't reach.
 
 mod ages;
+mod damage;
 mod direct_writes;
 mod failing_volumes;
 mod fences;
@@ -9,10 +10,13 @@ mod isolation;
 mod lost_array;
 mod lost_etcd;
 mod membership;
+mod memory;
 mod moves;
 mod redo_log;
 mod rig;
+mod rollbacks;
 mod room_before_fences;
+mod shutdown;
 mod space;
 
 use blockpool_block::BLOCK_BYTES;

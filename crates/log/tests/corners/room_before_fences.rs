@@ -123,3 +123,25 @@ fn the_time_that_is_said_to_be_left_allows_for_the_room_for_entries() {
     let said = said.expect("it is being written").as_secs();
     assert!((lasted * 2 / 3..lasted * 3 / 2).contains(&said), "{said} s were said to be left, and {lasted} s were");
 }
+
+#[test]
+fn backlogs_that_wait_for_a_fence_and_move_to_one_host_do_not_stop_its_other_disks() {
+    let mut rig = Rig { unfenceable: vec![DEAD], ..Rig::with_memory(&[MEMORY, MEMORY, 8 << 20, 8 << 20]) };
+    rig.set_members(0..2, 0);
+    let [near, far] = unlogged_disks(&mut rig, DEAD, [10, 10]);
+    kill_and_add_small_host(&mut rig);
+    for (host, disk) in [(SMALL, near), (2, far)] {
+        let client = rig.connect(host, disk);
+        (0..6500).for_each(|n| rig.request(host, client, write(n * 10)));
+        rig.run(120);
+        assert_eq!(rig.answered[&client], 6500);
+    }
+    write_through_small_host(&mut rig, far);
+    rig.run(120);
+
+    let calm = rig.create("calm");
+    let client = rig.connect(SMALL, calm);
+    (0..20_000).for_each(|n| rig.request(SMALL, client, write(n * 10)));
+    rig.run(600);
+    assert_eq!(rig.answered.get(&client), Some(&20_000));
+}

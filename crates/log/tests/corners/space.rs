@@ -1,5 +1,6 @@
 //! What a redo log takes on the array, and what still works when the array is full (R15).
 
+use crate::redo_log::ask;
 use crate::rig::Rig;
 use crate::{MEMORY, write};
 use blockpool_block::BLOCK_BYTES;
@@ -28,6 +29,35 @@ fn overwrites_that_fit_the_reserve_are_applied_on_a_full_array_wherever_the_ring
         let client = rig.connect(round / 3 % 2, disk);
         write_and_wait(&mut rig, round / 3 % 2, client, 0..blocks);
     }
+}
+
+#[test]
+fn a_durable_flush_on_a_full_array_does_not_wait_for_a_block_map_that_has_no_room() {
+    let mut rig = Rig::new(2, MEMORY);
+    let disk = rig.create_blank("database");
+    rig.switch_durable_flush_on(disk);
+    let client = rig.connect(0, disk);
+    // These are too many for the note to list itself, and too few to use up the reserve.
+    (0..240).for_each(|n| rig.request(0, client, write(n << 20)));
+    ask(&mut rig, 0, client, Request::Flush);
+    write_and_wait(&mut rig, 0, client, 0..0);
+    (240..400).for_each(|n| rig.request(0, client, write(n << 20)));
+    while rig.logs[0].stats().dirty_bytes == 0 {
+        rig.run_millis(10);
+    }
+    while rig.logs[0].stats().dirty_bytes > 0 {
+        rig.run_millis(10);
+    }
+    rig.is_full = true;
+    rig.run(10);
+    for n in 0..3 {
+        ask(&mut rig, 0, client, write(n << 20));
+        ask(&mut rig, 0, client, Request::Flush);
+    }
+    rig.is_full = false;
+    rig.logs[0].handle_drain(0, &rig.records[&disk]);
+    rig.run(20);
+    assert!(matches!(rig.drains[..], [Ok(())]));
 }
 
 #[test]
@@ -76,4 +106,22 @@ fn a_new_owner_frees_what_former_owners_have_left_in_the_ring() {
             rig.ring_blocks_taken(disk)
         );
     }
+}
+
+/// A known issue: a redo log gives nothing back until it is applied.
+#[test]
+#[should_panic(expected = "the redo log has filled the array")]
+fn a_redo_log_never_takes_the_room_that_applying_it_needs() {
+    let mut rig = Rig { space_blocks: Some(4100), volumes_hang: true, ..Rig::new(2, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    for _ in 0..6 {
+        (0..1000).for_each(|n| rig.request(0, client, write(n * 100)));
+        rig.run(10);
+    }
+    rig.volumes_hang = false;
+    rig.logs[0].handle_drain(0, &rig.records[&disk]);
+    rig.run(300);
+    assert_eq!(rig.replies.len(), 6000);
+    assert!(!rig.drains.is_empty(), "the redo log has filled the array");
 }

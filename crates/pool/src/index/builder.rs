@@ -1,10 +1,7 @@
 //! Builds an index from its pieces, in one pass and in little memory.
 
-use super::{ENTRIES, ENTRY_BYTES, Layout, Node, VERSION, listing};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, Fingerprint};
-
-/// No block has this fingerprint.
-const NO_BLOCK: Fingerprint = Fingerprint([u8::MAX; ENTRY_BYTES]);
+use super::{ENTRIES, Layout, NO_BLOCK, Node, listing};
+use blockpool_block::{Block, BlockAddr, Fingerprint};
 
 pub struct Builder {
     layout: Layout,
@@ -36,9 +33,8 @@ impl Builder {
     /// Gives the digest. Call [`Builder::take_blocks`] once more after it.
     pub fn finish(&mut self) -> Fingerprint {
         self.add_zeros_until(self.layout.pages());
-        let mut header = *listing(self.unlisted.pop().expect("there is a level below the header"));
-        header[BLOCK_BYTES - ENTRY_BYTES..].copy_from_slice(&self.layout.header_fields(VERSION));
-        let header = Block::new(&header);
+        let entries = self.unlisted.pop().expect("there is a level below the header");
+        let header = self.layout.block_at(self.layout.header(), entries);
         self.finished.push((self.layout.addr(self.layout.header()), header.clone()));
         header.fingerprint()
     }

@@ -35,6 +35,9 @@ pub const PAGE_BYTES: u64 = PAGE_BLOCKS as u64 * BLOCK_BYTES as u64;
 pub const ENTRIES: u64 = (BLOCK_BYTES / ENTRY_BYTES) as u64;
 const _: () = assert!(ENTRIES == PAGE_BLOCKS as u64);
 
+/// The entry for a page of which the index says nothing. No block has this fingerprint.
+pub(crate) const NO_BLOCK: Fingerprint = Fingerprint([u8::MAX; ENTRY_BYTES]);
+
 const ENTRY_BYTES: usize = size_of::<Fingerprint>();
 /// The header's fields take the place of its last entry.
 const HEADER_ENTRIES: u64 = ENTRIES - 1;
@@ -93,6 +96,20 @@ impl Layout {
     /// The numbers of the blocks that this one lists, one level down.
     pub fn children(&self, parent: Node) -> Range<u64> {
         parent.number * ENTRIES..((parent.number + 1) * ENTRIES).min(self.width(parent.level - 1))
+    }
+
+    /// The blocks of the image that this page's piece lists.
+    pub fn blocks_of(&self, page: u64) -> Range<BlockAddr> {
+        page * ENTRIES..((page + 1) * ENTRIES).min(self.image_bytes.div_ceil(BLOCK_BYTES as u64))
+    }
+
+    /// The block at `node`, if these are its entries.
+    pub fn block_at(&self, node: Node, entries: impl IntoIterator<Item = Fingerprint>) -> Block {
+        let mut bytes = *listing(entries);
+        if node == self.header() {
+            bytes[BLOCK_BYTES - ENTRY_BYTES..].copy_from_slice(&self.header_fields(VERSION));
+        }
+        Block::new(&bytes)
     }
 
     /// Whether `block` belongs at `node`, given the digest or the parent's entry for it. A header must also be of this

@@ -178,6 +178,7 @@ pub struct Cluster {
     pub events_run: u64,
     /// The highest logged mark that any owner has put in a message or a record.
     pub logged_marks: Map<DiskId, Version>,
+    pub parted: Vec<process::PartingFile>,
     members: members::Membership,
     mount: mount::Mount,
     strays: strays::Strays,
@@ -211,6 +212,7 @@ impl Cluster {
             digest: None,
             events_run: 0,
             logged_marks: Map::default(),
+            parted: Vec::new(),
             strays: strays::Strays::default(),
             members: members::Membership::default(),
             links: Map::default(),

@@ -23,6 +23,7 @@ impl Trial {
                 self.guests[open.disk].errands.extend(open.errand.clone());
                 Ok(())
             }
+            (_, Reply::Failed) if self.needs_rotten_block(&open) => Ok(()),
             _ => Err(Symptom::WrongReply.because(format!("{reply:?}"))),
         };
         self.answered += 1;
@@ -52,6 +53,13 @@ impl Trial {
             let lay_there = |addr| in_ring().any(|(_, block)| disk.history.has_had(addr, block));
             open.may_fail |= is_its_redo_log && open.blocks_to_read().any(lay_there);
         }
+    }
+
+    /// A clone that doesn't need filling has the block in its own volume.
+    fn needs_rotten_block(&self, open: &Open) -> bool {
+        let image = self.disks[open.disk].image.as_ref();
+        let image = image.filter(|_| open.socket.is_to_image || self.needs_filling(open.disk));
+        image.is_some_and(|image| open.blocks_to_read().any(|addr| self.cluster.has_rotted(image, addr)))
     }
 
     fn check_read(&mut self, open: &Open, blocks: &[Block]) -> Checked {

@@ -3,6 +3,7 @@
 use super::coverage::Sightings;
 use super::delete::{Deleted, Deletion};
 use super::failover::Outage;
+use super::lost_etcd::SavedLog;
 use super::plan::Plan;
 use super::power_cut::Remains;
 use crate::cluster::{Blocks, Cluster};
@@ -73,6 +74,8 @@ pub struct Disk {
     pub logged: Moment,
     pub remains: Option<Remains>,
     pub is_reopening: bool,
+    /// The newest that a recovery has made, which the next one finds again.
+    pub saved_log: Option<SavedLog>,
     /// Each block that was ever written to the redo log, with its place there.
     pub ever_logged: Vec<(BlockAddr, Block)>,
     /// Since when the record has asked for write-through, and since when its owner must have known.
@@ -229,6 +232,7 @@ impl Disk {
             logged: 0,
             remains: None,
             is_reopening: false,
+            saved_log: None,
             ever_logged: Vec::new(),
             write_through_asked: None,
             write_through_known: None,

@@ -43,6 +43,9 @@ impl Trial {
             if self.phase == Phase::Faults {
                 self.restart_if_hanging(disk);
             }
+            if self.phase == Phase::Settle {
+                self.adopt_if_abandoned(disk);
+            }
             self.run_errands(disk);
             self.check_failover_time(disk)?;
             if self.phase == Phase::Unfenced {
@@ -83,6 +86,9 @@ impl Trial {
             Phase::Settle if self.disks.iter().any(|disk| disk.is_reopening) => Some("a reopen has not ended"),
             Phase::Settle if self.cluster.etcd.records().any(|record| !record.segments.is_empty()) => {
                 Some("a record keeps its segments")
+            }
+            Phase::Settle if self.cluster.etcd.records().any(|it| it.is_recovering() && it.owner.is_some()) => {
+                Some("a takeover has not ended")
             }
             Phase::Settle => {
                 let mut logs = machines.iter().filter_map(|machine| machine.status()).map(|status| status.log);

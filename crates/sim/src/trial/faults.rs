@@ -52,6 +52,9 @@ pub enum Fault {
     Delete,
     // Those of the scenes.
     Split,
+    /// etcd stops for long, and so do all guests and most hosts (R29).
+    ShutDown,
+    MigrateAndShutDown,
     Doze,
     Depose,
     LoseMount,
@@ -129,6 +132,20 @@ impl Trial {
         }
     }
 
+    fn shut_down(&mut self) {
+        self.cluster.stop_etcd(2 * LONGEST_FAULT);
+        for disk in 0..self.disks.len() {
+            self.close_all(disk);
+            self.guests[disk].is_off = true;
+            self.after(2 * LONGEST_FAULT, Step::PowerOn { disk });
+        }
+        for machine in 0..self.cluster.machines.len() {
+            if self.cluster.dice.percent(80) {
+                self.cluster.leave(machine);
+            }
+        }
+    }
+
     pub(super) fn choose_victim(&mut self, disk: usize) -> usize {
         let record = self.cluster.etcd.get(self.disks[disk].id).record;
         let peers = record.segments.iter().flat_map(|segment| segment.peers.iter().copied());
@@ -192,6 +209,12 @@ impl Trial {
             Delete => self.begin_delete(disk, true),
             WriteThrough => self.switch_write_through(disk),
             Split => self.split(disk),
+            ShutDown => self.shut_down(),
+            MigrateAndShutDown => {
+                self.begin_migration(disk);
+                let delay = self.cluster.dice.span(MILLISECOND, SECOND);
+                self.after(delay, Step::Strike { fault: ShutDown, disk });
+            }
             Doze => self.doze(disk),
             Depose => self.depose(disk),
             MissSeal => self.miss_seal(disk),

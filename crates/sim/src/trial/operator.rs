@@ -29,10 +29,15 @@ impl Trial {
         }
     }
 
-    /// Like the command, a drain believes a clean record only if the chain is empty and reaches the mark (R25).
+    /// Like the command, a drain believes a clean record only if the chain is empty and reaches the mark (R25, R34).
     fn disown_unless_array_agrees(&mut self, disk: usize) -> bool {
         let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
-        let agrees = |chain: Chain| chain.ring.is_empty() && chain.ring.end().version >= record.logged;
+        let volume = &self.cluster.array.volumes[&self.disks[disk].volume];
+        let agrees = |chain: Chain| {
+            let has_witnesses = chain.witnesses.newest_first().take(2).all(|it| it.is_shown_by(&volume.read(it.addr)));
+            let is_old = !has_witnesses || record.lacked_witness.is_some();
+            chain.ring.is_empty() && chain.ring.end().version >= record.logged && !is_old
+        };
         let is_trusted = !record.is_clean() || record.deleted || planted!(CleanRecordTrusted);
         if is_trusted || self.flushed_chain(disk).is_ok_and(agrees) {
             return false;
@@ -71,16 +76,26 @@ impl Trial {
         self.drain(disk);
     }
 
+    /// As the daemons do, some time after the members have changed.
+    pub(super) fn adopt_if_abandoned(&mut self, disk: usize) {
+        let known = self.cluster.etcd.get(self.disks[disk].id);
+        if known.record.is_abandoned(|host| self.cluster.is_alive(host))
+            && let Some(host) = self.any_machine().and_then(|machine| self.cluster.machines[machine].incarnation())
+        {
+            self.cluster.tell(host, Input::Abandoned(known));
+        }
+    }
+
     /// Reopens a disk that has lost too many hosts. Until now it had to wait, and any answer had to be right.
     pub(super) fn reopen_if_lost(&mut self, disk: usize) {
+        self.cluster.name_parting_logs(self.disks[disk].id);
         let mut record = self.cluster.etcd.get(self.disks[disk].id).record;
-        let may_reopen = self.plan.loses_too_many && self.disks[disk].deletion.is_none();
-        if !may_reopen || record.waits_for(|host| self.cluster.is_alive(host)).is_empty() {
-            return;
+        let is_lost = !record.waits_for(|host| self.cluster.is_alive(host)).is_empty();
+        if self.plan.loses_too_many && self.disks[disk].deletion.is_none() && is_lost {
+            self.disks[disk].remains.take_if(|remains| remains.writer != record.writer);
+            record.accept_data_loss();
+            self.accept_loss(disk, record);
         }
-        self.disks[disk].remains.take_if(|remains| remains.writer != record.writer);
-        record.accept_data_loss();
-        self.accept_loss(disk, record);
     }
 
     /// Stores a record that has given up its segments.

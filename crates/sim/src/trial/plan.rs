@@ -13,10 +13,12 @@ use blockpool_block::CELL_HOSTS;
 pub const FAILOVER_SEEDS: std::ops::Range<u64> = 1 << 24..1 << 25;
 /// The seeds in which guests format their disks, and write runs of new data (R24).
 pub const NEW_DATA_SEEDS: std::ops::Range<u64> = 1 << 25..1 << 26;
-/// The seeds in which images have indexes, which are damaged (R13).
+/// The seeds in which images have indexes, and those or the images' volumes are damaged (R13).
 pub const INDEX_SEEDS: std::ops::Range<u64> = 1 << 27..1 << 28;
 /// The seeds in which the array or a redo log is set back to an earlier copy (R25).
 pub const GOING_BACK_SEEDS: std::ops::Range<u64> = 1 << 28..1 << 29;
+/// In these of them, files are overwritten in place.
+pub const ROLLBACK_SEEDS: std::ops::Range<u64> = 3 << 27..1 << 29;
 /// The seeds in which the whole site loses power, and guests flush (R14 to R18).
 pub const POWER_CUT_SEEDS: std::ops::Range<u64> = 1 << 29..1 << 30;
 /// The seeds in which mounts go missing, and disks' names are given to new volumes.
@@ -43,8 +45,12 @@ pub struct Plan {
     pub stray_crash_percent: u64,
     /// How often etcd is lost just after step 1 of a takeover.
     pub etcd_loss_percent: u64,
+    /// Whether `blockpool recover` then goes on to the end. Otherwise the old etcd comes back.
+    pub recovers: bool,
     /// The array is copied as a ring is opened, and set back a few ops later.
     pub goes_back_while_opening: bool,
+    /// Copies overwrite the files in place, and may be of the volume alone (R34).
+    pub goes_back_silently: bool,
     /// How often a fault is soon followed by another on the same disk.
     pub follow_up_percent: u64,
     /// How often a burst ends with a drain, which keeps destage going.
@@ -129,7 +135,9 @@ impl Plan {
             lasting_stray_percent: 0,
             stray_crash_percent: 0,
             etcd_loss_percent: 0,
+            recovers: false,
             goes_back_while_opening: false,
+            goes_back_silently: false,
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),

@@ -29,6 +29,8 @@ pub enum Symptom {
     ServedAfterDelete,
     /// A disk is drained, and a ring that it has left is still listed or takes space.
     RingNotFreed,
+    /// Data is wrong or gone after a rollback of a volume that has spared its witnesses, which is a known issue (R34).
+    SparedWitnesses,
     TooMuchMemory,
     /// The faults are over, and the cluster doesn't recover.
     Stuck,

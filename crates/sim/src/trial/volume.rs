@@ -91,7 +91,7 @@ impl Trial {
     }
 
     /// The array must have flushed all that was acknowledged before `since`, with no need for the ring. The origin under
-    /// the listed blocks is then the disk, and so is the volume alone unless it needs filling.
+    /// the blocks that the note lists is then the disk, and so is the volume alone unless it needs filling.
     pub(super) fn check_drained(&mut self, number: usize, since: Moment) -> Checked {
         let now = self.next_moment();
         self.disks[number].drained = self.disks[number].drained.max(since);
@@ -101,6 +101,9 @@ impl Trial {
         }
         let failure = |why| Symptom::NotDrained.because(format!("on {}, {why}", disk.volume));
         let (chain, listed) = self.read_redo_log(number, Survivors::None).map_err(failure)?;
+        let redo_log = &self.cluster.array.volumes[&disk.redo_log.name];
+        let read = |addr| redo_log.read_flushed(addr);
+        let noted = Listing::read(disk.redo_log.size_bytes, chain.ring.start().position, read).map_err(failure)?;
         let (volume, is_plain) = (&self.cluster.array.volumes[&disk.volume], !self.needs_filling(number));
         for cell in disk.extents.iter().cloned().flatten() {
             let addr = cell / CELLS_PER_BLOCK;
@@ -109,12 +112,8 @@ impl Trial {
             if is_plain || listed.contains(addr) {
                 check_volume().map_err(failure)?;
             }
-            // A block that the chain has may be applied, and be waiting for the note that lists it. And a takeover that
-            // has read a redo log doesn't notice that an old copy overwrites it (R25).
-            let may_be_unlisted = chain.unapplied.get(addr).is_some() || self.going_back.has_overwritten_ring();
-            let is_applied = || may_be_unlisted && check_volume().is_ok();
-            if !listed.contains(addr) && !is_applied() {
-                check(disk.origin(addr)).map_err(|why| failure(format!("which doesn't list block {addr}, {why}")))?;
+            if !noted.contains(addr) {
+                check(disk.origin(addr)).map_err(|why| failure(format!("whose note lacks block {addr}, {why}")))?;
             }
         }
         Ok(())

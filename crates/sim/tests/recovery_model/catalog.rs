@@ -135,6 +135,7 @@ pub enum Step {
     // Removing one.
     Tombstone,
     RemoveDraft,
+    MakeChute,
     Retire,
     FlushRetirement,
     CheckMarker,
@@ -150,6 +151,7 @@ pub enum Step {
     FlushManifest,
     // Recovering.
     ReplaceMarker,
+    RemoveChutes,
     FlushBeforeListing,
     List,
     TakeManifestNumber,
@@ -160,10 +162,12 @@ use Step::*;
 
 const MAKE: &[Step] =
     &[Claim, LinkVolume, MakeRedoLog, Flush, WriteDraft, CheckClaim, LinkFirstManifest, FlushManifest, Publish];
-const CLEAR: &[Step] = &[RemoveDraft, Retire, FlushRetirement, CheckMarker, RemoveFiles, Flush, FreeName];
+const CLEAR: &[Step] =
+    &[RemoveDraft, MakeChute, CheckMarker, Retire, FlushRetirement, CheckMarker, RemoveFiles, Flush, FreeName];
 const RECORD_CHANGE: &[Step] = &[ReadManifest, DescribeChange, WriteManifest, FlushManifest];
 const RECORD_RESULT: &[Step] = &[ReadManifest, DescribeRecord, WriteManifest, FlushManifest];
-const RECOVER: &[Step] = &[ReplaceMarker, FlushBeforeListing, List, TakeManifestNumber, Flush, WriteRecord];
+const RECOVER: &[Step] =
+    &[ReplaceMarker, RemoveChutes, FlushBeforeListing, List, TakeManifestNumber, Flush, WriteRecord];
 
 /// One invocation of a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -177,6 +181,7 @@ struct Run {
     disk: Option<Disk>,
     revision: u8,
     manifest_number: u8,
+    has_chute: bool,
     has_succeeded: bool,
 }
 
@@ -199,8 +204,6 @@ pub struct World {
     has_crashed: bool,
     /// For the properties: the last disk that was published, unless a command has begun to remove it since.
     in_use: Option<Disk>,
-    /// For the properties: disks whose manifests were retired by a command that had outlived its cluster.
-    retired_too_late: BTreeSet<Identity>,
     /// For the properties: disks whose removal was confirmed.
     removed: BTreeSet<Identity>,
     /// For the properties: content that the operator has named for deletion, or that was never published.
@@ -258,6 +261,7 @@ impl Catalog {
             disk: None,
             revision: 0,
             manifest_number: 0,
+            has_chute: false,
             has_succeeded: false,
         });
     }
@@ -271,7 +275,7 @@ impl Catalog {
                 world.removed.extend(run.claim.map(|claim| claim.disk.volume));
             }
             run = Run { steps: Vec::new(), claim: None, disk: None, revision: 0, manifest_number: 0, ..run };
-            run.has_succeeded = went_well;
+            (run.has_chute, run.has_succeeded) = (false, went_well);
         }
         world.runs[index] = run;
     }
@@ -305,10 +309,12 @@ impl World {
             }
             Publish => self.publish(run.disk.filter(|_| holds_claim)?, 0),
             RemoveDraft => _ = self.folder.0.remove(&File::Draft(run.claim?.disk.volume)),
+            MakeChute => run.has_chute = true,
+            RemoveChutes => self.runs.iter_mut().for_each(|run| run.has_chute = false),
             Retire => {
                 let volume = run.claim?.disk.volume;
+                (std::mem::take(&mut run.has_chute) || self.folder.newest_manifest(volume).is_none()).then_some(())?;
                 self.folder.remove_manifests(volume, |number| number == 0);
-                self.retired_too_late.extend((self.marker != run.cluster).then_some(volume));
             }
             CheckMarker => (self.marker == run.cluster).then_some(())?,
             RemoveFiles => self.remove_files(run.claim?),
@@ -448,10 +454,8 @@ impl World {
             .all(|it| holds(&it))
     }
 
-    /// The protocol has one known gap. A removal that is paused just before it retires a manifest, and wakes after a
-    /// recovery, retires that of the disk that was brought back. It then stops, and has destroyed nothing.
     fn must_be_recoverable(&self) -> Option<Disk> {
-        self.in_use.filter(|disk| self.has_redo_log(*disk) && !self.retired_too_late.contains(&disk.volume))
+        self.in_use.filter(|disk| self.has_redo_log(*disk))
     }
 }
 
@@ -481,7 +485,6 @@ impl Model for Catalog {
             runs: Vec::new(),
             has_crashed: false,
             in_use,
-            retired_too_late: BTreeSet::new(),
             removed: BTreeSet::new(),
             disposable: BTreeSet::new(),
             precious: files.iter().map(|_| 0).collect(),
@@ -515,7 +518,10 @@ impl Model for Catalog {
             Event::ArrayCrashes(surviving) => {
                 world.folder = before.after_crash(surviving)?;
                 (world.flushed, world.has_crashed) = (world.folder.clone(), true);
-                world.runs.iter_mut().for_each(|run| (run.steps, run.claim, run.disk) = Default::default());
+                world
+                    .runs
+                    .iter_mut()
+                    .for_each(|run| (run.steps, run.claim, run.disk, run.has_chute) = Default::default());
             }
             Event::EtcdIsLost => (world.cluster, world.entry) = (1, None),
         }
@@ -593,6 +599,7 @@ fn each_guard_is_needed() {
         (MAKING_AND_REMOVING, Flaw::Omits(CheckMarker), NOTHING_DESTROYED),
         (MAKING_AND_REMOVING, Flaw::Omits(RemoveDraft), NOTHING_DESTROYED),
         (MAKING_AND_REMOVING, Flaw::Omits(CheckClaim), STAYS_REMOVED),
+        (MAKING_AND_REMOVING, Flaw::Omits(RemoveChutes), RECOVERABLE),
         (CHANGING, Flaw::Omits(TakeManifestNumber), RECOVERABLE),
         (CHANGING, Flaw::ManifestBeforeNewRedoLog, RECOVERABLE),
         (CHANGING, Flaw::OneManifestForEachSwitch, SETTINGS_AGREE),

@@ -68,12 +68,21 @@ impl InFlight {
         InFlight { file, slots: Mutex::default() }
     }
 
-    /// Lists the target for as long as `write` takes. If it can't be listed, `write` is not called.
-    pub fn during(&self, target: Target, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    /// Lists the target for as long as `write` takes, and for good if it fails and may still land. If the target can't be
+    /// listed, `write` is not called.
+    pub fn during(
+        &self,
+        target: Target,
+        write: impl FnOnce() -> io::Result<()>,
+        may_still_land: impl FnOnce(&io::Error) -> bool,
+    ) -> io::Result<()> {
         let slot = self.take_slot();
         let fill = |bytes: [u8; SLOT_BYTES]| self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64);
         let listed = fill(encode(target)).map_err(|error| io::Error::other(format!("can't list a write: {error}")));
         let result = listed.and_then(|()| write());
+        if result.as_ref().is_err_and(may_still_land) {
+            return result;
+        }
         // A slot that stays filled only makes the next daemon too careful.
         _ = fill([0; SLOT_BYTES]);
         self.slots().free.push(slot);
@@ -113,14 +122,15 @@ mod tests {
         assert_eq!(place.left_behind(), None);
         let list = InFlight::new(place.create().unwrap());
         let never_returns = || {
-            list.during((1, VolumeId(8)), || Ok(())).unwrap();
-            list.during((1, VolumeId(9)), || Err(io::Error::other("refused"))).unwrap_err();
+            list.during((1, VolumeId(8)), || Ok(()), |_| true).unwrap();
+            list.during((1, VolumeId(9)), || Err(io::Error::other("refused")), |_| false).unwrap_err();
+            list.during((1, VolumeId(7)), || Err(io::Error::other("given up")), |_| true).unwrap_err();
             panic!("the process is killed here")
         };
-        std::panic::catch_unwind(|| list.during((0, VolumeId(u64::MAX)), never_returns)).unwrap_err();
+        std::panic::catch_unwind(|| list.during((0, VolumeId(u64::MAX)), never_returns, |_| false)).unwrap_err();
         assert_eq!(place.left_behind(), None);
         drop(list);
-        assert_eq!(place.left_behind(), Some(vec![(0, VolumeId(u64::MAX))]));
+        assert_eq!(place.left_behind(), Some(vec![(0, VolumeId(u64::MAX)), (1, VolumeId(7))]));
         fs::write(&place.0, "").unwrap();
         assert_eq!(place.left_behind(), None);
     }

@@ -1,17 +1,26 @@
-//! What the array's manifests describe, made fit for etcd. Nothing here reads a volume, or removes
+//! What the array's manifests describe, made fit for etcd. Nothing here reads an image or a disk, or removes
 //! anything but the drafts of interrupted releases.
 
 use crate::commands::limits::KEPT_NAME_CHARS;
 use crate::commands::volumes::trouble_with;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Unreadable};
 use blockpool_array::{Array, Draft, Error};
-use blockpool_block::Image;
+use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Image, ImageId, Map, Volume};
 use blockpool_log::{CloneOrigin, Record};
+use blockpool_pool::index::{Layout, Node};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::sleep;
 
 const ENTRIES_AT_ONCE: usize = 128;
+/// How often a manifest is tried again before it counts as damaged.
+const READ_RETRIES: usize = 5;
+/// How often the array answers about its marker before a manifest that doesn't answer counts as damaged.
+const HUNG_AFTER_PROBES: usize = 15;
+const READ_PAUSE: Duration = Duration::from_secs(1);
+const UNREAD: &str = "it can't be read";
 
 #[derive(Default)]
 pub struct Inventory {
@@ -33,9 +42,19 @@ struct Entry {
 
 /// Keeps a release of the old cluster that was paused from replacing a volume that is in use again.
 pub async fn settle_drafts(array: &Array, drafts: &[Draft]) -> Result<()> {
+    if drafts.is_empty() {
+        return Ok(());
+    }
+    let (manifests, redo_logs) = (read_manifests(array).await?, array.list_redo_logs().await?);
     for draft in drafts {
-        if let Some(Newest { content: Ok(manifest), .. }) = manifests::newest(array, draft.of).await? {
-            array.finish_replacing(&manifest.volume().name, *draft).await?;
+        let name = match manifests.iter().find(|it| it.name.volume == draft.of).map(|it| &it.content) {
+            Some(Ok(manifest)) => Some(&*manifest.volume().name),
+            // Nothing is replaced unless this name leads to the draft already.
+            Some(Err(_)) => redo_logs.iter().find(|it| it.volume == draft.of).map(|it| &*it.disk),
+            None => None,
+        };
+        if let Some(name) = name {
+            array.finish_replacing(name, *draft).await?;
         }
         array.delete(&draft.to_string(), draft.id).await?;
     }
@@ -51,10 +70,56 @@ pub async fn take(array: &Array) -> Result<Inventory> {
     }
 }
 
+/// Like [`manifests::all`], but one that can't be read while the array works costs only its own image or disk.
+pub async fn read_manifests(array: &Array) -> Result<Vec<Newest>> {
+    let names = manifests::list(array).await?;
+    array.flush_names().await?;
+    let reads = Vec::from_iter(names.iter().map(|name| read_manifest(array, *name)));
+    let found: Vec<Vec<Newest>> = stream::iter(reads).buffered(ENTRIES_AT_ONCE).try_collect().await?;
+    let is_unread = |it: &Newest| matches!(&it.content, Err(Unreadable::Damaged(why)) if why.starts_with(UNREAD));
+    let found = found.concat();
+    ensure!(
+        found.len() < 2 || !found.iter().all(is_unread),
+        "no manifest can be read; mend the array, and run this again"
+    );
+    Ok(found)
+}
+
+async fn read_manifest(array: &Array, name: ManifestName) -> Result<Vec<Newest>> {
+    let unread = |why| Ok(vec![Newest { name, content: Err(Unreadable::Damaged(format!("{UNREAD}: {why}"))) }]);
+    let mut retries = 0;
+    loop {
+        let error = tokio::select! {
+            biased;
+            read = manifests::read(array, vec![name]) => match read {
+                Ok(found) => return Ok(found),
+                Err(error) => error,
+            },
+            outlasted = while_array_answers(array) => return outlasted.and(unread("it doesn't answer".to_owned())),
+        };
+        array.probe().await?;
+        if retries == READ_RETRIES {
+            return unread(error.to_string());
+        }
+        retries += 1;
+        sleep(READ_PAUSE).await;
+    }
+}
+
+/// Takes the longer the slower the array is, so time in which all of it stalls is not held against one file.
+async fn while_array_answers(array: &Array) -> Result<()> {
+    for _ in 0..HUNG_AFTER_PROBES {
+        sleep(READ_PAUSE).await;
+        array.probe().await?;
+    }
+    sleep(READ_PAUSE).await;
+    Ok(())
+}
+
 /// None if a command of the old cluster has written a manifest meanwhile.
 async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     let (mut entries, mut inventory) = (Vec::new(), Inventory::default());
-    for Newest { name, content } in manifests::all(array).await? {
+    for Newest { name, content } in read_manifests(array).await? {
         match content {
             Ok(manifest) => entries.push(Entry { name, manifest, trouble: None, is_changed: false }),
             Err(newer @ Unreadable::UnknownFormat(_)) => bail!("{name} {newer}, and run this again"),
@@ -63,6 +128,7 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     }
     let checks: Vec<_> = entries.iter_mut().map(|entry| entry.check(array)).collect();
     stream::iter(checks).buffer_unordered(ENTRIES_AT_ONCE).collect::<()>().await;
+    complete_digests(array, &mut entries, &mut inventory.problems).await?;
     let entries = separate_names(array, entries, &mut inventory.problems).await?;
     let writes: Vec<_> = entries.iter().map(|entry| entry.write_again(array)).collect();
     let written: Vec<bool> = stream::iter(writes).buffer_unordered(ENTRIES_AT_ONCE).try_collect().await?;
@@ -84,14 +150,57 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     Ok(Some(inventory))
 }
 
+/// Gives each manifest that lacks its image's digest the one that another has, or else that of the index (R13). Those
+/// that an earlier version wrote may lack it.
+async fn complete_digests(array: &Array, entries: &mut [Entry], problems: &mut Vec<String>) -> Result<()> {
+    let mut digests = Map::default();
+    for (image, _, digest) in entries.iter_mut().filter_map(Entry::image).filter(|(.., digest)| digest.is_some()) {
+        digests.insert(image, *digest);
+    }
+    for (image, volume, digest) in entries.iter_mut().filter_map(Entry::image).filter(|(.., digest)| digest.is_none()) {
+        *digest = match digests.get(&image) {
+            Some(known) => *known,
+            None => digest_in_index(array, volume, problems).await?,
+        };
+        digests.insert(image, *digest);
+    }
+    Ok(())
+}
+
+/// The header must be this image's, and list the blocks below it, since no read would ever be answered with the digest of
+/// a damaged one. Fails if the index is there and can't be read, since the image would go unchecked for good.
+async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<String>) -> Result<Option<Fingerprint>> {
+    let layout = Layout::of(image);
+    let (header, index) = (layout.header(), layout.volume());
+    let end = layout.addr(Node { level: header.level - 1, number: layout.children(header).end });
+    let read = tokio::select! {
+        biased;
+        read = array.read(&index, 0, end as usize * BLOCK_BYTES) => read.map_err(|error| error.to_string()),
+        outlasted = while_array_answers(array) => outlasted.map(|()| Err("it doesn't answer".to_owned()))?,
+    };
+    let blocks = match read {
+        Ok(bytes) => Block::split(&bytes),
+        Err(_) if !array.has(&index.name).await? => return Ok(None),
+        Err(why) => bail!(
+            "only {index} has the digest of image {image}, and it can't be read ({why}); run this again, or if it is lost \
+             for good remove it, after which nothing checks that image"
+        ),
+    };
+    let is_sound = blocks[0] == layout.block_at(header, blocks[1..].iter().map(Block::fingerprint));
+    if !is_sound {
+        problems.push(format!("{image}: its index is damaged and no manifest has its digest, so nothing checks it"));
+    }
+    Ok(is_sound.then(|| blocks[0].fingerprint()))
+}
+
 impl Inventory {
     fn add_disk(&mut self, disk: DiskManifest) {
-        let DiskManifest { id, volume, redo_log, origin, write_through, durable_flush } = disk;
+        let DiskManifest { id, volume, redo_log, origin, origin_index, write_through, durable_flush } = disk;
         // A clone keeps its origin even without the image, since it reads there all that its block map doesn't list.
         let origin = origin.map(|origin| {
             let image = self.images.iter().find(|image| image.id == origin.image).cloned().unwrap_or_else(|| {
                 self.problems.push(format!("{volume}: its image {} has no usable manifest", origin.volume));
-                Image::new(origin.image, origin.volume)
+                Image { id: origin.image, volume: origin.volume, index: origin_index }
             });
             CloneOrigin { image, linked: origin.linked }
         });
@@ -101,6 +210,16 @@ impl Inventory {
 }
 
 impl Entry {
+    /// The image that it is or began as, and that one's digest.
+    fn image(&mut self) -> Option<(ImageId, &Volume, &mut Option<Fingerprint>)> {
+        match &mut self.manifest {
+            Manifest::Image(Image { id, volume, index }) => Some((*id, volume, index)),
+            Manifest::Disk(DiskManifest { origin, origin_index, .. }) => {
+                origin.as_ref().map(|origin| (origin.image, &origin.volume, origin_index))
+            }
+        }
+    }
+
     async fn check(&mut self, array: &Array) {
         self.trouble = trouble_with(array, self.manifest.volume()).await;
     }

@@ -6,10 +6,10 @@ pub use problems::{Problem, Severity};
 
 use super::Operator;
 use super::contacts::Survey;
-use super::list::{DiskRow, DiskState};
+use super::list::{DiskRow, DiskState, Wait};
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
-use blockpool_cluster::links::HostStatus;
+use blockpool_cluster::links::{ArrayHealth, HostStatus};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -63,12 +63,15 @@ pub struct Totals {
     /// What the loss of every host would cost now. None if the hosts that could tell don't answer.
     pub unlogged_bytes: Option<u64>,
     pub oldest_unlogged_seconds: Option<f64>,
-    pub drain_estimate_seconds: f64,
+    /// None while a drain would wait: for a fence, a lost host, a repair or the array.
+    pub drain_estimate_seconds: Option<f64>,
 }
 
 impl Totals {
     fn of(status: &HostStatus) -> Totals {
         let (pool, log) = (&status.host.pool, &status.host.log);
+        let can_drain = status.array == ArrayHealth::default()
+            && status.host.disks.iter().all(|disk| Wait::of_drain(disk).is_none());
         Totals {
             clients: status.clients.values().sum(),
             memory_bytes: status.memory_bytes,
@@ -81,7 +84,7 @@ impl Totals {
             oldest_dirty_seconds: log.oldest_dirty.as_secs_f64(),
             unlogged_bytes: Some(log.unlogged_bytes),
             oldest_unlogged_seconds: Some(log.oldest_unlogged.as_secs_f64()),
-            drain_estimate_seconds: log.drain_estimate.as_secs_f64(),
+            drain_estimate_seconds: can_drain.then_some(log.drain_estimate.as_secs_f64()),
         }
     }
 
@@ -92,9 +95,11 @@ impl Totals {
             oldest_unlogged_seconds: disks
                 .iter()
                 .try_fold(0.0, |most, disk| Some(disk.oldest_unlogged_seconds?.max(most))),
+            drain_estimate_seconds: disks.iter().all(|disk| disk.wait.is_none()).then_some(0.0),
             ..Totals::default()
         };
-        hosts.iter().map(|host| &host.totals).fold(unlogged, Totals::add)
+        let answering = hosts.iter().filter(|host| matches!(host.state, HostState::Up | HostState::Leaving));
+        answering.map(|host| &host.totals).fold(unlogged, Totals::add)
     }
 
     fn add(self, other: &Totals) -> Totals {
@@ -109,7 +114,10 @@ impl Totals {
             mirrored_bytes: self.mirrored_bytes + other.mirrored_bytes,
             oldest_dirty_seconds: self.oldest_dirty_seconds.max(other.oldest_dirty_seconds),
             // Hosts drain side by side.
-            drain_estimate_seconds: self.drain_estimate_seconds.max(other.drain_estimate_seconds),
+            drain_estimate_seconds: self
+                .drain_estimate_seconds
+                .zip(other.drain_estimate_seconds)
+                .map(|(a, b)| a.max(b)),
             ..self
         }
     }
@@ -133,7 +141,7 @@ impl Operator {
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let advice = self.power_off_advice(&survey).await?;
-        let problems = problems::find(replicas, &hosts, &disks, &names, &survey, &advice);
+        let problems = problems::find(replicas, self.etcd.is_full().await?, &hosts, &disks, &names, &survey, &advice);
         Ok(Status {
             health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
             replicas,

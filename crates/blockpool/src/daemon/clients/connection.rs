@@ -3,6 +3,7 @@
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
+use crate::daemon::plain_names::{Binding, Stage};
 use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
@@ -13,6 +14,16 @@ const RECEIVE_BYTES: usize = 132 << 10;
 /// The same while such memory is short.
 const LEAN_RECEIVE_BYTES: usize = 512;
 
+/// What is known of the client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Here,
+    /// It has hung up. What it has left is read, but none of that is taken unless a goodbye turns up (R10).
+    Gone,
+    /// It has hung up after a goodbye, and is owed the requests before that.
+    Parting,
+}
+
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
@@ -21,6 +32,14 @@ pub struct Connection {
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
+    presence: Presence,
+    /// Its disk has had another connection here while one of the two wrote, so its hang-up must be seen early. Over
+    /// TCP only if it began to write beside a writer, since `is_superseded` covers later ones.
+    pub has_rival: bool,
+    /// Another connection has begun to write, and this one's client may have died unseen (R10).
+    pub is_superseded: bool,
+    /// While a first write waits, how many arrivals had begun when it came.
+    pub arrivals_before_write: Option<u64>,
     /// The client can no longer be written to.
     deaf: bool,
     /// Received, and not yet taken by the transmission.
@@ -31,10 +50,19 @@ pub struct Connection {
     /// How many sweeps for stalled clients have passed since anything happened on it.
     pub quiet_sweeps: u8,
     overhead: Charge,
+    binding: Option<Binding>,
 }
 
 impl Connection {
-    pub fn new(export: &Export, transmission: Transmission, socket: Socket) -> Connection {
+    pub fn new(
+        export: &Export,
+        transmission: Transmission,
+        socket: Socket,
+        mut binding: Option<Binding>,
+    ) -> Connection {
+        if let Some(binding) = &mut binding {
+            binding.stage = Stage::Served;
+        }
         let (own, record) = match export {
             Export::Image(image) => (&image.volume, None),
             Export::Disk(disk) => (&disk.record.volume, Some(&disk.record)),
@@ -49,12 +77,17 @@ impl Connection {
             volumes,
             transmission,
             socket,
+            presence: Presence::Here,
+            has_rival: false,
+            is_superseded: false,
+            arrivals_before_write: None,
             deaf: false,
             unread,
             pause,
             listed: false,
             quiet_sweeps: 0,
             overhead: Charge::default(),
+            binding,
         }
     }
 
@@ -62,11 +95,24 @@ impl Connection {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
 
-    pub fn is_finished(&self) -> bool {
+    /// It waits to be allowed to write, and is not known to have been abandoned.
+    pub fn wants_to_write(&self) -> bool {
+        self.pause == Pause::FirstWrite && self.presence != Presence::Gone
+    }
+
+    /// Its client has gone, and only the requests that it has left keep it open.
+    pub fn has_departed(&self) -> bool {
         match self.pause {
             Pause::NeedsBytes => self.socket.is_none(),
+            Pause::Goodbye => true,
+            Pause::NeedsRoom | Pause::FirstWrite => self.has_hung_up(),
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        match self.pause {
             Pause::Goodbye => !self.transmission.has_open_requests() && !self.has_unsent_replies(),
-            Pause::NeedsRoom | Pause::FirstWrite => false,
+            _ => self.socket.is_none() && self.presence != Presence::Parting,
         }
     }
 
@@ -76,15 +122,24 @@ impl Connection {
     }
 
     pub fn end(mut self, shared: &mut Shared) {
+        if let Some(mut binding) = self.binding.take()
+            && (self.pause == Pause::Goodbye || self.has_hung_up())
+        {
+            binding.stage = Stage::EndedByClient;
+        }
         shared.overhead.set(&mut self.overhead, 0);
         self.transmission.end(shared);
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {
         let Some(mut socket) = self.socket.take() else { return Ok(()) };
+        let may_be_gone = self.has_rival || self.pause != Pause::NeedsBytes;
+        if self.presence == Presence::Here && may_be_gone && socket.has_hung_up() {
+            self.presence = Presence::Gone;
+        }
         let mut limit_bytes = RECEIVE_BYTES;
         if shared.overhead.is_excessive() {
-            if self.pause != Pause::NeedsBytes && socket.has_hung_up() {
+            if self.presence != Presence::Here && (self.pause != Pause::NeedsBytes || !self.unread.is_empty()) {
                 // There is no room for the requests that it left behind, and nobody to answer.
                 return Ok(());
             }
@@ -106,6 +161,9 @@ impl Connection {
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
+            if self.presence == Presence::Here && (self.has_rival || self.socket.is_none()) && self.has_hung_up() {
+                self.presence = Presence::Gone;
+            }
             let parts_before = self.transmission.outbox.len();
             self.take_unread(shared)?;
             if self.transmission.outbox.len() == parts_before {
@@ -114,7 +172,8 @@ impl Connection {
             self.send(shared);
         }
         self.count_overhead(shared);
-        let interest = Interest { read: self.pause == Pause::NeedsBytes, write: self.has_unsent_replies() };
+        let read = self.pause == Pause::NeedsBytes || self.presence == Presence::Gone;
+        let interest = Interest { read, write: self.has_unsent_replies() };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
     }
 
@@ -126,7 +185,7 @@ impl Connection {
     }
 
     fn take(&mut self, mut bytes: &[u8], shared: &mut Shared) -> io::Result<()> {
-        if !self.unread.is_empty() {
+        if !self.unread.is_empty() || self.presence == Presence::Gone {
             self.unread.extend_from_slice(bytes);
             return self.take_unread(shared);
         }
@@ -136,6 +195,12 @@ impl Connection {
     }
 
     fn take_unread(&mut self, shared: &mut Shared) -> io::Result<()> {
+        if self.presence == Presence::Gone {
+            if !self.transmission.has_goodbye(&self.unread) {
+                return Ok(());
+            }
+            self.presence = Presence::Parting;
+        }
         let mut bytes = &self.unread[..];
         self.pause = self.transmission.take(clock::now(), &mut bytes, shared)?;
         match bytes.len() {

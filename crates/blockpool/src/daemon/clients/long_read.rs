@@ -51,6 +51,11 @@ impl LongRead {
         self.has_failed
     }
 
+    /// A part of its reply is in the outbox or sent, so no other reply may come until its end.
+    pub fn has_begun_reply(&self) -> bool {
+        !self.is_trial && self.done_bytes > 0
+    }
+
     /// Only the reply's end, or its error, is missing.
     pub fn is_over(&self) -> bool {
         self.unasked().is_none() && self.done_bytes == self.asked_bytes

@@ -20,18 +20,23 @@ struct Bench {
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES);
+        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
         Bench { clients, poller, buffers: Buffers::default() }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
+        self.connect_with(disk, true)
+    }
+
+    /// Without `multi_conn`, it stands for a client over TCP.
+    fn connect_with(&mut self, disk: u64, multi_conn: bool) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         let record = Record::new(DiskId(disk), Volume::new("vm", VolumeId(disk), DISK_BYTES), None);
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
-        let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false };
+        let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
         self.clients
-            .add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, &mut self.buffers)
+            .add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, None, &mut self.buffers)
             .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest
@@ -107,6 +112,30 @@ fn a_read_beyond_the_budget_is_served_in_pieces_and_in_order() {
 }
 
 #[test]
+fn a_long_read_waits_for_no_write_and_no_reply_cuts_into_it() {
+    let mut bench = Bench::new();
+    let mut guest = bench.connect(1);
+    ask(&mut guest, Command::Write, 0, 4096);
+    let (write, _) = bench.requests().remove(0);
+    ask(&mut guest, Command::Read, 0, 2 << 20);
+    // The trial reads it once, in 16 pieces. The reply then begins.
+    let mut pieces = 0;
+    while pieces <= 16 {
+        pieces += Some(bench.serve_reads()).filter(|served| *served > 0).expect("the read waits");
+    }
+    bench.clients.handle_reply(write, Reply::Written);
+    let reader = std::thread::spawn(move || {
+        assert_reply(&mut guest, &content(0, 2 << 20));
+        assert_reply(&mut guest, &[]);
+        guest
+    });
+    while !reader.is_finished() {
+        bench.serve_reads();
+    }
+    reader.join().unwrap();
+}
+
+#[test]
 fn clients_that_never_read_their_replies_stop_nobody_else() {
     let mut bench = Bench::new();
     let mut deaf: Vec<_> = (0..4).map(|disk| bench.connect(disk)).collect();
@@ -153,6 +182,82 @@ fn a_first_write_drops_the_disks_hung_up_connections() {
     ask(&mut successor, Command::Write, 0, 4096);
     let inputs = bench.inputs();
     assert!(matches!(inputs[..], [Input::Disconnect { connection }, Input::Request { .. }] if connection == ghost_id));
+}
+
+#[test]
+fn a_first_write_waits_for_the_connections_to_its_disk_that_were_arriving_before_it() {
+    let mut bench = Bench::new();
+    let mut guest = bench.connect(1);
+    let (earlier, _unrelated) = (bench.clients.arrivals.begin(DiskId(1)), bench.clients.arrivals.begin(DiskId(2)));
+    ask(&mut guest, Command::Write, 0, 4096);
+    assert!(bench.inputs().is_empty());
+    let _later = bench.clients.arrivals.begin(DiskId(1));
+    drop(earlier);
+    assert_eq!(bench.requests().len(), 1);
+}
+
+#[test]
+fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_successor() {
+    for has_written in [false, true] {
+        let mut bench = Bench::new();
+        let mut old = bench.connect_with(1, false);
+        if has_written {
+            ask(&mut old, Command::Write, 0, 4096);
+            let (id, _) = bench.requests().remove(0);
+            bench.clients.handle_reply(id, Reply::Written);
+        }
+        let mut new = bench.connect_with(1, false);
+        ask(&mut new, Command::Write, 0, 4096);
+        assert_eq!(bench.requests().len(), 1);
+        ask(&mut old, Command::Read, 0, 4096);
+        assert_eq!(bench.serve_reads(), 1);
+        ask(&mut old, Command::Write, 0, 4096);
+        assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }]));
+    }
+}
+
+#[test]
+fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
+    let mut bench = Bench::new();
+    let mut source = bench.connect(1);
+    ask(&mut source, Command::Write, 0, 4096);
+    bench.requests();
+    let mut target = bench.connect_with(1, false);
+    (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
+    bench.requests();
+    ask(&mut source, Command::Write, 0, 4096);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+}
+
+#[test]
+fn what_a_dead_client_has_left_unread_is_not_taken_beside_a_live_writer() {
+    let mut bench = Bench::new();
+    let mut guests = [bench.connect(1), bench.connect(1)];
+    guests.iter_mut().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+    assert_eq!(bench.requests().len(), 2);
+    let [_live, mut dead] = guests;
+    ask(&mut dead, Command::Write, 0, 4096);
+    drop(dead);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }]));
+}
+
+#[test]
+fn writes_that_wait_for_room_outlive_their_client_only_after_a_goodbye() {
+    for says_goodbye in [false, true] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect(1);
+        (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+        let open = bench.requests();
+        // Its payload only looks like a goodbye.
+        let mut bytes = Vec::new();
+        Request::new(Command::Write, 0, Request::BYTES as u32).encode(&mut bytes);
+        (0..=u8::from(says_goodbye)).for_each(|_| Request::new(Command::Disconnect, 0, 0).encode(&mut bytes));
+        guest.write_all(&bytes).unwrap();
+        drop(guest);
+        assert_eq!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]), !says_goodbye);
+        open.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
+        assert_eq!(bench.requests().len(), if says_goodbye { 141 - open.len() } else { 0 });
+    }
 }
 
 #[test]

@@ -62,7 +62,7 @@ struct Open {
 enum Step {
     Header,
     Begin(Request, Time),
-    /// With its key among the open requests. Its reply is one run of bytes, so it has the connection to itself.
+    /// With its key among the open requests. Its reply is one run of bytes, so it is the connection's only read.
     LongRead(usize, Box<LongRead>),
     /// What is left of a write.
     Write(Piece),
@@ -86,6 +86,8 @@ pub struct Transmission {
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
     open_flushes: usize,
+    /// Writes and flushes that are done, and whose replies wait for the end of a long read's.
+    deferred: Vec<usize>,
     reads: Share,
     writes: Share,
     pub outbox: Outbox,
@@ -105,6 +107,7 @@ impl Transmission {
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
+            deferred: Vec::new(),
             reads: Share::default(),
             writes: Share::default(),
             outbox: Outbox::default(),
@@ -115,8 +118,45 @@ impl Transmission {
         self.may_write = true;
     }
 
+    pub fn may_write(&self) -> bool {
+        self.may_write
+    }
+
+    /// Its next write pauses as its first did.
+    pub fn suspend_writes(&mut self) {
+        self.may_write = false;
+    }
+
+    /// Whether a client's hang-up shows at once. If not, it was told to write through one connection only (R10).
+    pub fn shows_hang_ups(&self) -> bool {
+        self.info.multi_conn
+    }
+
+    /// Whether the client has said goodbye, or does so in these bytes, which are the next to be taken.
+    pub fn has_goodbye(&self, bytes: &[u8]) -> bool {
+        let mut next = match &self.step {
+            Step::Goodbye => return true,
+            Step::Header | Step::LongRead(..) => 0,
+            Step::Begin(request, _) => request.payload_bytes(),
+            Step::Write(rest) => rest.length as usize,
+            Step::Payload { rest, .. } => self.awaited_payload_bytes() + rest.length as usize,
+            Step::Skip(length) => *length,
+        };
+        while let Some(Ok(request)) = bytes.get(next..).and_then(<[u8]>::first_chunk).map(Request::decode) {
+            if request.command == Command::Disconnect {
+                return true;
+            }
+            next += Request::BYTES + request.payload_bytes();
+        }
+        false
+    }
+
     pub fn has_open_requests(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    fn has_open_reads(&self) -> bool {
+        self.open.iter().any(|(_, open)| open.request.command == Command::Read)
     }
 
     pub fn has_open_writes(&self) -> bool {
@@ -194,7 +234,9 @@ impl Transmission {
             Reply::Blocks(blocks) if blocks.len() * BLOCK_BYTES == piece.cost() => Some(blocks),
             _ => None,
         };
-        if let Step::LongRead(_, read) = &mut self.step {
+        if let Step::LongRead(open, read) = &mut self.step
+            && *open == piece.open
+        {
             let room = read.answer((piece.offset, piece.length), blocks, &mut self.outbox);
             if room.inspect_err(|_| shared.stats.errors += 1)? == Room::Free {
                 shared.reads.give_back(&mut self.reads, piece.cost());
@@ -262,7 +304,7 @@ impl Transmission {
                 self.submit(whole, log::Request::Read { offset, length }, shared);
                 Ok(Step::Header)
             }
-            Command::Read if self.has_open_requests() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
+            Command::Read if self.has_open_reads() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
             Command::Read => {
                 Ok(Step::LongRead(self.open(request, arrived).open, Box::new(LongRead::new(request, self.style))))
             }
@@ -303,7 +345,9 @@ impl Transmission {
         if !read.has_failed() {
             self.outbox.push_header(|out| self.style.end_of_data(self.open[open].request.cookie, out));
         }
-        self.finish(now, open, &mut shared.stats);
+        for open in [open].into_iter().chain(std::mem::take(&mut self.deferred)) {
+            self.finish(now, open, &mut shared.stats);
+        }
         Ok(Ok(Step::Header))
     }
 
@@ -355,6 +399,9 @@ impl Transmission {
     }
 
     fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {
+        if matches!(&self.step, Step::LongRead(_, read) if read.has_begun_reply()) {
+            return self.deferred.push(open);
+        }
         let Open { request, arrived, failed, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
         if failed {

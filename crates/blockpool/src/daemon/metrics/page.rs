@@ -80,7 +80,7 @@ impl Snapshot {
         )?;
         page.counter("image_loaded_bytes", "Read from images' volumes, for any host", pool.blocks_loaded * BLOCK)?;
         page.counter("index_read_bytes", "Read from images' indexes", pool.index_blocks_read * BLOCK)?;
-        let help = "Blocks of images' indexes that were missing, damaged or too slow";
+        let help = "Blocks of images' indexes that were missing or damaged";
         page.counter("index_blocks_unusable", help, pool.index_blocks_unusable)?;
         let help = "Blocks from images' volumes that didn't match their index, and were not served";
         page.counter("image_blocks_mismatched", help, pool.image_blocks_mismatched)?;
@@ -164,6 +164,7 @@ impl Snapshot {
             ("buffers_full", Throttled::BuffersFull),
             ("peer_full", Throttled::PeerFull),
             ("no_peers", Throttled::NoPeers),
+            ("block_map_full", Throttled::BlockMapFull),
         ];
         let throttled = reasons.map(|(name, reason)| (name, count(&|disk| disk.throttled == Some(reason))));
         page.gauges("disks_throttled", "Disks whose writes are waiting", "reason", throttled)

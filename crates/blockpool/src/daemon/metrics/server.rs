@@ -1,7 +1,7 @@
 //! Serves the page over HTTP. Anybody may ask, so each connection gets one small request and little time.
 
 use super::Scrape;
-use crate::daemon::acceptor::accept_forever;
+use crate::daemon::acceptor::{Heard, accept_forever};
 use crate::daemon::former_owners::FormerOwners;
 use crate::daemon::mailbox::{Event, Mailbox};
 use hyper::body::Incoming;
@@ -29,10 +29,12 @@ struct Sources {
 
 pub async fn serve(listener: TcpListener, mailbox: Mailbox, former_owners: FormerOwners) {
     let sources = Arc::new(Sources { driver: Mutex::new(mailbox), former_owners });
-    accept_forever(TIME_LIMIT, || listener.accept(), |socket| serve_one_request(socket, sources.clone())).await;
+    accept_forever(TIME_LIMIT, || listener.accept(), |socket, heard| serve_one_request(socket, heard, sources.clone()))
+        .await;
 }
 
-async fn serve_one_request(socket: TcpStream, sources: Arc<Sources>) -> io::Result<()> {
+async fn serve_one_request(socket: TcpStream, heard: Heard, sources: Arc<Sources>) -> io::Result<()> {
+    heard.await_first_byte(&socket).await?;
     let service = service_fn(|request| respond(request, &sources));
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(MAX_HEADER_BYTES);

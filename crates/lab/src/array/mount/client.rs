@@ -9,6 +9,7 @@ use super::unflushed::{Edit, Unflushed};
 use super::{MountFault, Server};
 use crate::array::budget::Work;
 use crate::content::Image;
+use blockpool_nbd::Command;
 use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use slab::Slab;
 use std::io;
@@ -71,6 +72,10 @@ impl Client {
         self.server.runtime.spawn(async move {
             turn.await;
             let mut answer = Some(answer);
+            while call.work.changes_content() && client.has(MountFault::AbandonedWrites, &call) {
+                answer.take().into_iter().for_each(|answer| answer(Err(Errno::ETIMEDOUT)));
+                client.server.faults.change(LOOK_EVERY).await;
+            }
             while client.is_hung(&call) {
                 // The kernel won't let a process end while a request that it made is unanswered.
                 if let Some(answer) = answer.take_if(|_| is_killed(call.thread)) {
@@ -192,7 +197,9 @@ impl Client {
         if self.has_vanished(call.inode.number) {
             return Err(Errno::ESTALE);
         }
-        if self.has(MountFault::Fail, call) { Err(Errno::EIO) } else { call.inode.check_exists() }
+        let failure =
+            if matches!(call.work.command, Command::Read) { Errno::EIO } else { Errno::from_i32(libc::EREMOTEIO) };
+        if self.has(MountFault::Fail, call) { Err(failure) } else { call.inode.check_exists() }
     }
 
     fn is_hung(&self, call: &Call) -> bool {

@@ -11,7 +11,9 @@ pub enum MountFault {
     Hang,
     /// Requests wait, and the writes of a process that is killed meanwhile still land afterwards, as on NFS
     LateWrites,
-    /// Requests fail with EIO
+    /// Writes fail with ETIMEDOUT, and land all the same when the fault ends, as on NFS after `umount --force`
+    AbandonedWrites,
+    /// Reads fail with EIO, and other requests with EREMOTEIO, which shows that the server has answered
     Fail,
     /// Whatever needs new space fails with ENOSPC. Overwriting works
     Full,

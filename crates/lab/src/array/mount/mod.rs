@@ -176,7 +176,7 @@ fn attach(client: &Arc<Client>, path: &Path) -> io::Result<()> {
     let protocol = protocol::Protocol(client.clone());
     let session = fuser::Session::from_fd(protocol, device.into(), fuser::SessionACL::All, fuser::Config::default())?;
     client.connect(session.notifier());
-    std::thread::spawn(move || session.run());
+    std::thread::spawn(move || session.run().inspect_err(|error| eprintln!("a mount has ended: {error}")));
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! Lets a test decide about each change that comes through one mount, before it is made.
 //!
 //! For each change the mount connects to the test's unix socket, and sends one line such as `unlink vm-7`. It makes the
-//! change once the test has sent a byte, and fails it with `EIO` if the test hangs up instead.
+//! change once the test has sent a byte, and fails it with `EREMOTEIO` if the test hangs up instead.
 
 use super::inodes::Inode;
 use fuser::Errno;
@@ -26,5 +26,5 @@ pub(super) async fn ask(socket: &Path, change: &Change, inode: &Inode, export: &
         test.write_all(format!("{} {}\n", change.verb, path.display()).as_bytes()).await?;
         test.read_u8().await
     };
-    exchange.await.map(drop).map_err(|_| Errno::EIO)
+    exchange.await.map(drop).map_err(|_| Errno::from_i32(libc::EREMOTEIO))
 }

@@ -57,12 +57,17 @@ pub fn play(rig: &Rig, plan: &Plan, image: usize, random: &mut Random) -> Result
     let mut figures = Vec::new();
     let planned = (0..plan.power_cuts).map(|cut| if cut == 0 { Weather::Calm } else { Weather::Rough });
     let unfenced = (plan.power_cuts > 0 && plan.backend != Backend::StandIn).then_some(Weather::Unfenced);
-    for weather in planned.chain(unfenced) {
+    let (mut weathers, mut rough_direct_blocks) = (planned.chain(unfenced).peekable(), 0);
+    while let Some(weather) = weathers.next() {
         for writer in writers.iter_mut().filter(|writer| writer.is_nearly_full()) {
             remove(rig, writer)?;
             *writer = Writer::create(rig, writer.role(), image)?;
         }
-        let Cut { at: cut_at, direct_blocks, disks_with_stretches } = write_until_cut(rig, &writers, weather, random)?;
+        // A short rough cut may come before the streams' first batch. They must not all do so.
+        let owes_direct_writes = weathers.peek().is_none() && rough_direct_blocks == 0;
+        let cut = write_until_cut(rig, &writers, weather, owes_direct_writes, random)?;
+        let Cut { at: cut_at, direct_blocks, disks_with_stretches } = cut;
+        rough_direct_blocks += if weather.is_rough() { direct_blocks } else { 0 };
         reopen(rig, &writers)?;
         let most_loss = (weather == Weather::Calm).then(|| MOST_LOSS * plan.slowdown);
         let losses = writers.iter().map(|writer| judge(rig, writer, cut_at, most_loss));
@@ -86,7 +91,13 @@ fn remove(rig: &Rig, writer: &Writer) -> Result<()> {
     rig.eventually(|| rig.operate(&["disk", "delete", name]))
 }
 
-fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<Cut> {
+fn write_until_cut(
+    rig: &Rig,
+    writers: &[Writer],
+    weather: Weather,
+    owes_direct_writes: bool,
+    random: &mut Random,
+) -> Result<Cut> {
     rig.recorder.note(format!("writing until a power cut: {weather:?}"));
     let start = |writer: &Writer| {
         // A stream draws from a copy, so that a seed gives the same cuts with the streams as without.
@@ -98,7 +109,7 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
         rig.runtime.spawn(writer.clone().work(weather.is_rough(), seed))
     };
     let tasks: Vec<_> = writers.iter().map(start).collect();
-    let outcome = await_cut(rig, writers, weather, random);
+    let outcome = await_cut(rig, writers, weather, owes_direct_writes, random);
 
     let (nodes, cut_at) = (rig.lab.nodes(), rig.recorder.now());
     // The file server must outlive the others by a moment, since it undoes its own unflushed changes.
@@ -126,7 +137,13 @@ fn write_until_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut
 }
 
 /// Gives how many blocks the hosts have written directly.
-fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Random) -> Result<u64> {
+fn await_cut(
+    rig: &Rig,
+    writers: &[Writer],
+    weather: Weather,
+    owes_direct_writes: bool,
+    random: &mut Random,
+) -> Result<u64> {
     rig.eventually(|| {
         let idle = writers.iter().find(|writer| lock(writer.timeline()).acknowledged_rounds() == 0);
         idle.map_or(Ok(()), |writer| anyhow::bail!("{} takes no write", writer.name()))
@@ -138,22 +155,33 @@ fn await_cut(rig: &Rig, writers: &[Writer], weather: Weather, random: &mut Rando
         sleep(random.millis(0, 1000));
     }
     sleep(end.saturating_duration_since(Instant::now()));
+    let count = || rig.hosts().into_iter().filter_map(|host| streams::blocks_written_directly(rig, host)).sum::<u64>();
+    if owes_direct_writes {
+        // If none comes, the report says so.
+        _ = rig.eventually(|| (count() > 0).then_some(()).context("no block has been written directly"));
+    }
     rig.hosts().into_iter().try_for_each(|host| rig.inspect(host).map(drop))?;
-    let direct_blocks = rig.hosts().into_iter().filter_map(|host| streams::blocks_written_directly(rig, host)).sum();
+    let direct_blocks = count();
     if weather == Weather::Rough && random.one_in(2) {
         let host = Node::Host(random.index(rig.lab.spec().hosts));
         rig.recorder.note(format!("{host} goes first"));
         rig.lab.kill(host)?;
         sleep(random.millis(0, 4000));
     } else if weather == Weather::Unfenced {
-        lose_an_owner(rig, writers)?;
+        let (first, has_stretch) = lose_an_owner(rig, writers)?;
+        // It had just applied all its batches. Its successor can apply none.
+        if !has_stretch {
+            rig.await_copies(&[first])?;
+            lose_an_owner(rig, writers)?;
+        }
         sleep(random.millis(0, 4000));
     }
     Ok(direct_blocks)
 }
 
-/// Kills the owner of the disk that is flooded, and so has batches to apply. Returns when that disk has a new ring.
-fn lose_an_owner(rig: &Rig, writers: &[Writer]) -> Result<()> {
+/// Kills the owner of the disk that is flooded, and so seldom without batches to apply. Returns when that disk has a new
+/// ring. Gives the host, and whether the chain begins in another ring.
+fn lose_an_owner(rig: &Rig, writers: &[Writer]) -> Result<(Node, bool)> {
     let name = writers.iter().find(|writer| writer.role() == Role::Flood).context("no disk is flooded")?.name();
     let owner = rig.lab.disks()?.into_iter().find(|row| row.name == name).and_then(|row| row.owner);
     let (host, before) = (rig.lab.node(&owner.context("the flooded disk has no owner")?)?, rig.rings(name)?);
@@ -161,8 +189,9 @@ fn lose_an_owner(rig: &Rig, writers: &[Writer]) -> Result<()> {
     fence_agent::set_reachable(rig.lab, false)?;
     rig.lab.kill(host)?;
     rig.eventually(|| {
-        ensure!(rig.rings(name)?.generation > before.generation, "{name} has opened no ring");
-        Ok(())
+        let rings = rig.rings(name)?;
+        ensure!(rings.generation > before.generation, "{name} has opened no ring");
+        Ok((host, rings.stretches > 0))
     })
 }
 

@@ -199,7 +199,7 @@ impl Writer {
     }
 
     async fn connect(&self, uri: &str) -> Result<Client> {
-        Ok(Client::connect(&uri.replace("{disk}", &self.name).parse()?).await?)
+        crate::fresh_vm::connect(&uri.replace("{disk}", &self.name).parse()?).await
     }
 
     /// Each write has a part of the disk to itself.

@@ -9,7 +9,8 @@ use clap::{CommandFactory, Parser};
 use pulldown_cmark::{Event, Tag};
 
 /// Pages under docs/ that tell an operator to do nothing. Any other, a new one too, is a part of the guide.
-const FOR_DEVELOPERS: [&str; 7] = ["architecture", "audit", "design", "lab", "results", "results-fleet", "scenarios"];
+const FOR_DEVELOPERS: [&str; 8] =
+    ["architecture", "audit", "design", "lab", "promises", "results", "results-fleet", "scenarios"];
 
 /// Says what commands promise, and names the tests behind that.
 const ONLY_DESCRIBES: &str = "docs/guarantees.md";

@@ -52,7 +52,6 @@ pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
     site.run(guide.next("get --prefix"));
     site.run(guide.next("del --prefix"));
     site.run(guide.next("blockpool upgrade"));
-    site.run(guide.quoted("image index").with("NAME", "desktop"));
 
     let settings = |name| ["image", "write_through"].map(|key| site.disk(name)[key].to_string()).join(" ");
     assert_eq!(["vm1", "vm2", "vm3"].map(settings), ["\"desktop\" false", "\"desktop\" true", "null false"]);

@@ -12,6 +12,11 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
     site.run(guide.quoted("durable-flush").with("NAME", "vm2"));
     site.run(guide.quoted("write-through").with("NAME", "vm3"));
     let reopen = guide.next("disk reopen");
+    // The first cut finds a host taking a clean disk over. Hiding the disk's redo log until then holds that up.
+    site.sh(ANY, "blockpool disk create starting --size 1MiB; dd if=$(ls /srv/blockpool/_redo.starting.*) of=notes bs=64k count=1");
+    let put_notes =
+        |from| format!("dd if={from} of=$(ls /srv/blockpool/_redo.starting.*) bs=64k count=1 conv=notrunc,fsync");
+    site.sh(ANY, &format!("{}; ! blockpool drain starting", put_notes("/dev/zero")));
     let (all, two) = (&HOSTS[..], &HOSTS[..2]);
     for (hosts_that_return, fences_late) in [(all, false), (two, false), (all, false), (two, true)] {
         let drained = guests[0].acknowledged();
@@ -22,13 +27,14 @@ pub fn each_setting_keeps_what_it_promises(guide: &Procedure) {
 
         site.power_on(hosts_that_return);
         site.wait_until_serving(hosts_that_return);
+        site.sh(ANY, &put_notes("notes"));
         if fences_late {
             reopen_in_vain(&site, reopen.clone());
         }
         if !site.is_on("hv3") {
             vouch_for(&site, guide.quoted("blockpool fence"), "hv3");
         }
-        site.run(if fences_late { guide.quoted("blockpool drain") } else { reopen.clone() });
+        site.run(reopen.clone());
         guests = [
             start_afresh(&site, "hv1", &plain, drained),
             start_afresh(&site, "hv2", &durable, durable.flushed),

@@ -5,6 +5,7 @@ use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
 use super::trouble::{reopen_in_vain, start_afresh, vouch_for};
 use super::{OPERATIONS, RECOVERY};
+use crate::harness::wait_until;
 
 pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     let site = Site::install();
@@ -16,7 +17,13 @@ pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     let (_, content) = vm3.stop();
     site.run(guide.next("blockpool recover"));
     site.wait_until_serving(&HOSTS);
-    site.run(guide.next("disk reopen"));
+    let reopen = guide.next("disk reopen");
+    wait_until("the VMs have reconnected", || ["vm1", "vm2"].iter().all(|disk| site.disk(disk)["clients"] == 1));
+    let refused = site.start(ANY, reopen.script()).finish();
+    assert!(!refused.status.success() && refused.stderr.contains("stop its VM first"), "{refused:?}");
+    let dead = [vm1.destroy(&site, "hv1"), vm2.destroy(&site, "hv2")];
+    site.run(reopen);
+    let [vm1, vm2] = dead.each_ref().map(|dead| start_afresh(&site, "hv1", dead, dead.acknowledged));
 
     assert!(HOSTS.iter().all(|host| site.is_on(host)));
     assert_eq!(site.disk("vm2")["durable_flush"], true);

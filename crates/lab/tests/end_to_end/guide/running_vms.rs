@@ -3,10 +3,12 @@
 use super::guest::{DISK_BYTES, Guest, assert_nothing_lost, desktop_image, start_guests};
 use super::page::{Code, Procedure};
 use super::site::{ANY, HOSTS, Site};
-use crate::harness::{Run, assert_same, random_bytes, tool};
+use crate::harness::{Cluster, Run, assert_same, program, random_bytes, repository, tool};
 use crate::virtual_machines::qemu::{Vm, guest_file};
 use crate::virtual_machines::{WRITER, assert_has, goes_on, synced};
+use blockpool_cluster::etcd::{Claim, Fate};
 use blockpool_lab::abilities::Ability;
+use blockpool_lab::cluster::Backend;
 use std::fs;
 
 const EXAMPLE_PINNED_NAME: &str = "desktop@5f3a9c0d12e4b678";
@@ -80,11 +82,12 @@ fn put_on_array(site: &Site, name: &str, content: &[u8]) {
 pub fn an_image_is_indexed_and_warmed(guide: &Procedure) {
     let site = Site::install();
     put_on_array(&site, "desktop", &desktop_image());
-    site.run(guide.quoted("--no-index").with("NAME", "desktop"));
+    site.sh(ANY, "blockpool image adopt desktop");
     site.sh(ANY, "blockpool disk clone vm1 --from desktop");
     let guest = Guest::start(&site, "hv1", "vm1", desktop_image());
+    site.sh(ANY, "truncate --size 0 /srv/blockpool/_blockpool-index-*");
     site.run(guide.quoted("image index NAME").with("NAME", "desktop"));
-    site.sh(ANY, "ls /srv/blockpool/_blockpool-index-*");
+    site.sh(ANY, "test -s /srv/blockpool/_blockpool-index-*");
 
     // Desktops that read the image teach the hosts its boot.
     site.sh(ANY, "blockpool disk clone vm2 vm3 --from desktop");
@@ -139,10 +142,47 @@ pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
     }
 }
 
+/// Runs a line of the guide on a lab, where a command can be left half done.
+fn on_lab(cluster: &Cluster, line: &str) -> String {
+    let line = line.replace("blockpool ", &format!("{} ", program("blockpool").display()));
+    tool("sh").args(["-c", &line]).env("BLOCKPOOL_CONFIG", cluster.config_path()).start().finish().stdout
+}
+
+#[tokio::test]
+async fn an_adoption_that_is_given_up_keeps_its_volume_even_if_it_had_finished() {
+    let page = fs::read_to_string(repository().join(super::OPERATIONS)).unwrap();
+    let (_, advice) = page.split_once("To give an adoption up, run `").expect("the guide should say how");
+    let (cluster, content) = (Cluster::with(|spec| spec.backend = Backend::Files), random_bytes(1, 1 << 20));
+    let etcd = cluster.connect_etcd().await;
+    ["half", "whole"].iter().for_each(|name| fs::write(cluster.volumes_dir().join(name), &content).unwrap());
+    etcd.claim("half", &Claim::to_adopt("disk adopt NAME".into())).await.unwrap().unwrap();
+    cluster.ok("disk adopt whole");
+    for name in ["half", "whole"] {
+        on_lab(&cluster, &advice.split('`').next().unwrap().replace("NAME", name));
+        assert!(etcd.name(name).await.unwrap().is_none(), "{name} should be free");
+        assert_same(name, &cluster.volume(name), &content);
+    }
+}
+
+#[tokio::test]
+async fn blockpool_is_not_taken_out_beside_a_disk_that_is_half_released() {
+    let block = Procedure::read(super::OPERATIONS, &["Taking blockpool out"]).next("disk release");
+    let check = block.script().lines().last().unwrap();
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    assert_eq!(on_lab(&cluster, check).trim(), "false");
+    let etcd = cluster.connect_etcd().await;
+    let Some(blockpool_host::Export::Disk(disk)) = etcd.lookup("vm").await.unwrap() else { panic!("it is gone") };
+    etcd.claim_disk(&disk, Fate::Kept).await.unwrap().unwrap();
+    assert_eq!(on_lab(&cluster, check).trim(), "false");
+    cluster.ok("disk release vm");
+    assert_eq!(on_lab(&cluster, check).trim(), "true");
+}
+
 /// Makes the disk `name` a qcow2 overlay on `backing`, an export of the image `desktop`. Gives what a guest sees.
 pub fn make_overlay(site: &Site, name: &str, backing: &str) -> Vec<u8> {
     let [image, disk] = [backing, name].map(|export| format!("'nbd+unix:///{export}?socket=/run/blockpool/nbd.sock'"));
-    site.sh(ANY, &format!("blockpool disk create {name} --size {}", 2 * DISK_BYTES));
+    site.sh(ANY, &format!("blockpool disk create {name} --size {} --reuse-name", 2 * DISK_BYTES));
     site.sh(ANY, &format!("qemu-img create -f qcow2 -F raw -b {image} {disk}; qemu-io -c 'write -P 7 0 1M' {disk}"));
     let mut content = desktop_image();
     content[..1 << 20].fill(7);

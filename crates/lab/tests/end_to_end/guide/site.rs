@@ -14,6 +14,7 @@
 use super::page::{Code, Procedure};
 use crate::harness::{Background, Cluster, Run, assert_same, program, repository, target_dir, tool, wait_until};
 use blockpool_lab::array::{Control, Loss};
+use blockpool_lab::cluster::move_writers_to_earlier_boot;
 use rustix::process::Signal;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde_json::Value;
@@ -200,6 +201,10 @@ impl Site {
                 tool("mkfifo").arg(own.join("switch")).succeeds();
             }
             _ = fs::remove_file(own.join("booted"));
+            // The kernel and its boot id stay the same, so the id that the machine has left on the array changes instead.
+            for folder in FOLDERS.iter().chain(&["snapshot"]) {
+                move_writers_to_earlier_boot(&self.path(folder), machine).unwrap();
+            }
             let mut boot = self.in_hub(repository().join("crates/lab/tests/end_to_end/guide/machine/boot"));
             boot.arg(self.dir.path()).args([machine, &*number(machine).to_string(), &*self.hub.pid().to_string()]);
             boot.args([repository(), target_dir(), program("blockpool").parent().unwrap()]).start()

@@ -86,7 +86,7 @@ pub fn a_write_through_disk_is_freed_before_the_fence(guide: &Procedure) {
     dead.history.assert_had("vm1", &content, dead.acknowledged);
 
     let switch = site.start(ANY, guide.quoted("write-through DISK off").with("DISK", "vm1").script()).finish();
-    assert!(switch.stderr.contains("the setting is switched"), "{switch:?}");
+    assert!(switch.status.success() && site.disk("vm1")["write_through"] == json!(false), "{switch:?}");
     let vm1 = Guest::start(&site, "hv3", "vm1", content);
     vm1.goes_on();
     assert_eq!(site.disk("vm1")["unfenced"], json!(["hv1"]));

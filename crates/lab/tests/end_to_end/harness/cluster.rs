@@ -215,6 +215,8 @@ impl Drop for Cluster {
         let failed = std::thread::panicking();
         let panicked = logs.iter().any(|(_, log)| log.contains("panicked at"));
         if failed || panicked {
+            let ended = Vec::from_iter(self.nodes().into_iter().filter(|node| !self.is_running(*node)));
+            eprintln!("--- not running: {ended:?}");
             for (path, log) in logs.iter().filter(|(path, _)| !path.to_string_lossy().contains("etcd")) {
                 let lines: Vec<&str> = log.lines().collect();
                 eprintln!("--- {}\n{}", path.display(), lines[lines.len().saturating_sub(30)..].join("\n"));

@@ -15,19 +15,30 @@ pub struct Held {
 impl Held {
     /// Holds the first change whose description begins with `lead`, after `skipped` such. All others go through.
     pub fn at(cluster: &Cluster, command: &str, lead: &'static str, skipped: usize) -> Held {
+        let mut seen = 0;
+        Held::when(cluster, command, move |change| {
+            seen += usize::from(change.starts_with(lead));
+            change.starts_with(lead) && seen == skipped + 1
+        })
+    }
+
+    /// Holds the first change whose description `is_meant` picks. All others go through.
+    pub fn when(cluster: &Cluster, command: &str, mut is_meant: impl FnMut(&str) -> bool + Send + 'static) -> Held {
         let socket = cluster.path(&format!("supervisor-{}", rand::random::<u32>()));
         let (supervisor, (hold, held)) = (UnixListener::bind(&socket).unwrap(), mpsc::channel());
         cluster.supervise_mount(OPERATORS_MOUNT, socket.as_ref()).unwrap();
         std::thread::spawn(move || {
-            let mut seen = 0;
+            let mut hold = Some(hold);
             for mut mount in supervisor.incoming().flatten() {
-                let is_meant = BufReader::new(&mount).lines().next().unwrap().unwrap().starts_with(lead);
-                seen += usize::from(is_meant);
-                if is_meant && seen == skipped + 1 { _ = hold.send(mount) } else { _ = mount.write_all(b"y") }
+                let change = BufReader::new(&mount).lines().next().unwrap().unwrap();
+                match hold.take_if(|_| is_meant(&change)) {
+                    Some(hold) => _ = hold.send(mount),
+                    None => _ = mount.write_all(b"y"),
+                }
             }
         });
         let run = cluster.command(&command.split(' ').collect::<Vec<_>>()).start();
-        Held { run, change: held.recv_timeout(PATIENCE).expect(lead) }
+        Held { run, change: held.recv_timeout(PATIENCE).expect("the command should make that change") }
     }
 
     /// Lets the change be made.

@@ -9,7 +9,7 @@ mod workload;
 
 pub use cluster::Cluster;
 pub use held::Held;
-pub use programs::{Background, Run, libnbd, program, repository, target_dir, tool};
+pub use programs::{Background, Run, copy_array_folder, libnbd, program, repository, target_dir, tool};
 pub use workload::{Workload, random_bytes};
 
 use std::time::{Duration, Instant};

@@ -7,6 +7,7 @@ use std::path::Path;
 
 pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
+pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
 const FUA: u8 = 1;
 pub const OPTION_GO: u32 = 7;
@@ -20,6 +21,7 @@ pub struct Client {
 impl Client {
     #[track_caller]
     pub fn connect(socket: &Path, export: &str) -> Client {
+        blockpool_lab::fresh_vm::announce(socket, export);
         let mut client = Client::negotiating(socket);
         assert_eq!(client.go(export.as_bytes()).unwrap(), REPLY_ACK, "the server refused {export}");
         client

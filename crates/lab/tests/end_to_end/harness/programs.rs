@@ -1,6 +1,6 @@
 //! Finds programs and runs them, so that none hangs a test or outlives it.
 
-use super::PATIENCE;
+use super::{PATIENCE, wait_until};
 use rustix::process::{Pid, Signal};
 use std::fs::File;
 use std::io::{Read, Seek};
@@ -31,6 +31,16 @@ pub fn tool(name: &str) -> Command {
     let path = std::env::var("PATH").unwrap_or_default();
     command.env("PATH", format!("{path}:/usr/sbin:/sbin:{}/tools/bin", target_dir().display()));
     command
+}
+
+/// Hosts that run remove their old notices and marks at any time, and `cp` fails if one goes under its hands.
+#[track_caller]
+pub fn copy_array_folder(from: impl AsRef<Path>, to: impl AsRef<Path>) {
+    wait_until("the folder is copied", || {
+        let copy = tool("cp").env("LC_ALL", "C").arg("-aT").args([from.as_ref(), to.as_ref()]).start().finish();
+        assert!(copy.stderr.lines().all(|line| line.ends_with("No such file or directory")), "{copy:?}");
+        copy.status.success()
+    });
 }
 
 /// Runs Python with libnbd, in which `connect(n)` opens `uris[n]` and `error(f)` names the error that `f` raises.

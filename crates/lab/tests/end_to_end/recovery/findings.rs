@@ -1,9 +1,10 @@
 //! Arrays that are not as blockpool left them.
 
-use super::{REOPEN, never_logging, restart_ended_daemons, stop_site};
+use super::{REOPEN, never_logging, on_mount, restart_ended_daemons, stop_site};
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
 use blockpool_array::manifests::{self, Manifest, ManifestName, Newest};
-use blockpool_lab::cluster::Backend;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
@@ -54,6 +55,49 @@ fn what_is_damaged_or_missing_is_reported_and_nothing_is_removed() {
     for disk in ["sound", "absent", "orphan"] {
         assert_same(disk, &cluster.connect(0, disk).read(0, MIB), &image);
     }
+}
+
+#[test]
+fn a_drain_writes_manifests_again_that_are_lost_or_damaged() {
+    let cluster = never_logging(Backend::Files);
+    // Each disk has three, of which the last two have the setting.
+    let losses = [("newest", &[1, 2][..]), ("first", &[0]), ("all", &[0, 1, 2]), ("damaged", &[]), ("sound", &[])];
+    for (disk, lost) in losses {
+        cluster.ok(&format!("disk create {disk} --size 1MiB"));
+        cluster.ok(&format!("disk durable-flush {disk} on"));
+        let newest = manifest_of(&cluster, disk).1;
+        lost.iter().for_each(|number| fs::remove_file(newest.with_extension(format!("{number}"))).unwrap());
+    }
+    fs::write(manifest_of(&cluster, "damaged").1, "?").unwrap();
+    let sound = manifest_of(&cluster, "sound");
+    stop_site(&cluster);
+    assert_eq!(manifest_of(&cluster, "sound"), sound);
+
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("disks: 5.") && !said.contains("Warning"), "{said}");
+    losses.iter().for_each(|(disk, _)| assert_eq!(cluster.disk(disk)["durable_flush"], true, "{disk}"));
+}
+
+#[test]
+fn a_drain_neither_undoes_a_switch_that_is_under_way_nor_stops_at_a_manifest_that_it_cannot_read() {
+    let Some(cluster) = on_mount() else { return };
+    for disk in ["bad", "damaged", "switched"] {
+        cluster.ok(&format!("disk create {disk} --size 1MiB"));
+    }
+    // The first step of `disk durable-flush switched on`.
+    let (Manifest::Disk(mut switched), path) = manifest_of(&cluster, "switched") else { panic!("it is a disk") };
+    switched.durable_flush = true;
+    fs::write(path.with_extension("1"), Manifest::Disk(switched.clone()).encode()).unwrap();
+    cluster.ok("drain");
+    assert_eq!(manifest_of(&cluster, "switched").0, Manifest::Disk(switched));
+
+    let ((sound, damaged), bad) = (manifest_of(&cluster, "damaged"), manifest_of(&cluster, "bad").1);
+    fs::write(damaged, "?").unwrap();
+    cluster.break_mount(MountFault::Fail, Scope::volume(bad.file_name().unwrap().to_str().unwrap())).unwrap();
+    cluster.ok("drain");
+    cluster.heal_mounts(None).unwrap();
+    assert_eq!(manifest_of(&cluster, "damaged").0, sound);
 }
 
 #[test]
@@ -121,6 +165,19 @@ fn daemons_that_outlive_both_etcd_and_the_marker_still_log_their_writes() {
 }
 
 #[test]
+fn daemons_that_have_started_since_a_power_cut_do_not_pass_for_proof_that_nothing_is_lost() {
+    let cluster = never_logging(Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    let mut client = cluster.connect(0, "vm");
+    client.write(0, &[7; 4096]);
+    cluster.kill_all_hosts().unwrap();
+    (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("had lost all its hosts before etcd lacks its last writes"), "{said}");
+}
+
+#[test]
 fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen() {
     for has_hidden_names in [true, false] {
         let cluster = never_logging(Backend::Files);
@@ -167,4 +224,26 @@ fn a_file_that_two_manifests_describe_is_left_out_and_every_other_manifest_gets_
     assert!(said.contains("disks: 1.") && said.contains("vm is left out, since several manifests"), "{said}");
     // A command of the old cluster that was paused would use this number.
     assert!(sound.with_extension("1").exists());
+}
+
+#[test]
+fn a_manifest_that_cannot_be_read_costs_only_its_own_disk() {
+    let Some(cluster) = on_mount() else { return };
+    ["bad", "vm"].into_iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
+    let mut guest = cluster.connect(0, "vm");
+    guest.write(0, &[7; 4096]);
+    let file = manifest_of(&cluster, "bad").1.file_name().unwrap().display().to_string();
+    cluster.break_mount(MountFault::Fail, Scope::volume(&file)).unwrap();
+
+    cluster.lose_etcd();
+    let said = cluster.ok("recover --accept-data-loss");
+    assert!(said.contains("disks: 1.") && said.contains(&format!("{file} is damaged (it can't be read")), "{said}");
+    restart_ended_daemons(&cluster, &[0, 1, 2]);
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+
+    cluster.heal_mounts(None).unwrap();
+    stop_site(&cluster);
+    cluster.lose_etcd();
+    let said = cluster.ok("recover");
+    assert!(said.contains("disks: 2.") && !said.contains("Warning"), "{said}");
 }

@@ -2,6 +2,7 @@
 
 use super::{REOPEN, SpareEtcd, keys, never_logging, on_mount, stop_site};
 use crate::harness::{Background, Cluster, Held, MIB, Run, random_bytes, tool, wait_until};
+use crate::linked_clones::on_host;
 use blockpool_lab::array::{MountFault, Scope};
 use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
@@ -111,6 +112,26 @@ fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
     assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
 }
 
+#[test]
+fn a_delete_that_wakes_after_a_recovery_retires_no_manifest() {
+    let Some(cluster) = on_mount() else { return };
+    cluster.ok("disk create vm --size 1MiB");
+    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.ok("drain");
+    cluster.wait_for_state("vm", "clean");
+    stop_site(&cluster);
+    let delete = Held::when(&cluster, "disk delete vm", |change| change.contains("_manifest."));
+    cluster.lose_etcd();
+    on_host(&cluster, "recover");
+    assert!(!delete.resume().finish().status.success());
+
+    cluster.lose_etcd();
+    let said = cluster.ok("recover --accept-data-loss");
+    assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
+    cluster.start_all_hosts().unwrap();
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+}
+
 /// A recovery into a spare etcd, whose changes to the array wait for the test.
 struct SupervisedRecovery {
     run: Background,
@@ -185,13 +206,34 @@ fn a_run_leaves_the_array_to_daemons_that_went_back_to_work_while_it_was_paused(
 }
 
 #[test]
-fn a_run_that_was_paused_after_its_last_check_says_that_writes_are_lost() {
+fn a_run_that_was_paused_after_its_last_check_loses_no_write() {
     let Some(cluster) = on_mount() else { return };
     let mut recovery = SupervisedRecovery::start(&cluster);
     let held = recovery.hold_at("requests/end");
     bring_the_old_etcd_back_for_a_write(&cluster);
     recovery.let_all_pass(held);
     let said = recovery.run.succeeds();
+    assert!(said.contains("Every daemon has logged all"), "{said}");
+
+    for host in (0..3).map(Node::Host) {
+        cluster.wait_for_exit(host).unwrap();
+    }
+    cluster.lose_etcd();
+    cluster.ok("recover --accept-data-loss");
+    cluster.start_all_hosts().unwrap();
+    assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+}
+
+#[test]
+fn a_daemon_that_went_back_to_work_and_has_died_is_given_up_only_by_the_operators_word() {
+    let Some(cluster) = on_mount() else { return };
+    let mut recovery = SupervisedRecovery::start(&cluster);
+    let held = recovery.hold_at("requests/end");
+    bring_the_old_etcd_back_for_a_write(&cluster);
+    cluster.kill_all_hosts().unwrap();
+    recovery.let_all_pass(held);
+    assert!(recovery.run.finish().stderr.contains("went back to work meanwhile"));
+    let said = cluster.ok(&recovery.spare.command("recover --abandon-hosts"));
     assert!(said.contains("had gone back to work") && !said.contains("logged all"), "{said}");
 }
 

@@ -2,8 +2,10 @@
 
 mod findings;
 mod interruptions;
+mod old_etcd;
 mod old_hosts;
 mod restored_etcd;
+mod saved_logs;
 
 use crate::harness::{Background, Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
 use blockpool_lab::abilities::Ability;
@@ -173,9 +175,11 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     wait_until("a host has tried to take the disk over", || cluster.disk("vm")["owner"] == "host-0");
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     cluster.ok("disk delete unwanted");
+    assert!(cluster.fails(REOPEN).contains("in use on host-0"));
+    drop(early);
     cluster.ok(REOPEN);
-    assert_eq!(early.reply().unwrap(), 0);
-    content[4096..8192].fill(9);
+    cluster.connect(0, "vm").write(8192, &[9; 4096]);
+    content[8192..12288].fill(9);
     cluster.assert_holds(1, "vm", &content);
 }
 

@@ -1,16 +1,21 @@
 //! An old copy of a redo log, or of the whole array, is refused until the operator accepts it (R25).
 
-use super::{RedoFile, on_files};
-use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
+use super::{BLOCK, RedoFile, on_files};
+use crate::harness::{Cluster, MIB, Run, assert_same, copy_array_folder, nbd, random_bytes, tool, wait_until};
+use blockpool_lab::cluster::Node;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 const ENDS_EARLY: &str = "the redo log ends before writes that are known to have been logged";
 const SMALL: usize = 128 << 10;
 
 /// A file is overwritten in place, and a folder's files keep their hard links.
-fn copy(from: &Path, to: &Path) {
-    tool("cp").arg(if from.is_dir() { "-aT" } else { "--sparse=always" }).arg(from).arg(to).succeeds();
+pub(super) fn copy(from: &Path, to: &Path) {
+    if from.is_dir() {
+        return copy_array_folder(from, to);
+    }
+    tool("cp").arg("--sparse=always").arg(from).arg(to).succeeds();
 }
 
 /// Puts the folder `incoming` in the array's place, and keeps the array's as `outgoing`.
@@ -23,7 +28,7 @@ fn copy_array(cluster: &Cluster) {
     copy(&cluster.volumes_dir(), cluster.path("copy").as_ref());
 }
 
-fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
+pub(super) fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
     cluster.connect(0, disk).write(0, content);
     wait_until("the disk is clean", || cluster.ok("drain").is_empty() && cluster.disk(disk)["state"] == "clean");
 }
@@ -200,10 +205,78 @@ fn after_a_power_cut_a_copy_from_before_the_last_drain_takes_a_reopen_of_its_own
     cluster.wait_for_state("vm", "waiting");
 
     assert!(cluster.fails("disk reopen --all --accept-data-loss").contains(ENDS_EARLY));
-    let reopen = cluster.command(&["disk", "reopen", "--all", "--accept-data-loss"]).start().finish();
+    assert!(cluster.fails("disk reopen --all --accept-data-loss").contains("name the disk"));
+    let reopen = cluster.command(&["disk", "reopen", "vm", "--accept-data-loss"]).start().finish();
     assert!(reopen.status.success() && reopen.stdout.starts_with("vm: the redo log is whole but old"), "{reopen:?}");
     assert!(reopen.stderr.contains("only a copy from before its last drain"));
     assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &old);
+}
+
+/// Runs the command on a machine that has this folder for the array.
+#[track_caller]
+fn assert_reopen_doubts_the_owner(cluster: &Cluster, folder: &str) {
+    let visits = ".blockpool/visits";
+    copy(&cluster.volumes_dir().join(visits), &Path::new(&cluster.path(folder)).join(visits));
+    let config = fs::read_to_string(cluster.config_path()).unwrap();
+    let config = config.replace(cluster.volumes_dir().to_str().unwrap(), &cluster.path(folder));
+    let config = cluster.file("elsewhere.toml", config.as_bytes());
+    let said = cluster.command(&["disk", "reopen", "vm", "--accept-data-loss"]).env("BLOCKPOOL_CONFIG", config).fails();
+    assert!(said.contains("check its owner's path to the array"), "{said}");
+}
+
+#[test]
+fn an_old_copy_is_accepted_only_if_the_operators_machine_sees_it_too() {
+    let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, SMALL)));
+    let mut client = log_without_applying(&cluster, &old);
+    copy_array(&cluster);
+    client.write(0, &new);
+    client.flush();
+    // This tells the peer of a mark that the record doesn't have.
+    client.write(0, &new[..4096]);
+    cluster.kill(Node::Host(0)).unwrap();
+    copy(&cluster.volumes_dir(), cluster.path("right").as_ref());
+    let redo_log = RedoFile::of(&cluster, "vm").path;
+    copy(&Path::new(&cluster.path("copy")).join(redo_log.file_name().unwrap()), &redo_log);
+    cluster.restart(Node::Host(0)).unwrap();
+    assert!(cluster.fails("drain").contains(ENDS_EARLY));
+
+    assert_reopen_doubts_the_owner(&cluster, "right");
+    assert!(cluster.ok("disk reopen vm --accept-data-loss").contains("whole but old"));
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &old);
+}
+
+#[test]
+fn a_chain_that_is_broken_only_for_the_hosts_is_not_given_up() {
+    let (cluster, [old, new]) = (on_files(), [1, 2].map(|seed| random_bytes(seed, SMALL)));
+    let mut client = log_without_applying(&cluster, &old);
+    client.write(0, &new);
+    client.flush();
+    let redo_log = RedoFile::of(&cluster, "vm");
+    cluster.kill_all_hosts().unwrap();
+    copy_array(&cluster);
+    redo_log.file.write_all_at(b"rot", redo_log.layout.address(0) * BLOCK + 100).unwrap();
+    cluster.start_all_hosts().unwrap();
+    cluster.wait_for_state("vm", "waiting");
+    assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("has lost writes that were flushed to it"));
+
+    assert_reopen_doubts_the_owner(&cluster, "copy");
+    copy(&Path::new(&cluster.path("copy")).join(redo_log.path.file_name().unwrap()), &redo_log.path);
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, SMALL), &new);
+}
+
+#[test]
+fn a_block_that_is_bad_only_for_the_owner_is_not_given_up() {
+    let (cluster, content) = (on_files(), random_bytes(1, MIB));
+    cluster.ok("disk create vm --size 1MiB");
+    let redo_log = RedoFile::of(&cluster, "vm");
+    let header = redo_log.log(&content);
+    copy_array(&cluster);
+    redo_log.spoil(header + 1);
+    assert!(cluster.fails("drain").contains("not what was logged"));
+
+    assert_reopen_doubts_the_owner(&cluster, "copy");
+    redo_log.file.write_all_at(&content[..4096], (header + 1) * BLOCK).unwrap();
+    assert_same("the disk", &cluster.connect(1, "vm").read(0, MIB), &content);
 }
 
 #[test]

@@ -77,12 +77,24 @@ impl RedoFile {
 
     /// Logs this content, with a note that vouches for it so that a reader checks only headers, and spoils one block.
     pub fn log_with_bad_block(&self, content: &[u8], bad: u64) {
-        self.write(&self.next_batch(content));
+        self.log(content);
+        let (_, place) = self.chain().unapplied.get(bad).unwrap();
+        self.spoil(self.layout.address(place.position));
+    }
+
+    /// Logs a batch with this content, and gives the address of its first header.
+    pub fn log(&self, content: &[u8]) -> u64 {
+        let batch = self.next_batch(content);
+        self.write(&batch);
+        self.layout.address(batch.start)
+    }
+
+    /// Writes a note that vouches for the whole chain, and then spoils this block.
+    pub fn spoil(&self, addr: u64) {
         let chain = self.chain();
         let (note, _) = chain.ring.next_note(Default::default(), &chain.listed);
         self.file.write_all_at(&note.encode()[..], chain.ring.next_note_address() * BLOCK).unwrap();
-        let (_, place) = chain.unapplied.get(bad).unwrap();
-        self.file.write_all_at(b"rot", self.layout.address(place.position) * BLOCK).unwrap();
+        self.file.write_all_at(b"rot", addr * BLOCK).unwrap();
         self.file.sync_all().unwrap();
     }
 

@@ -1,7 +1,8 @@
 //! `disk restore`, and what `disk adopt` does with the files of a disk that this cluster doesn't know (R26).
 
 use super::{BLOCK, RedoFile, names_in, on_files, redo_logs};
-use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool, wait_until};
+use crate::harness::{Cluster, MIB, Run, assert_same, copy_array_folder, random_bytes, tool, wait_until};
+use blockpool_array::manifests::{self, DiskManifest, Manifest};
 use blockpool_cluster::etcd::Fate;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::array::{MountFault, Scope};
@@ -118,6 +119,111 @@ fn a_damaged_redo_log_is_never_applied_and_the_volume_alone_must_be_asked_for() 
 }
 
 #[test]
+fn a_bad_block_in_a_snapshot_costs_only_itself_once_the_operator_has_been_told() {
+    let cluster = on_files();
+    cluster.import("golden", &[5; MIB]);
+    cluster.ok("disk clone vm --from golden");
+    let (redo_log, snapshot) = (RedoFile::of(&cluster, "vm").path, snapshot(&cluster));
+    let mut content = random_bytes(1, MIB);
+    RedoFile::at(in_snapshot(&snapshot, &redo_log), MIB).log_with_bad_block(&content, 5);
+
+    let restore = format!("disk restore vm --from {snapshot} --as restored");
+    assert!(cluster.fails(&restore).contains("add --skip-bad-blocks"));
+    let said = cluster.ok(&format!("{restore} --skip-bad-blocks"));
+    assert!(said.contains("has lost the 4 KiB at byte 20480"), "{said}");
+    content[5 * 4096..][..4096].fill(5);
+    assert_holds(&cluster, "restored", &content);
+}
+
+#[test]
+fn a_bad_bit_in_a_snapshots_image_costs_its_clones_only_that_block() {
+    let cluster = on_files();
+    let mut content = [random_bytes(1, MIB), vec![0; MIB + 512]].concat();
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm other --from golden");
+    let mut written = content.clone();
+    written[..4096].fill(7);
+    write_and_drain(&cluster, "vm", &written[..4096]);
+    let snapshot = snapshot(&cluster);
+    cluster.ok("disk delete vm other");
+    cluster.ok("image delete golden");
+    let restore = |disk: &str| format!("disk restore {disk} --from {snapshot} --skip-bad-blocks");
+    fs::write(format!("{snapshot}/golden"), random_bytes(2, content.len())).unwrap();
+    assert!(cluster.fails(&restore("vm")).contains("doesn't hold what"));
+
+    [&mut content, &mut written].into_iter().for_each(|bytes| bytes[20481] ^= 1);
+    fs::write(format!("{snapshot}/golden"), &content).unwrap();
+    assert!(cluster.fails(&format!("disk restore vm --from {snapshot}")).contains("add --skip-bad-blocks"));
+    for (disk, expected) in [("vm", &written), ("other", &content)] {
+        let said = cluster.ok(&restore(disk));
+        assert!(said.contains("image has lost the 4 KiB at byte 20480"), "{said}");
+        assert_eq!(said.matches("has lost").count(), 1, "{said}");
+        assert_ne!(cluster.disk(disk)["image"], "golden");
+        assert_holds(&cluster, disk, expected);
+    }
+}
+
+#[test]
+fn a_bad_bit_in_a_linked_clones_label_costs_nothing() {
+    let cluster = on_files();
+    cluster.import("golden", &[5; MIB]);
+    cluster.ok("disk clone vm --from golden");
+    write_and_drain(&cluster, "vm", &[7; 4096]);
+    if cluster.disk("vm")["linked"] != true {
+        return;
+    }
+    let (snapshot, mut volume) = (snapshot(&cluster), cluster.volume("vm"));
+    let name = MIB + volume[MIB..].windows(6).position(|word| word == b"golden").unwrap();
+    volume[name] ^= 1;
+    fs::write(format!("{snapshot}/vm"), volume).unwrap();
+    cluster.ok(&format!("disk restore vm --from {snapshot} --as back"));
+    assert_holds(&cluster, "back", &[vec![7; 4096], vec![5; MIB - 4096]].concat());
+}
+
+/// Makes each read fail that touches the byte `AT` of a file named `vm` in the snapshot.
+const BAD_SECTOR: &str = r#"
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    char link[64], path[4096] = {0};
+    off64_t at = atoll(getenv("AT"));
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 4095) > 0 && strstr(path, "/snapshot/vm") && offset <= at && at < offset + count)
+        return errno = EIO, -1;
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}"#;
+
+#[test]
+fn a_bad_sector_in_a_linked_clones_volume_costs_that_block_at_most() {
+    let cluster = on_files();
+    cluster.import("golden", &[5; MIB]);
+    cluster.ok("disk clone vm --from golden");
+    write_and_drain(&cluster, "vm", &[7; 3 * 4096]);
+    if cluster.disk("vm")["linked"] != true {
+        return;
+    }
+    let (snapshot, library) = (snapshot(&cluster), cluster.path("bad-sector.so"));
+    let source = cluster.file("bad-sector.c", BAD_SECTOR.as_bytes());
+    tool("cc").args(["-shared", "-fPIC", "-D_GNU_SOURCE", "-o", &library, &source]).succeeds();
+    let restore = |name: &str, option: &str, at: usize| {
+        let words = ["disk", "restore", "vm", "--from", &snapshot, "--as", name, "--skip-bad-blocks", option];
+        let ended = cluster.command(&words).env("LD_PRELOAD", &library).env("AT", at.to_string()).start().finish();
+        assert!(ended.status.success(), "{}", ended.stderr);
+        ended.stderr + &ended.stdout
+    };
+    let mut content = [vec![7; 3 * 4096], vec![5; MIB - 3 * 4096]].concat();
+    restore("unlabelled", "--trust-files", MIB);
+    assert_holds(&cluster, "unlabelled", &content);
+    assert!(restore("alone", "--volume-only", 4096).contains("has lost the 4 KiB at byte 4096"));
+    content[4096..8192].fill(0);
+    assert_holds(&cluster, "alone", &content);
+}
+
+#[test]
 fn a_batch_that_the_snapshot_has_torn_is_left_out_whole() {
     let cluster = on_files();
     cluster.ok("disk create vm --size 2MiB");
@@ -190,6 +296,88 @@ fn an_image_that_is_gone_is_restored_with_its_clone_or_the_clone_is_refused() {
 }
 
 #[test]
+fn a_clone_is_restored_on_no_other_image_than_its_own() {
+    let cluster = on_files();
+    let (content, other) = ([random_bytes(1, MIB), vec![0; MIB]].concat(), random_bytes(2, 2 * MIB));
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm --from golden");
+    let snapshot = snapshot(&cluster);
+    let (restore, image) = (format!("disk restore vm --from {snapshot} --as back"), format!("{snapshot}/golden"));
+    let damaged = [&content[..2 * MIB - 1], &[1]].concat();
+    fs::File::options()
+        .write(true)
+        .open(cluster.volumes_dir().join("golden"))
+        .unwrap()
+        .write_all_at(&damaged, 0)
+        .unwrap();
+    assert!(cluster.fails(&restore).contains("golden has changed"));
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+
+    let named = format!("{restore} --image {}", cluster.file("other", &other));
+    for (in_snapshot, command) in [(&other, &restore), (&damaged, &restore), (&content, &named)] {
+        fs::write(&image, in_snapshot).unwrap();
+        assert!(cluster.fails(&format!("{command} --reuse-name --trust-files")).contains("doesn't hold what"));
+        assert_eq!(cluster.ok("image list --json").trim(), "[]");
+    }
+    // Without the image's manifest, the clone's has the digest.
+    let files = fs::read_dir(&snapshot).unwrap().map(|entry| entry.unwrap().path());
+    let is_images = |file: &PathBuf| {
+        file.to_str().unwrap().contains("/_manifest.") && !fs::read_to_string(file).unwrap().contains("redo_log")
+    };
+    files.filter(is_images).for_each(|file| fs::remove_file(file).unwrap());
+    assert!(cluster.fails(&format!("{named} --reuse-name --trust-files")).contains("doesn't hold what"));
+    cluster.ok(&restore);
+    assert_holds(&cluster, "back", &content);
+
+    // An earlier version's has none, and then only the operator can vouch for the file.
+    cluster.ok("disk delete back");
+    cluster.ok("image delete golden");
+    for newest in manifests::all_in(Path::new(&snapshot)).unwrap() {
+        let Ok(Manifest::Disk(disk)) = newest.content else { panic!("only the clone has a manifest") };
+        let older = Manifest::Disk(DiskManifest { origin_index: None, ..disk });
+        fs::write(format!("{snapshot}/{}", newest.name), older.encode()).unwrap();
+    }
+    let restore = format!("disk restore vm --from {snapshot} --as older");
+    assert!(cluster.fails(&restore).contains("--trust-files"));
+    cluster.ok(&format!("{restore} --trust-files"));
+    assert_holds(&cluster, "older", &content);
+}
+
+#[test]
+fn a_disk_is_not_restored_from_a_volume_that_is_not_its_own() {
+    let cluster = on_files();
+    cluster.import("golden", &[1; MIB]);
+    cluster.ok("disk clone clone sibling --from golden");
+    ["vm", "twin"].iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
+    write_and_drain(&cluster, "vm", &[5; MIB]);
+    let older = cluster.file("older", &cluster.volume("vm"));
+    for (disk, byte) in [("vm", 7), ("twin", 8), ("clone", 9), ("sibling", 10)] {
+        write_and_drain(&cluster, disk, &[byte; MIB]);
+    }
+    let (snapshot, grown) = (snapshot(&cluster), cluster.file("grown", &[7; 2 * MIB]));
+    let restore =
+        |disk: &str, volume: &str| format!("disk restore {disk} --from {snapshot} --as back --volume {volume}");
+    assert!(cluster.fails(&restore("vm", &older)).contains("leave --volume out"));
+
+    let is_linked = cluster.disk("clone")["linked"] == true;
+    ["vm", "clone"].iter().for_each(|disk| fs::remove_file(format!("{snapshot}/{disk}")).unwrap());
+    assert!(cluster.fails(&restore("vm", &format!("{snapshot}/twin"))).contains("another volume"));
+    assert!(cluster.fails(&restore("vm", &grown)).contains("larger"));
+    if is_linked {
+        assert!(cluster.fails(&restore("clone", &older)).contains("lacks the label"));
+        // A backup that keeps old files may have the next disk of the name.
+        for disk in ["vm", "clone"] {
+            fs::copy(format!("{snapshot}/sibling"), format!("{snapshot}/{disk}")).unwrap();
+            let refusal = cluster.fails(&format!("disk restore {disk} --from {snapshot} --as back --trust-files"));
+            assert!(refusal.contains("another disk"), "{refusal}");
+        }
+    }
+    cluster.ok(&format!("{} --trust-files", restore("vm", &grown)));
+    assert_holds(&cluster, "back", &[7; MIB]);
+}
+
+#[test]
 fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
     let cluster = on_files();
     cluster.ok("disk create vm1 --size 1MiB");
@@ -199,7 +387,7 @@ fn a_restored_disk_gets_nothing_of_an_earlier_disk_of_its_name() {
     cluster.ok("disk create vm1 --size 1MiB");
     write_and_drain(&cluster, "vm1", &[0xbb; MIB]);
     let (flat, whole, identity) = (snapshot(&cluster), cluster.path("whole"), identity_of(&cluster, "vm1"));
-    tool("cp").arg("-a").arg(cluster.volumes_dir()).arg(&whole).succeeds();
+    copy_array_folder(cluster.volumes_dir(), &whole);
     cluster.ok("disk delete vm1");
 
     assert!(cluster.fails(&format!("disk restore vm1 --from {flat}")).contains(&identity));
@@ -226,6 +414,7 @@ fn a_link_in_a_snapshot_is_not_taken_for_the_volume_as_it_was() {
     write_and_drain(&cluster, "vm", &[3; MIB]);
 
     assert!(cluster.fails(&format!("disk restore vm --from {snapshot} --as old")).contains("--volume"));
+    assert!(cluster.fails(&format!("disk restore vm --from {snapshot} --as old --volume {lun}")).contains("today"));
     cluster.ok(&format!("disk restore vm --from {snapshot} --as old --volume {luns_snapshot}"));
     assert_holds(&cluster, "old", &then);
     assert_holds(&cluster, "vm", &[3; MIB]);

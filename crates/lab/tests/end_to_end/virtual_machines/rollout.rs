@@ -48,7 +48,7 @@ fn import(cluster: &Cluster, image: &str, root: &Path) -> String {
 
 /// Boots a new clone. Gives its checksum, and how many bytes the guest has read.
 fn boot(cluster: &Cluster, host: usize, image: &str) -> (String, usize) {
-    cluster.ok(&format!("disk clone vm --from {image}"));
+    cluster.ok(&format!("disk clone vm --from {image} --reuse-name"));
     let mut vm = Vm::boot(cluster, host, Layout::Raw);
     let checksum = vm.run(CHECKSUM)[..32].to_owned();
     let sectors: usize = vm.run("cat /sys/block/vda/stat").split_whitespace().nth(2).unwrap().parse().unwrap();

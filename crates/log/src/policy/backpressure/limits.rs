@@ -34,6 +34,7 @@ pub(crate) struct Limits {
     /// Takeovers that have begun, and credit that is out, may take the logs this far.
     pub ceiling_bytes: usize,
     /// Slices (R7) may take them this far, since those are sure to be destaged and dropped. The rest is for maps.
+    /// Logs that are at their ceiling leave room for a slice of one block, however small the host is.
     pub slice_bytes: usize,
     /// For the entries of all that this host's disks have yet to apply.
     pub entry_bytes: usize,
@@ -44,8 +45,10 @@ pub(crate) struct Limits {
     pub requests_in_flight: usize,
     /// A batch with fewer direct writes than this makes none (R24). A small host cuts small batches, so it asks for fewer.
     pub least_direct_writes: usize,
-    /// For disks' own fingerprints.
+    /// For disks' own fingerprints, and before those for their block maps.
     pub map_bytes: usize,
+    /// Block maps can't forget, so they may take this much. The disks with the most scattered ones then wait (R30).
+    pub block_map_bytes: usize,
     /// A larger write is numbered in pieces, so that it needs no more room at once than a small host has.
     pub piece_bytes: usize,
 }
@@ -53,19 +56,21 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(memory_bytes: usize, replicas: usize) -> Limits {
         let dirty_bytes = memory_bytes * 6 / 10 / (1 + replicas);
+        let ceiling_bytes = memory_bytes * 92 / 100;
         Limits {
             memory_bytes,
             copies: 1 + replicas,
             dirty_bytes,
             mirrored_bytes: dirty_bytes * replicas * 3 / 2,
             recovery_bytes: memory_bytes * 88 / 100,
-            ceiling_bytes: memory_bytes * 92 / 100,
-            slice_bytes: memory_bytes * 95 / 100,
+            ceiling_bytes,
+            slice_bytes: (memory_bytes * 95 / 100).max(ceiling_bytes + FULL_ENTRY_BYTES),
             entry_bytes: memory_bytes / 4,
             pass_bytes: (dirty_bytes / 4).clamp(FULL_ENTRY_BYTES, 16 << 20),
             requests_in_flight: (memory_bytes / 32 / (REQUEST_BLOCKS * BLOCK_BYTES)).clamp(16, 256),
             least_direct_writes: (memory_bytes / (16 << 20)).clamp(4, 16),
             map_bytes: memory_bytes / 10,
+            block_map_bytes: memory_bytes / 4,
             piece_bytes: (dirty_bytes / 8).clamp(FULL_ENTRY_BYTES, 64 * FULL_ENTRY_BYTES),
         }
     }

@@ -103,3 +103,11 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_fingerprint_map_keeps_nothing_of_what_it_has_removed() {
+    let mut map = FingerprintMap::default();
+    (0..1000).for_each(|n| map.insert(32 * n, block(1).fingerprint()));
+    map.remove(0..32_000, |_| ());
+    assert_eq!(map.bytes(), 0);
+}

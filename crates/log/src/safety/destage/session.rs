@@ -3,7 +3,7 @@
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::io::{Caller, Io};
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set, VolumeId,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set, Time, VolumeId,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,7 @@ pub(crate) struct Attachment {
 pub(crate) struct Session {
     me: Incarnation,
     attachment: Attachment,
+    remounted_at: Option<Time>,
     state: State,
     /// A call to etcd or the array is under way.
     calling: bool,
@@ -56,6 +57,7 @@ impl Session {
         Session {
             me,
             attachment: Attachment::default(),
+            remounted_at: None,
             state: State::None,
             calling: false,
             resting: false,
@@ -76,8 +78,14 @@ impl Session {
         self.attachment
     }
 
-    pub fn handle_remount(&mut self) {
+    pub fn handle_remount(&mut self, now: Time) {
         self.attachment.remounts += 1;
+        self.remounted_at = Some(now);
+    }
+
+    /// Whether the array has not been mounted anew since that time. None stands for a time that may be any age.
+    pub fn has_same_mount_since(&self, time: Option<Time>) -> bool {
+        self.remounted_at.is_none_or(|remounted_at| time.is_some_and(|time| remounted_at < time))
     }
 
     /// Whether none of this host's writes to the disk can still land.

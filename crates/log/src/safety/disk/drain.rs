@@ -51,7 +51,14 @@ impl Drains {
     }
 
     /// Answers those that are done, or that another host must do.
-    pub fn step(&mut self, io: &mut Io, hosts: &Hosts, view: &mut RecordView, ownership: &Ownership, clients: usize) {
+    pub fn step(
+        &mut self,
+        io: &mut Io,
+        hosts: &Hosts,
+        view: &mut RecordView,
+        ownership: &mut Ownership,
+        clients: usize,
+    ) {
         self.0.retain_mut(|drain| {
             let Some(result) = drain.result(io.me(), hosts, view, ownership, clients) else { return true };
             io.output(Output::Drained { tag: drain.tag, result });
@@ -67,7 +74,7 @@ impl Drain {
         me: Incarnation,
         hosts: &Hosts,
         view: &mut RecordView,
-        ownership: &Ownership,
+        ownership: &mut Ownership,
         clients: usize,
     ) -> Option<Result<(), DrainError>> {
         let record = view.record();
@@ -90,7 +97,11 @@ impl Drain {
                 let through = *self.through.get_or_insert(owner.contents().committed());
                 // An unused disk's record is made clean too, so that every host may be switched off afterwards.
                 let waits_for_clean_record = clients == 0 && !owner.has_uncommitted();
-                if !owner.contents().has_applied(through) || waits_for_clean_record {
+                if !owner.contents().has_applied(through) || owner.has_leftovers() || waits_for_clean_record {
+                    return None;
+                }
+                // Until a note has them, damage to a batch would hide which blocks it has put on the volume (R24).
+                if !planted!(DrainWithoutNote) && !owner.ask_for_note(through) {
                     return None;
                 }
                 // The record must have the mark (R25), which any swap records.

@@ -102,6 +102,7 @@ impl RecordView {
             record.rings = standing.rings;
         }
         change(record);
+        record.drop_spent_parting_logs();
     }
 
     /// Call as the owner, before anything that may propose.

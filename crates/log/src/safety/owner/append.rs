@@ -1,5 +1,6 @@
 //! Entries that go to a segment's peers in one message, and which peers have acknowledged them.
 
+use crate::interface::config::MAX_REPLICAS;
 use crate::interface::io::Io;
 use crate::interface::message::{Content, Message, SegmentHead};
 use crate::policy::backpressure::usage::LogSize;
@@ -57,6 +58,7 @@ impl Append {
 
     /// Waits for all the peers of a segment. What the peers of an earlier segment said no longer counts (R3).
     pub fn await_all(&mut self, peers: usize) {
+        assert!(peers <= MAX_REPLICAS, "an owner picks N peers, and the configuration limits N");
         let mut awaited = (1 << peers) - 1;
         if planted!(OldPeersCount) {
             awaited &= self.awaited;

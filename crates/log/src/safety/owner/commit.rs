@@ -50,6 +50,11 @@ impl CommitQueue {
         !self.uncommitted.is_empty()
     }
 
+    /// Whether `commit` has something to do.
+    pub fn can_commit(&self) -> bool {
+        self.uncommitted.front().is_some_and(|numbered| numbered.append.is_held_by_all())
+    }
+
     pub fn uncommitted_size(&self) -> LogSize {
         self.uncommitted_charge.size()
     }

@@ -16,6 +16,8 @@ const COUNT_BITS: u32 = 60;
 const SECOND_NOTE_SLOTS: BlockAddr = 8;
 pub const NOTES: BlockRange = 0..SECOND_NOTE_SLOTS + RINGS as u64;
 const FIRST_RING_START: BlockAddr = 16;
+/// A block that is never written. Reading it shows whether the volume can be read at all (R32).
+pub const CONTROL: BlockRange = FIRST_RING_START - 1..FIRST_RING_START;
 
 /// One header has room to list the rest of a stripe this long.
 pub(super) const LONGEST_STRIPE_BLOCKS: u64 = 96;
@@ -41,9 +43,9 @@ const MOST_RESERVE_SHARE: u64 = 3;
 /// Blocks from here on, which is 16 TiB, always count as listed.
 pub const MAPPED_BLOCKS: BlockAddr = 1 << 32;
 /// A roaring bitmap takes at most a bit for each block, and a few bytes more for each of its chunks.
-const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
+pub(super) const MAP_CHUNK_BLOCKS: u64 = 1 << 16;
 const MAP_CHUNK_BYTES: u64 = MAP_CHUNK_BLOCKS / 8 + 32;
-const MOST_MAP_BYTES_IN_NOTE: u64 = 3456;
+const MOST_MAP_BYTES_IN_NOTE: u64 = 3264;
 /// A direct write takes this share of a stripe, which is 64 KiB in the usual ring.
 const DIRECT_WRITE_SHARE: u64 = 6;
 

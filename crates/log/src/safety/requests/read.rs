@@ -1,6 +1,6 @@
 //! A read that has not been answered yet, and who waits for it.
 //!
-//! A durable flush counts as a read of no blocks, since it too must reach the owner, and be sure that it is one (R9).
+//! A flush counts as a read of no blocks, since it too must reach the owner, and be sure that it is one (R9).
 
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;

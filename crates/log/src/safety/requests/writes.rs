@@ -2,12 +2,12 @@
 //!
 //! It keeps out *ghost* writes: those that lay in a paused host while their guest was started elsewhere. The record
 //! counts each connection's first write, and a connection may write only if no other host was counted since its
-//! handshake (R10).
+//! handshake (R10). No connection outlasts a reopen (R28).
 
 use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
-use crate::safety::metadata::record::FirstWrites;
+use crate::safety::metadata::record::{FirstWrites, Record};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -90,6 +90,7 @@ struct Unanswered {
 
 struct Connection {
     count_at_handshake: u64,
+    reopen_token: u32,
     counted: bool,
     /// Its writes wait here until it is counted, so that they hold up no other connection.
     uncounted: Vec<WritePart>,
@@ -112,9 +113,9 @@ impl ClientWrites {
         self.connections.len()
     }
 
-    pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64) {
+    pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64, reopen_token: u32) {
         let (uncounted, unanswered) = Default::default();
-        let mut connection = Connection { count_at_handshake, counted: false, uncounted, unanswered };
+        let mut connection = Connection { count_at_handshake, reopen_token, counted: false, uncounted, unanswered };
         if planted!(FirstWriteNotCounted) {
             connection.counted = true;
         }
@@ -270,12 +271,13 @@ impl ClientWrites {
     }
 
     /// Closes the connections that want to write although another host has been counted since their handshake.
-    /// With no `first_writes` the disk is gone, and all are closed.
-    pub fn close_ghosts(&mut self, io: &mut Io, me: Incarnation, first_writes: Option<&FirstWrites>) {
+    /// If the disk has been deleted or reopened since, they are closed whatever they want.
+    pub fn close_ghosts(&mut self, io: &mut Io, me: Incarnation, record: &Record) {
         let is_ghost = |connection: &Connection| {
-            let Some(first_writes) = first_writes else { return true };
             let wants_to_write = !connection.unanswered.is_empty();
-            wants_to_write && !first_writes.allows(me, connection.count_at_handshake)
+            record.deleted
+                || record.reopen_token != connection.reopen_token
+                || wants_to_write && !record.first_writes.allows(me, connection.count_at_handshake)
         };
         while let Some((&id, _)) = self.connections.iter().find(|(_, connection)| is_ghost(connection)) {
             self.disconnect(id);
@@ -288,12 +290,12 @@ impl ClientWrites {
         self.connections.values().any(|connection| !connection.uncounted.is_empty())
     }
 
-    /// Adds the connections that wait with their first write to a proposal.
+    /// Adds a count to a proposal if a connection waits with its first write. It stands for all that are open, since it
+    /// follows their handshakes too. So a guest's other connections need no etcd for their first writes.
     pub fn count(&mut self, me: Incarnation, first_writes: &mut FirstWrites) {
         if self.need_counting() {
             first_writes.add(me);
-            let waiting = self.connections.iter().filter(|(_, connection)| !connection.uncounted.is_empty());
-            self.counting = Some((first_writes.count, waiting.map(|(id, _)| *id).collect()));
+            self.counting = Some((first_writes.count, self.connections.keys().copied().collect()));
         }
     }
 

@@ -1,7 +1,7 @@
 //! A host fails while its writes are on their way. The kernel's NFS client delivers them all the same, and by then
 //! another host serves the disk.
 
-use crate::harness::{MIB, Run, random_bytes, wait_until};
+use crate::harness::{MIB, Run, random_bytes, tool, wait_until};
 use crate::nfs::relay::Relay;
 use crate::nfs::site::{PAST_A_TAKEOVER, Site};
 use blockpool_lab::cluster::Node;
@@ -82,4 +82,17 @@ fn a_host_dies_with_writes_in_flight_and_the_operator_reports_it_off() {
         site.ok("fence host-0 --powered-off");
     };
     fail_with_writes_in_flight(|site| site.signal(OWNER, libc::SIGKILL), report);
+}
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn a_mount_is_unmounted_by_force_with_writes_in_flight() {
+    let unmount = |site: &Site| {
+        // The daemon would send the writes again, and a fence would then wait for those.
+        site.pause_daemon(OWNER);
+        // It fails, since the mount is in use, but only after it has ended every call that waits for the server.
+        tool("umount").args(["-i", "-c", "--force", "/nfs/host-0"]).start().finish();
+        site.kill_daemon(OWNER).unwrap();
+    };
+    fail_with_writes_in_flight(unmount, |site| site.restart(OWNER).unwrap());
 }

@@ -3,4 +3,6 @@
 mod crashes;
 mod moves;
 mod names;
+mod options;
 mod outages;
+mod recovery;

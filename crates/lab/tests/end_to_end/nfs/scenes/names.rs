@@ -24,7 +24,7 @@ fn a_disk_is_deleted_and_created_again() {
     // A client that removes a file which it has open behaves differently from one that doesn't have it open.
     for (seed, client) in ["host-0", "operator", "host-2"].into_iter().enumerate() {
         site.operate_on(client);
-        site.ok("disk create vm --size 3MiB");
+        site.ok("disk create vm --size 3MiB --reuse-name");
         site.assert_serves(2, "vm", &vec![0; 3 * MIB]);
         write_through_every_host(&site, "vm", 3 * MIB, seed as u64);
         site.connect(1, "vm").write(0, &random_bytes(9, MIB));
@@ -43,7 +43,7 @@ fn a_new_disk_shows_nothing_of_the_one_that_had_its_name_a_moment_ago() {
     site.ok("disk create vm --size 3MiB");
     write_through_every_host(&site, "vm", 3 * MIB, 1);
     site.ok("disk delete vm");
-    site.ok("disk create vm --size 3MiB");
+    site.ok("disk create vm --size 3MiB --reuse-name");
 
     site.assert_serves(2, "vm", &vec![0; 3 * MIB]);
     let content = write_through_every_host(&site, "vm", 3 * MIB, 2);
@@ -89,7 +89,7 @@ fn an_image_is_replaced() {
         site.import_anew("golden", &golden);
         site.assert_exports("golden", &golden);
         (0..HOSTS).for_each(|host| site.assert_serves(host, "golden", &golden));
-        site.ok("disk clone vm --from golden");
+        site.ok("disk clone vm --from golden --reuse-name");
         site.assert_holds(1, "vm", &golden);
         site.ok("disk delete vm");
         site.ok("image delete golden");

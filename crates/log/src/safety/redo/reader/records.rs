@@ -24,7 +24,7 @@ impl RecordsReader {
     }
 
     /// Whether this is the read that it waits for.
-    pub fn take_read(&mut self, range: &BlockRange) -> bool {
+    fn take_read(&mut self, range: &BlockRange) -> bool {
         self.next_piece() == *range && std::mem::take(&mut self.is_asked)
     }
 

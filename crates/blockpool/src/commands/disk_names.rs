@@ -1,0 +1,56 @@
+//! Keeping a VM from reaching the next disk of its name (R33).
+//!
+//! QEMU reconnects by name, and only at its next request. A quiet VM whose connection has been cut is therefore no
+//! client, and its disk can be removed. So a removed disk's name goes to other content only on the operator's word.
+//!
+//! The memory is a key in etcd, which the swap that removes the disk also writes. It needs no room on the array.
+//! The array gets a copy afterwards, which counts wherever etcd has no such key.
+
+use super::{NameReuse, Operator};
+use anyhow::{Result, ensure};
+use blockpool_array::former_names;
+use blockpool_cluster::etcd::{Claimed, FormerDisk};
+
+/// How a command comes by the content that it gives a name.
+#[derive(Clone, Copy)]
+pub(super) enum Heir {
+    New,
+    /// After a release, this is the disk's own volume.
+    Adopted,
+    /// To put a snapshot in a disk's place, the disk is deleted first.
+    Restored,
+}
+
+impl Operator {
+    /// Call this as soon as the name is claimed. It gives the name back if it refuses.
+    pub(super) async fn ensure_no_vm_awaits(&self, claimed: &Claimed, heir: Heir) -> Result<()> {
+        let name = &claimed.name;
+        // A host refuses the VMs that it can recognise (`daemon/plain_names.rs`).
+        let may_inherit = |former: FormerDisk| match heir {
+            Heir::New => false,
+            Heir::Adopted => former.was_released,
+            Heir::Restored => former.hosts_were_steady,
+        };
+        let check = async {
+            if self.name_reuse == NameReuse::Allow {
+                return Ok(());
+            }
+            let Some(former) = self.former_disk(name).await? else { return Ok(()) };
+            ensure!(
+                may_inherit(former) && !self.etcd.has_unknown_clients().await?,
+                "an earlier disk was named {name}, and if its VM still runs or is paused, that would reconnect to this \
+                 one; choose another name, or make sure that the VM is stopped and add --reuse-name"
+            );
+            Ok(())
+        };
+        self.claims().or_undo(claimed, check).await
+    }
+
+    async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>> {
+        if let Some(former) = self.etcd.former_disk(name).await? {
+            return Ok(Some(former));
+        }
+        let on_array = former_names::were_all_released(&self.array, name).await?;
+        Ok(on_array.map(|was_released| FormerDisk { was_released, hosts_were_steady: false }))
+    }
+}

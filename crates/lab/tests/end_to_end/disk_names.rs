@@ -1,0 +1,78 @@
+//! A VM that has lost its connection asks for its disk by name again, and must not get another (R33).
+
+use crate::harness::{Cluster, MIB, nbd, random_bytes, wait_until};
+use crate::redo_logs::restoring::snapshot;
+use blockpool_lab::cluster::{Backend, Node};
+use std::fs;
+use std::time::Duration;
+
+fn can_reconnect(cluster: &Cluster, disk: &str) -> bool {
+    nbd::Client::negotiating(&cluster.socket(0)).go(disk.as_bytes()).unwrap() == nbd::REPLY_ACK
+}
+
+#[tokio::test]
+async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothing_else_unasked() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    let (content, file) = (random_bytes(1, MIB), cluster.volumes_dir().join("vm"));
+    cluster.import("golden", &content);
+    cluster.ok("disk clone vm other --from golden");
+    let (snapshot, _quiet) = (snapshot(&cluster), cluster.connect(0, "vm"));
+    cluster.kill(Node::Host(0)).unwrap();
+    cluster.start(Node::Host(0)).unwrap();
+    cluster.wait_until_serving(Node::Host(0)).unwrap();
+    cluster.ok("disk delete vm");
+    // A VM may be paused for longer than a tombstone is kept.
+    cluster.connect_etcd().await.prune_tombstones(Duration::ZERO).await.unwrap();
+
+    let assert_refused = |command: &str| {
+        assert!(cluster.fails(command).contains("--reuse-name"), "{command}");
+        assert!(!can_reconnect(&cluster, "vm"), "{command}");
+    };
+    assert_refused("disk create vm --size 1MiB");
+    assert_refused("disk clone vm --from golden");
+    assert_refused(&format!("image import vm {}", cluster.path("golden.raw")));
+    assert_refused(&format!("disk restore vm --from {snapshot}"));
+    assert_refused(&format!("disk restore other --from {snapshot} --as vm"));
+    assert!(!file.exists());
+    fs::write(&file, &content).unwrap();
+    ["disk adopt vm", "image adopt vm"].into_iter().for_each(assert_refused);
+    cluster.ok("disk adopt vm --reuse-name");
+    cluster.assert_holds(0, "vm", &content);
+
+    // A released disk may come back, and no other may come in its place.
+    cluster.ok("disk release vm");
+    cluster.ok("disk adopt vm");
+    cluster.ok("disk release vm");
+    fs::remove_file(&file).unwrap();
+    assert_refused("disk create vm --size 1MiB");
+}
+
+#[test]
+fn a_disk_that_was_deleted_while_a_host_was_cut_off_is_not_restored_in_place_unasked() {
+    let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
+    cluster.ok("disk create vm --size 1MiB");
+    let restore = format!("disk restore vm --from {}", snapshot(&cluster));
+    let _unseen = cluster.connect(2, "vm");
+    cluster.pause(Node::Host(2));
+    wait_until("it has expired", || cluster.metrics(0).sum("blockpool_members") == 2.0);
+    cluster.ok("disk delete vm");
+    assert!(cluster.fails(&restore).contains("--reuse-name"));
+    cluster.ok(&format!("{restore} --reuse-name"));
+}
+
+#[test]
+fn names_are_remembered_when_etcd_is_lost() {
+    for backend in [Backend::StandIn, Backend::Files] {
+        let cluster = Cluster::with(|spec| spec.backend = backend);
+        ["gone", "kept"].iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
+        cluster.ok("disk delete gone");
+        cluster.ok("disk release kept");
+        cluster.kill_all_hosts().unwrap();
+        cluster.lose_etcd();
+        cluster.ok("recover --abandon-hosts");
+        cluster.start_all_hosts().unwrap();
+        assert!(cluster.fails("disk create gone --size 1MiB").contains("--reuse-name"));
+        cluster.ok("disk create gone --size 1MiB --reuse-name");
+        cluster.ok("disk adopt kept");
+    }
+}

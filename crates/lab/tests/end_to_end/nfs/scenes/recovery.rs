@@ -1,0 +1,27 @@
+//! Saved logs are written on one client, merged on a second, and read on a third.
+
+use crate::harness::{MIB, random_bytes};
+use crate::nfs::site::Site;
+use blockpool_lab::cluster::Node;
+
+#[test]
+#[ignore = "played inside the NFS machine"]
+fn etcd_is_lost_and_then_the_owners_daemon() {
+    let site = Site::start();
+    site.ok("disk create vm --size 1MiB");
+    let (mut guest, content) = (site.connect(0, "vm"), random_bytes(1, MIB));
+    guest.write(0, &[1; MIB]);
+    site.lose_etcd();
+    guest.write(0, &content);
+    site.kill_daemon(Node::Host(0)).unwrap();
+
+    assert!(site.ok("recover --abandon-hosts").contains("so none is lost"));
+    for host in [1, 2].map(Node::Host) {
+        site.wait_for_exit(host).unwrap();
+    }
+    (0..3).for_each(|host| site.restart(Node::Host(host)).unwrap());
+    site.ok("disk reopen --all --accept-data-loss");
+    site.assert_serves(2, "vm", &content);
+    site.assert_exports("vm", &content);
+    site.finish();
+}

@@ -1,0 +1,346 @@
+//! Reopen gives up only what the operator was shown, and no VM from before the loss reaches the reopened disk (R28).
+
+use crate::harness::{Cluster, MIB, Run, assert_same, nbd, random_bytes, tool, wait_until};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
+use std::time::Duration;
+
+const REOPEN: &str = "disk reopen vm --accept-data-loss";
+const REOPEN_ALL: &str = "disk reopen --all --accept-data-loss";
+const DISK_BYTES: usize = 32 * MIB;
+
+/// Nothing is logged unless a drain or a durable flush asks for it.
+fn cluster_with_disk(backend: Backend, namespaces: bool) -> Cluster {
+    let cluster = Cluster::with(|spec| {
+        (spec.backend, spec.hosts, spec.namespaces) = (backend, 4, namespaces);
+        spec.settings = vec!["redo.interval='1h'".into()];
+    });
+    cluster.ok(&format!("disk create vm --size {DISK_BYTES}"));
+    cluster
+}
+
+fn status(cluster: &Cluster) -> String {
+    cluster.command(&["status"]).start().finish().stdout
+}
+
+fn holders(cluster: &Cluster) -> [Node; 2] {
+    let row = cluster.disk("vm");
+    [&row["owner"], &row["peers"][0]].map(|name| cluster.node(name.as_str().unwrap()).unwrap())
+}
+
+fn bystander(holders: &[Node]) -> usize {
+    (0..4).find(|host| !holders.contains(&Node::Host(*host))).unwrap()
+}
+
+/// A guest's write is acknowledged, and then lost with all hosts. Gives what the disk still holds.
+fn lose_a_write(cluster: &Cluster, export: &str) -> Vec<u8> {
+    let (mut guest, mut content) = (cluster.connect(0, export), vec![0; DISK_BYTES]);
+    content[..4096].fill(1);
+    guest.write(0, &content[..4096]);
+    cluster.ok("drain");
+    guest.write(0, &[2; 4096]);
+    cluster.kill_all_hosts().unwrap();
+    cluster.start_all_hosts().unwrap();
+    cluster.wait_for_state("vm", "waiting");
+    content
+}
+
+#[track_caller]
+fn assert_holds(cluster: &Cluster, host: usize, content: &[u8]) {
+    assert_same("the disk", &cluster.content(&cluster.uri(host, "vm")), content);
+}
+
+/// Gives the guest, and what the disk holds. That is in the redo log, and too little to be applied yet.
+fn flush_durably(cluster: &Cluster) -> (nbd::Client, Vec<u8>) {
+    cluster.ok("disk durable-flush vm on");
+    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    for offset in (1..20).map(|mib| mib * MIB) {
+        content[offset..][..4096].copy_from_slice(&random_bytes(offset as u64, 4096));
+        guest.write(offset, &content[offset..][..4096]);
+    }
+    guest.flush();
+    (guest, content)
+}
+
+#[test]
+fn an_array_that_fails_reads_after_a_power_cut_costs_no_flushed_write() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Mount, false);
+    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
+    let (_guest, content) = flush_durably(&cluster);
+    cluster.kill_all_hosts().unwrap();
+    cluster.break_mount(MountFault::Fail, Scope::volume(&redo_log)).unwrap();
+    cluster.start_all_hosts().unwrap();
+    cluster.wait_for_state("vm", "waiting");
+
+    assert!(cluster.fails(REOPEN).contains("the redo log can't be read"));
+    assert!(cluster.fails(REOPEN_ALL).contains("name the disk"));
+    cluster.heal_mounts(None).unwrap();
+    assert_holds(&cluster, 1, &content);
+    assert_eq!(cluster.disk("vm")["redo_log"], redo_log);
+}
+
+#[test]
+fn a_redo_log_that_only_the_operators_machine_misses_after_a_recovery_is_kept() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Mount, false);
+    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
+    let (_guest, content) = flush_durably(&cluster);
+    cluster.kill_all_hosts().unwrap();
+    cluster.lose_etcd();
+    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    cluster.start_all_hosts().unwrap();
+    let scope = Scope { mount: Some(OPERATORS_MOUNT.into()), ..Scope::volume(&redo_log) };
+    cluster.break_mount(MountFault::Vanish, scope).unwrap();
+
+    cluster.command(&Vec::from_iter(REOPEN_ALL.split(' '))).start().finish();
+    cluster.heal_mounts(None).unwrap();
+    assert_eq!(cluster.disk("vm")["redo_log"], redo_log);
+    assert_holds(&cluster, 1, &content);
+}
+
+#[test]
+fn blocks_that_only_the_owner_fails_to_read_are_not_given_up() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Mount, false);
+    let redo_log = cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned();
+    let (first_guest, content) = flush_durably(&cluster);
+    // This host has none of the blocks in memory, and must read them back from the ring.
+    let owner = bystander(&holders(&cluster));
+    let mut guest = cluster.connect(owner, "vm");
+    guest.write(0, &content[..4096]);
+    guest.flush();
+    let scope = Scope { mount: Some(format!("host-{owner}")), ..Scope::volume(&redo_log) };
+    cluster.break_mount(MountFault::Fail, scope).unwrap();
+    drop((first_guest, guest));
+    // A host that can read nothing blames no block (R32), and reports the redo log only once it checks that for a drain.
+    assert!(cluster.fails("drain").contains("the redo log can't be read"));
+
+    assert!(cluster.fails(REOPEN).contains("check its owner's path to the array"));
+    cluster.heal_mounts(None).unwrap();
+    assert_holds(&cluster, 0, &content);
+}
+
+#[test]
+fn a_disk_is_not_reopened_under_a_guest_that_has_outlived_the_loss() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let content = lose_a_write(&cluster, "vm");
+    let mut guest = cluster.connect(0, "vm");
+    guest.start_write(MIB, &[3; 4096]);
+    assert!(cluster.fails(REOPEN_ALL).contains("in use on host-0"));
+    assert_eq!(cluster.disk("vm")["state"], "waiting");
+    drop(guest);
+    cluster.ok(REOPEN_ALL);
+    assert_holds(&cluster, 1, &content);
+}
+
+#[test]
+fn reopen_gives_a_guest_that_has_outlived_its_daemon_time_to_reconnect() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let content = lose_a_write(&cluster, "vm");
+    cluster.restart_daemon(Node::Host(0)).unwrap();
+    let mut reopen = cluster.command(&Vec::from_iter(REOPEN.split(' '))).start();
+    // As QEMU pauses between its tries.
+    std::thread::sleep(Duration::from_secs(4));
+    let mut guest = cluster.connect(0, "vm");
+    guest.start_write(MIB, &[3; 4096]);
+    let refusal = reopen.finish();
+    assert!(!refusal.status.success() && refusal.stderr.contains("in use on host-0"), "{refusal:?}");
+    drop(guest);
+    cluster.ok(REOPEN);
+    assert_holds(&cluster, 1, &content);
+}
+
+#[test]
+fn what_stopped_vms_have_left_waiting_does_not_land_on_the_reopened_disk() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let content = lose_a_write(&cluster, "vm");
+    let mut polite = cluster.connect(0, "vm");
+    polite.start_write(MIB, &[3; 4096]);
+    polite.send(&nbd::request(nbd::DISCONNECT, 0, 0)).unwrap();
+    // This one writes until its host has stopped reading, and so can't see that it hangs up.
+    let mut killed = cluster.connect(1, "vm");
+    killed.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let write = [nbd::request(nbd::WRITE, 2 * MIB as u64, MIB as u32), vec![4; MIB]].concat();
+    while killed.send(&write).is_ok() {}
+    drop((polite, killed));
+
+    cluster.ok(REOPEN_ALL);
+    assert_holds(&cluster, 2, &content);
+}
+
+#[test]
+fn a_host_that_missed_the_reopen_closes_its_connections_from_before() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let content = lose_a_write(&cluster, "vm");
+    let [mut writer, mut reader] = [3, 3].map(|host| cluster.connect(host, "vm"));
+    cluster.pause(Node::Host(3));
+    writer.start_write(MIB, &[3; 4096]);
+    reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
+    wait_until("the host is missed", || status(&cluster).contains("host-3: down"));
+    cluster.ok(REOPEN);
+    cluster.resume(Node::Host(3));
+
+    assert!(writer.reply().is_err() && reader.reply().is_err(), "a guest from before the loss was answered");
+    assert_holds(&cluster, 1, &content);
+}
+
+#[test]
+fn a_vm_that_reconnects_by_its_pinned_name_is_refused_after_a_reopen_or_a_recovery() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let pinned_name = || cluster.disk("vm")["pinned_name"].as_str().unwrap().to_owned();
+    let is_served =
+        |name: &String| nbd::Client::negotiating(&cluster.socket(0)).go(name.as_bytes()).unwrap() == nbd::REPLY_ACK;
+    let first = pinned_name();
+    let content = lose_a_write(&cluster, &first);
+    cluster.ok(REOPEN);
+    let second = pinned_name();
+    assert_eq!([&first, &second].map(is_served), [false, true]);
+
+    cluster.kill_all_hosts().unwrap();
+    cluster.lose_etcd();
+    cluster.ok("recover --abandon-hosts --accept-data-loss");
+    cluster.start_all_hosts().unwrap();
+    assert_eq!([&first, &second].map(is_served), [false, false]);
+    assert_same("the disk", &cluster.connect(1, &pinned_name()).read(0, MIB), &content[..MIB]);
+}
+
+/// Their rack still reaches etcd and the array. Gives the guest, what the disk holds, and those hosts.
+fn cut_the_holders_off(cluster: &Cluster) -> (nbd::Client, Vec<u8>, [Node; 2]) {
+    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    content[..4096].fill(7);
+    guest.write(0, &content[..4096]);
+    let holders = holders(cluster);
+    let others: Vec<Node> = (0..4).map(Node::Host).filter(|host| !holders.contains(host)).collect();
+    cluster.cut(&holders, &others).unwrap();
+    route_from_operator(cluster, "add", &holders);
+    (guest, content, holders)
+}
+
+fn route_from_operator(cluster: &Cluster, verb: &str, hosts: &[Node]) {
+    for host in cluster.hosts().iter().filter(|host| hosts.contains(&cluster.node(&host.name).unwrap())) {
+        let address = host.address.ip().to_string();
+        cluster.within_network(|| Ok(tool("ip").args(["route", verb, "blackhole", &address]).succeeds())).unwrap();
+    }
+}
+
+#[test]
+fn a_member_that_the_operator_cannot_reach_keeps_its_log() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Files, true);
+    let (_guest, content, holders) = cut_the_holders_off(&cluster);
+    let mut restarted = cluster.connect(bystander(&holders), "vm");
+    restarted.start_write(MIB, &content[MIB..][..4096]);
+    cluster.wait_for_state("vm", "waiting");
+    drop(restarted);
+
+    assert!(cluster.fails(REOPEN_ALL).contains("still runs"));
+    cluster.heal().unwrap();
+    route_from_operator(&cluster, "delete", &holders);
+    assert_holds(&cluster, bystander(&holders), &content);
+}
+
+#[test]
+fn a_drain_outlasts_a_takeover_that_waits_for_the_log_of_hosts_that_run() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Files, true);
+    let (_guest, content, holders) = cut_the_holders_off(&cluster);
+    let mut restarted = cluster.connect(bystander(&holders), "vm");
+    restarted.start_write(MIB, &content[MIB..][..4096]);
+    cluster.wait_for_state("vm", "waiting");
+
+    let mut drain = cluster.command(&["drain", "vm"]).start();
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    cluster.heal().unwrap();
+    route_from_operator(&cluster, "delete", &holders);
+    drain.succeeds();
+    assert_holds(&cluster, bystander(&holders), &content);
+}
+
+#[test]
+fn paused_hosts_keep_their_log() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    content[..4096].fill(7);
+    guest.write(0, &content[..4096]);
+    let holders = holders(&cluster);
+    holders.iter().for_each(|holder| cluster.pause(*holder));
+    cluster.wait_for_state("vm", "waiting");
+
+    assert!(cluster.fails(REOPEN_ALL).contains("is paused or hangs"));
+    holders.iter().for_each(|holder| cluster.resume(*holder));
+    assert_holds(&cluster, bystander(&holders), &content);
+}
+
+#[test]
+fn a_member_that_the_operator_cannot_reach_may_have_a_guest() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Files, true);
+    let content = lose_a_write(&cluster, "vm");
+    route_from_operator(&cluster, "add", &[Node::Host(0)]);
+    assert!(cluster.fails(REOPEN).contains("can't tell whether"));
+    route_from_operator(&cluster, "delete", &[Node::Host(0)]);
+    cluster.ok(REOPEN);
+    assert_holds(&cluster, 1, &content);
+}
+
+#[test]
+fn status_warns_against_powering_off_a_silent_member_with_the_only_copy() {
+    if !Ability::Namespaces.is_here_or_skip() {
+        return;
+    }
+    let cluster = cluster_with_disk(Backend::Files, true);
+    let _scene = cut_the_holders_off(&cluster);
+    let said = status(&cluster);
+    assert!(said.contains("host-0 is silent") && said.contains("don't power off or restart host-0"), "{said}");
+}
+
+#[test]
+fn a_reopen_that_had_to_wait_for_a_fence_succeeds_when_it_is_run_again() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let (_guest, content) = flush_durably(&cluster);
+    cluster.kill_all_hosts().unwrap();
+    (1..4).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
+    cluster.wait_for_state("vm", "waiting");
+    let refusal = cluster.fails(REOPEN);
+    cluster.ok("fence host-0 --powered-off");
+    wait_until("the disk is served", || ["clean", "dirty"].contains(&cluster.disk("vm")["state"].as_str().unwrap()));
+
+    cluster.ok(REOPEN);
+    cluster.ok(REOPEN_ALL);
+    assert!(refusal.contains("disk vm is reopened, but waiting for host-0 to be fenced"), "{refusal}");
+    assert_holds(&cluster, 1, &content);
+    cluster.connect(1, "vm").write(0, &[5; 4096]);
+    assert!(cluster.fails(REOPEN).contains("nothing to reopen"));
+}
+
+#[test]
+fn a_process_gets_the_plain_name_after_a_reopen_only_if_it_had_hung_up_by_itself() {
+    let cluster = cluster_with_disk(Backend::Files, false);
+    let is_served = |host| nbd::Client::negotiating(&cluster.socket(host)).go(b"vm").unwrap() == nbd::REPLY_ACK;
+    drop(cluster.connect(1, "vm"));
+    let file = format!("{}.clients/{}/vm", cluster.socket(1).display(), std::process::id());
+    wait_until("the hang-up is noticed", || !std::path::Path::new(&file).exists());
+    // Of its two connections to this host, it ends only one.
+    let (_idle, ended) = (cluster.connect(2, "vm"), cluster.connect(2, "vm"));
+    drop(ended);
+    lose_a_write(&cluster, "vm");
+    cluster.ok(REOPEN);
+    assert_eq!([0, 1, 2, 3].map(is_served), [false, true, false, true]);
+    let pinned_name = cluster.disk("vm")["pinned_name"].as_str().unwrap().to_owned();
+    cluster.connect(0, &pinned_name).write(0, &[3; 4096]);
+    assert!(!is_served(0));
+}

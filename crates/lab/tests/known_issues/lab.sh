@@ -1,0 +1,118 @@
+# Sourced by each script: a lab in a temporary folder, and guests. KEEP=1 keeps the folder.
+set -u
+BIN=${BLOCKPOOL_BIN:?set BLOCKPOOL_BIN to the folder of blockpool and blockpool-lab}
+W=$(mktemp -d "${TMPDIR:-/tmp}/bp.XXXXXX"); L=$W/lab; V=$L/volumes
+export BLOCKPOOL_CONFIG=$L/blockpool.toml PATH=$PATH:/usr/sbin:/sbin
+HERE=$(cd "$(dirname "$0")" && pwd) M=$((1 << 20))
+guests=()
+
+# kill_own PID...: those that are still this script's children. Pids come round within a minute, and may then be another lab's.
+kill_own() { local p; for p; do ! grep -qsx "PPid:.$$" "/proc/$p/status" || kill -9 "$p" 2>/dev/null; done; }
+extra_cleanup() { :; }
+finish() {
+  kill_own "${guests[@]}"
+  extra_cleanup
+  "$BIN/blockpool-lab" down "$L" >/dev/null 2>&1
+  [ -n "${KEEP:-}" ] || rm -rf "$W"
+}
+trap finish EXIT
+
+up() { "$BIN/blockpool-lab" up "$L" --backend "${BACKEND:-files}" "$@" >/dev/null || exit 2; keep_ports; }
+# A lab's claim on its ports ends with its last process, and some scripts kill them all. So the script joins it (see ports.rs).
+keep_ports() {
+  local lock; exec {lock}</tmp/blockpool-lab.ports
+  grep -oE '127\.0\.0\.1:[0-9]+' "$L/lab.json" | cut -d: -f2 | /usr/bin/python3 -c 'import fcntl,struct,sys
+for port in sys.stdin: fcntl.fcntl(int(sys.argv[1]), fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, int(port), 1, 0))' $lock
+}
+bp() { "$BIN/blockpool" "$@"; }
+lab() { "$BIN/blockpool-lab" "$1" "$L" "${@:2}" >/dev/null; }
+# within SECONDS COMMAND...: a command of blockpool's with a time limit
+within() { timeout "$1" "$BIN/blockpool" "${@:2}"; }
+# await SECONDS COMMAND...: until it succeeds
+await() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.2; done; }
+# field DISK NAME: of the list of disks
+field() { bp disk list --json | /usr/bin/python3 -c 'import json,sys; print(*[d[sys.argv[2]] for d in json.load(sys.stdin) if d["name"]==sys.argv[1]])' "$@"; }
+has() { [ "$(field "$1" "$2")" = "$3" ]; }
+pid() { grep -o '"pid": [0-9]*' "$L/run/$1.json" | cut -d' ' -f2; }
+uri() { echo "nbd+unix:///$2?socket=$L/sockets/host-$1.sock"; }
+disks() { bp disk list --json | /usr/bin/python3 -c "import json,sys
+for d in json.load(sys.stdin): print(d['name'], d['state'], d['owner'], ','.join(d['peers']), 'short=%s' % d['short_of_copies'])"; }
+hosts() { ls "$L/config" | sed -n 's/\.toml$//p'; }
+is_gone() { ! grep -qs '^State:.[RSDT]' "/proc/$1/status"; }
+is_stopped() { grep -qs '^State:.T' "/proc/$1/status"; }
+is_ended() { ! grep -qs '^State:.[RSD]' "/proc/$(pid "$1")/status"; }
+
+# Guests
+
+# io HOST DISK COMMAND...
+io() { local h=$1 d=$2 a=(); shift 2; for c; do a+=(-c "$c"); done; timeout "${T:-20}" qemu-io ${RO:+-r} -f raw "${a[@]}" "$(uri "$h" "$d")"; }
+# guest HOST DISK: writes 4 KiB of sevens, and stays connected.
+guest() { qemu-io -f raw -c "write -P 7 0 4k" -c 'sleep 600000' "$(uri "$1" "$2")" >/dev/null 2>&1 & guests+=($!); disown; }
+# vm HOST DISK COMMAND...: runs the commands, flushes, and stays connected.
+vm() {
+  local h=$1 d=$2 a=() out; shift 2; for c; do a+=(-c "$c"); done; out=$(mktemp "$W/vm.XXXX")
+  stdbuf -oL qemu-io -f raw "${a[@]}" -c flush -c length -c 'sleep 600000' "$(uri "$h" "$d")" >"$out" 2>&1 & guests+=($!); disown
+  for _ in $(seq 300); do grep -qE '^[0-9.]+ [KMGT]iB$' "$out" && return; sleep 0.1; done; exit 2
+}
+stop_vms() { kill_own "${guests[@]}"; guests=(); sleep 0.5; }
+# seen HOST DISK OFFSET LENGTH BYTE: how many bytes that a guest reads there are not BYTE
+seen() { timeout 30 nbdcopy "$(uri "$1" "$2")" "$W/seen" && differing "$W/seen" "$3" "$4" "$5" || echo unreadable; }
+
+# connect GUEST HOST DISK: a guest that stays connected. `ask GUEST COMMAND` prints its answer, or `hung`; `must` demands `ok`. See guest.py.
+declare -A to_guest from_guest guest_pid
+connect() {
+  local in out; rm -f "$W/$1".{in,out}; mkfifo "$W/$1".{in,out}; exec {in}<>"$W/$1.in" {out}<>"$W/$1.out"
+  /usr/bin/python3 "$HERE/guest.py" "$(uri "$2" "$3")" <"$W/$1.in" >"$W/$1.out" 2>/dev/null & guests+=($!); guest_pid[$1]=$!; disown
+  to_guest[$1]=$in from_guest[$1]=$out; [ "$(answer "$1")" = ok ] || exit 2
+}
+tell() { echo "${*:2}" >&"${to_guest[$1]}"; }
+answer() { local line; read -r -t "${T:-20}" line <&"${from_guest[$1]}" && echo "$line" || echo hung; }
+ask() { tell "$@"; answer "$1"; }
+must() { [ "$(ask "$@")" = ok ] || { echo "the guest can't ${*:2}"; exit 2; }; }
+hang_up() { kill_own "${guest_pid[$1]}"; sleep 0.2; }
+
+# Files
+
+# differing FILE OFFSET LENGTH BYTE: how many bytes there are not BYTE
+differing() { /usr/bin/python3 -c 'import sys; f=open(sys.argv[1],"rb"); o,n,b=map(lambda x:int(x,0),sys.argv[2:]); f.seek(o); print(n-f.read(n).count(b))' "$@"; }
+fill() { /usr/bin/python3 -c 'import sys; open(sys.argv[1],"wb").write(bytes([int(sys.argv[3],0)])*int(sys.argv[2],0))' "$@"; }
+# flip FILE OFFSET: one bit
+flip() { /usr/bin/python3 -c 'import sys; f=open(sys.argv[1],"r+b"); o=int(sys.argv[2]); f.seek(o); b=f.read(1)[0]; f.seek(o); f.write(bytes([b^1]))' "$@"; }
+# snapshot FOLDER: of an array that nothing is writing just now.
+snapshot() { mkdir "$1" && cp --sparse=always "$V"/* "$1" || exit 2; }
+# put_back SNAPSHOT NAME...: overwrites these files of the array in place, as a NAS does when it reverts to a snapshot
+put_back() { local f; for f in "${@:2}"; do cp --sparse=always "$1/$f" "$V/$f" || exit 2; done; }
+# new_files NAME COMMAND...: runs a command of blockpool's, and lists the files that it adds to the array in $W/NAME.files
+new_files() { ls -d "$V"/* >"$W/before"; bp "${@:2}" || exit 2; ls -d "$V"/* | grep -vxFf "$W/before" >"$W/$1.files"; }
+# drop_digest NAME...: from the manifests in these lists
+drop_digest() { local n; for n; do /usr/bin/python3 "$HERE/drop_digest.py" $(grep _manifest "$W/$n.files") || exit 2; done; }
+# shim NAME <SOURCE: builds a library for LD_PRELOAD
+shim() { cc -shared -fPIC -D_GNU_SOURCE -o "$W/$1.so" -x c - || exit 2; }
+
+# Faults
+
+power_cut() {
+  local h; for h in $(hosts); do kill -STOP "$(pid $h)"; done
+  for h in $(hosts); do "$BIN/blockpool-lab" power-off "$L" $h >/dev/null || exit 2; done; stop_vms
+}
+# is_sent_to HOST BYTES: so much waits unread in one connection of that daemon, which is paused
+is_sent_to() { /usr/bin/python3 -c 'import glob,os,sys
+own = {os.readlink(fd) for fd in glob.glob(f"/proc/{sys.argv[1]}/fd/*")}
+rows = [line.split() for line in open(f"/proc/{sys.argv[1]}/net/tcp")][1:]
+sys.exit(not any(f"socket:[{row[9]}]" in own and int(row[4][9:], 16) >= int(sys.argv[2]) for row in rows))' "$(pid "$1")" "$2"; }
+start_hosts() { local h; for h in $(hosts); do "$BIN/blockpool-lab" restart "$L" $h --kill >/dev/null || exit 2; done; }
+etcd_ctl() {
+  local t=$L/tls/operator
+  etcdctl --endpoints "$(grep -o 'https://[0-9.:]*' "$BLOCKPOOL_CONFIG" | head -1)" --cacert $t/ca.pem --cert $t/cert.pem --key $t/key.pem "$@"
+}
+empty_etcd() { etcd_ctl del --prefix /blockpool/ >/dev/null || exit 2; }
+kill_etcd() { kill -9 "$(pid etcd-0)"; }
+# "Empty etcd" in docs/recovery.md
+new_etcd() { sleep 0.3; rm -rf "$L/etcd/etcd-0"; lab restart etcd-0 --kill || exit 2; }
+# Follows docs/recovery.md to the end. Hosts that are named were switched off, and come back.
+recover_by_the_guide() {
+  local h
+  if ! bp recover; then echo "-- so, as the guide says:"; bp recover --abandon-hosts || exit 2; fi
+  for h in $(hosts); do await 10 is_ended "$h"; lab restart "$h" --kill || exit 2; done
+  within 90 disk reopen --all --accept-data-loss
+}

@@ -1,0 +1,190 @@
+//! The README's known issues, as tests that are expected to fail.
+//!
+//! Each is a script in this folder, whose first lines say what should hold. It exits with 1 while its bug is there, with
+//! 0 once it is gone, and with 2 if it couldn't set its scene. A test here passes only if its script exits with 1 and
+//! ends on the line that tells of that very bug. Once a bug is fixed, its script is marked so and must exit with 0.
+//!
+//! To run one by hand: `BLOCKPOOL_BIN=target/debug crates/lab/tests/known_issues/NAME`.
+
+use Bug::{Fixed, Open};
+use blockpool_lab::abilities::Ability::{self, Fuse, LoopDevices, Namespaces, Root};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::RwLock;
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues");
+const README: &str = include_str!("../../../../README.md");
+/// These judge a fraction of a second, so no other script runs beside them.
+const TIMED: [&str; 1] = ["handover-waits-for-notices"];
+
+#[derive(PartialEq)]
+enum Bug {
+    /// With an extended regular expression for the script's last line.
+    Open(&'static str),
+    Fixed,
+}
+
+/// Each test's script, what it needs, and the state of its bug.
+macro_rules! scripts {
+    ($($name:ident, $needs:expr, $bug:expr;)*) => {
+        const SCRIPTS: &[(&str, Bug)] = &[$((stringify!($name), $bug)),*];
+        $(#[test] fn $name() { play(&stringify!($name).replace('_', "-"), &$needs, $bug) })*
+    };
+}
+
+scripts! {
+    changed_image_served, [], Fixed;
+    unindexed_image_changes, [], Fixed;
+    older_image_is_unchecked, [], Open("read wrong: [1-9]");
+    lost_manifest_loses_digest, [], Fixed;
+    older_clone_loses_digest, [], Fixed;
+    rollback_in_place, [], Fixed;
+    old_volume_passes, [], Fixed;
+    bytes_past_the_end_stop_disk, [], Fixed;
+    rotten_witness_costs_the_log, [], Fixed;
+    read_error_costs_the_log, [], Fixed;
+    rollback_taken_for_rot, [], Fixed;
+    waiver_outlives_its_block, [], Fixed;
+    waiver_ends_before_older_note, [], Fixed;
+    waived_witness_spoils_snapshots, [], Fixed;
+    last_batch_lost_silently, [], Fixed;
+    salvage_undoes_applied_writes, [], Fixed;
+    copied_etcd_serves_old_data, [], Fixed;
+    etcd_member_old_in_partition, [Namespaces], Fixed;
+    bumped_etcd_loses_writes, [], Fixed;
+    paused_owner_believes_old_etcd, [], Fixed;
+    etcd_goes_back_while_array_is_down, [], Open("with no reopen: [1-9]");
+    owner_reads_beside_second_etcd, [Fuse], Fixed;
+    etcds_side_by_side, [Fuse], Open("reads as older ones: [1-9]");
+    dirty_owner_reads_beside_second_etcd, [Fuse, Namespaces], Open("reads as older ones: [1-9]");
+
+    plain_name_outlives_reopen, [], Fixed;
+    forked_relay_outlives_reopen, [], Fixed;
+    probe_makes_relay_forgotten, [], Fixed;
+    listing_taints_relay, [], Fixed;
+    probe_passes_for_the_vm, [], Open("lacks its earlier write: [1-9]");
+    relayed_vm_outlives_reopen, [], Open("lacks its earlier write: [1-9]");
+    reopen_drops_cut_off_log, [Namespaces], Fixed;
+    reopen_believes_firewall, [Namespaces], Fixed;
+    reopen_by_name_takes_more, [], Fixed;
+    reopen_takes_unmentioned_damage, [], Fixed;
+    first_reopen_takes_more, [], Fixed;
+    stale_report_covers_new_damage, [], Fixed;
+    undrained_report_covers_new_damage, [], Open("had told of them: [1-9]");
+    clone_without_map_loses_zeros, [], Open("the image's again: [1-9]");
+    bad_block_brings_leftovers_back, [], Fixed;
+    bad_sector_brings_leftovers_back, [], Fixed;
+    bad_block_erases_earlier_write, [], Fixed;
+    write_through_keeps_leftovers, [], Fixed;
+    leftovers_outlive_redo_log, [], Open("has read zeros: [1-9]");
+
+    deleted_disk_comes_back, [Root], Fixed;
+    lost_manifest_undoes_durable_flush, [], Fixed;
+    old_saved_log_overwrites_lun, [LoopDevices], Fixed;
+    late_delete_on_full_array, [Fuse], Fixed;
+    draft_blocks_recover, [Fuse], Fixed;
+    hung_manifest_blocks_recover, [Fuse], Fixed;
+    daemon_ends_on_lost_request, [Fuse], Fixed;
+    unanswered_write_returns_after_a_move, [Namespaces], Open("a drain without it: [1-9]");
+
+    half_made_volume_is_adopted, [Fuse], Fixed;
+    drain_passes_lost_volume, [], Fixed;
+    late_upgrade_takes_new_image, [], Fixed;
+    two_releases_never_end, [Fuse], Fixed;
+    killed_adopt_makes_image_original, [], Fixed;
+    drain_refuses_unseen_link, [Namespaces], Fixed;
+    release_passes_replaced_lun, [], Fixed;
+    drain_passes_lost_image, [Fuse], Fixed;
+    incomplete_file_keeps_its_space, [Fuse], Fixed;
+    overtaken_draft_stays, [], Fixed;
+
+    killed_tcp_client_writes_late, [], Fixed;
+    tcp_ghost_overwrites, [], Fixed;
+    dead_destination_writes_late, [], Fixed;
+    dead_tcp_destination_writes_late, [], Open("has overwritten: [1-9]");
+    flush_misses_the_switch, [], Fixed;
+    abandoned_reads_outgrow_memory, [Fuse], Fixed;
+    abandoned_reads_stop_flushes, [Fuse], Open("a block in memory: hung hung");
+    goodbye_loses_its_writes, [], Fixed;
+    goodbye_beside_a_writer, [Namespaces], Open("missing, in turn [0-9]+: [1-9]");
+    dead_tcp_destination_on_one_host, [], Fixed;
+    reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
+    long_read_waits_for_a_write, [], Fixed;
+    replaced_daemon_hides_clients, [], Fixed;
+    recover_stuck_on_full_array, [Fuse], Open("recover exits with 1, and a delete that would make room with 1");
+
+    restore_takes_older_volume, [], Fixed;
+    grown_clone_restored_without_image, [Fuse], Fixed;
+    running_vm_gets_adopted_file, [], Fixed;
+    tcp_client_outlives_its_disk, [], Fixed;
+    unseen_client_outlives_its_disk, [], Fixed;
+    cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
+    silenced_agent_means_off, [Fuse], Fixed;
+    eio_write_lands_late, [Fuse], Fixed;
+    unreachable_write_lands_late, [Fuse], Fixed;
+    aborted_write_lands_late, [Fuse], Fixed;
+
+    drain_says_nothing_of_failing_volume, [Fuse], Fixed;
+    threads_outgrow_memory, [Fuse], Fixed;
+    no_hole_is_ignored, [], Open("has kept: [0-7] of 8");
+    wide_flood_drops_known_callers, [], Fixed;
+    speaking_flood_drops_callers, [], Open("is hung up on");
+    handover_waits_for_notices, [Fuse], Fixed;
+    first_write_waits_for_etcd, [], Fixed;
+    first_write_of_a_reader_waits, [], Open("no answer for 15 s");
+    mistaken_n_starts_first, [], Fixed;
+    device_read_from_page_cache, [LoopDevices], Fixed;
+    listings_outgrow_memory, [], Fixed;
+    unset_clock_prunes_tombstone, [Namespaces], Fixed;
+    failed_commands_take_effect, [], Fixed;
+    full_etcd_shows_ok, [], Fixed;
+    new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
+
+    handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
+    drained_disk_stays_dirty, [], Open("left the disk dirty");
+    idle_disk_needs_reopen, [], Open("had no VM: waiting");
+    unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
+    paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
+}
+
+fn play(script: &str, needs: &[Ability], bug: Bug) {
+    if !needs.iter().all(|ability| ability.is_here_or_skip()) {
+        return;
+    }
+    static MACHINE: RwLock<()> = RwLock::new(());
+    let _turn = if TIMED.contains(&script) { (None, Some(MACHINE.write())) } else { (Some(MACHINE.read()), None) };
+    // Not pipes, which a process that the script has left behind would keep open.
+    let folder = tempfile::tempdir().unwrap();
+    let [out, errors] = ["out", "errors"].map(|name| folder.path().join(name));
+    let status = Command::new("timeout")
+        .args(["600", &format!("{FOLDER}/{script}")])
+        .env("BLOCKPOOL_BIN", Path::new(env!("CARGO_BIN_EXE_blockpool-lab")).parent().unwrap())
+        .stdin(Stdio::null())
+        .stdout(std::fs::File::create(&out).unwrap())
+        .stderr(std::fs::File::create(&errors).unwrap())
+        .status()
+        .unwrap();
+    let said = [&errors, &out].map(|path| String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned()).concat();
+    let Open(symptom) = bug else { return assert!(status.success(), "{script} fails ({status}):\n{said}") };
+    assert!(!status.success(), "{script} passes now, so mark it as fixed and take it out of the README:\n{said}");
+    let mut grep = Command::new("sh");
+    let has_symptom =
+        grep.args(["-c", r#"tail -n 1 "$1" | grep -qE "$0""#, symptom]).arg(out).status().unwrap().success();
+    assert!(status.code() == Some(1) && has_symptom, "{script} fails for another reason ({status}):\n{said}");
+}
+
+#[test]
+fn a_script_harms_no_lab_that_runs_beside_it() {
+    play("neighbours.sh", &[], Fixed);
+}
+
+#[test]
+fn every_script_is_run_and_those_of_open_bugs_are_in_the_readme() {
+    let names = std::fs::read_dir(FOLDER).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    for script in names.filter(|name| !name.contains('.')) {
+        let row = SCRIPTS.iter().find(|(name, _)| *name == script.replace('-', "_"));
+        let (_, bug) = row.unwrap_or_else(|| panic!("no test runs {script}"));
+        let is_listed = README.contains(&format!("known_issues/{script})"));
+        assert_eq!(is_listed, *bug != Fixed, "whether the README's known issues have {script}");
+    }
+}
