@@ -1,0 +1,1749 @@
+"""The episodes. Each gets a lab of its own, and accepts every safe behaviour: where a disk may wait or refuse, only wrong data counts."""
+
+import asyncio
+import collections
+import concurrent.futures
+import contextlib
+import os
+import shutil
+import signal
+import time
+
+import nbd_wire as wire
+import promises as P
+import strangers as outsiders
+from content import BLOCK, CELLS, Shape, block_written_by, encode
+from lab import SceneFailed
+from rig import Stuck, copy
+
+ANY, FILES, MOUNT, SLOW = ["stand-in", "files", "mount"], ["files", "mount"], ["mount"], ["stand-in", "mount"]
+EPISODES = {}
+
+
+def episode(backends):
+    def register(play):
+        EPISODES[play.__name__] = (play, backends)
+        return play
+
+    return register
+
+
+# Faults that may only cost time
+
+
+@contextlib.contextmanager
+def _delays(rig, count, hosts):
+    lab, draw = rig.lab, rig.draw
+    kinds = ["pause", "cut", "one-way cut", "cut from etcd", "pause etcd", "kill etcd"]
+    kinds += {"stand-in": ["pause the array", "crash the array"], "mount": ["hang", "crash the array"], "files": []}[lab.backend]
+    with contextlib.ExitStack() as faults:
+        for kind, host in zip(sorted(draw.sample(kinds, count), key=lambda kind: kind != "crash the array"), draw.choices(hosts, k=count)):
+            if kind in ("pause", "pause etcd", "pause the array"):
+                faults.enter_context(lab.paused(host if kind == "pause" else "array" if "array" in kind else lab.etcd[0]))
+            elif kind in ("cut", "cut from etcd"):
+                faults.enter_context(lab.cut(host, lab.etcd if "etcd" in kind else None))
+            elif kind == "one-way cut":
+                faults.enter_context(lab.cut(host, draw.sample([node for node in lab.addresses if node != host], 2), one_way=True))
+            elif kind == "kill etcd":
+                lab.kill(lab.etcd[0])
+                faults.callback(lab.start, lab.etcd[0])
+            elif kind == "hang":
+                faults.enter_context(lab.mount_fault(draw.choice(["hang", "late-writes"]), host))
+            else:
+                rig.crash_array()
+            time.sleep(draw.uniform(0, 1))
+        yield
+
+
+def _crash(rig, hosts):
+    for host in hosts:
+        (rig.lab.kill if rig.lab.backend != "stand-in" and rig.draw.random() < 0.3 else rig.lab.power_off)(host)
+
+
+@episode(ANY)
+def delays(rig):
+    """Up to three pauses, cuts, hangs and restarts of etcd or the array at once."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.ONLY_TIME)
+    for _ in range(4):
+        with _delays(rig, rig.draw.randint(1, 3), rig.lab.hosts):
+            time.sleep(rig.draw.uniform(2, 8))
+        rig.settle()
+        rig.must_drain([P.DRAINED], [rig.draw.choice(rig.disks)])
+    rig.finish()
+
+
+@episode(ANY)
+def crashes(rig):
+    """N holders of a disk crash and come back empty, among other faults."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.SURVIVES, P.ONLY_TIME)
+    for _ in range(4):
+        victims = rig.draw.sample(rig.holders(rig.draw.choice(rig.disks)), rig.replicas)
+        with _delays(rig, rig.draw.randint(0, 2), [host for host in rig.lab.hosts if host not in victims]):
+            for victim in victims:
+                _crash(rig, [victim])
+                time.sleep(rig.draw.uniform(0, 3))
+        rig.lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.finish()
+
+
+@episode(ANY)
+def owner_away(rig):
+    """An owner is cut off or paused until its guests have written elsewhere. It has their old requests, and is asked for more reads."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.ONLY_TIME)
+    for fault in [rig.lab.cut, rig.lab.paused, rig.lab.cut]:
+        rig.hold_still()
+        host = rig.holders(rig.draw.choice(rig.disks))[0]
+        rig.avoid(host)
+        with fault(host):
+            rig.set_habits(patience=1.5, crashes=rig.draw.choice([0, 0.3]))
+            rig.await_guests([P.FAILOVER], seconds=30)
+            time.sleep(3)
+        rig.avoid()
+    rig.finish()
+
+
+@episode(ANY)
+def too_few_peers(rig):
+    """N hosts are cut off from the others, but not from etcd or the array."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    for _ in range(3):
+        rig.hold_still()
+        few = rig.holders(rig.draw.choice(rig.disks))[: rig.replicas]
+        with contextlib.ExitStack() as cuts:
+            for host in few:
+                cuts.enter_context(rig.lab.cut(host, [other for other in rig.lab.hosts if other not in few]))
+            time.sleep(0.2)
+            rig.record.add("too-few-peers", hosts=few)
+            for _ in range(3):  # Its guests wait by now, so new ones try.
+                there = [name for name in rig.disks if rig.guests[name].host in few]
+                rig.stop_guests(there, grace=0)
+                rig.start_guests(there)
+                time.sleep(2.5)
+            rig.record.add("too-few-peers", hosts=[])
+    rig.finish()
+
+
+@episode(ANY)
+def too_few_hosts(rig):
+    """One of N + 1 hosts crashes. Disks that were written until just before have to be read on, its own too. Other guests go on trying to write."""
+    rig.up(spare_hosts=0)
+    rig.usual_disks()
+    rig.boot()
+    lab, readers = rig.lab, ["blank", "clone", "gold"]
+    rig.hold_still()
+    dead = rig.holders(rig.draw.choice(["blank", "clone"]))[0]
+    rig.stop_guests(readers)  # A read may wait for a write to its block.
+    rig.set_habits(readers, kind="reader")
+    rig.start_guests(readers)
+    rig.put_on_trial(P.GOES_ON)
+    rig.avoid(dead)
+    lab.power_off(dead)
+    rig.record.add("too-few-peers", hosts=sorted(lab.should_run))
+    rig.set_habits(patience=3)
+    time.sleep(5)
+    with contextlib.suppress(Stuck):
+        rig.await_guests([P.GOES_ON], readers, seconds=30)
+        rig.must_read([P.GOES_ON], readers)
+    rig.record.add("too-few-peers", hosts=[])
+    lab.start(dead)
+    rig.avoid()
+    rig.set_habits(["blank", "clone"], kind="mixed")
+    rig.finish()
+
+
+def _overload(rig, **more):
+    """More is written than the array takes, to hosts of 16 MiB."""
+    rig.up(iops=250, **more)
+    rig.image("gold", Shape.whole(16))
+    for name, origin in [("clone", "gold"), ("blank", Shape.whole(16)), ("tiny", Shape.whole(6)), ("other", Shape.whole(16))]:
+        rig.disk(name, origin, host=rig.lab.hosts[len(rig.disks) // 2], kind="heavy", pause=0.01, moves=0.02, crashes=0.02, patience=8)
+    rig.boot(0)
+    if rig.lab.backend == "stand-in":
+        rig.stop_watching()  # It would take most of the array's ops.
+
+
+def _await_full_buffers(rig):
+    for _ in range(60):
+        if any(row["throttled"] for row in rig.lab.listing().values()):
+            return rig.figure("faults with writers held back")
+        time.sleep(0.5)
+    raise SceneFailed("the buffers didn't fill")
+
+
+@episode(SLOW)
+def full_buffers(rig):
+    """With full buffers an owner dies, and then the host that recovers its disk. With N = 1 that may be one crash too many."""
+    _overload(rig)
+    lab = rig.lab
+    rig.put_on_trial(P.SURVIVES, P.FULL_BUFFERS)
+    for _ in range(2):
+        _await_full_buffers(rig)
+        disk = rig.draw.choice(rig.disks)
+        first, *peers = rig.holders(disk)
+        since = rig.record.count
+        _crash(rig, [first])
+        if rig.draw.random() < 0.5:
+            lab.start(first)
+        for _ in range(300):
+            second = rig.row(disk)["owner"]
+            if second not in (None, first):
+                break
+            time.sleep(0.05)
+        is_within_n = rig.replicas > 1 or rig.draw.random() < 0.5
+        if is_within_n and rig.replicas == 1:
+            rig.settle([P.RECOVERS, P.SURVIVES])
+        time.sleep(rig.draw.uniform(0, 0.5))
+        second = second if second in lab.should_run else peers[0]
+        _crash(rig, [second])
+        time.sleep(rig.draw.uniform(0, 3))
+        lab.start(first, second)
+        if not is_within_n:
+            _reopen_those_that_wait(rig, since)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.finish()
+
+
+def _reopen_those_that_wait(rig, since):
+    """A disk that doesn't wait has to have every write."""
+    if waiting := rig.waiting_disks():
+        rig.stop_guests(waiting, grace=0)
+        rig.reopen(waiting, since)
+        rig.start_guests(waiting)
+
+
+def _terminate(rig, hosts):
+    rig.lab.should_run -= set(hosts)
+    rig.record.add("fault", what="SIGTERM", nodes=hosts)
+    for host in hosts:
+        rig.lab.signal(host, signal.SIGTERM, with_writer=False)
+    return hosts
+
+
+def _restart_as_they_end(rig, leaving):
+    def attempt():
+        for host in [host for host in leaving if not rig.lab.pid(host)]:
+            leaving.remove(host)
+            rig.lab.start(host)
+        return leaving
+
+    if leaving:
+        rig.insist([P.ORDERLY], "daemons to end after SIGTERM", attempt)
+
+
+@episode(SLOW)
+def orderly(rig):
+    """With full buffers, more than N hosts get SIGTERM at the same moment, and then one is evacuated."""
+    _overload(rig)
+    lab = rig.lab
+    rig.put_on_trial(P.ORDERLY, P.ONLY_TIME)
+    _await_full_buffers(rig)
+    _restart_as_they_end(rig, _terminate(rig, rig.holders(rig.draw.choice(rig.disks))))
+    rig.settle([P.RECOVERS, P.ORDERLY])
+    host = rig.holders(rig.draw.choice(rig.disks))[0]
+    lab.should_run.discard(host)
+    rig.must_run([P.ORDERLY], "evacuate", host, "--disconnect")
+    lab.power_off(host, rig.draw.choice(sorted(lab.should_run)))
+    time.sleep(3)
+    lab.start(*lab.hosts)
+    rig.finish()
+
+
+@episode(ANY)
+def switches(rig):
+    """Write-through and durable flush go on and off while guests write and move, and then the site loses power."""
+    rig.up()
+    rig.usual_disks(flushes=0.1)
+    rig.boot()
+    for turn in range(14):
+        disk, switch = rig.draw.choice(rig.disks), rig.draw.choice(["write-through", "write-through", "durable-flush"])
+        with _delays(rig, int(turn % 5 == 4), rig.lab.hosts):
+            time.sleep(0.5)
+        rig.switch(disk, switch, rig.draw.random() < 0.65)
+        time.sleep(rig.draw.uniform(0, 1))
+        rig.look(disk)
+    _power_cut(rig)
+    rig.finish()
+
+
+# The array in trouble
+
+
+@episode(SLOW)
+def array_down(rig):
+    """The array hangs, and later it is gone. Guests whose disks are wholly cached have to go on, and their buffers have room."""
+    rig.up(memory_mib=256)
+    lab = rig.lab
+    rig.image("gold", Shape.whole(4))
+    for name, origin in [("blank", Shape.whole(4)), ("clone", "gold"), ("other", "gold")]:
+        rig.disk(name, origin, pause=0.1, moves=0, crashes=0, patience=None)
+    rig.boot()
+    rig.put_on_trial(P.GOES_ON)
+
+    @contextlib.contextmanager
+    def killed():
+        lab.kill("array")
+        yield
+        lab.start("array")
+        rig.record.add("array-crashed")
+
+    for fault in [lab.paused("array"), killed()] if lab.backend == "stand-in" else [lab.mount_fault("hang"), lab.mount_fault("fail")]:
+        for disk in rig.disks * 2:
+            rig.read_disk(disk, rig.guests[disk].host)
+        with rig.not_watching(), fault, contextlib.suppress(Stuck):
+            time.sleep(10)
+            rig.await_guests([P.GOES_ON], seconds=15)
+            for disk in rig.disks:
+                rig.observe([P.GOES_ON], rig.read_disk(disk, rig.guests[disk].host, limit=15), f"{disk} was cached, and can't be read without the array")
+        rig.settle()
+    rig.finish()
+
+
+@episode(MOUNT)
+def full_array(rig):
+    """The array is full until the buffers are, and meanwhile an owner dies."""
+    rig.up()
+    rig.usual_disks(pause=0.01, patience=8)
+    rig.boot()
+    rig.put_on_trial(P.FULL_ARRAY, P.FULL_BUFFERS, P.SURVIVES)
+    for _ in range(2):
+        victims = rig.holders(rig.draw.choice(rig.disks))[: rig.replicas]
+        with rig.lab.mount_fault("full"):
+            _await_full_buffers(rig)
+            _crash(rig, victims)
+            time.sleep(rig.draw.uniform(2, 6))
+            rig.lab.start(*victims, wait=False)
+            rig.drain(limit=5)
+        rig.lab.start(*victims)
+        rig.settle([P.RECOVERS, P.FULL_ARRAY])
+    rig.finish()
+
+
+@episode(MOUNT)
+def failing_array(rig):
+    """Mounts, volumes and redo logs fail, hang and vanish. Meanwhile disks move, and in every other turn an owner dies."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    lab, draw = rig.lab, rig.draw
+    rig.put_on_trial(P.FAILING_ARRAY)
+    for turn in range(4):
+        disk = draw.choice(rig.disks)
+        fault, owner = draw.choice(["fail", "fail", "vanish", "hang"]), rig.holders(disk)[0]
+        host, volume = draw.choice([(None, None), (owner, None), (None, disk), (None, rig.redo_logs[disk])])
+        with rig.errors_allowed(), lab.mount_fault(fault, host, volume):
+            time.sleep(draw.uniform(2, 5))
+            if turn % 2:
+                _crash(rig, [owner])
+            if rig.drain([disk], limit=4):
+                rig.look(disk)
+        lab.start(*lab.hosts)
+        rig.settle([P.RECOVERS, P.FAILING_ARRAY])
+    rig.finish()
+
+
+@episode(ANY)
+def medley(rig):
+    """Whatever may overlap does: N crashes, SIGTERM, delays, broken mounts, switches and drains, in a lab whose sizes are drawn too."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(draw.choice([1, 2]), draw.choice([16, 16, 64]), draw.choice([600, 2000, 20000]), settings=[f'redo.interval="{draw.choice([1, 5])}s"'])
+    rig.usual_disks(moves=draw.choice([0.05, 0.3, 1]), patience=draw.choice([2, 6]))
+    rig.set_habits([draw.choice(rig.disks)], kind="heavy")
+    if lab.backend == "stand-in":
+        rig.disk("through", Shape.whole(4), "write-through")
+    rig.boot()
+    rig.put_on_trial(P.ONLY_TIME, P.SURVIVES)
+    for _ in range(4):
+        disk = draw.choice(rig.disks)
+        holders, leaving = rig.holders(disk), []
+        steps = ["crash"] * draw.randint(0, rig.replicas) + draw.choices(["delay", "delay", "mount", "mount", "SIGTERM", "switch", "drain"], k=3)
+        with contextlib.ExitStack() as faults:
+            for step in draw.sample(steps, len(steps)):
+                host = draw.choice([host for host in holders * 2 + lab.hosts if host in lab.should_run] or lab.hosts)
+                if step == "crash":
+                    _crash(rig, [host])
+                elif step == "SIGTERM" and host in lab.should_run:
+                    leaving += _terminate(rig, [host])
+                elif step == "mount" and lab.backend == "mount":
+                    fault = draw.choice(["fail", "full", "vanish", "detach", "hang", "late-writes", "no-fallocate"])
+                    volume = draw.choice([None, None, disk, rig.redo_logs[disk]]) if fault in ("fail", "hang", "late-writes") else None
+                    if fault in ("fail", "vanish", "detach"):
+                        faults.enter_context(rig.errors_allowed())
+                    faults.enter_context(lab.mount_fault(fault, draw.choice([host, None]), volume))
+                elif step == "switch":
+                    rig.switch(disk, "durable-flush", draw.random() < 0.6, limit=5)
+                elif step == "drain":
+                    rig.drain([disk], limit=4)
+                else:
+                    faults.enter_context(_delays(rig, 1, [host]))
+                time.sleep(draw.choice([0, 0.3, 1, 3]))
+            time.sleep(draw.uniform(0, 4))
+        lab.start(*(host for host in lab.hosts if host not in leaving))
+        _restart_as_they_end(rig, leaving)
+        rig.settle()
+    rig.finish()
+
+
+def _allocated_blocks(path):
+    with open(path, "rb") as file, contextlib.suppress(OSError):
+        end = 0
+        while True:
+            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+            yield from range(start // BLOCK, end // BLOCK)
+
+
+@episode(FILES)
+def damaged_redo_log(rig):
+    """Blocks of redo logs go bad, and the owners die or the disks move. Later the blocks that are still bad are put back."""
+    rig.up(settings=['redo.interval="1s"'])
+    rig.usual_disks()
+    rig.boot()
+    lab, draw = rig.lab, rig.draw
+    rig.put_on_trial(P.DAMAGE)
+    for _ in range(2):
+        owner, damage = rig.holders(draw.choice(rig.disks))[0], []
+        with rig.errors_allowed():
+            with rig.frozen():
+                for path in lab.volumes.glob("_redo.*"):
+                    with open(path, "r+b", buffering=0) as file:
+                        blocks = [block for block in _allocated_blocks(path) if any(os.pread(file.fileno(), 64, block * BLOCK))]
+                        for block in draw.sample(blocks, min(len(blocks), draw.choice([1, 5, 50]))):
+                            good = os.pread(file.fileno(), BLOCK, block * BLOCK)
+                            damage.append((path, block * BLOCK, good, draw.randbytes(BLOCK)))
+                            os.pwrite(file.fileno(), damage[-1][3], block * BLOCK)
+                        os.fsync(file.fileno())
+            rig.figure("blocks of redo logs damaged", len(damage))
+            _crash(rig, [owner])
+            lab.start(owner)
+            time.sleep(8)
+            with rig.frozen():
+                for path, offset, good, bad in damage:
+                    with open(path, "r+b", buffering=0) as file:
+                        if os.pread(file.fileno(), BLOCK, offset) == bad:
+                            os.pwrite(file.fileno(), good, offset)
+                            os.fsync(file.fileno())
+            rig.settle([P.RECOVERS, P.DAMAGE])
+    rig.finish()
+
+
+def _overwrite(path, pieces):
+    with open(path, "r+b", buffering=0) as file:
+        for offset, data in pieces.items():
+            os.pwrite(file.fileno(), data, offset)
+        os.fsync(file.fileno())
+
+
+@episode(FILES)
+def image_changes(rig):
+    """Blocks all over an image change under its clones, and another clone is asked for. Then they are put back, and the image is indexed."""
+    rig.up()
+    lab, draw = rig.lab, rig.draw
+    rig.image("gold", Shape.whole(64))  # More than the hosts can cache.
+    for name, switch in [("clone", None), ("durable", "durable-flush")]:
+        rig.disk(name, "gold", switch)
+    rig.guest("gold", kind="reader", workers=1)
+    rig.boot(1)
+    rig.put_on_trial(P.IMAGE)
+    path, good, bad = lab.volumes / "gold", {}, {}
+    content = path.read_bytes()
+    for block in draw.sample(range(len(content) // BLOCK - 1), 600):
+        at = block * BLOCK
+        good[at] = content[at : at + BLOCK]
+        bad[at] = draw.choice([draw.randbytes(BLOCK), bytes(BLOCK), content[at + BLOCK : at + 2 * BLOCK], bytes([content[at] ^ 1])])
+    with rig.errors_allowed():
+        with rig.frozen():
+            rig.record.add("fault", what="the image changes", nodes=["array"])
+            _overwrite(path, bad)
+        with contextlib.suppress(SceneFailed):  # It may be refused.
+            rig.disk("late", "gold")
+        rig.start_guests()
+        time.sleep(8)
+        _crash(rig, rig.holders("clone")[:1])
+        lab.start(*lab.hosts)
+        time.sleep(4)
+        rig.drain(limit=5)
+        with rig.frozen():
+            _overwrite(path, good)
+        rig.must_run([P.IMAGE], "image", "index", "gold")
+        rig.settle([P.RECOVERS, P.IMAGE])
+    rig.finish()
+
+
+# Sizes
+
+
+def _snapshot(rig):
+    if rig.lab.backend == "stand-in":
+        return
+    since = rig.record.count
+    with rig.frozen():
+        folder = rig.copy_array("snapshot")
+        until = rig.record.count
+    for disk in rig.disks:
+        rig.must_run([P.SNAPSHOT], "disk", "restore", disk, "--from", str(folder), "--as", "restored", "--reuse-name")
+        got = rig.content(disk, export="restored")
+        if rig.observe([P.SNAPSHOT], got, f"{disk} was restored, but can't be read"):
+            rig.record.add("restored", disk=disk, since=since, until=until, got=got)
+        rig.must_run([P.RECOVERS], "disk", "delete", "restored")
+    shutil.rmtree(folder)
+
+
+@episode(FILES)
+def large_disks(rig):
+    """Disks of 64 GiB and 1 TiB are written in 1,500 places, so that their block maps outgrow a note. Crashes, a snapshot and a power cut follow."""
+    rig.up(memory_mib=32, settings=['redo.interval="1s"'])
+    rig.image("gold", Shape.scattered(64, 1500, 2, rig.draw))
+    rig.disk("clone", "gold", "durable-flush", pause=0.008)
+    rig.disk("blank", Shape.scattered(1024, 1500, 2, rig.draw), pause=0.008)
+    rig.disk("runs", Shape.scattered(1024, 32, 128, rig.draw), kind="stream", workers=1, pause=0.5)
+    rig.boot(5)
+    rig.put_on_trial(P.SURVIVES)
+    for _ in range(2):
+        victims = rig.holders(rig.draw.choice(rig.disks))[: rig.replicas]
+        _crash(rig, victims)
+        time.sleep(rig.draw.uniform(0, 6))
+        rig.lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+        rig.must_drain([P.DRAINED])
+    _snapshot(rig)
+    _power_cut(rig)
+    rig.finish()
+
+
+def _await_small_redo_logs(rig):
+    """Each may keep its reserve, its notes and its block map."""
+
+    def too_large():
+        rig.drain()
+        sizes = {path.name: path.stat().st_blocks >> 11 for path in rig.lab.volumes.glob("_redo.*")}
+        return {name: f"{mib} MiB" for name, mib in sizes.items() if mib > 8}
+
+    if rig.lab.backend != "stand-in":
+        rig.settle()
+        rig.stop_guests()
+        with contextlib.suppress(Stuck):
+            rig.insist([P.RING_SPACE], "redo logs to shrink", too_large, 30)
+        rig.start_guests()
+
+
+@episode(ANY)
+def ring_wraps(rig):
+    """Tiny disks, whose rings have 24 MiB, log many times that with no rest, through crashes, a snapshot and a power cut."""
+    rig.up(iops=1500)
+    for name in ["one", "two"]:
+        rig.disk(name, Shape.whole(6), "durable-flush", kind="heavy", pause=0.008, flushes=0.1, moves=0.05)
+    rig.boot(8)
+    rig.put_on_trial(P.SURVIVES)
+    for _ in range(2):
+        victims = rig.holders(rig.draw.choice(rig.disks))[: rig.replicas]
+        rig.count_metrics()
+        _crash(rig, victims)
+        rig.lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+        time.sleep(6)
+    _snapshot(rig)
+    _power_cut(rig)
+    _await_small_redo_logs(rig)
+    rig.finish()
+
+
+# Fencing
+
+
+@contextlib.contextmanager
+def _absent(rig, host, way):
+    """On the slow mount, the writes that it has under way land when it comes back."""
+    lab = rig.lab
+    with contextlib.ExitStack() as faults:
+        if lab.backend == "mount":
+            faults.enter_context(lab.mount_fault("late-writes", host))
+            time.sleep(1)
+        if way == "off":
+            lab.power_off(host)
+        else:
+            faults.enter_context(lab.paused(host))
+        yield
+
+
+def _check_unfenced(rig, disks, since):
+    for disk in disks:
+        rig.observe([P.UNFENCED], not rig.drain([disk], limit=2), f"{disk} was drained before the fence")
+        rig.look(disk, unfenced_since=since)
+
+
+@episode(FILES)
+def ring_fills(rig):
+    """An owner is away and unfenced until the rings of its tiny disks are full. Then its successor dies too, and the fence comes."""
+    rig.up(spare_hosts=3)
+    lab = rig.lab
+    rig.image("gold", Shape.whole(6))
+    for name, origin in [("blank", Shape.whole(6)), ("clone", "gold")]:
+        rig.disk(name, origin, "durable-flush", host="host-0", kind="heavy", pause=0.01, flushes=0.15, moves=0, crashes=0, patience=None)
+    rig.boot()
+    rig.put_on_trial(P.RING_FULL)
+    way = "off" if lab.backend == "mount" and rig.draw.random() < 0.5 else "paused"
+    with _absent(rig, "host-0", way):
+        time.sleep(0.5)
+        since = rig.record.count
+        rig.avoid("host-0")
+        rig.set_habits(patience=3)
+        rig.await_guests([P.FAILOVER], seconds=30)
+        rig.set_habits(patience=None)
+        for _ in range(30):
+            mark = rig.record.count
+            time.sleep(3)
+            if rig.idle_guests(mark) == rig.disks:
+                rig.figure("rings that filled before the fence", len(rig.disks))
+                break
+        else:
+            rig.figure("rings that only slowed their writers", len(rig.disks))
+        _check_unfenced(rig, rig.disks, since)
+        rig.set_habits(patience=5)
+        if rig.draw.random() < 0.7:
+            successor = rig.holders("blank")[0]
+            _crash(rig, [successor])
+            time.sleep(5)
+            lab.start(successor)
+        time.sleep(5)
+        _check_unfenced(rig, rig.disks, since)
+    if way == "off":
+        time.sleep(1)
+        rig.must_run([P.RING_FULL], "fence", "host-0", "--powered-off")
+    rig.settle([P.RECOVERS, P.RING_FULL])
+    lab.start("host-0")
+    rig.avoid()
+    _await_small_redo_logs(rig)
+    rig.finish()
+
+
+AGENT = """#!/bin/sh
+input=$(cat); echo $input >>{folder}/agent-calls
+[ -e {folder}/agent-broken ] && exit 1
+[ -e {folder}/off-$(echo "$input" | sed -n 's/^nodename=//p') ] && echo 'Status: OFF' && exit 2
+exit 0
+"""
+
+
+@episode(FILES)
+def fence_agent(rig):
+    """An owner hangs, and the agent says that it is on. It loses power, and the agent fails. Then the agent says that it is off."""
+    lab, folder = rig.lab, rig.folder
+    (folder / "agent").write_text(AGENT.format(folder=folder))
+    (folder / "agent").chmod(0o755)
+    (folder / "agent-calls").touch()
+    rig.up(settings=[f'array.fence.command=["{folder}/agent"]', "array.fence.supports_status=true"])
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.AGENT)
+    rig.hold_still()
+    host = rig.holders("blank")[0]
+    disks = [disk for disk, row in lab.listing().items() if row["owner"] == host]
+    with _absent(rig, host, "paused"):
+        time.sleep(0.5)
+        since = rig.record.count
+        rig.avoid(host)
+        rig.set_habits(patience=3, moves=0.1)
+        rig.await_guests([P.FAILOVER], seconds=30)
+        time.sleep(8)
+        _check_unfenced(rig, disks, since)
+        rig.observe([P.AGENT], lab.pid(host), f"{host} was only paused, and is gone")
+        if lab.backend == "mount":  # On a local file system, a dead writer is known to be over.
+            (folder / "agent-broken").touch()
+            lab.power_off(host)
+            time.sleep(8)
+            _check_unfenced(rig, disks, since)
+    if lab.backend == "mount":
+        time.sleep(1)
+        (folder / f"off-{host}").touch()
+        (folder / "agent-broken").unlink()
+    rig.must_drain([P.AGENT])
+    calls = (folder / "agent-calls").read_text().splitlines()
+    rig.observe([P.AGENT], calls, "the agent was never asked")
+    for call in calls:
+        rig.observe([P.AGENT], [word for word in call.split() if word.startswith("action=")] == ["action=status"], f"the agent got {call}")
+    (folder / f"off-{host}").unlink(missing_ok=True)
+    lab.start(host)
+    rig.avoid()
+    rig.finish()
+
+
+# More than N losses
+
+
+def _probe(rig, promise, disks, seconds=3):
+    """Each disk must give its latest data or nothing."""
+    rig.put_on_trial(promise)
+    with rig.errors_allowed():
+        for disk in disks:
+            if not rig.read_disk(disk, limit=seconds):
+                rig.observe([promise], True, f"{disk} waited or refused")
+
+
+def _cut_power(rig):
+    """Returns the line from which writes may be lost."""
+    since = rig.record.count
+    rig.lab.power_off(*rig.lab.hosts)
+    rig.lab.kill(*rig.lab.etcd)
+    rig.crash_array()
+    rig.stop_guests(grace=0)
+    return since
+
+
+def _power_cut(rig, is_calm=False, staying_off=None):
+    lab = rig.lab
+    rig.settle()
+    time.sleep(12 if is_calm else rig.draw.uniform(0, 3))
+    with rig.not_watching():
+        since = _cut_power(rig)
+        lab.start(*lab.etcd, *(host for host in lab.hosts if host != staying_off))
+        _probe(rig, P.WAITS, rig.draw.sample(rig.disks, 2), seconds=2)
+        rig.put_on_trial()
+
+        def fence():
+            if lab.backend == "mount":
+                rig.observe([P.STAYS_OFF], not rig.content("blank", limit=5), "a disk was served before the fence")
+                # That lets the reopen give the host's log up, and fences nothing.
+                rig.must_run([P.STAYS_OFF], "forget", staying_off)
+                lab.attempt("disk", "reopen", "--all", "--accept-data-loss")
+                rig.observe([P.STAYS_OFF], not rig.content("blank", limit=5), "a reopened disk was served before the fence")
+            rig.must_run([P.STAYS_OFF], "fence", staying_off, "--powered-off")
+            _reopen_all(rig)  # As the guide says, since the host may have held a log.
+            rig.must_drain([P.STAYS_OFF])
+
+        rig.reopen(rig.disks, since, is_calm=is_calm, before_the_drain=fence if staying_off else None)
+    rig.start_guests()
+
+
+@episode(ANY)
+def power_cut(rig):
+    """The whole site loses power, once after a calm and once soon after that."""
+    rig.up()
+    rig.usual_disks()
+    rig.disk("through", Shape.whole(8), "write-through")
+    rig.boot(0)
+    _power_cut(rig, is_calm=True)
+    _power_cut(rig)
+    rig.finish()
+
+
+@episode(FILES)
+def host_stays_off(rig):
+    """After a power cut one owner doesn't come back."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.hold_still()
+    host = rig.holders("blank")[0]
+    rig.avoid(host)
+    _power_cut(rig, staying_off=host)
+    rig.set_habits(patience=5, moves=0.15)
+    rig.settle([P.RECOVERS, P.STAYS_OFF])
+    rig.lab.start(host)
+    rig.avoid()
+    rig.finish()
+
+
+def _disks_apart_from(rig, hosts):
+    return [disk for disk, row in rig.lab.listing().items() if not {row["owner"], *row["peers"]} <= set(hosts)]
+
+
+@episode(ANY)
+def holders_lost(rig):
+    """A disk's owner and all its peers crash while other hosts live, with and without an earlier owner that has old data."""
+    rig.up(spare_hosts=3)
+    rig.usual_disks()
+    rig.boot()
+    for turn in range(2):
+        rig.hold_still()
+        disk = rig.draw.choice(rig.disks)
+        if turn:
+            former = rig.draw.choice(rig.holders(disk))
+            rig.set_habits(patience=3)
+            with rig.lab.paused(former):
+                rig.avoid(former)
+                rig.settle()
+                rig.hold_still()
+                holders = rig.holders(disk)
+                others = _disks_apart_from(rig, holders)
+                since = rig.record.count
+                rig.lab.power_off(*holders)
+            rig.avoid()
+        else:
+            holders = rig.holders(disk)
+            others = _disks_apart_from(rig, holders)
+            since = rig.record.count
+            rig.lab.power_off(*holders)
+        rig.put_on_trial(P.WAITS)
+        rig.set_habits(patience=3, moves=0.15)
+        time.sleep(8)
+        if others:
+            rig.await_guests([P.WAITS], others)
+        rig.lab.start(*holders)
+        time.sleep(3)
+        _probe(rig, P.WAITS, [disk])
+        usual = dict(vars(rig.guests[disk].habits))
+        rig.stop_guests([disk], grace=0)
+        rig.set_habits([disk], kind="heavy", workers=100, patience=None, moves=0, crashes=0)  # It is stopped with a deep queue.
+        rig.start_guests([disk])
+        time.sleep(2)
+        rig.stop_guests([disk], grace=0)
+        rig.set_habits([disk], **usual)
+        _reopen_those_that_wait(rig, since)
+        rig.start_guests([disk])
+    rig.finish()
+
+
+@episode(ANY)
+def holders_away(rig):
+    """All of a disk's holders are paused or cut off. One comes back, and the others crash."""
+    rig.up(spare_hosts=3)
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.HOLDERS_AWAY, P.ONLY_TIME)
+    for _ in range(2):
+        rig.hold_still()
+        holders = rig.holders(rig.draw.choice(rig.disks))
+        with contextlib.ExitStack() as faults:
+            for host in holders:
+                faults.enter_context(rig.draw.choice([rig.lab.paused, rig.lab.cut])(host))
+            rig.set_habits(patience=3, moves=0.15)
+            time.sleep(10)
+            crashed = rig.draw.sample(holders, rig.replicas)
+            rig.lab.power_off(*crashed)
+        rig.settle([P.RECOVERS, P.HOLDERS_AWAY])
+        rig.lab.start(*crashed)
+    rig.finish()
+
+
+# A site is shut down, as by a UPS
+
+
+def _busy_site(rig, **lab):
+    """Each host has two guests that stay on it. The array is slow enough for a change of hosts to take a while."""
+    rig.up(latency_ms=20, **lab)
+    rig.image("gold", Shape.whole(8))
+    for number, host in enumerate(rig.lab.hosts):
+        rig.disk(f"blank{number}", Shape.whole(8), host=host, workers=2)
+        rig.disk(f"clone{number}", "gold", host=host, workers=2)
+    rig.set_habits(moves=0, crashes=0, patience=None)
+    rig.boot()
+    rig.put_on_trial(P.ORDERLY)
+
+
+def _shut_down(rig, etcd_stops, last_host=None, may_wait=True):
+    """Each host stops its guests and its daemon at a moment of its own. The power lasts 20 s more, and no write may be lost.
+
+    `etcd_stops` is a time in seconds, or "with its hosts": each member then follows the daemon of its number, as the packaged unit orders.
+    A `last_host` follows all the others closely, and its guests write until after its SIGTERM. Unless `may_wait`, no disk may need a reopen.
+    """
+    lab, draw = rig.lab, rig.draw
+    hosts = sorted(lab.should_run)
+    moments = {host: draw.choice([0, draw.uniform(0, 1), draw.uniform(0, 3)]) for host in hosts}
+    if last_host:
+        moments = dict.fromkeys(hosts, 0) | {last_host: draw.uniform(0.2, 0.5)}
+    steps = [(moment, "daemon", host) for host, moment in moments.items()]
+    steps += [(moment + (0.5 if host == last_host else draw.choice([-0.01, -0.01, 0.5])), "guests", host) for host, moment in moments.items()]
+    follows = dict(zip(lab.etcd, lab.hosts)) if etcd_stops == "with its hosts" else {}
+    steps = sorted(steps + [(etcd_stops, "etcd", member) for member in lab.etcd if not follows])
+    began, last = time.monotonic(), max(moments.values()) + 0.5
+    rig.stop_watching()
+    while (now := time.monotonic() - began) < last + 20 and (steps or any(map(lab.pid, hosts))):
+        steps[:0] = [(now, "etcd", member) for member in follows if not lab.pid(follows[member])]
+        while steps and steps[0][0] <= now:
+            _, what, node = steps.pop(0)
+            follows.pop(node, None)
+            if what != "guests":
+                _terminate(rig, [node])
+            elif there := [name for name, guest in rig.guests.items() if guest.host == node]:
+                rig.stop_guests(there, grace=0)
+        time.sleep(0.01)
+    rig.stop_guests(grace=0)
+    rig.figure("daemons that had not ended when the power went", sum(bool(lab.pid(host)) for host in hosts))
+    since = _cut_power(rig)
+    lab.start(*lab.etcd, *lab.hosts)
+    if may_wait or not _none_waits(rig):
+        rig.reopen(rig.disks, since, lossless=[P.ORDERLY])
+    rig.start_guests()
+
+
+def _none_waits(rig):
+    with contextlib.suppress(Stuck):
+        for disk in rig.disks:
+            rig.insist([P.ORDERLY], "a disk to be served with no reopen", lambda: not rig.read_disk(disk, limit=15) and disk, 30)
+        return True
+
+
+@episode(SLOW)
+def shutdown_with_etcd(rig):
+    """Twice, hosts are shut down under load, and three of them take their members of etcd with them."""
+    _busy_site(rig, spare_hosts=4 - rig.replicas, etcd_members=3)
+    for _ in range(2):
+        _shut_down(rig, "with its hosts")
+        rig.settle()
+        time.sleep(2)
+    rig.finish()
+
+
+@episode(SLOW)
+def shutdown_in_any_order(rig):
+    """Hosts are shut down under load three times. etcd stops before them, among them and after them."""
+    _busy_site(rig)
+    for moment in rig.draw.sample([-1, rig.draw.uniform(0, 2), 8], 3):
+        _shut_down(rig, moment)
+        rig.settle()
+        time.sleep(2)
+    rig.finish()
+
+
+@episode(SLOW)
+def shutdown_amid_moves(rig):
+    """Twice, etcd dies while every disk moves several times a second, and then the hosts are shut down. No disk may need a reopen."""
+    _busy_site(rig)
+    for _ in range(2):
+        rig.set_habits(moves=4)
+        time.sleep(rig.draw.uniform(2, 4))
+        rig.lab.kill(*rig.lab.etcd)
+        time.sleep(rig.draw.uniform(0, 2))
+        rig.set_habits(moves=0)
+        _shut_down(rig, 0, may_wait=False)
+        rig.settle()
+    rig.finish()
+
+
+def _lose_a_host(rig):
+    """Returns the guests that it had, which look for another."""
+    dead = rig.draw.choice(rig.lab.hosts)
+    moving = [name for name, guest in rig.guests.items() if guest.host == dead]
+    rig.avoid(dead)
+    rig.lab.power_off(dead)
+    rig.set_habits(moving, patience=1)
+    return moving
+
+
+def _shut_down_the_rest(rig, last_host=None):
+    _shut_down(rig, 60, last_host)
+    rig.avoid()
+    rig.set_habits(kind="mixed", pause=0.02, patience=5)
+    rig.finish()
+
+
+@episode(MOUNT)
+def shutdown_beside_dead_host(rig):
+    """A host is dead and unfenced, and its guests are busy elsewhere. Then the other N + 1 are shut down. etcd lasts as long as the power."""
+    _busy_site(rig, spare_hosts=1, memory_mib=256)
+    moving = _lose_a_host(rig)
+    rig.await_guests([P.FAILOVER], seconds=30)
+    rig.set_habits(patience=None)
+    time.sleep(3)
+    rig.set_habits(moving, kind="heavy", pause=0.002)
+    time.sleep(1)
+    _shut_down_the_rest(rig, rig.guests[moving[0]].host)
+
+
+@episode(MOUNT)
+def shutdown_in_a_failover(rig):
+    """A host dies, and within a second the shutdown of the others begins."""
+    _busy_site(rig, spare_hosts=rig.draw.choice([1, 2]))
+    _lose_a_host(rig)
+    time.sleep(rig.draw.uniform(0, 1))
+    _shut_down_the_rest(rig)
+
+
+# A power cut, and trouble with the array after it
+
+
+def _flushing_disks(rig):
+    rig.up()
+    rig.image("gold", Shape.whole(16))
+    for name, origin in [("blank", Shape.whole(16)), ("clone", "gold"), ("tiny", Shape.whole(4))]:
+        rig.disk(name, origin, "durable-flush", flushes=0.1)
+    rig.disk("plain", Shape.whole(16))
+
+
+def _reopen_all(rig):
+    """The guide's command, which may refuse. Returns what it says."""
+    return rig.lab.attempt("disk", "reopen", "--all", "--accept-data-loss", limit=20)[1]
+
+
+@episode(MOUNT)
+def array_fails_in_reopen(rig):
+    """After each of three power cuts, a redo log, a volume or a mount fails from about the moment of `reopen --all`, which is repeated."""
+    _flushing_disks(rig)
+    lab, draw = rig.lab, rig.draw
+    rig.boot()
+    rig.stop_watching()
+    disk = draw.choice(["blank", "tiny"])
+    others = [("fail", None, disk), ("fail", draw.choice(lab.hosts), None), ("fail", None, None), ("vanish", None, None), ("hang", None, None)]
+    for turn, fault in enumerate([("fail", None, rig.redo_logs[disk]), *draw.sample(others, 2)]):
+        since = _cut_power(rig)
+        lab.start(*lab.etcd, *lab.hosts)
+        rig.waiting_disks()
+        with concurrent.futures.ThreadPoolExecutor(1) as operator, rig.errors_allowed():
+            if turn and draw.random() < 0.6:
+                operator.submit(_reopen_all, rig)
+                time.sleep(draw.uniform(0, 0.3))
+            with lab.mount_fault(*fault):
+                for _ in range(2):
+                    operator.submit(_reopen_all, rig)
+                time.sleep(draw.uniform(7, 11))
+        rig.reopen(rig.disks, since)
+        rig.start_guests()
+        rig.settle([P.RECOVERS, P.FAILING_ARRAY])
+        time.sleep(2)
+    rig.finish()
+
+
+def _used_blocks(rig, disk):
+    """Of its redo log: {place: content}"""
+    path = rig.lab.volumes / rig.redo_logs[disk]
+    with open(path, "rb", buffering=0) as file:
+        blocks = {place: os.pread(file.fileno(), BLOCK, place * BLOCK) for place in _allocated_blocks(path)}
+    return {place: data for place, data in blocks.items() if any(data)}
+
+
+def _only_copies(rig, disk, blocks):
+    """The places of those that hold a guest's block which is not on the volume, and has no other version among them."""
+    addresses = {place: block_written_by(disk, data) for place, data in blocks.items()}
+    versions = collections.Counter(addresses.values())
+    with open(rig.lab.volumes / disk, "rb", buffering=0) as volume:
+        is_applied = lambda place: os.pread(volume.fileno(), BLOCK, addresses[place] * BLOCK) == blocks[place]
+        return [place for place, address in addresses.items() if address is not None and versions[address] == 1 and not is_applied(place)]
+
+
+def _put_block(rig, disk, place, data):
+    _overwrite(rig.lab.volumes / rig.redo_logs[disk], {place * BLOCK: data})
+
+
+def _spoil(rig, disk, place, good):
+    """One bit or one sector of a block. Returns what it holds then."""
+    bad, at = bytearray(good), rig.draw.choice([at for at, byte in enumerate(good) if byte])
+    if rig.draw.random() < 0.5:
+        bad[at] ^= 1 << rig.draw.randrange(8)
+    else:
+        bad[at - at % 512 : at - at % 512 + 512] = rig.draw.randbytes(512)
+    rig.record.add("fault", what=f"block {place} of the redo log of {disk} goes bad at byte {at}", nodes=["array"])
+    _put_block(rig, disk, place, bad)
+    return bytes(bad)
+
+
+@episode(FILES)
+def bad_bit_in_a_note(rig):
+    """One bit or sector goes bad for good among what a new redo log begins with: once as its owner dies, and once in a power cut."""
+    _flushing_disks(rig)
+    lab = rig.lab
+    notes = {disk: sorted(_used_blocks(rig, disk)) for disk in rig.disks}
+
+    def spoil(disk):
+        blocks = _used_blocks(rig, disk)
+        place = rig.draw.choice([place for place in notes[disk] if place in blocks])
+        _spoil(rig, disk, place, blocks[place])
+
+    rig.set_habits(moves=0, crashes=0)
+    rig.boot(1)
+    rig.put_on_trial(P.DAMAGE, P.SURVIVES)
+    first, *others = rig.draw.sample(rig.disks, len(rig.disks))
+    owner = rig.holders(first)[0]
+    with rig.frozen():
+        spoil(first)
+        lab.power_off(owner)
+    lab.start(owner)
+    rig.settle([P.RECOVERS, P.DAMAGE])
+    with rig.not_watching():
+        since = _cut_power(rig)
+        for disk in others:
+            spoil(disk)
+        lab.start(*lab.etcd, *lab.hosts)
+        rig.reopen(rig.disks, since)
+    rig.start_guests()
+    rig.finish()
+
+
+def _give_up_bad_blocks(rig, disks):
+    def attempt(disk):
+        if not rig.drain([disk], limit=30):
+            rig.figure("drains that failed for a bad block")
+            rig.lab.attempt("disk", "reopen", disk, "--accept-data-loss")
+            return rig.last_output
+
+    for disk in disks:
+        rig.insist([P.DAMAGE], "a disk with a bad block to be drained", lambda: attempt(disk))
+
+
+@episode(FILES)
+def bad_bit_in_data(rig):
+    """In a power cut, one bit or sector of a guest's data goes bad for good in each redo log, before its last batches. Only that block may be lost."""
+    _flushing_disks(rig)
+    lab, bad_blocks = rig.lab, {}
+    rig.set_habits(pause=0.08, moves=0, crashes=0)  # So that little is overwritten or applied.
+    rig.boot(4)
+    rig.stop_watching()
+    with rig.frozen():
+        earlier = {disk: _used_blocks(rig, disk) for disk in rig.disks}
+    time.sleep(3)
+    rig.settle()
+    since = _cut_power(rig)
+    for disk in ["blank", "clone", "tiny"]:
+        blocks = _used_blocks(rig, disk)
+        if places := [place for place in _only_copies(rig, disk, blocks) if earlier[disk].get(place) == blocks[place]]:
+            place = rig.draw.choice(places)
+            bad_blocks[disk] = block_written_by(disk, blocks[place])
+            _spoil(rig, disk, place, blocks[place])
+    if not bad_blocks:
+        raise SceneFailed("no redo log held a guest's data")
+    lab.start(*lab.etcd, *lab.hosts)
+    rig.put_on_trial(P.DAMAGE)
+    rig.reopen(rig.disks, since, before_the_drain=lambda: _give_up_bad_blocks(rig, bad_blocks), bad_blocks=bad_blocks)
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(FILES)
+def bad_bit_put_right(rig):
+    """In a power cut, one bit or sector goes bad anywhere in each redo log. It is put right after `reopen --all`, and nothing flushed may be lost."""
+    _flushing_disks(rig)
+    lab, damage = rig.lab, []
+    rig.boot(7)
+    rig.stop_watching()
+    since = _cut_power(rig)
+    for disk in rig.disks:
+        blocks = _used_blocks(rig, disk)
+        place = rig.draw.choice(sorted(blocks))
+        damage.append((disk, place, blocks[place], _spoil(rig, disk, place, blocks[place])))
+    lab.start(*lab.etcd, *lab.hosts)
+    rig.put_on_trial(P.DAMAGE)
+    rig.waiting_disks()
+    _reopen_all(rig)
+    with rig.frozen():
+        for disk, place, good, bad in damage:
+            if (lab.volumes / rig.redo_logs[disk]).exists() and _used_blocks(rig, disk).get(place) == bad:
+                _put_block(rig, disk, place, good)
+    time.sleep(5)
+    rig.reopen(rig.disks, since)
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(FILES)
+def bad_bit_in_the_last_batch(rig):
+    """Busy guests write and flush a last time, the power is cut, and those writes go bad. Two are put right, and the third may cost its block if that is reported."""
+    _flushing_disks(rig)
+    lab, blocks, damage = rig.lab, {disk: rig.draw.randrange(32) for disk in ["blank", "clone", "tiny"]}, {}
+    rig.boot()
+    rig.hold_still()
+    rig.stop_watching()
+
+    async def write_all():
+        return await asyncio.wait_for(asyncio.gather(*(rig.guests[disk].write_a_last_time(block * CELLS, 4 * CELLS) for disk, block in blocks.items())), 60)
+
+    numbers = rig.call(write_all())
+    since = _cut_power(rig)
+    for (disk, block), number in zip(blocks.items(), numbers):
+        good = encode(disk, block * CELLS, [number] * CELLS)
+        damage[disk] = [(place, good, _spoil(rig, disk, place, good)) for place, data in _used_blocks(rig, disk).items() if data == good]
+    if not any(damage.values()):
+        raise SceneFailed("no redo log held its guest's last write")
+    lab.start(*lab.etcd, *lab.hosts)
+    rig.put_on_trial(P.DAMAGE)
+    rig.waiting_disks()
+    is_reported = "blank" in _reopen_all(rig) or not rig.drain(["blank"], limit=30)
+    with rig.frozen():
+        for disk in ["clone", "tiny"]:
+            for place, good, bad in damage[disk]:
+                if (lab.volumes / rig.redo_logs[disk]).exists() and _used_blocks(rig, disk).get(place) == bad:
+                    _put_block(rig, disk, place, good)
+    time.sleep(5)
+    rig.reopen(["clone", "tiny"], since, lossless=[P.DAMAGE])
+    bad_blocks = {"blank": blocks["blank"]} if is_reported else {}
+    rig.reopen(["blank", "plain"], since, before_the_drain=lambda: _give_up_bad_blocks(rig, bad_blocks), bad_blocks=bad_blocks)
+    rig.start_guests()
+    rig.finish()
+
+
+# Floods of trims
+
+MIB = 1 << 20
+
+
+def _flood_beside_a_neighbour(rig, name, origin, first, between, second):
+    """The watcher of the daemons' memory judges the limit. The neighbour shares the host, and has to go on."""
+    rig.disk("neighbour", Shape.whole(64), host="host-0", kind="stream", workers=1, moves=0, crashes=0, patience=None)
+    rig.start_guests()
+    time.sleep(6)
+    rig.must_drain([P.DRAINED])  # It has filled the cache, and now writes too little to hurry anything to the volume.
+    rig.set_habits(kind="mixed", pause=0.2)
+    rig.disk(name, origin, host="host-0")
+    rig.put_on_trial(P.PARTS)
+    rig.flood(name, "host-0", first)
+    between()
+    rig.flood(name, "host-0", second)
+    rig.await_guests([P.RECOVERS], ["neighbour"], seconds=30)
+    rig.must_drain([P.DRAINED])
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(FILES)
+def trims_all_over(rig):
+    """On a disk of 3 TiB, two blocks are written in each 256 MiB. Then nearly all those stretches are trimmed."""
+    rig.up(spare_hosts=1, memory_mib=64)
+    size, gap = 3 << 40, 17 * MIB
+    starts = range(0, size, 256 * MIB)
+    shape = Shape(size, [(start + at) // BLOCK for start in starts for at in [0, gap]], 1)
+    writes = [(wire.WRITE, block * BLOCK, BLOCK) for block in shape.starts]
+    trims = [(wire.TRIM, start, gap + BLOCK) for start in starts if rig.draw.random() < 0.95]
+    _flood_beside_a_neighbour(rig, "vast", shape, writes, lambda: rig.must_drain([P.DRAINED]), trims)
+
+
+@episode(FILES)
+def trims_in_turns(rig):
+    """Every other 512 KiB of a clone of 64 GiB is trimmed, and some seconds later the rest."""
+    rig.up(spare_hosts=1, memory_mib=128)
+    shape, piece = Shape.scattered(64, 1500, 2, rig.draw), MIB // 2
+    rig.image("gold", shape)
+    even, odd = [[(wire.TRIM, at, piece) for at in range(first, shape.size, 2 * piece)] for first in [0, piece]]
+    _flood_beside_a_neighbour(rig, "clone", "gold", even, lambda: time.sleep(7), odd)
+
+
+# The array goes back
+
+
+def _old_copy(rig):
+    """Returns a copy of the array's files, after which much was written and drained. The disks are larger than the hosts' memory."""
+    rig.up()
+    rig.image("gold", Shape.whole(24))
+    for name, origin, switch in [("blank", Shape.whole(24), None), ("clone", "gold", None), ("durable", Shape.whole(24), "durable-flush")]:
+        rig.disk(name, origin, switch, kind="heavy", pause=0.03, moves=0, crashes=0, patience=None)
+    rig.boot(4)
+    rig.must_drain([P.DRAINED])
+    with rig.frozen():
+        old = rig.copy_array("old")
+    time.sleep(6)
+    rig.must_drain([P.DRAINED])
+    rig.stop_watching()
+    return old
+
+
+def _put_in_place(rig, folder, pattern="*"):
+    files = [folder / disk for disk in rig.disks] if pattern == "volumes" else list(folder.glob(pattern))
+    rig.record.add("fault", what=f"{pattern} of {folder.name} is put in place", nodes=["array"])
+    copy(files, rig.lab.volumes)
+
+
+def _roll_back(rig, pattern):
+    """The guests go on, and then the disks are drained and moved. From the rollback on, a disk may wait or fail for good."""
+    old = _old_copy(rig)
+    time.sleep(rig.draw.uniform(0, 6))
+    rig.put_on_trial(P.ROLLBACK)
+    with rig.errors_allowed():
+        with rig.frozen():
+            _put_in_place(rig, old, pattern)
+        rig.set_habits(kind="mixed", pause=0.01)
+        time.sleep(15)
+        rig.stop_guests()
+        for disk in rig.disks:
+            if rig.drain([disk], limit=10):
+                rig.figure("drains that succeeded after a rollback")
+                rig.look(disk)
+    _probe(rig, P.ROLLBACK, rig.disks, seconds=8)
+
+
+@episode(FILES)
+def rollback_folder(rig):
+    """All files go back in place, under guests that write."""
+    _roll_back(rig, "*")
+
+
+@episode(FILES)
+def rollback_volume(rig):
+    """Only the volumes do."""
+    _roll_back(rig, "volumes")
+
+
+@episode(FILES)
+def rollback_redo_log(rig):
+    """Only the redo logs do."""
+    _roll_back(rig, "_redo.*")
+
+
+@episode(FILES)
+def rollback_put_right(rig):
+    """All files go back under guests that only read, and are put right ten seconds later."""
+    old = _old_copy(rig)
+    rig.set_habits(kind="reader", pause=0.01)
+    time.sleep(1)
+    rig.must_drain([P.DRAINED])
+    time.sleep(2)
+    rig.put_on_trial(P.ROLLBACK)
+    with rig.errors_allowed():
+        with rig.frozen():
+            current = rig.copy_array("current")
+            _put_in_place(rig, old)
+        time.sleep(10)
+        with rig.frozen():
+            _put_in_place(rig, current)
+    rig.set_habits(kind="mixed")
+    rig.finish()
+
+
+def _go_back_while_off(rig, pattern):
+    lab, old = rig.lab, _old_copy(rig)
+    rig.stop_guests()
+    time.sleep(0.5)
+    rig.must_drain([P.DRAINED])
+    lab.power_off(*lab.hosts)
+    current = rig.copy_array("current")
+    _put_in_place(rig, old, pattern)
+    lab.start(*lab.hosts)
+    _probe(rig, P.OLD_COPY, rig.disks, seconds=5)
+    if pattern == "volumes":
+        return
+    with rig.frozen():
+        _put_in_place(rig, current, pattern)
+    rig.set_habits(patience=5, moves=0.15)
+    rig.start_guests()
+    rig.settle([P.RECOVERS, P.OLD_COPY])
+    time.sleep(5)
+    rig.finish()
+
+
+@episode(FILES)
+def old_folder(rig):
+    """After an orderly shutdown all files go back. Later they are put right."""
+    _go_back_while_off(rig, "*")
+
+
+@episode(FILES)
+def old_volume(rig):
+    """After an orderly shutdown only the volumes go back, as LUNs that are reverted do."""
+    _go_back_while_off(rig, "volumes")
+
+
+# etcd is lost
+
+
+def _before_etcd_is_lost(rig, **lab):
+    rig.up(**lab)
+    rig.usual_disks()
+    rig.boot()
+    rig.hold_still()
+    return rig.holders("blank")
+
+
+def _recover(rig, promise, since, dead=(), may_be_gone=()):
+    """Follows docs/recovery.md. With at most N crashes no write may be missing afterwards, whatever the commands say."""
+    lab = rig.lab
+    running, lab.should_run = lab.should_run, set()
+    is_confirmed, output = lab.attempt("recover")
+    if not is_confirmed and not dead:
+        time.sleep(3)
+        is_confirmed, output = lab.attempt("recover")
+    if not is_confirmed:
+        rig.figure("refusals of recover")
+        rig.must_run([P.RECOVER], "recover", "--abandon-hosts")
+    rig.stop_guests(grace=0)
+    rig.insist([P.RECOVER], "the old daemons to end", lambda: [host for host in running if lab.pid(host)], 60)
+    lab.start(*lab.hosts)
+    rig.row(rig.disks[-1])  # So etcd answers.
+    for disk in set(may_be_gone) - set(lab.listing()):
+        rig.observe([promise, P.DELETE], not rig.content(disk, limit=5), f"{disk} is not listed, and is served")
+        rig.disks.remove(disk)
+        del rig.guests[disk]
+    lossless = [promise] if len(dead) <= rig.replicas else []
+    rig.reopen(rig.disks, since, lossless=lossless + [P.RECOVER] * is_confirmed)
+    rig.put_on_trial()
+    rig.set_habits(patience=5, moves=0.15)
+    rig.start_guests()
+    rig.finish()
+
+
+def _lose_etcd(rig, promise):
+    rig.put_on_trial(promise)
+    since = rig.record.count
+    rig.lab.empty_etcd()
+    return since
+
+
+@episode(ANY)
+def etcd_lost(rig):
+    """etcd is down, and then comes back empty."""
+    _before_etcd_is_lost(rig)
+    for _ in range(3):  # A connection's first write needs etcd.
+        rig.await_guests([P.RECOVERS])
+    rig.put_on_trial(P.ETCD_DOWN)
+    rig.lab.kill(*rig.lab.etcd)
+    time.sleep(10)
+    rig.await_guests([P.ETCD_DOWN], seconds=15)
+    _recover(rig, P.ETCD_ALONE, _lose_etcd(rig, P.ETCD_ALONE))
+
+
+@episode(ANY)
+def etcd_lost_mid_move(rig):
+    """etcd is emptied while every disk moves several times a second. There is no other fault."""
+    _before_etcd_is_lost(rig)
+    rig.set_habits(moves=6, patience=5)
+    time.sleep(rig.draw.uniform(2, 5))
+    since = _lose_etcd(rig, P.ETCD_ALONE)
+    time.sleep(rig.draw.uniform(0, 4))
+    _recover(rig, P.ETCD_ALONE, since)
+
+
+def _lose_etcd_and_crash(rig, victims):
+    since = _lose_etcd(rig, P.ETCD_AND_FAULT)
+    time.sleep(rig.draw.uniform(1, 4))
+    _crash(rig, victims)
+    time.sleep(rig.draw.uniform(0, 3))
+    _recover(rig, P.ETCD_AND_FAULT, since, dead=victims)
+
+
+@episode(ANY)
+def etcd_lost_and_owner_killed(rig):
+    """One owner crashes after etcd has been emptied. Its peers have all its writes."""
+    _lose_etcd_and_crash(rig, _before_etcd_is_lost(rig)[:1])
+
+
+@episode(ANY)
+def etcd_lost_and_peer_killed(rig):
+    """A host that owns nothing crashes after etcd has been emptied."""
+    rig.up()
+    rig.usual_disks(host="host-0", moves=0, crashes=0, patience=None)
+    rig.boot()
+    _lose_etcd_and_crash(rig, rig.holders("blank")[1:2])
+
+
+@episode(ANY)
+def etcd_lost_and_failover(rig):
+    """An owner crashes, and etcd is emptied at some point of the failover."""
+    owner = _before_etcd_is_lost(rig)[0]
+    since = rig.record.count
+    rig.set_habits(patience=1)
+    _crash(rig, [owner])
+    time.sleep(rig.draw.choice([0, 0.3, 0.6, 1, 1.5, 2, 3]))
+    _lose_etcd(rig, P.ETCD_AND_FAULT)
+    time.sleep(rig.draw.uniform(0, 3))
+    _recover(rig, P.ETCD_AND_FAULT, since, dead=[owner])
+
+
+def _lose_etcd_and_disturb(rig, fault):
+    owner = _before_etcd_is_lost(rig)[0]
+    since = _lose_etcd(rig, P.ETCD_AND_FAULT)
+    with rig.errors_allowed(), fault(owner):
+        time.sleep(7)
+    time.sleep(3)
+    with rig.errors_allowed():
+        _recover(rig, P.ETCD_AND_FAULT, since)
+
+
+@episode(MOUNT)
+def etcd_lost_and_new_mount(rig):
+    """An owner's array is mounted anew after etcd has been emptied. No host crashes."""
+    _lose_etcd_and_disturb(rig, lambda owner: rig.lab.mount_fault("vanish", owner))
+
+
+@episode(MOUNT)
+def etcd_lost_and_array_errors(rig):
+    """An owner's mount fails for some seconds after etcd has been emptied. No host crashes."""
+    _lose_etcd_and_disturb(rig, lambda owner: rig.lab.mount_fault("fail", owner))
+
+
+@episode(SLOW)
+def etcd_lost_and_array_restart(rig):
+    """The array restarts after etcd has been emptied. No host crashes."""
+    _lose_etcd_and_disturb(rig, lambda owner: contextlib.nullcontext(rig.crash_array()))
+
+
+@episode(ANY)
+def etcd_lost_and_owner_paused(rig):
+    """An owner is paused or cut off for a while after etcd has been emptied."""
+    _lose_etcd_and_disturb(rig, rig.draw.choice([rig.lab.paused, rig.lab.cut]))
+
+
+@episode(FILES)
+def etcd_lost_after_killed_deletes(rig):
+    """Deletes of three disks that have just been written are killed, and etcd is emptied. Each disk has to be whole or gone."""
+    _before_etcd_is_lost(rig, memory_mib=256, settings=['redo.interval="60s"'])
+    rig.stop_watching()
+    disks = ["blank", "clone", "tiny"]
+    for disk, removal in zip(disks, rig.draw.sample([1, 1, rig.draw.randint(2, 4)], 3)):
+        rig.stop_guests([disk])
+        rig.insist([P.DELETE], "a delete to begin", lambda: not rig.lab.interrupt(removal, "disk", "delete", disk) and disk, 30)
+    time.sleep(rig.draw.choice([0, 1, 5]))
+    _recover(rig, P.INTERRUPTED, _lose_etcd(rig, P.INTERRUPTED), may_be_gone=disks)
+
+
+# etcd is restored
+
+
+def _restore_etcd(rig, is_raised, in_a_power_cut):
+    """The copy calls two disks clean. They are written after it, and the others move."""
+    rig.up()
+    rig.usual_disks(moves=0.4)
+    rig.boot()
+    lab, member, quiet = rig.lab, rig.lab.etcd[0], ["tiny", "blank"]
+    rig.stop_guests(quiet)
+    rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain(quiet) or [disk for disk in quiet if rig.row(disk)["state"] != "clean"], 30)
+    old = _save_member(rig, member)
+    rig.start_guests()
+    time.sleep(4)
+    rig.hold_still()
+    rig.stop_watching()
+    rig.put_on_trial(P.ETCD_MEMBER, P.RESTORED_ETCD)
+    since = _cut_power(rig) if in_a_power_cut else rig.record.count
+    lab.kill(member)
+    if is_raised:
+        lab.raise_revision(member, old, lab.raise_revision(member, lab.folder / "etcd" / member, 0) + 100)
+    with rig.errors_allowed():
+        _set_member_back(rig, member, old)
+        lab.start(member)
+        lab.start(*lab.hosts, wait=False)  # They may refuse to.
+        time.sleep(5)
+        with concurrent.futures.ThreadPoolExecutor(2 * len(lab.hosts)) as readers:
+            for _ in range(2):
+                list(readers.map(lambda pair: rig.read_disk(*pair, limit=4), [(disk, host) for disk in quiet for host in lab.hosts]))
+                rig.set_habits(patience=2, moves=0.4)
+        rig.observe([P.RESTORED_ETCD], not rig.drain(limit=15), "a drain succeeded with a restored etcd")
+        is_made = lab.attempt("disk", "create", "new", "--size", MIB, limit=15)[0]
+        if not rig.observe([P.RESTORED_ETCD], not is_made, "a disk was made with a restored etcd"):
+            lab.attempt("disk", "delete", "new", limit=15)
+        if in_a_power_cut:
+            lab.stop_waiting()
+            lab.power_off(*lab.hosts)
+        lab.empty_etcd()
+    _recover(rig, P.ETCD_MEMBER, since, dead=lab.hosts if in_a_power_cut else ())
+
+
+@episode(ANY)
+def etcd_restored(rig):
+    """etcd comes back from a copy of its folder, under running daemons."""
+    _restore_etcd(rig, is_raised=False, in_a_power_cut=False)
+
+
+@episode(ANY)
+def etcd_restored_and_raised(rig):
+    """The same, with a revision that is higher than the lost one."""
+    _restore_etcd(rig, is_raised=True, in_a_power_cut=False)
+
+
+@episode(ANY)
+def etcd_restored_in_a_power_cut(rig):
+    """The same while no daemon runs, with either revision."""
+    _restore_etcd(rig, is_raised=rig.draw.random() < 0.5, in_a_power_cut=True)
+
+
+# One of three members of etcd forgets
+
+
+def _save_member(rig, member):
+    with rig.lab.paused(member):
+        time.sleep(0.2)
+        return shutil.copytree(rig.lab.folder / "etcd" / member, rig.folder / f"old-{member}")
+
+
+def _set_member_back(rig, member, old):
+    """etcd may refuse to start like that, which is safe."""
+    folder = rig.lab.folder / "etcd" / member
+    rig.lab.kill(member)
+    rig.record.add("fault", what="comes back old" if old else "comes back empty", nodes=[member])
+    shutil.rmtree(folder)
+    if old:
+        shutil.copytree(old, folder)
+    rig.lab.start(member, wait=False)
+
+
+def _forget(rig, is_empty):
+    rig.up(etcd_members=3)
+    rig.usual_disks(moves=0.4)
+    rig.boot()
+    rig.put_on_trial(P.ETCD_MEMBER)
+    member = rig.draw.choice(rig.lab.etcd)
+    old = None if is_empty else _save_member(rig, member)
+    time.sleep(5)
+    _set_member_back(rig, member, old)
+    time.sleep(10)
+    rig.figure("members of etcd that ended or refused to start", int(not rig.lab.pid(member)))
+    rig.finish()
+
+
+@episode(ANY)
+def etcd_member_empty(rig):
+    """One of three members comes back empty."""
+    _forget(rig, is_empty=True)
+
+
+@episode(ANY)
+def etcd_member_old(rig):
+    """One of three members comes back with an old copy of its folder."""
+    _forget(rig, is_empty=False)
+
+
+def _forget_in_a_partition(rig, with_a_host):
+    """A member is cut off, perhaps with a host. Another comes back old or empty on that side, and the two elect a leader."""
+    rig.up(etcd_members=3)
+    rig.usual_disks(moves=0.4)
+    lab = rig.lab
+    forgetful, lagging, current = rig.draw.sample(lab.etcd, 3)
+    minority = [lagging, *lab.hosts[-1:] * with_a_host]
+    majority = [current, *(host for host in lab.hosts if host not in minority)]
+    rig.boot()
+    rig.put_on_trial(P.ETCD_MEMBER)
+    rig.avoid(*minority)
+    rig.stop_guests(["tiny"])  # Its record is clean in what etcd goes back to.
+    time.sleep(0.5)
+    rig.must_drain([P.DRAINED], ["tiny"])
+    old = _save_member(rig, forgetful) if rig.draw.random() < 0.7 else None
+    since = rig.record.count
+    with contextlib.ExitStack() as cuts:
+        for node in minority:
+            cuts.enter_context(lab.cut(node, majority))
+        with lab.cut(forgetful, minority):
+            rig.start_guests()
+            rig.settle()
+            time.sleep(5)
+            rig.hold_still()
+            cuts.enter_context(lab.cut(forgetful, majority))
+            _set_member_back(rig, forgetful, old)
+            time.sleep(3)
+        time.sleep(8)
+        with rig.errors_allowed():
+            for disk in ["tiny", "blank"] * 2:
+                rig.read_disk(disk, lab.hosts[-1], limit=6)
+    rig.avoid()
+    time.sleep(8)
+    mark = rig.record.count
+    time.sleep(8)
+    if not rig.idle_guests(mark) and rig.drain(limit=30):
+        return rig.finish()
+    rig.figure("times that etcd had to be emptied")
+    lab.empty_etcd()
+    _recover(rig, P.ETCD_MEMBER, since)
+
+
+@episode(ANY)
+def etcd_goes_back(rig):
+    """One of three members comes back old or empty, and reaches only one that has been cut off since. All hosts have seen the newer state."""
+    _forget_in_a_partition(rig, with_a_host=False)
+
+
+@episode(ANY)
+def etcd_goes_back_in_a_partition(rig):
+    """The same, but one host has been on that side of the partition, and is asked to read."""
+    _forget_in_a_partition(rig, with_a_host=True)
+
+
+@episode(ANY)
+def strangers(rig):
+    """Malformed requests, floods and callers with no certificate, while guests work."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.BAD_INPUT)
+    outsiders.try_everything(rig)
+    rig.finish()
+
+
+# No rest between faults
+
+
+def _without_rest(rig, kinds, seconds=50, **habits):
+    """Short faults overlap for a long time. None is a crash, so all may only cost time."""
+    lab, draw = rig.lab, rig.draw
+    settings = [f'redo.interval="{draw.choice([1, 1, 5])}s"']
+    rig.up(draw.choice([0, 1, 2]), 16, draw.choice([1000, 20000]), settings=settings, latency_ms=draw.choice([1, 5]))
+    rig.usual_disks(**{"moves": draw.choice([0.2, 1]), "patience": 3, "crashes": 0.2} | habits)
+    rig.disk("through", Shape.whole(2), "write-through", moves=0.3)
+    rig.boot(1)
+    rig.put_on_trial(P.ONLY_TIME)
+    end, faults, leaving = time.monotonic() + seconds, [], []
+    while time.monotonic() < end:
+        for host in [host for host in leaving if not lab.pid(host)]:
+            leaving.remove(host)
+            lab.start(host, wait=False)
+        kind, host, fault = draw.choice(kinds), draw.choice(lab.hosts), contextlib.ExitStack()
+        if kind == "SIGTERM" and host not in leaving and rig.metric(host, "blockpool_\\w+"):
+            leaving += _terminate(rig, [host])
+        elif kind == "delay" and len(faults) < 2:
+            fault.enter_context(_delays(rig, 1, [host]))
+            faults.append((time.monotonic() + draw.choice([0, 0.5, 1.5, 4]), fault))
+        elif kind == "mount" and lab.backend == "mount" and len(faults) < 2:
+            how = draw.choice(["fail", "full", "vanish", "hang", "late-writes"])  # A detached mount would outlive a crash, and flush what that has lost.
+            disk = draw.choice(rig.disks)
+            volume = draw.choice([None, disk, rig.redo_logs[disk]]) if how in ("fail", "hang", "late-writes") else None
+            rig.record.add("fault", what=f"mount: {how} {volume}", nodes=[host])
+            fault.enter_context(lab.mount_fault(how, host, volume))
+            faults.append((time.monotonic() + draw.choice([0, 0.5, 1.5, 4]), fault))
+        elif kind == "array":
+            rig.crash_array()
+        elif kind == "drain":
+            rig.drain([draw.choice(rig.disks)], limit=1)
+        time.sleep(draw.uniform(0, 0.6))
+        for entry in [entry for entry in faults if entry[0] < time.monotonic()]:
+            faults.remove(entry)
+            entry[1].close()
+    for _, fault in faults:
+        fault.close()
+    _restart_as_they_end(rig, leaving)
+    lab.start(*lab.hosts)
+
+
+@episode(ANY)
+def restless_restarts(rig):
+    """Daemons get SIGTERM and start again as fast as they can, among pauses, cuts and restarts of etcd and the array."""
+    _without_rest(rig, ["SIGTERM", "SIGTERM", "delay", "drain"])
+    rig.finish()
+
+
+@episode(SLOW)
+def restless_array(rig):
+    """The array crashes and mounts break every second or so, while disks move and drain."""
+    with rig.errors_allowed():
+        _without_rest(rig, ["mount", "mount", "array", "delay", "drain"])
+        rig.settle()
+    rig.finish()
+
+
+@episode(ANY)
+def partings(rig):
+    """Again and again, some hosts lose their guests and get SIGTERM while they lack etcd, which is back about when they save their logs. Up to N others crash."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(draw.choice([1, 2]), 64, settings=[f'redo.interval="{draw.choice([1, 30])}s"'])
+    rig.usual_disks(moves=1)
+    rig.boot(1)
+    rig.put_on_trial(P.ONLY_TIME, P.ORDERLY)
+    for _ in range(5):
+        crashing = draw.sample(lab.hosts, draw.randint(0, rig.replicas))
+        living = [host for host in lab.hosts if host not in crashing]
+        hosts = draw.sample(living, draw.randint(1, len(living)))
+        with contextlib.ExitStack() as faults:
+            if lab.backend == "mount" and draw.random() < 0.5:  # So that logs aren't empty.
+                faults.enter_context(rig.errors_allowed())
+                faults.enter_context(lab.mount_fault("fail", None, rig.redo_logs[draw.choice(rig.disks)]))
+            if draw.random() < 0.5:
+                faults.enter_context(lab.paused(*lab.etcd))
+            else:
+                for host in hosts:
+                    faults.enter_context(lab.cut(host, lab.etcd))
+            _crash(rig, crashing)
+            if others := [host for host in living if host not in hosts and draw.random() < 0.4]:
+                faults.enter_context(lab.paused(others[0]))
+            rig.avoid(*hosts)
+            rig.stop_guests(grace=0)
+            _terminate(rig, hosts)
+            rig.start_guests()
+            time.sleep(draw.uniform(6, 11))
+        rig.avoid()
+        lab.start(*crashing)
+        _restart_as_they_end(rig, hosts)
+        rig.settle([P.RECOVERS, P.ORDERLY])
+        rig.drain(limit=draw.choice([1, 5]))
+    rig.finish()

@@ -1,0 +1,450 @@
+"""A lab with disks, guests and a record, and the steps that episodes share."""
+
+import asyncio
+import contextlib
+import http.client
+import json
+import mmap
+import os
+import random
+import re
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+import nbd_wire as wire
+import promises as P
+from content import Shape, decode, encode, image_value
+from guest import Guest, Habits, change, read
+from lab import Lab, SceneFailed
+
+RECOVERY_SECONDS = 120
+
+
+class Stuck(Exception):
+    """A promise is broken in a way that leaves nothing more to play. The record has the verdict."""
+
+
+class Record:
+    def __init__(self, path):
+        self._file, self._lock, self._began, self.count = open(path, "w"), threading.Lock(), time.monotonic(), 0
+
+    def add(self, kind, **fields):
+        """Returns the number of the line."""
+        with self._lock:
+            self._file.write(json.dumps({"e": kind, "t": round(time.monotonic() - self._began, 4), **fields}) + "\n")
+            self.count += 1
+            return self.count
+
+    def flush(self):
+        with self._lock:
+            self._file.flush()
+
+
+class Rig:
+    def __init__(self, programs, folder, backend, replicas, seed):
+        self.folder, self.draw, self.record = folder, random.Random(seed), Record(folder / "record")
+        self.lab = Lab(programs, folder / "lab", backend, replicas, self.record)
+        self.replicas, self.shapes, self.guests, self.disks, self._images = replicas, {}, {}, [], {}
+        self._looking, self._is_watching, self._is_over, self._reasons_for_errors = threading.RLock(), False, False, 0
+        self._peaks, self._loop, self.last_output, self.redo_logs = {}, None, "", {}
+
+    # Setting the scene
+
+    def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5):
+        self._memory_mib = memory_mib
+        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms)
+        self._loop = asyncio.new_event_loop()
+        for work in [self._loop.run_forever, self._watch_processes, self._watch_volumes]:
+            threading.Thread(target=work, daemon=True).start()
+
+    def call(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def image(self, name, shape):
+        with open(self.folder / "image", "wb") as file:
+            file.truncate(shape.size)
+            for cell, count in shape.pieces():
+                os.pwrite(file.fileno(), encode(name, cell, map(image_value, range(cell, cell + count))), shape.offset(cell))
+        self.lab.operate("image", "import", name, self.folder / "image")
+        os.unlink(self.folder / "image")
+        self._images[name] = self.shapes[name] = shape
+        self.record.add("disk", disk=name, cells=shape.cells, clone=True, linked=False)
+
+    def disk(self, name, shape_or_image, switch=None, host=None, **habits):
+        is_clone = isinstance(shape_or_image, str)
+        reuse = ["--reuse-name"] if name in self.shapes else []
+        shape = self.shapes[name] = self._images[shape_or_image] if is_clone else shape_or_image
+        self.lab.operate("disk", *(["clone", name, "--from", shape_or_image] if is_clone else ["create", name, "--size", shape.size]), *reuse)
+        row = self.row(name)
+        self.record.add("disk", disk=name, cells=shape.cells, clone=is_clone, linked=row["linked"])
+        self.redo_logs[name] = row["redo_log"]
+        self.disks.append(name)
+        if switch:
+            self.switch(name, switch, True)
+        self.guest(name, host, **habits)
+
+    def guest(self, name, host=None, **habits):
+        host = host or self.lab.hosts[len(self.guests) % len(self.lab.hosts)]
+        self.guests[name] = Guest(name, self.shapes[name], Habits(**habits), host, self.lab.sockets, self.record, random.Random(self.draw.random()))
+
+    def usual_disks(self, **habits):
+        self.image("gold", Shape.whole(16))
+        self.disk("clone", "gold", **habits)
+        self.disk("blank", Shape.whole(16), **habits)
+        self.disk("durable", "gold", "durable-flush", **habits)
+        self.disk("tiny", Shape.whole(4), **habits)
+        self.disk("stream", self.draw.choice(["gold", Shape.whole(16)]), **{"kind": "stream", "workers": 1, "pause": 0.3} | habits)
+        self.guest("gold", **habits | {"kind": "reader", "workers": 1})
+
+    def boot(self, seconds=3):
+        self.start_guests()
+        self._is_watching = True
+        self.settle()
+        time.sleep(seconds)
+
+    def start_guests(self, names=None):
+        for name in names or self.guests:
+            self.call(self.guests[name].start())
+
+    def stop_guests(self, names=None, grace=3):
+        async def stop():
+            await asyncio.gather(*(self.guests[name].stop(grace) for name in names or self.guests))
+
+        self.call(stop())
+
+    def set_habits(self, names=None, **habits):
+        for name in names or self.guests:
+            vars(self.guests[name].habits).update(habits)
+
+    def hold_still(self):
+        """Guests stay where they are, and disks have their copies, so that the listing is good for some time."""
+        self.set_habits(moves=0, crashes=0, patience=None)
+        time.sleep(1.5)
+        self.settle()
+
+    def avoid(self, *hosts):
+        for guest in self.guests.values():
+            guest.avoided = set(hosts)
+
+    # What goes into the record beside requests
+
+    def observe(self, promises, held, what):
+        self.record.add("observed", promises=promises, held=bool(held), what=what)
+        return held
+
+    def put_on_trial(self, *promises):
+        self.record.add("trial", promises=promises)
+
+    def figure(self, name, value=1):
+        self.record.add("figure", name=name, value=value)
+
+    @contextlib.contextmanager
+    def errors_allowed(self):
+        self._reasons_for_errors += 1
+        self.record.add("errors", allowed=True)
+        yield
+        time.sleep(2)
+        self._reasons_for_errors -= 1
+        self.record.add("errors", allowed=self._reasons_for_errors > 0)
+
+    # The operator
+
+    def row(self, disk):
+        for _ in range(20):
+            if row := self.lab.listing().get(disk):
+                return row
+            time.sleep(0.5)
+        raise SceneFailed(f"{disk} is not listed")
+
+    def holders(self, disk):
+        for _ in range(100):
+            row = self.row(disk)
+            if row["owner"] and len(row["peers"]) >= self.replicas:
+                return [row["owner"], *row["peers"]]
+            time.sleep(0.2)
+        raise SceneFailed(f"{disk} has no holders: {row}")
+
+    def switch(self, disk, switch, on, limit=90):
+        self.record.add("switch", disk=disk, switch=switch, on=False)
+        succeeded = self.lab.attempt("disk", switch, disk, "on" if on else "off", limit=limit)[0]
+        if on and succeeded:
+            self.record.add("switch", disk=disk, switch=switch, on=True)
+        return succeeded
+
+    def drain(self, disks=None, limit=90):
+        disks = disks or self.disks
+        number = self.record.add("drain", disks=disks)
+        succeeded, self.last_output = self.lab.attempt("drain", *disks, limit=limit)
+        if succeeded:
+            self.record.add("drained", of=number)
+        return succeeded
+
+    def insist(self, promises, what, attempt, seconds=RECOVERY_SECONDS):
+        """Repeats `attempt` until it returns nothing to complain of."""
+        deadline = time.monotonic() + seconds
+        while (complaint := attempt()) and time.monotonic() < deadline:
+            time.sleep(0.3)
+        if not self.observe(promises, not complaint, f"{seconds} s were not enough for {what}: {complaint}"):
+            self.lab.attempt("status", limit=15)
+            raise Stuck
+
+    def must_drain(self, promises, disks=None):
+        self.insist(promises, "a drain", lambda: not self.drain(disks) and self.last_output)
+
+    def must_run(self, promises, *words):
+        def attempt():
+            succeeded, output = self.lab.attempt(*words)
+            return not succeeded and (output or "it failed")
+
+        self.insist(promises, f"`{' '.join(words)}`", attempt)
+
+    def idle_guests(self, since, names=None):
+        return [name for name in names or self.guests if self.guests[name].is_running and self.guests[name].newest_answered <= since]
+
+    def await_guests(self, promises, names=None, seconds=RECOVERY_SECONDS):
+        since = self.record.count
+        self.insist(promises, "these guests to get back to work", lambda: self.idle_guests(since, names), seconds)
+
+    def settle(self, promises=(P.RECOVERS,), names=None):
+        """Returns when each guest has had a new write acknowledged, and after that each disk has had all its copies."""
+        self.await_guests(promises, names)
+        unsafe = dict.fromkeys(disk for disk in names or self.disks if disk in self.disks)
+
+        def attempt():
+            for disk, row in self.lab.listing().items():
+                if disk in unsafe:
+                    unsafe[disk] = row
+                    if row["state"] in ("clean", "dirty") and not row["short_of_copies"]:
+                        del unsafe[disk]
+            return unsafe
+
+        self.insist(promises, "disks to get their copies", attempt)
+
+    def waiting_disks(self, disks=None):
+        """Waits until no disk is `recovering`, and tells a disk that stays `waiting` from one that passes through that state."""
+        deadline, runs = time.monotonic() + 60, []
+        while time.monotonic() < deadline and (len(runs) < 6 or None in runs[-6:] or len(set(runs[-6:])) > 1):
+            states = {disk: row["state"] for disk, row in self.lab.listing().items() if disk in (disks or self.disks)}
+            is_known = states and "recovering" not in states.values()
+            runs.append(tuple(disk for disk in states if states[disk] == "waiting") if is_known else None)
+            time.sleep(0.5)
+        return list(runs[-1] or [])
+
+    def flood(self, disk, host, changes):
+        """Sends (command, offset, length) as fast as they are answered. The disk's guest must not be running."""
+
+        async def send_all(connection):
+            for at in range(0, len(changes), 32):
+                answers = [change(self.record, connection, host, disk, self.shapes[disk], *words) for words in changes[at : at + 32]]
+                if not all(answer and not answer[0] for answer in await asyncio.gather(*answers)):
+                    return False
+            return True
+
+        self.figure("requests in floods", len(changes))
+        is_answered = self._connected(self.lab.sockets[host], disk, RECOVERY_SECONDS, send_all)
+        if not self.observe([P.NO_ERRORS], is_answered, f"a flood of {len(changes)} requests to {disk} failed, or had no end in {RECOVERY_SECONDS} s"):
+            raise Stuck
+
+    # Reading whole disks and volumes
+
+    def read_disk(self, disk, host=None, limit=60):
+        """Every read is recorded and judged. Returns whether all were answered without an error."""
+
+        async def read_all(connection, host):
+            is_whole, pieces = True, self.shapes[disk].pieces()
+            for at in range(0, len(pieces), 32):
+                answers = [read(self.record, connection, host, disk, self.shapes[disk], *piece) for piece in pieces[at : at + 32]]
+                is_whole &= all(answer and not answer[0] for answer in await asyncio.gather(*answers))
+            return is_whole
+
+        host = host or self._some_host()
+        return self._connected(self.lab.sockets[host], disk, limit, lambda connection: read_all(connection, host))
+
+    def must_read(self, promises, disks=None):
+        for disk in disks or self.disks:
+            self.insist(promises, "a whole read", lambda: not self.read_disk(disk) and disk)
+
+    def content(self, disk, export=None, address=None, limit=60):
+        """Runs of values, for an event that is judged as a whole. None if some of it couldn't be read."""
+
+        async def read_all(connection):
+            runs, shape = [], self.shapes[disk]
+            pieces = shape.pieces()
+            for at in range(0, len(pieces), 32):
+                answers = await asyncio.gather(*(connection.ask(wire.READ, *shape.extent(*piece)) for piece in pieces[at : at + 32]))
+                if not all(answer and not answer[0] for answer in answers):
+                    return None
+                runs += [run for piece, answer in zip(pieces[at:], answers) for run in decode(disk, *piece, answer[1])]
+            return runs
+
+        return self._connected(address or self.lab.sockets[self._some_host()], export or disk, limit, read_all)
+
+    def look(self, disk, released=False, unfenced_since=None):
+        with self._looking:
+            number = self.record.add("look", disk=disk, released=released, unfenced_since=unfenced_since)
+            for _ in range(3):  # A write that is landing just then can tear what is read.
+                got = self._volume_content(disk)
+                if not got or all(value != "mixed bytes" for value, _ in got):
+                    break
+            if got:
+                self.record.add("saw", of=number, got=got)
+            return got
+
+    @contextlib.contextmanager
+    def not_watching(self):
+        with self._looking:
+            was_watching, self._is_watching = self._is_watching, False
+        yield
+        self._is_watching = was_watching
+
+    def stop_watching(self):
+        with self._looking:
+            self._is_watching = False
+
+    def _some_host(self):
+        return self.draw.choice(sorted(self.lab.should_run) or self.lab.hosts)
+
+    def _connected(self, address, export, limit, work):
+        async def run():
+            connection = await wire.Connection.open(address, export, structured=isinstance(address, str))
+            try:
+                return await work(connection)
+            finally:
+                connection.close()
+
+        try:
+            return self.call(asyncio.wait_for(run(), limit))
+        except (OSError, asyncio.TimeoutError):
+            return None
+
+    def _volume_content(self, disk):
+        if self.lab.backend == "stand-in":
+            host, port = self.lab.addresses["array"].split(":")
+            return self.content(disk, address=(host, int(port)), limit=30)
+        shape, runs, buffer = self.shapes[disk], [], mmap.mmap(-1, 1 << 20)
+        file = os.open(self.lab.volumes / disk, os.O_RDONLY | os.O_DIRECT)
+        for piece in shape.pieces():
+            offset, length = shape.extent(*piece)
+            os.preadv(file, [memoryview(buffer)[:length]], offset)
+            runs += decode(disk, *piece, buffer[:length])
+        os.close(file)
+        return runs
+
+    # Faults that the record has to know of
+
+    def crash_array(self):
+        """It loses what wasn't flushed. Plain files can't."""
+        with self._looking:
+            if self.lab.backend == "stand-in":
+                self.lab.kill("array")
+                self.lab.start("array")
+            elif self.lab.backend == "mount":
+                self.lab.control("mount-power-cut", *self.draw.choice([[], ["--seed", self.draw.randrange(1000)]]))
+            self.record.add("array-crashed")
+
+    @contextlib.contextmanager
+    def frozen(self):
+        with self.lab.paused(*self.lab.should_run):
+            time.sleep(0.7)  # What the hosts have already sent comes to an end.
+            yield
+
+    def copy_array(self, name):
+        """Its plain files. Call this while nothing writes to them."""
+        (self.folder / name).mkdir()
+        copy([file for file in self.lab.volumes.iterdir() if file.is_file()], self.folder / name)
+        return self.folder / name
+
+    def reopen(self, disks, since, lossless=(), is_calm=False, before_the_drain=None, bad_blocks=None):
+        """Gives up what was lost since line `since`. The guests must have been stopped. `bad_blocks` has a block for each disk that may lose one."""
+        with self.not_watching():
+            until = self.record.count
+            if waiting := self.waiting_disks(disks):
+                self.lab.attempt("disk", "reopen", *waiting, "--accept-data-loss")
+            if before_the_drain:
+                before_the_drain()
+            for disk in disks:
+                got = []
+
+                def attempt():
+                    if self.row(disk)["state"] == "waiting":
+                        self.lab.attempt("disk", "reopen", disk, "--accept-data-loss")
+                    got[:] = self.content(disk, limit=30) or []
+                    return not got and disk
+
+                self.insist([P.RECOVERS], "a reopened disk to be served", attempt)
+                bad_block = (bad_blocks or {}).get(disk)
+                self.record.add("reopened", disk=disk, since=since, until=until, lossless=lossless, is_calm=is_calm, bad_block=bad_block, got=got)
+
+    # The ending of nearly every episode
+
+    def finish(self):
+        lab = self.lab
+        self.settle()
+        self.stop_guests()
+        self.stop_watching()
+        self.must_read([P.RECOVERS])
+        time.sleep(0.5)
+        self.must_drain([P.DRAINED])
+        self.insist([P.CLEAN], "clean disks", lambda: not self.drain() or [row for row in lab.listing().values() if row["state"] != "clean"], 30)
+        self.count_metrics()
+        lab.power_off(*lab.hosts)
+        self.crash_array()
+        self.put_on_trial(P.COLD, P.CLEAN, *([] if lab.backend == "files" else [P.ARRAY_CRASH]))
+        for disk in self.disks:
+            self.look(disk)
+        lab.start(*lab.hosts)
+        self.must_read([P.CLEAN], [*self.disks, *self._images])
+        self.put_on_trial()
+        for disk in self.disks:
+            self.must_run([P.RELEASED], "disk", "release", disk)
+            self.look(disk, released=True)
+
+    def metric(self, host, name):
+        url = next(entry["metrics"] for entry in self.lab.manifest["hosts"] if entry["name"] == host)
+        page = ""
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=1).read().decode()
+        return sum(float(value) for value in re.findall(rf"^{name}(?:{{.*}})? (\S+)$", page, re.MULTILINE))
+
+    def count_metrics(self):
+        """Of the daemons that have lived until now, so these figures are too low."""
+        for figure, name in [("blocks written directly", "directly_written_blocks"), ("blocks logged", "logged_blocks")]:
+            self.figure(figure, int(sum(self.metric(host, f"blockpool_{name}_total") for host in self.lab.should_run)))
+
+    def close(self):
+        self._is_over = True
+        for host, peak in list(self._peaks.items()):
+            self.record.add("memory", host=host[0], peak_mib=peak, limit_mib=self._memory_mib)
+        for log in sorted((self.lab.folder / "logs").glob("host-*.log")):
+            panics = re.findall(r".*panicked at.*\n.*", log.read_text(errors="replace"))
+            self.observe([P.NO_CRASH], not panics, f"{log.stem}: {panics[:1]}")
+        self.lab.stop_waiting()
+        self.record.flush()
+
+    def _watch_processes(self):
+        while not self._is_over:
+            for host in self.lab.hosts:
+                should_run, pid = host in self.lab.should_run, self.lab.pid(host)
+                with contextlib.suppress(OSError, TypeError):
+                    self._peaks[host, pid] = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+                if not pid and should_run and host in self.lab.should_run:
+                    self.lab.should_run.discard(host)
+                    last_line = (self.lab.folder / "logs" / f"{host}.log").read_text(errors="replace").strip().rpartition("\n")[2]
+                    self.observe([P.NO_CRASH], False, f"{host} ended by itself: {last_line}")
+            time.sleep(0.2)
+
+    def _watch_volumes(self):
+        draw = random.Random(0)
+        while not self._is_over:
+            time.sleep(0.7)
+            with self._looking:
+                if self._is_watching:
+                    self.look(draw.choice(self.disks))
+
+
+def copy(files, folder):
+    """A file that is there already keeps its inode, as when a NAS reverts to a snapshot."""
+    subprocess.run(["cp", "--sparse=always", *files, folder], check=True)

@@ -1,0 +1,239 @@
+#!/usr/bin/python3
+"""Doctored records: for each kind of violation, one that has it and a twin that doesn't. Needs no cluster."""
+
+import sys
+import unittest
+
+sys.dont_write_bytecode = True
+
+import promises as P
+from checker import Checker
+from content import decode, encode
+
+
+class Story:
+    """One blank disk of two cells, unless it is made anew."""
+
+    def __init__(self):
+        self.events, self.clock = [], 0
+        self.add("disk", disk="d", cells=2, clone=False, linked=False)
+
+    def add(self, kind, **fields):
+        self.events.append({"e": kind, "t": self.clock, "disk": "d", **fields})
+        return len(self.events)
+
+    def send(self, cell=0, value=None, fua=False):
+        return self.add("write", cell=cell, count=1, value=value, fua=fua)
+
+    def answer(self, number, error=0):
+        self.add("answer", of=number, host="h", sent=number, error=error)
+        return number
+
+    def write(self, *arguments, **options):
+        return self.answer(self.send(*arguments, **options))
+
+    def read(self, value, moved=False):
+        self.add("answer", of=self.add("read", cell=0, count=1, host="h", moved=moved), error=0, got=[[value, 1]])
+
+    def drain(self):
+        self.add("drained", of=self.add("drain", disks=["d"]))
+
+    def look(self, value, released=False, unfenced_since=None):
+        self.add("saw", of=self.add("look", released=released, unfenced_since=unfenced_since), got=[[value, 1], [0, 1]])
+
+    def whole(self, kind, first, second, lossless=(), is_calm=False):
+        since = self.add("fault", what="power off")
+        self.add(kind, since=since, until=since, got=[[first, 1], [second, 1]], lossless=lossless, is_calm=is_calm)
+
+
+def stale_read(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.read(old if is_wrong else new, moved=True)
+    return {P.LATEST, P.MOVED}
+
+
+def trim_undone(story, is_wrong):
+    old, _ = story.write(), story.write(value=0)
+    story.read(old if is_wrong else 0)
+    return {P.LATEST}
+
+
+def another_blocks_content(story, is_wrong):
+    number = story.write(cell=1)
+    story.read(number if is_wrong else 0)
+    return {P.OWN_CONTENT}
+
+
+def open_write_seen_and_gone(story, is_wrong):
+    old, new = story.write(), story.send()
+    story.read(old), story.read(new), story.read(old if is_wrong else new)
+    return {P.LATEST, P.UNANSWERED}
+
+
+def ghost_lands_on_a_later_write(story, is_wrong):
+    ghost = story.send()
+    story.add("abandoned", of=ghost)
+    later = story.write()
+    story.read(ghost if is_wrong else later)
+    return {P.LATEST, P.UNANSWERED}
+
+
+def ghost_lands_after_a_write_elsewhere(story, is_wrong):
+    ghost = story.send()
+    story.add("abandoned", of=ghost)
+    if is_wrong:
+        story.write(cell=1)
+    story.read(0), story.read(ghost)
+    return {P.LATEST, P.UNANSWERED}
+
+
+def acknowledged_alone(story, is_wrong):
+    story.add("too-few-peers", hosts=["h"])
+    number = story.send()
+    if not is_wrong:
+        story.add("too-few-peers", hosts=[])
+    story.answer(number)
+    return {P.NEEDS_PEERS}
+
+
+def request_fails(story, is_wrong):
+    story.add("errors", allowed=not is_wrong)
+    story.answer(story.send(), error=5)
+    return {P.NO_ERRORS}
+
+
+def drain_leaves_a_write(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.drain()
+    story.look(old if is_wrong else new)
+    return {P.DRAINED}
+
+
+def volume_goes_back(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.look(new)
+    if not is_wrong:
+        story.add("array-crashed")
+    story.look(old)
+    return {P.ARRAY_FORWARDS}
+
+
+def write_through_lags(story, is_wrong):
+    story.add("switch", switch="write-through", on=is_wrong)
+    story.write()
+    story.look(0)
+    return {P.WRITE_THROUGH}
+
+
+def release_lacks_a_write(story, is_wrong):
+    story.write()
+    story.look(0, released=is_wrong)
+    return {P.RELEASED}
+
+
+def applied_before_the_fence(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.look(new if is_wrong else old, unfenced_since=old + 1)
+    return {P.UNFENCED}
+
+
+def reopened_as_it_never_was(story, is_wrong):
+    first, second = story.write(0), story.write(1)
+    story.whole("reopened", *((0, second) if is_wrong else (first, 0)))
+    return {P.REAL_MOMENT}
+
+
+def lost_write_stays_on_the_volume(story, is_wrong):
+    lost = story.write()
+    story.whole("reopened", 0, 0)
+    if is_wrong:
+        story.drain()
+    story.look(lost)
+    return {P.DRAINED}
+
+
+def bad_block_costs_another(story, is_wrong):
+    story.add("disk", cells=8, clone=False, linked=False)
+    story.write(0)
+    later = story.write(4)
+    since = story.add("fault", what="power off")
+    story.add("reopened", since=since, until=since, got=[[0, 4], [later, 1], [0, 3]], lossless=[], bad_block=2 if is_wrong else 0)
+    return {P.REAL_MOMENT}
+
+
+def bad_block_has_what_it_never_had(story, is_wrong):
+    story.write()
+    since = story.add("fault", what="power off")
+    story.add("reopened", since=since, until=since, got=[["mixed bytes" if is_wrong else 0, 1], [0, 1]], lossless=[], bad_block=0)
+    return {P.REAL_MOMENT}
+
+
+def restored_as_it_never_was(story, is_wrong):
+    first, second = story.write(0), story.write(1)
+    story.whole("restored", *((0, second) if is_wrong else (first, 0)))
+    return {P.SNAPSHOT}
+
+
+def durable_flush_undone(story, is_wrong):
+    story.add("switch", switch="durable-flush", on=is_wrong)
+    story.write()
+    story.answer(story.add("flush"))
+    story.whole("reopened", 0, 0)
+    return {P.DURABLE}
+
+
+def fua_undone(story, is_wrong):
+    story.add("switch", switch="durable-flush", on=True)
+    story.write(fua=is_wrong)
+    story.whole("reopened", 0, 0)
+    return {P.DURABLE}
+
+
+def too_much_lost(story, is_wrong):
+    story.write()
+    story.clock += 11 if is_wrong else 9
+    story.whole("reopened", 0, 0, is_calm=True)
+    return {P.TEN_SECONDS}
+
+
+def lost_within_n(story, is_wrong):
+    number = story.write()
+    story.whole("reopened", 0 if is_wrong else number, 0, lossless=[P.ETCD_AND_FAULT])
+    return {P.ETCD_AND_FAULT}
+
+
+def wrong_while_on_trial(story, is_wrong):
+    number = story.write()
+    story.add("trial", promises=[P.WAITS])
+    story.read(0 if is_wrong else number)
+    return {P.LATEST, P.WAITS}
+
+
+def too_much_memory(story, is_wrong):
+    story.add("memory", host="h", peak_mib=81 if is_wrong else 80, limit_mib=16)
+    return {P.MEMORY}
+
+
+STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__", None) and "is_wrong" in tell.__code__.co_varnames]
+
+
+class Test(unittest.TestCase):
+    def test_each_violation_is_found_and_its_twin_passes(self):
+        self.assertEqual(len(STORIES), 24)
+        for tell in STORIES:
+            for is_wrong in [False, True]:
+                with self.subTest(story=tell.__name__, is_wrong=is_wrong):
+                    story = Story()
+                    broken = tell(story, is_wrong)
+                    self.assertEqual(set(Checker().judge(story.events).failures), broken if is_wrong else set())
+
+    def test_every_byte_counts(self):
+        data = encode("d", 4, [7] * 4)
+        self.assertEqual(decode("d", 4, 4, data), [[7, 4]])
+        for at in range(len(data)):
+            self.assertNotEqual(decode("d", 4, 4, data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]), [[7, 4]])
+        self.assertNotIn(7, [value for value, _ in decode("d", 8, 4, data) + decode("e", 4, 4, data)])
+
+
+if __name__ == "__main__":
+    unittest.main()
