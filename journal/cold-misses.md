@@ -40,7 +40,7 @@ The second keeps the gain, and no miss on a cold pool waits for a lookup. In suc
 read-ahead from 29,600 ops to 16,400. Nor is a read there rounded up to its window, so that warming a patched image reads little more than the patch. That has a
 price: 303,000 ops in `head-restart` against 294,000.
 
-**The check is weaker (R13).** A block is compared with its entry only if the piece is at hand. The first version had a hole even so: a home refused a changed block, and the
+**The check is weaker (R13),** which has [since been undone](changed-image-served.md). A block is compared with its entry only if the piece is at hand. The first version had a hole even so: a home refused a changed block, and the
 asker then read it for itself, without the piece. The pool's test had given every host the piece, and only the test on real processes showed it. Now a refusal says that the
 image has changed, and a host that knows this gets the piece before every read (`05b810a`).
 

@@ -43,7 +43,7 @@ Case 3 also threatens a shortcut of handovers, which skip the blocks that the la
 `tests/corners/moves.rs` showed. It is back, but a host that has seen a new mount neither hands a map on nor believes one.
 
 Case 3 is still open in two ways: if files are rolled back in place, behind the same mount, and if a disk is handed from a host that is still on
-the original to a host that was started on the copy. Only a record on the array of what has been applied would close both.
+the original to a host that was started on the copy. Only a record on the array of what has been applied would close both. [Witnesses](old-volume-passes.md) are a sample of one.
 
 ## Files that go back in place
 
@@ -53,7 +53,7 @@ makes the same check for each drain, and when a disk that had no client gets one
 
 Passes wait for the check, since a new note would hide the gap. A request joins a check that is under way, or a stream of drains would keep passes out.
 A check that hangs counts as stuck destage, as the pass that it holds up would have. A check every few seconds for connected guests was
-not built: it would shorten the time of stale reads without ending it, and a guest that writes covers the evidence within one interval. The pages say to stop the hosts first.
+not built: it would shorten the time of stale reads without ending it, and a guest that writes covers the evidence within one interval. [A check after each read and each round](rollback-in-place.md) has since been added.
 
 ## Damage or a torn tail
 

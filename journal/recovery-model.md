@@ -39,10 +39,7 @@ All but the fourth and fifth were suspected before the model ran, and it confirm
 
 ## What is left
 
-- **One gap.** A removal that is paused between reading the marker and retiring the manifest, for the whole of a loss of etcd and a recovery,
-  retires the manifest of the disk that was brought back. It then stops, and destroys nothing. The disk's next switch or reopen writes a manifest again.
-  If etcd is lost a second time before that, `recover` names the redo log as one without a manifest, and doesn't bring the disk back.
-  Closing the gap needs manifests that belong to one cluster, which recovery would rename. That wasn't built. The model exempts exactly this case.
+- The model found one gap, which has been [closed since](late-delete-retires-recovered-disk.md).
 - The model has one name, no images and no content. It leaves out the notices by which daemons are asked to stop, and `disk restore`.
 - It checks the protocol as described, not the code.
 

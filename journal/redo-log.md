@@ -73,7 +73,7 @@ cut would lose grow for as long as misses go on. So it went.
 **The suspicion was wrong for `workday`: the cause is the index.** No block of an image is served before its page's piece has been read, so a
 random read of a cold page costs two ops, and that is more than this array has. Skipping the piece while the array is full and the pool rarely has the image's
 content would avoid it, but would serve blocks unchecked, against R13. Reading 16 neighbouring pieces in the same op would keep the rule. Neither has been
-tried. Until then, `image adopt --no-index` is the way round it.
+tried. `image adopt --no-index` was the way round it, [until it was taken away](unindexed-image-changes.md).
 
 ## How a new owner finds the entries
 

@@ -1,0 +1,41 @@
+# One bad bit in a header cost the whole chain
+
+**How it showed.** With one bit of a batch's header flipped, the disk waited, and reopen gave up every write that was not on the volume.
+After a power cut, a flip in the last header lost its batch without a word.
+
+**Cause.** A header has no second copy, and nothing else says which blocks follow it.
+
+**Fix (R32).** Its keyed hash can correct one bit. The reader knows how the next header must begin: with its position and the hash before it, which no guest knows.
+If the block at the chain's end is within a bit of that, it tries each bit. The owner and `disk restore` say that they have done so.
+
+**Tests.** `a_bad_bit_in_a_header_loses_nothing` in `corners/damage.rs`, and `any_bad_bit_of_a_header_is_mended_and_leaves_it_a_landmark` in `redo/tests.rs`.
+Two tests expected one bit of a header to cost the chain. They now expect that of two bits.
+
+**Cost.** Nothing for a sound redo log. A header that is damaged or torn behind its beginning costs each reading a hash for each of its bits, 32,768 at most, on the log's thread.
+That doubles the time of the redo log's fuzz test, from 45 s to 90 s.
+
+## Damage that can't be mended
+
+**How it showed.** A lost header, a bad bit in the block map, or an unreadable sector where the next header would go made the disk wait. Reopen then gave up all 20 of 20 flushed writes.
+
+**Fix (R18).** The disk still waits, since the operator must hear of the loss. But reopen now logs the old redo log's sound writes in the new one, before that has its name (`redo/remains.rs`).
+The next owner applies them, so the command still never writes a volume. A lost header may have had the drained version of a block of which an earlier batch has an older one, because a note
+passes batches only in steps of 1.5 MiB. So notes now carry the applied mark, and what that covers is left out.
+
+**Tests.** `a_lost_header_costs_only_its_own_blocks` and the three after it in `corners/damage.rs`. Three of them were expected to fail, and asked that an owner apply those writes unasked.
+They now give the redo log up as reopen does, and ask for the same blocks. Also `nothing_is_carried_over_that_could_undo_a_drain` and `a_sound_chain_is_carried_over_…` in `redo/tests.rs`,
+and `a_reopen_keeps_the_writes_around_a_lost_header_…` end to end.
+
+**Cost.** A note has one more field, in what was padding, so its format keeps its number. Such a reopen reads the chain twice, and needs room for a copy of what is unapplied: on the array, and for one disk at a time in the command's memory (1.5 GiB at most).
+
+**Tried beside a damaged note, and undone.** A review of this fix found that nothing at all is taken over then, since the lost note may have had a drain's applied mark. But a drain also waits for the record's mark (R25),
+so b5493cd took over all that lay before a lost header beyond that mark. A tester of that change then [lost sound data with it](salvage-undoes-applied-writes.md), which is worse than the bug.
+
+**Left.**
+
+- A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one had just been applied and no note said so yet.
+- Nothing is taken over if the newest note is damaged too, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
+  and only a second copy of the headers would tell. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` is expected to fail.
+- Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
+- Reopen goes by the present write-through setting. Switched on over a backlog, it gives that backlog up. Just switched off, it may put an older version over a lost header's block. Neither has a test.
+- `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).

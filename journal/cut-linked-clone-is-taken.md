@@ -1,0 +1,18 @@
+# A cut copy of a linked clone's volume is taken for a whole disk (open)
+
+**How it shows.** A copy that has been cut to the disk's size is adopted or imported, with zeros where the image should show. So was a copy that had been grown, once its image was gone.
+
+**Cause.** Only the label tells such a file from a disk. Cutting removes it, and in a grown copy it was looked for only beyond the sizes of the cluster's images.
+
+**Fix, for a copy that was grown by a hole.** The label is also looked for in the last block before the file's final hole.
+
+**Test.** `linked_clones::nor_is_a_copy_that_has_been_grown_by_a_hole_once_its_image_is_gone`.
+
+**Cost.** Adopting a file that ends in a hole takes up to about 40 seeks, and reads 1,000 bytes more. One test that counts those bytes has the new figure.
+
+**What is left.**
+
+- *A cut copy* (`known_issues/cut-linked-clone-is-taken`, which is expected to fail). No check of the file can tell: the script makes a blank disk with the same write, and shows that its volume has the same bytes.
+  One of the two must be taken and the other refused. Only another format would help, with marks in the blocks that the guest has not written. Those would have to move as it writes,
+  and would do nothing for the volumes that exist. That has not been tried.
+- *A grown copy without holes,* once its image is gone. Finding its label would mean reading the file backwards through all its zeros, at every adoption.

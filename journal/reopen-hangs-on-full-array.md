@@ -1,0 +1,10 @@
+# On a full array, the reopen of an unwritten disk waits
+
+**How it showed.** A tester of [the fix for writes that a reopen gives up](given-up-write-returns.md) found it, and it is new with that fix. After `recover` the array was full. `disk reopen` and `drain` didn't end for a disk
+that had never been written, and `status` said that hosts held writes which the array lacked. Reads were served, and all ended once there was room.
+
+**Cause.** The takeover owes an empty batch, and such a disk has no reserve in its ring.
+
+**Open.** The batch can't be left out, since a mirror may hold the disk's first writes. The fix to try gives each redo log room for one header when it is made. It has not been tried. The first fix stays, since its bug gave wrong data.
+
+**Test.** `known_issues/reopen-hangs-on-full-array` is expected to fail.

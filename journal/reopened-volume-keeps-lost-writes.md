@@ -1,0 +1,27 @@
+# A reopened disk's volume kept the writes that it had lost
+
+**How it showed.** The power failed between 4 MiB of direct writes and their batch. After a reopen and a drain the volume still had them. When the redo log was
+later given up, the guest read them in place of drained content.
+
+**Cause.** Nothing removed such *leftovers* before `disk release`, and a new redo log lists every block of a whole volume.
+
+| Option | Why not |
+|---|---|
+| The command writes the origin | It can't be fenced, so a paused write could land on a guest's |
+| The owner overwrites every unlisted block | It copies the image for each clone, and fills thin volumes on storage that can't punch holes |
+| Log the intent before each direct write | No search would be needed. But it costs a flush for each batch, and the intent would have to outlive failed batches and takeovers. Not tried |
+| **The command searches, and the owner writes** | Chosen |
+
+**Fix.** After its drains, a reopen compares each disk's unlisted blocks with the origin, and names those that differ in the record. The owner gives them what the volume
+began with, by the rules for filling a gap (R24). The command reads them again, and then clears the record's flag. If it is interrupted, or after
+`recover --accept-data-loss`, the next `drain` does this. A whole clone's image is checked against its index first.
+
+**Tests.** `a_reopen_takes_lost_writes_off_the_volume_so_that_no_later_damage_brings_them_back` end to end, for blank disks and both kinds of clone, and
+`named_leftovers_leave_the_volume_and_take_no_write_of_a_guest_with_them` in the log's corners. The older test of leftovers now gets them from `recover`, which makes no search.
+
+**Cost.** The record has one more field, so the protocol's version is 13. Disks are served as soon as before, but reopen returns later, and loads the array meanwhile, 16 disks at a time.
+For a blank disk or a linked clone it reads only what the volume has in unlisted blocks, or all of them where the storage doesn't report holes, as with NFS 3.
+**For a whole clone it reads all the unlisted blocks of both the volume and the image.** That has not been measured for a fleet.
+
+**What is left.** A redo log that is given up before the search has ended still brings the leftovers back, since nothing else tells them from a guest's blocks. The known issue
+`leftovers-outlive-redo-log` shows it. The simulator doesn't play the search.

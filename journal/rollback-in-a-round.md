@@ -1,0 +1,20 @@
+# A rollback in the middle of a round loses some of its writes
+
+**How it showed.** A volume went back in place between two writes of a round, to a copy that had all earlier rounds. The round counted, a note passed it, and then neither file had both writes. A review of R34 found that.
+The simulator found its twin in the redo log while a fix was being tried: a rollback took a round's note and not its batch, and the disk waited whichever file it was given. A batch can lose its first write in the same way.
+
+**Cause.** A round's checks read only what earlier rounds have written. Its own first block is read by a later check, when it is too late to write it again.
+
+**Tests.** `a_rollback_in_the_middle_of_a_round_loses_nothing`, and the two that follow it, for direct writes and for a batch. All three are expected to fail.
+
+**What was tried.** The round's earliest write is read back beside its flush, and the round counts only if that is there. A miss counts only once the flush has succeeded, since an array that restarts may drop what is not flushed.
+On the volume the owner then takes the disk over from itself, and on the redo log it repeats the round. Each form passed the tests for what it reads back, and failed one of `crates/sim/tests/pacing.rs`:
+
+| What is read back | Fairness in `a_killed_hosts_logs_do_not_stop_…`, seeds 5 and 8 (bound 0.9) | Longest write in a tenfold burst of 20 s (bound 0.05 s) |
+|---|---|---|
+| Nothing | 0.906 and 0.902. Seeds 1 and 2 give 0.897 and 0.896 | 0 s |
+| The volume, besides the later check's read | 0.889 and 0.891 | Within the bound |
+| The volume, in the place of that read | 0.892 and 0.903 | 0 s |
+| That, and a round's note and its batch's first write | 0.907 and 0.892 | 2.8 s, for a reason that has not been found |
+
+The third form adds no read, and its fairness is within what other seeds give without it. It also failed seed 402653196 of `going_back.rs`, with `NotDrained`, which has not been explained.

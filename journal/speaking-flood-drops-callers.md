@@ -1,0 +1,14 @@
+# A flood of calls that speak pushed honest callers out (partly open)
+
+**How it showed.** Strangers at 600 addresses each sent one byte. An honest request that took as long as their calls was hung up on.
+
+**Cause.** A listener has 512 places. Among callers that had all spoken and were all from different machines, the oldest gave way.
+
+**Fix** (R30). A listener remembers the machines that have completed an exchange, which on the hosts' port takes a certificate. While most callers are from other machines, only those give way.
+
+**Test.** `known_issues/wide-flood-drops-known-callers`.
+
+**Cost.** Up to 65,536 addresses for each listener.
+
+**What is left** (`known_issues/speaking-flood-drops-callers`, which is expected to fail). A flood from the caller's own machine, or a wide one before that machine's first call to this daemon.
+Until it has finished, the honest call is then just like those of the flood, so whatever rule bounds their number can drop it. On a port that asks for no certificate, a stranger can also become known by completing a call.

@@ -1,0 +1,44 @@
+# What the reviews of the fixes after f928403 suspect
+
+Those of the first table were found by reading. None has been reproduced, so none has a test or is among the known issues. They are here to be tried.
+
+| Where | Suspicion |
+|---|---|
+| `commands/leftovers.rs` | If an image changes after the search has checked it, a whole clone may get the change in the place of a lost write |
+| `redo/salvage.rs` | Reopen may take over the wrong writes if the power was cut while `disk write-through` ran, before the drain with which it ends. It may take a block's earlier version if a lost header's was applied and not yet noted. Neither goes behind a drain |
+| `daemon/clients/` | Writes before a goodbye are still carried out, so they may land after those of a connection that was already writing. Abandoned reads of an image, or that were forwarded to another host, may pile up while the array hangs |
+| Logging | While etcd is down, one failed write to the array may stop a disk's logging, so that a power cut loses more than P35 allows |
+| A LUN that loses its cache without failing a request | A later flush vouches for writes that are gone. The disk would then wait, with "the redo log has lost writes" |
+| `daemon/name.rs` | It believes a refused call. Behind a firewall, or with a port forward that is down, a second daemon with a copied configuration may take a live host's name |
+| `commands/image_names.rs` | An `image adopt --reuse-name` that is killed, and repeated without the option, may pass for the name's first content. A repeated `upgrade` would then tie a clone to it |
+| `commands/drain.rs` | With nothing left to apply, a drain passes a LUN that this machine can't see, and a volume that only gives errors (P27) |
+| A drain | It needs only one note. After `recover`, damage to that note and to the last batch may lose drained writes without a word |
+
+## Seen, but not looked into
+
+| What | How it showed |
+|---|---|
+| A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
+| The lab's `mount-power-cut` doesn't sever a mount that was detached (`cut_power` in `lab/src/array/mount/mod.rs`) | A flush through that mount vouches for writes that the cut has undone, and the disk waits. Seen twice. It is a defect of the lab, and the check's `restless_array` no longer detaches |
+
+## Those that have been tried since
+
+| Suspicion | Outcome |
+|---|---|
+| A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
+| `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
+| `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
+| The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and open](dirty-owner-reads-beside-second-etcd.md) |
+
+## Earlier suspicions, of f928403
+
+| Suspicion | Outcome |
+|---|---|
+| A disk that outruns its batches is not logged before a fence | [Reproduced and fixed](moving-disk-unlogged-before-fence.md) |
+| A hung volume keeps a takeover from going to slices | [Reproduced and fixed](hung-volume-blocks-takeover.md) |
+| `disk restore --volume` reads a LUN through the page cache | [Reproduced and fixed](device-read-from-page-cache.md) |
+| Floods of `NBD_OPT_LIST` exceed the memory | [Reproduced and fixed](listings-outgrow-memory.md) |
+| A bookmark is believed on a mounted replica that goes on receiving writes | Its [witnesses](old-volume-passes.md) show what the replica's volume lacks, as far as a sample can: `a_bookmark_is_not_believed_…` in `corners/rollbacks.rs` |
+| A dependency has an advisory | None is of a vulnerability. `Cargo.lock` was compared with RustSec's database at bf5c0d245 (2026-08-21), by a script and not by `make deny`. `paste` and `atomic-polyfill` are unmaintained |
+| A daemon went 50 MiB over `host.memory` | Neither reproduced nor refuted. The threads and the lists above are two ways to do that. `one-pool`, which [once went 53 over](memory-limit.md), was 25 over with 4 hosts and 26 with 16, in one run each of the debug profile |
+| A daemon of the debug profile vanished once under hostile NBD requests, with no message | Not tried again |

@@ -1,0 +1,17 @@
+# Over TCP, a killed VM's writes landed on its restart's
+
+**How it showed.** A VM used `host.nbd_listen`, and had more writes in flight than its connection's share while a peer was paused. It was killed, and started again on the same host. The new VM's
+acknowledged write then read back as the dead one's data. A tester of the clients and a tester of the core each found it.
+
+**Cause.** A first write closed only those connections to its disk that had hung up (R10). Over TCP the FIN waits behind data that the host has no room for, and a machine that dies sends none.
+
+**Fix.** Nothing shows that a TCP client is alive: NBD has no probe, and the kernel answers keep-alives for a dead process that has unsent data. So a TCP connection is treated like another host. Once another
+connection of its disk has begun to write, it is closed if it has open writes, or else at its next write. It can still read. Its own first write makes the others' next writes count as first ones, so
+a migration's source that is resumed on the same host drops it too. The second connection of one client can't be told from a successor, so disks no longer offer `CAN_MULTI_CONN` over TCP.
+
+**Test.** `killed-tcp-client-writes-late` and `tcp-ghost-overwrites`. In `daemon/clients/tests.rs`, `a_tcp_client_that_may_have_died_unseen_…` sends no hang-up at all.
+
+**Cost.** Over TCP a client writes to a disk through one connection. Images, and the Unix socket, still take several. A tester of the fix saw fio with two jobs fail there, and two writers that
+reconnect close each other 6,740 times: they took 39 s and not 1, and their data was right.
+
+**What is left** is [a destination over TCP that dies before it is counted](dead-destination-writes-late.md).

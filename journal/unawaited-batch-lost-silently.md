@@ -1,0 +1,23 @@
+# Damage to batches that no guest had waited for passed for a torn write
+
+**How it showed.** A review of [the fix for durable flushes](last-batch-lost-silently.md) found it. A batch got its note only once it was applied, after 30 s or so. Until then,
+damage that reached the chain's end and a power cut lost it without a word, where the cut alone may cost 10 s.
+
+**Cause.** Only a note or a later header shows that a batch was flushed whole.
+
+**Fix (R32).** The owner knows the age of the oldest logged write that no note vouches for (`destage/unvouched.rs`). From one interval on, a note goes beside the next batch.
+At 1.6 intervals, which is 8 s, it goes alone. A new owner can't know that age, and vouches at once.
+
+| Tried first | What came of it |
+|---|---|
+| The note's round takes the next batch along | Batches were cut early, and an array that had become slower got a write after 11.2 s |
+| The note is paced | Its answer disturbed the pacer: 12.3 s on an array that jitters. There is at most one such note for each batch, so it now goes unpaced |
+| Busy disks get the note too | In `blockpool-sim burst --seconds 20` the slowest writer got a third less, the longest write took 0.8 s and not none, and the p99 of reads rose from 11 to 28 ms. With `--memory-mib 8` and a killed host, Jain's index fell below 0.9 |
+
+**Tests.** In `corners/damage.rs`: `damage_to_a_last_batch_that_no_guest_has_waited_for_is_reported`, `the_end_of_a_chain_is_never_lost_without_a_word_…` and `a_new_owner_vouches_for_what_it_finds_logged`.
+
+**Cost.** Each batch of a quiet disk takes one more write, one more flush and up to two more reads for the checks of R34. So does a takeover that finds such a batch.
+
+**Left.** A disk that is being written with a backlog of 128 entries gets no such note, nor does any while writers are slowed for the array. A tester of the fix showed that little is enough for that:
+512 KiB and then 10 KiB a second, since unapplied entries count too. To count only the unlogged ones has not been tried. Later headers vouch for its batches, unless the damage
+takes those too. `damage_to_all_the_last_batches_of_a_busy_disk_is_reported` is expected to fail. An owner that has neither a lease nor etcd sends one note, and no other until that counts.
