@@ -1,4 +1,4 @@
-# A killed migration destination's write landed on the resumed source's (partly open)
+# A killed migration destination's write landed on the resumed source's (open behind a relay)
 
 **How it showed.** A destination's first write, of 8 MiB, waited for etcd. It was killed, and the source was resumed, wrote and flushed. Once etcd answered, the destination's host took the disk over for
 its dead client, and wrote over that. A tester of the clients found it.
@@ -13,6 +13,30 @@ several connections on a host, each is also checked for a hang-up before its req
 
 **Cost.** One `poll` for each read of a socket whose disk has had several connections.
 
-**What is left.** Over TCP the hang-up may not arrive, and the destination's host then can't tell this from a migration that succeeds: in both, the source has written since the destination's handshake, and is
-still connected. `dead-tcp-destination-writes-late` is expected to fail. No fix was tried. Closing the connection once it is counted, so that a live client sends its write again, needs a second count with
-the same gap, and fails clients that don't reconnect. What may work is a sign of life after the count, such as the acknowledgement of a reply's first byte that is sent early. A relay would defeat that.
+## Over TCP
+
+**Cause.** The hang-up may not arrive: a FIN waits behind data that the host has no room for, and a machine that dies sends none. The destination's host then couldn't tell this from a migration that succeeds.
+In both, the source has written since the destination's handshake, and is still connected.
+
+**Fix** (R10). The host holds a TCP connection's first writes, and sends an empty write in their place. Its answer means that the connection is counted, and that no earlier owner can commit a write. The count alone
+would not do, since the source's host goes on committing until its peers are sealed. The writes are released when the client's kernel acknowledges a byte that was sent after that. If no reply is on its way, the host sends
+the first two bytes of the next one, which are always the same. A source is resumed only after the destination's death, so its writes come after the count, and close the destination.
+
+| The client | Its kernel | Its writes |
+|---|---|---|
+| Runs, or is paused | Acknowledges | Go on |
+| Was killed, even with unsent data | Answers new data with a reset. It does answer keep-alives, so those are no use | Are dropped |
+| Has lost its machine or its network | Is silent | Wait, until TCP gives up or another writer comes |
+| Has a full receive window | Acknowledges once the client reads | Wait until then |
+| Has said goodbye | | Go on, as on the Unix socket |
+
+Two other ways were rejected. Closing the connection once it is counted, so that a live client sends its write again, needs a second count with the same gap. An urgent byte would leave NBD's stream alone,
+but a middlebox that clears the flag would put it there.
+
+**Test.** `dead-tcp-destination-writes-late` and `dead-tcp-destination-sends-no-fin`. `first-writes-over-tcp` has QEMU and libnbd, with TLS and without.
+
+**Cost.** One round trip to the client for a TCP connection's first write. The two bytes go in two segments, since Linux delays the acknowledgement of one. A client that doesn't read them meanwhile may still take a delayed
+acknowledgement's 40 to 200 ms. With structured replies, the reply that they begin is a structured one, even for a write. A client that leaves its receive window full, and reads only after its first write is sent, now waits for ever.
+
+**What is left.** A relay's kernel acknowledges for a dead client. The host drops the writes if the relay's hang-up has arrived by then, but that too can be stuck behind data. NBD has no request that a server can
+make of a client, so until it hangs up, such a relay sends exactly what it would for a live client. `relayed-destination-writes-late` is expected to fail.

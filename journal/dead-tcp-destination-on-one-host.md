@@ -5,10 +5,9 @@ A client on the Unix socket then wrote and flushed, and the dead one's writes la
 
 **Cause.** That fix stopped looking for the hang-up of any connection over TCP. One that begins to write just after another's last write is superseded by nothing.
 
-**Fix** (R10). It is looked for again if another connection was writing when this one began to.
+**Fix** (R10). The first fix looked for the hang-up again if another connection was writing. That brought the bug with goodbyes back, and missed a FIN that was stuck behind data, as a tester showed three times of three.
+Now a TCP connection's first writes wait for [a sign of life](dead-destination-writes-late.md#over-tcp), which is asked for after the other connections' next writes have been made to count as first ones.
 
-**Test.** `known_issues/dead-tcp-destination-on-one-host`.
+**Test.** `known_issues/dead-tcp-destination-on-one-host` and `dead-tcp-destination-sends-no-fin`.
 
-**Cost.** In that case the bug with goodbyes is back.
-
-**What is left.** If the FIN doesn't arrive, the write can still land, as [it can from another host](dead-destination-writes-late.md). A tester showed that three times of three, with `ZEROS=20000` in that script.
+**Cost.** That of the sign of life.

@@ -5,7 +5,7 @@ acknowledged write then read back as the dead one's data. A tester of the client
 
 **Cause.** A first write closed only those connections to its disk that had hung up (R10). Over TCP the FIN waits behind data that the host has no room for, and a machine that dies sends none.
 
-**Fix.** Nothing shows that a TCP client is alive: NBD has no probe, and the kernel answers keep-alives for a dead process that has unsent data. So a TCP connection is treated like another host. Once another
+**Fix.** Nothing shows that a TCP client is still alive: NBD has no probe, and the kernel answers keep-alives for a dead process that has unsent data. So a TCP connection is treated like another host. Once another
 connection of its disk has begun to write, it is closed if it has open writes, or else at its next write. It can still read. Its own first write makes the others' next writes count as first ones, so
 a migration's source that is resumed on the same host drops it too. The second connection of one client can't be told from a successor, so disks no longer offer `CAN_MULTI_CONN` over TCP.
 
@@ -14,4 +14,4 @@ a migration's source that is resumed on the same host drops it too. The second c
 **Cost.** Over TCP a client writes to a disk through one connection. Images, and the Unix socket, still take several. A tester of the fix saw fio with two jobs fail there, and two writers that
 reconnect close each other 6,740 times: they took 39 s and not 1, and their data was right.
 
-**What is left** is [a destination over TCP that dies before it is counted](dead-destination-writes-late.md).
+[A destination over TCP that dies before it is counted](dead-destination-writes-late.md#over-tcp) needed a fix of its own.

@@ -101,12 +101,15 @@ scripts! {
     killed_tcp_client_writes_late, [], Fixed;
     tcp_ghost_overwrites, [], Fixed;
     dead_destination_writes_late, [], Fixed;
-    dead_tcp_destination_writes_late, [], Open("has overwritten: [1-9]");
+    dead_tcp_destination_writes_late, [], Fixed;
+    dead_tcp_destination_sends_no_fin, [], Fixed;
+    first_writes_over_tcp, [Namespaces], Fixed;
+    relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Open("a block in memory: hung hung");
     goodbye_loses_its_writes, [], Fixed;
-    goodbye_beside_a_writer, [Namespaces], Open("missing, in turn [0-9]+: [1-9]");
+    goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     long_read_waits_for_a_write, [], Fixed;

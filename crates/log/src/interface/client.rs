@@ -44,6 +44,8 @@ pub enum Request {
     /// Answered with `Written`. Every acknowledged write is committed (R1), so that is at once unless the disk has
     /// durable flush. Then it waits until all that was acknowledged before it is logged.
     Flush,
+    /// A write of nothing. Once it is answered, the connection is counted and no earlier owner can commit a write (R10).
+    EmptyWrite,
 }
 
 impl Request {

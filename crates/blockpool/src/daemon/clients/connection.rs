@@ -4,7 +4,7 @@ use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
 use crate::daemon::plain_names::{Binding, Stage};
-use blockpool_block::{DiskId, Volume, VolumeName};
+use blockpool_block::{DiskId, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
 use std::io;
@@ -24,6 +24,15 @@ enum Presence {
     Parting,
 }
 
+/// The wait for a sign of life (R10). A dead client's kernel answers any new data with a reset, and acknowledges none.
+#[derive(Clone, Copy)]
+struct Probe {
+    began: Time,
+    /// Only what is sent after these counts.
+    sent_bytes: u64,
+    is_answered: bool,
+}
+
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
@@ -33,9 +42,10 @@ pub struct Connection {
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
     presence: Presence,
-    /// Its disk has had another connection here while one of the two wrote, so its hang-up must be seen early. Over
-    /// TCP only if it began to write beside a writer, since `is_superseded` covers later ones.
+    /// Its disk has had another connection here while one of the two wrote, so its hang-up must be seen early. Never
+    /// over TCP, where `probe` covers earlier writers and `is_superseded` later ones.
     pub has_rival: bool,
+    probe: Option<Probe>,
     /// Another connection has begun to write, and this one's client may have died unseen (R10).
     pub is_superseded: bool,
     /// While a first write waits, how many arrivals had begun when it came.
@@ -79,6 +89,7 @@ impl Connection {
             socket,
             presence: Presence::Here,
             has_rival: false,
+            probe: None,
             is_superseded: false,
             arrivals_before_write: None,
             deaf: false,
@@ -116,9 +127,14 @@ impl Connection {
         }
     }
 
-    /// It holds memory that only the client can free, by taking its replies or sending the rest of a write.
+    /// It holds memory that only the client can free, by taking its replies, sending the rest of a write or showing life.
     pub fn waits_for_client(&self) -> bool {
-        self.has_unsent_replies() || self.transmission.awaited_payload_bytes() > 0
+        self.has_unsent_replies() || self.transmission.awaited_payload_bytes() > 0 || self.probe.is_some()
+    }
+
+    /// Since when it has waited for a sign of life. No event tells of one, so it has to be advanced again and again.
+    pub fn probed_since(&self) -> Option<Time> {
+        self.probe.map(|probe| probe.began)
     }
 
     pub fn end(mut self, shared: &mut Shared) {
@@ -139,6 +155,12 @@ impl Connection {
         }
         let mut limit_bytes = RECEIVE_BYTES;
         if shared.overhead.is_excessive() {
+            if self.presence == Presence::Gone && self.probe.is_some_and(|probe| probe.is_answered) {
+                // There is no room to look for its goodbye, so its sign of life has to do.
+                (self.presence, self.socket) = (Presence::Here, Some(socket));
+                self.release_writes(shared);
+                return Ok(());
+            }
             if self.presence != Presence::Here && (self.pause != Pause::NeedsBytes || !self.unread.is_empty()) {
                 // There is no room for the requests that it left behind, and nobody to answer.
                 return Ok(());
@@ -171,10 +193,42 @@ impl Connection {
             }
             self.send(shared);
         }
+        self.look_for_sign_of_life(shared)?;
+        if self.pause == Pause::Goodbye || self.presence == Presence::Parting {
+            self.release_writes(shared);
+        }
         self.count_overhead(shared);
         let read = self.pause == Pause::NeedsBytes || self.presence == Presence::Gone;
         let interest = Interest { read, write: self.has_unsent_replies() };
         self.socket.as_mut().map_or(Ok(()), |socket| socket.watch(interest))
+    }
+
+    fn look_for_sign_of_life(&mut self, shared: &mut Shared) -> io::Result<()> {
+        let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
+            return Ok(());
+        };
+        let sent_bytes = socket.sent_bytes();
+        let probe = self.probe.get_or_insert_with(|| Probe { began: clock::now(), sent_bytes, is_answered: false });
+        probe.is_answered = socket.acknowledged_bytes() > probe.sent_bytes;
+        if probe.is_answered && !socket.has_hung_up() {
+            self.release_writes(shared);
+        } else if probe.is_answered && self.presence == Presence::Here {
+            // A relay acknowledges for a dead client too, but may have passed its hang-up on.
+            self.presence = Presence::Gone;
+            self.take_unread(shared)?;
+        } else if sent_bytes == probe.sent_bytes && !self.has_unsent_replies() {
+            // Linux delays the acknowledgement of one small segment by 40 ms or more, but not that of two.
+            for _ in 0..2 {
+                self.transmission.begin_reply_early();
+                self.send(shared);
+            }
+        }
+        Ok(())
+    }
+
+    fn release_writes(&mut self, shared: &mut Shared) {
+        self.probe = None;
+        self.transmission.release_writes(shared);
     }
 
     fn count_overhead(&mut self, shared: &mut Shared) {

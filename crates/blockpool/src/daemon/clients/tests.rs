@@ -32,14 +32,30 @@ impl Bench {
     fn connect_with(&mut self, disk: u64, multi_conn: bool) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
+        self.add(ours.into(), disk, multi_conn, ReplyStyle::Simple);
+        guest
+    }
+
+    fn add(&mut self, ours: Established, disk: u64, multi_conn: bool, style: ReplyStyle) {
         let record = Record::new(DiskId(disk), Volume::new("vm", VolumeId(disk), DISK_BYTES), None);
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
-        self.clients
-            .add(ours.into(), Negotiated { export, info, style: ReplyStyle::Simple }, None, &mut self.buffers)
-            .unwrap();
+        self.clients.add(ours, Negotiated { export, info, style }, None, &mut self.buffers).unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
-        guest
+    }
+
+    /// Answers the empty write that stands for the first ones of a client over TCP, which are then still held.
+    fn count(&mut self) {
+        let [(id, log::Request::EmptyWrite)] = self.requests()[..] else { panic!("a first write is not held") };
+        self.clients.handle_reply(id, Reply::Written);
+        assert!(self.inputs().is_empty());
+    }
+
+    /// Takes the client's first writes as far as the host. A socket pair acknowledges what has been read.
+    fn admit(&mut self, guest: &mut UnixStream) -> Vec<(RequestId, log::Request)> {
+        self.count();
+        guest.read_exact(&mut [0; 2]).unwrap();
+        self.requests()
     }
 
     /// Runs until no socket is ready.
@@ -203,12 +219,12 @@ fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_su
         let mut old = bench.connect_with(1, false);
         if has_written {
             ask(&mut old, Command::Write, 0, 4096);
-            let (id, _) = bench.requests().remove(0);
+            let (id, _) = bench.admit(&mut old).remove(0);
             bench.clients.handle_reply(id, Reply::Written);
         }
         let mut new = bench.connect_with(1, false);
         ask(&mut new, Command::Write, 0, 4096);
-        assert_eq!(bench.requests().len(), 1);
+        assert_eq!(bench.admit(&mut new).len(), 1);
         ask(&mut old, Command::Read, 0, 4096);
         assert_eq!(bench.serve_reads(), 1);
         ask(&mut old, Command::Write, 0, 4096);
@@ -224,9 +240,72 @@ fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
     bench.requests();
     let mut target = bench.connect_with(1, false);
     (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
-    bench.requests();
+    bench.admit(&mut target);
     ask(&mut source, Command::Write, 0, 4096);
     assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+}
+
+#[test]
+fn the_bytes_that_ask_for_a_sign_of_life_begin_whichever_reply_comes_next() {
+    for style in [ReplyStyle::Simple, ReplyStyle::Structured] {
+        for (command, offset) in [(Command::Flush, 0), (Command::Read, 0), (Command::Read, DISK_BYTES)] {
+            let mut bench = Bench::new();
+            let (mut guest, ours) = UnixStream::pair().unwrap();
+            ours.set_nonblocking(true).unwrap();
+            bench.add(ours.into(), 1, false, style);
+            ask(&mut guest, Command::Write, 0, 4096);
+            bench.count();
+            ask(&mut guest, command, offset, if command == Command::Read { 512 } else { 0 });
+            for (id, _) in bench.requests() {
+                let reply = if command == Command::Read { Reply::Blocks(vec![Block::ZERO]) } else { Reply::Written };
+                bench.clients.handle_reply(id, reply);
+            }
+            assert!(bench.inputs().is_empty());
+            let mut reply = [0; 1024];
+            assert!(guest.read(&mut reply).unwrap() >= SimpleReply::BYTES);
+            assert_eq!(reply[..4], style.magic());
+            assert!(matches!(bench.requests()[..], [(_, log::Request::WriteBlocks { .. })]));
+        }
+    }
+}
+
+#[test]
+fn held_writes_outlive_their_client_only_after_a_goodbye() {
+    for (says_goodbye, is_counted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect_with(1, false);
+        // Beyond its budget, so that it is not being read when it hangs up.
+        (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+        (0..u8::from(says_goodbye)).for_each(|_| ask(&mut guest, Command::Disconnect, 0, 0));
+        if is_counted {
+            bench.count();
+            guest.read_exact(&mut [0; 2]).unwrap();
+            guest.shutdown(std::net::Shutdown::Write).unwrap();
+        } else {
+            assert_eq!(bench.requests().len(), 1);
+            drop(guest);
+        }
+        let requests = bench.inputs().into_iter().filter(|input| matches!(input, Input::Request { .. }));
+        assert_eq!(requests.count(), if says_goodbye { 128 } else { 0 });
+    }
+}
+
+#[test]
+fn a_sign_of_life_stands_if_there_is_no_room_to_look_for_a_goodbye() {
+    let mut bench = Bench::new();
+    let mut guest = bench.connect_with(1, false);
+    (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+    bench.count();
+    ask(&mut guest, Command::Disconnect, 0, 0);
+    guest.shutdown(std::net::Shutdown::Write).unwrap();
+    bench.clients.shared.overhead.set(&mut Default::default(), 1 << 30);
+    guest.read_exact(&mut [0; 2]).unwrap();
+    let mut written = 0;
+    while written < 140 {
+        let requests = bench.requests();
+        written += Some(requests.len()).filter(|count| *count > 0).expect("the writes are dropped");
+        requests.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
+    }
 }
 
 #[test]

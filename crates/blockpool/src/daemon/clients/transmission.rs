@@ -22,6 +22,8 @@ const MAX_OUTBOX_PARTS: usize = 4096;
 const LEAN_QUEUE_LENGTH: usize = 16;
 /// Flushes carry no data, so no budget counts them, and none waits for room behind writes.
 const MAX_OPEN_FLUSHES: usize = 64;
+/// No piece has this key.
+const EMPTY_WRITE_COOKIE: u64 = u64::MAX;
 
 /// What all of a host's transmissions share.
 pub struct Shared {
@@ -76,12 +78,22 @@ enum Step {
     Goodbye,
 }
 
+/// The first writes of a client that may have died unseen. The host gets an empty write in their place (R10).
+#[derive(Default)]
+struct Held {
+    writes: Vec<Input>,
+    /// The empty write has been answered.
+    is_counted: bool,
+}
+
 pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
     step: Step,
     may_write: bool,
+    /// Until [`Transmission::release_writes`].
+    held: Option<Held>,
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
@@ -104,6 +116,7 @@ impl Transmission {
             style,
             step: Step::Header,
             may_write: false,
+            held: (!info.multi_conn).then(Held::default),
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
@@ -118,10 +131,6 @@ impl Transmission {
         self.may_write = true;
     }
 
-    pub fn may_write(&self) -> bool {
-        self.may_write
-    }
-
     /// Its next write pauses as its first did.
     pub fn suspend_writes(&mut self) {
         self.may_write = false;
@@ -130,6 +139,26 @@ impl Transmission {
     /// Whether a client's hang-up shows at once. If not, it was told to write through one connection only (R10).
     pub fn shows_hang_ups(&self) -> bool {
         self.info.multi_conn
+    }
+
+    /// Whether its held writes wait only for a sign of life. From now on no other client writes unnoticed (R10).
+    pub fn needs_sign_of_life(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| held.is_counted)
+    }
+
+    pub fn release_writes(&mut self, shared: &mut Shared) {
+        shared.inputs.extend(self.held.take().into_iter().flat_map(|held| held.writes));
+    }
+
+    /// Gives the client's kernel something to acknowledge. NBD has no probe, but the next reply's first bytes are known.
+    pub fn begin_reply_early(&mut self) {
+        if !self.is_amid_reply() {
+            self.outbox.push_early_byte(&self.style.magic());
+        }
+    }
+
+    fn is_amid_reply(&self) -> bool {
+        matches!(&self.step, Step::LongRead(_, read) if read.has_begun_reply())
     }
 
     /// Whether the client has said goodbye, or does so in these bytes, which are the next to be taken.
@@ -222,6 +251,9 @@ impl Transmission {
 
     /// Fails if only hanging up can tell the client of an error.
     pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
+        if let (EMPTY_WRITE_COOKIE, Some(held)) = (cookie, &mut self.held) {
+            held.is_counted = true;
+        }
         let Some(piece) = self.pieces.try_remove(cookie as usize) else { return Ok(()) };
         let is_written = matches!(reply, Reply::Written);
         if piece.length == 0 {
@@ -312,7 +344,7 @@ impl Transmission {
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
             _ if shared.writes.try_take(&mut self.writes, BLOCK_BYTES) => {
                 let whole = self.open(request, arrived);
-                self.submit(whole, log::Request::Zero { offset, length }, shared);
+                self.submit_write(whole, log::Request::Zero { offset, length }, shared);
                 Ok(Step::Header)
             }
             _ => wait(Pause::NeedsRoom),
@@ -379,7 +411,7 @@ impl Transmission {
             }
             Cow::Owned(data)
         };
-        self.submit(piece, log::Request::write(piece.offset, data), shared);
+        self.submit_write(piece, log::Request::write(piece.offset, data), shared);
         Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
     }
 
@@ -393,19 +425,30 @@ impl Transmission {
         shared.inputs.push_back(Input::Request { id, request });
     }
 
+    fn submit_write(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
+        let Some(held) = &mut self.held else { return self.submit(piece, request, shared) };
+        let input = |cookie, request| Input::Request { id: RequestId { connection: self.id, cookie }, request };
+        if held.writes.is_empty() {
+            shared.inputs.push_back(input(EMPTY_WRITE_COOKIE, log::Request::EmptyWrite));
+        }
+        held.writes.push(input(self.pieces.insert(piece) as u64, request));
+    }
+
     fn submit_flush(&mut self, open: usize, shared: &mut Shared) {
         self.open_flushes += 1;
         self.submit(Piece { open, offset: 0, length: 0 }, log::Request::Flush, shared);
     }
 
     fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {
-        if matches!(&self.step, Step::LongRead(_, read) if read.has_begun_reply()) {
+        if self.is_amid_reply() {
             return self.deferred.push(open);
         }
         let Open { request, arrived, failed, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
         if failed {
             self.refuse(request.cookie, Errno::IO, "the array could not be read", stats);
+        } else if request.command != Command::Read && self.outbox.has_begun_header() {
+            self.outbox.push_header(|out| self.style.done_in_style(request.cookie, out));
         } else if request.command != Command::Read {
             self.outbox.push_header(|out| self.style.done(request.cookie, out));
         }

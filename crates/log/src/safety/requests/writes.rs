@@ -33,6 +33,7 @@ enum PartData {
     },
     /// Numbered under an ownership that has ended, and to be numbered again.
     Again(std::vec::IntoIter<Change>),
+    Empty,
 }
 
 /// The new content of one block, or a range of zeros.
@@ -73,6 +74,7 @@ impl PartialBlock {
 pub(crate) enum NextWrite {
     Piece(Piece),
     Partial(PartialBlock),
+    Empty(WriteId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -142,9 +144,17 @@ impl ClientWrites {
 
     /// Queues a write of whole blocks, which is one part.
     pub fn push_blocks(&mut self, id: RequestId, serial: u64, offset: u64, blocks: Vec<Block>) {
+        self.push_one_part(id, serial, offset / BLOCK, PartData::Whole(blocks.into_iter()));
+    }
+
+    pub fn push_empty(&mut self, id: RequestId, serial: u64) {
+        self.push_one_part(id, serial, 0, PartData::Empty);
+    }
+
+    fn push_one_part(&mut self, id: RequestId, serial: u64, start: BlockAddr, data: PartData) {
         let Some(connection) = self.connections.get_mut(&id.connection) else { return };
         let write = WriteId { connection: id.connection, serial };
-        let part = WritePart { write, start: offset / BLOCK, data: PartData::Whole(blocks.into_iter()) };
+        let part = WritePart { write, start, data };
         if connection.counted {
             self.queue.push_back(part)
         } else {
@@ -195,6 +205,7 @@ impl ClientWrites {
             PartData::Partial { offset, bytes } => {
                 return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
             }
+            PartData::Empty => return Some(NextWrite::Empty(write)),
             PartData::Again(mut changes) => {
                 let piece = changes.by_ref().take(most_entries).collect();
                 (piece, (changes.len() > 0).then_some(PartData::Again(changes)))
