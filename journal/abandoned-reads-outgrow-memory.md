@@ -4,9 +4,9 @@
 
 **Cause.** A closed connection gives its budget back, but the owner kept the reads that it had begun, and held their data for the checks of R34.
 
-**Fix.** Once a disk's abandoned reads and flushes come to over 64 blocks, its owner drops them, and ignores what comes back for them. Their requests to the pool and the array can't be taken back, so no read of that disk
-begins while 1,024 of those are out.
+**Fix.** Once a disk's abandoned reads and flushes come to over 64 blocks, its owner drops them, and ignores what comes back for them. Their requests to the pool and the array can't be taken back, so no more are
+made while 1,024 of those are out.
 
 **Test.** `abandoned-reads-outgrow-memory`.
 
-**Cost.** A disk that has so many requests out for nobody serves no cached reads or flushes either, until the array answers.
+**Cost.** At first such a disk [served no cached reads or flushes either](abandoned-reads-stop-flushes.md).

@@ -107,7 +107,9 @@ scripts! {
     relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
-    abandoned_reads_stop_flushes, [Fuse], Open("a block in memory: hung hung");
+    abandoned_reads_stop_flushes, [Fuse], Fixed;
+    abandoned_reads_stop_cached_reads, [Fuse], Fixed;
+    abandoned_reads_stop_image_reads, [Fuse], Open("is cached: hung. .* is back: 0");
     goodbye_loses_its_writes, [], Fixed;
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
