@@ -12,6 +12,7 @@ a migration's source that is resumed on the same host drops it too. The second c
 **Test.** `killed-tcp-client-writes-late` and `tcp-ghost-overwrites`. In `daemon/clients/tests.rs`, `a_tcp_client_that_may_have_died_unseen_…` sends no hang-up at all.
 
 **Cost.** Over TCP a client writes to a disk through one connection. Images, and the Unix socket, still take several. A tester of the fix saw fio with two jobs fail there, and two writers that
-reconnect close each other 6,740 times: they took 39 s and not 1, and their data was right.
+reconnect close each other 6,740 times: they took 39 s and not 1, and their data was right. Two that write without pause got 86 writes done in 10 s, and 13 once first writes waited for a sign of life.
+So a first write over TCP now waits for the open writes of a connection that began to write less than 250 ms ago. They then got 1,078 done.
 
 [A destination over TCP that dies before it is counted](dead-destination-writes-late.md#over-tcp) needed a fix of its own.

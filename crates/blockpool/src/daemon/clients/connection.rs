@@ -48,6 +48,8 @@ pub struct Connection {
     probe: Option<Probe>,
     /// Another connection has begun to write, and this one's client may have died unseen (R10).
     pub is_superseded: bool,
+    /// Until then, another connection's first write over TCP waits for this one's open writes.
+    pub turn_ends: Time,
     /// While a first write waits, how many arrivals had begun when it came.
     pub arrivals_before_write: Option<u64>,
     /// The client can no longer be written to.
@@ -91,6 +93,7 @@ impl Connection {
             has_rival: false,
             probe: None,
             is_superseded: false,
+            turn_ends: Time::default(),
             arrivals_before_write: None,
             deaf: false,
             unread,

@@ -233,6 +233,22 @@ fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_su
 }
 
 #[test]
+fn a_tcp_client_that_has_just_begun_to_write_is_closed_by_another_only_after_its_turn() {
+    let mut bench = Bench::new();
+    let mut first = bench.connect_with(1, false);
+    ask(&mut first, Command::Write, 0, 4096);
+    bench.count();
+    let turn_ends = &mut bench.clients.connections.get_mut(&ConnectionId(0)).unwrap().turn_ends;
+    assert!(*turn_ends > Time::default());
+    *turn_ends = clock::now() + Duration::from_secs(3600);
+    let mut second = bench.connect_with(1, false);
+    ask(&mut second, Command::Write, 0, 4096);
+    assert!(bench.inputs().is_empty());
+    bench.clients.connections.get_mut(&ConnectionId(0)).unwrap().turn_ends = clock::now();
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }, Input::Request { .. }]));
+}
+
+#[test]
 fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
     let mut bench = Bench::new();
     let mut source = bench.connect(1);
