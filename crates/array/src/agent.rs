@@ -36,6 +36,11 @@ pub enum AgentConfigError {
     #[error("the fence agent's options may not set `action`, which blockpool chooses; remove it")]
     SetsAction,
     #[error(
+        "array.fence.command has the option {0:?}, and a fence agent that is given any ignores action=status and reboots \
+         the host; put the agent's options in array.fence.options, or name a script"
+    )]
+    HasOption(String),
+    #[error(
         "the fence agent is never run, because array.fence.supports_status is not set. blockpool no longer powers hosts \
          off, and only asks whether they are. Set it if the agent leaves the power alone when given action=status"
     )]
@@ -51,6 +56,9 @@ impl Agent {
         }
         let name = config.command.first().ok_or(AgentConfigError::NoCommand)?;
         let program = find_program(name).ok_or_else(|| AgentConfigError::NotExecutable(name.clone()))?;
+        if let Some(option) = config.command.iter().find(|word| word.starts_with('-')) {
+            return Err(AgentConfigError::HasOption(option.clone()));
+        }
         if config.hosts.values().chain([&config.options]).any(|options| options.contains_key("action")) {
             return Err(AgentConfigError::SetsAction);
         }

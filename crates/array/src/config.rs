@@ -35,7 +35,7 @@ impl ArrayConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FenceConfig {
-    /// The program and its arguments.
+    /// The program and its arguments, none of which may be an option.
     pub command: Vec<String>,
     /// How long a host has to give its session up before the agent is asked about it.
     #[serde(default = "default_grace_seconds")]

@@ -7,12 +7,18 @@ use tempfile::TempDir;
 fn config(folder: &TempDir, code: u8) -> FenceConfig {
     let script = format!("cat >>{}/input; echo 'Status: OFF'; exit {code}", folder.path().display());
     FenceConfig {
-        command: vec!["sh".into(), "-c".into(), script],
+        command: shell(folder, &script),
         grace_seconds: 0,
         supports_status: true,
         options: [("ip".into(), "pdu".into())].into(),
         hosts: [("a".into(), [("plug".into(), "7".into())].into())].into(),
     }
+}
+
+fn shell(folder: &TempDir, script: &str) -> Vec<String> {
+    let path = folder.path().join("script");
+    std::fs::write(&path, script).unwrap();
+    vec!["sh".into(), path.display().to_string()]
 }
 
 fn input(folder: &TempDir) -> String {
@@ -31,9 +37,10 @@ async fn the_agent_is_asked_for_the_status_and_only_its_code_2_means_off() {
 #[tokio::test]
 async fn a_code_2_that_comes_from_the_agents_interpreter_does_not_mean_off() {
     let folder = tempfile::tempdir().unwrap();
+    let settings = config(&folder, 0);
     let ask = async |script: &str| {
-        let command = vec!["sh".into(), "-c".into(), script.into()];
-        Agent::new(&FenceConfig { command, ..config(&folder, 0) }).unwrap().is_off("a").await.ok()
+        let command = shell(&folder, script);
+        Agent::new(&FenceConfig { command, ..settings.clone() }).unwrap().is_off("a").await.ok()
     };
     for broken in ["if then", "sh -c 'if then' 2>&1", "sh -c 'if then' 2>/dev/null", "echo 'Status: ON'; exit 2"] {
         assert_eq!(ask(broken).await, None, "{broken}");
@@ -47,6 +54,9 @@ fn an_agent_that_may_cut_the_power_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let off_only = Agent::new(&FenceConfig { supports_status: false, ..config(&folder, 2) });
     assert!(matches!(off_only, Err(AgentConfigError::MayCutPower)));
+    let mut with_option = config(&folder, 2);
+    with_option.command.push("--ip=pdu".into());
+    assert!(matches!(Agent::new(&with_option), Err(AgentConfigError::HasOption(_))));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 /// Keeps what it is told, and exits with the code that the test has put beside it.
-const AGENT: &str = r#"cat >>"$0/asked"; code=$(cat "$0/code"); [ "$code" != 2 ] || echo "Status: OFF"; exit $code"#;
+const AGENT: &str = r#"cat >>"$1/asked"; code=$(cat "$1/code"); [ "$code" != 2 ] || echo "Status: OFF"; exit $code"#;
 const ON: &str = "0";
 const FAILED: &str = "1";
 const OFF: &str = "2";
@@ -62,9 +62,11 @@ fn a_clone_moves_between_live_hosts_with_no_fence() {
 #[test]
 fn a_hung_owners_disk_is_applied_only_once_the_fence_agent_reports_it_off() {
     let agent = tempfile::tempdir().unwrap();
+    let script = agent.path().join("agent");
+    fs::write(&script, AGENT).unwrap();
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Files;
-        spec.settings.push(format!("array.fence.command = ['sh', '-c', '{AGENT}', {:?}]", agent.path()));
+        spec.settings.push(format!("array.fence.command = ['sh', {script:?}, {:?}]", agent.path()));
         spec.settings.extend(["array.fence.supports_status = true".into(), "array.fence.grace_seconds = 3".into()]);
         spec.settings.push("array.fence.hosts.host-0.ip = 'bmc-0'".to_owned());
     });

@@ -202,9 +202,11 @@ fn an_agent_that_once_reports_a_live_host_off_leaves_its_later_sessions_to_be_fe
     if !Ability::Fuse.is_here_or_skip() {
         return;
     }
+    let agent = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&agent, "echo Status: OFF; exit 2").unwrap();
     let cluster = Cluster::with(|spec| {
         spec.backend = Backend::Mount;
-        spec.settings.push("array.fence.command = ['sh', '-c', 'echo Status: OFF; exit 2']".into());
+        spec.settings.push(format!("array.fence.command = ['sh', {:?}]", agent.path()));
         spec.settings.extend(["array.fence.supports_status = true".into(), "array.fence.grace_seconds = 2".into()]);
     });
     assert_fencing_outlasts_a_false_report(&cluster, || {});

@@ -81,6 +81,7 @@ scripts! {
     deleted_disk_comes_back, [Root], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
+    running_daemon_vouches_for_old_folder, [LoopDevices], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
     draft_blocks_recover, [Fuse], Fixed;
     hung_manifest_blocks_recover, [Fuse], Fixed;
@@ -125,6 +126,7 @@ scripts! {
     unseen_client_outlives_its_disk, [], Fixed;
     cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
     silenced_agent_means_off, [Fuse], Fixed;
+    agent_with_arguments_reboots, [], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
@@ -138,6 +140,7 @@ scripts! {
     first_write_waits_for_etcd, [], Fixed;
     first_write_of_a_reader_waits, [], Open("no answer for 15 s");
     mistaken_n_starts_first, [], Fixed;
+    twin_takes_live_name, [], Fixed;
     device_read_from_page_cache, [LoopDevices], Fixed;
     listings_outgrow_memory, [], Fixed;
     unset_clock_prunes_tombstone, [Namespaces], Fixed;

@@ -10,8 +10,8 @@ use blockpool_log::{Epoch, Record, Version};
 /// No chain reaches this, so the disk waits like any whose redo log has gone back.
 const UNKNOWN_MARK: Version = Version { epoch: Epoch(u32::MAX), sequence: 0 };
 
-/// For a folder that no running daemon has shown to be current. Only the operator knows that, so nothing is applied to
-/// a LUN without their word, neither a chain nor a saved log.
+/// Only the operator knows whether the folder is current, since daemons also start on an old copy. So nothing is applied
+/// to a LUN without their word, neither a chain nor a saved log.
 pub async fn hold_back(config: &ArrayConfig, array: &Array, inventory: &mut Inventory) -> Result<()> {
     let ArrayConfig::Files { directory, .. } = config else { return Ok(()) };
     for record in &mut inventory.disks {
