@@ -130,6 +130,8 @@ scripts! {
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
+    lun_keeps_writes_in_its_cache, [Fuse, LoopDevices], Fixed;
+    lun_loses_its_cache, [Fuse, LoopDevices], Open("older than it wrote them: [1-9]");
 
     drain_says_nothing_of_failing_volume, [Fuse], Fixed;
     threads_outgrow_memory, [Fuse], Fixed;
