@@ -18,3 +18,7 @@ works. An etcd that doesn't answer the check at the end no longer changes the ou
 
 **What is left.** A command that is killed between a change and its notice has none until the next command, or a host's next swap. The notice can't come first, since a change that was never made would then end a sound etcd.
 The command has not acted on that change, but hosts may have seen it. A command also goes on if the array refuses its notice, since it may be the delete that makes room.
+
+No order of the two steps closes that gap, since etcd and the array share no transaction. Take a notice of intent that comes first. After a kill and a copy of etcd, it looks the same whether or not the change was made.
+To refuse etcd then would end a sound one whenever a command is killed just before its change. Hosts could post the notice at their next check, which would shorten the gap to 10 s and not close it. That has not been built:
+a host takes a disk over only by a swap of its own, whose notice covers all earlier changes. Repeating the command posts the notice too.

@@ -7,4 +7,7 @@ that had never been written, and `status` said that hosts held writes which the 
 
 **Open.** The batch can't be left out, since a mirror may hold the disk's first writes. The fix to try gives each redo log room for one header when it is made. It has not been tried. The first fix stays, since its bug gave wrong data.
 
+That room alone would not do. A ring's first batch also allocates the reserve (`ring_writes_of`), and fails with it. If an empty batch skipped that, a later one would have to make up for it, or the disk could never drain on a full array.
+Redo logs that exist already have no such room, and a second reopen would need room for a second header.
+
 **Test.** `known_issues/reopen-hangs-on-full-array` is expected to fail.
