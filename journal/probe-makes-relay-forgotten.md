@@ -12,4 +12,4 @@
 
 **Cost.** Such a relay is remembered until it ends, even if its VM has come back and been shut down. Its file grows by a `+` for each connection that it loses.
 
-**What is left.** A relay that is a single process looks like a VM that reconnects and then hangs up. `probe-passes-for-the-vm` shows that. The same rule for every process would close it, and would refuse any long-lived program that has ever lost a connection. That has not been tried.
+**What is left.** A relay that is a single process looks like a VM that reconnects and then hangs up. `probe-passes-for-the-vm` shows that. The same rule for every process would close it, and would refuse any long-lived program that has ever lost a connection. That has not been tried by itself. [Refusing the plain name to everyone](relayed-vm-outlives-reopen.md) closed it, and was undone.

@@ -15,4 +15,14 @@ It can't count for the parent alone: a program that goes into the background may
 
 **What is left.** A program that is started anew: a relay that a socket unit runs for each connection, the helper of the kernel's client, or a QEMU that resumes from saved memory. `relayed-vm-outlives-reopen` shows the first.
 Its parent proves nothing, since the same service manager starts new VMs. Such a client sends the same bytes as a new VM, from a process that is just as new, so no host can refuse one and serve the other.
-Only refusing both would close it: every VM of a disk that has been reopened would then need the pinned name, as it does over TCP. That has not been tried.
+Only refusing both would close it: every VM of a disk that has been reopened would then need the pinned name, as it does over TCP.
+
+**That was tried, and undone.** Hosts refused everyone the plain name of a disk that had ever been reopened or recovered, or adopted or restored under an earlier disk's name without `--reuse-name`.
+`relayed-vm-outlives-reopen` and `probe-passes-for-the-vm` then passed. But a disk was no longer an export of its name, as the interface has it. After one power cut no VM, backup or `qemu-img` with that name
+worked again, short of a release and an adoption. The clients of the tests, the torture, the audit and the check all had to be taught to take another name from the refusal, which no real client does.
+That harms every site after every reopen, while the bug needs a VM that was left running against the guide, a plain name and a relay. A VM that is given the pinned name is safe as it is.
+
+| Other options, by reasoning | Why not |
+|---|---|
+| Refuse the name on each host where some client has lost a connection to it | That is the ordinary crash too. And a VM whose memory is saved hangs up by itself, and a relay's VM may come back through another host |
+| Serve the plain name for reads | The old VM would read the older disk |
