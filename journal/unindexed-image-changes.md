@@ -15,6 +15,4 @@ A review of [the fix for indexed images](changed-image-served.md) found it. Anot
 
 **Cost.** Adopting an image always reads it once. A disk's manifest has a new field, and those without it stay readable.
 
-**What is left.** An image that an earlier version adopted with `--no-index` is served unchecked until the operator indexes it, as the guide says (`known_issues/older-image-is-unchecked`, which is expected to fail).
-So is one that loses its index, its manifest and etcd before a drain has written its older clones' manifests again. Nothing says what such an image held, so no check can show a change that has happened.
-To refuse its reads until it is indexed would show later ones. That has not been tried, since hosts can't tell it from the lab's images.
+**What it left.** [Images that had no digest already](older-image-is-unchecked.md).

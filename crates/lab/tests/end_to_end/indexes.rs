@@ -101,13 +101,13 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     fs::write(&image, &content).unwrap();
     assert!(cluster.fails("image adopt golden --no-index").contains("needs an index"));
     tokio::runtime::Runtime::new().unwrap().block_on(adopt_without_index(&cluster, "golden"));
-    cluster.ok("disk clone vm --from golden");
-    let mut client = cluster.connect(0, "vm");
-    client.write(0, &content[..BLOCK]);
+    assert!(cluster.fails("disk clone vm --from golden").contains("blockpool image index golden"));
     assert!(row(&cluster, "golden")["indexed"] == false && index_files(&cluster).is_empty());
 
     cluster.ok("image index golden");
     assert_eq!(row(&cluster, "golden")["indexed"], true);
+    cluster.ok("disk clone vm --from golden");
+    let mut client = cluster.connect(0, "vm");
     client.write(BLOCK, &content[BLOCK..2 * BLOCK]);
     assert_same("the clone", &client.read(0, content.len()), &content);
 
@@ -133,16 +133,26 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
 
 #[test]
 fn a_reader_from_before_the_index_reads_no_changed_block_and_nor_does_a_clone() {
-    let (cluster, content) = (on_files(), random_bytes(1, 64 * MIB));
-    fs::write(cluster.volumes_dir().join("golden"), &content).unwrap();
-    tokio::runtime::Runtime::new().unwrap().block_on(adopt_without_index(&cluster, "golden"));
+    // On files, an image has no reader before it has its index.
+    let (cluster, content) = (Cluster::start(), random_bytes(1, 64 * MIB));
+    on_array(&cluster, async |array| {
+        let volume = Volume::new("golden", VolumeId(1), content.len() as u64);
+        array.create(&volume).await?;
+        for (offset, bytes) in (0..).step_by(MIB).zip(content.chunks(MIB)) {
+            array.store(&volume, offset, bytes.to_vec().into()).await?;
+        }
+        array.release("golden", volume.id).await
+    });
+    cluster.ok("image adopt golden --no-index");
     cluster.ok("disk clone vm --from golden");
     let mut clients = [cluster.connect(0, "golden"), cluster.connect(1, "vm")];
     clients[1].write(0, &[1; BLOCK]);
     cluster.ok("image index golden");
     overwrite_volume(&cluster, "golden", 32 * MIB, &vec![0x66; 8 * MIB]);
     for offset in (32..40).map(|mib| mib * MIB) {
-        clients.iter_mut().for_each(|client| assert_read_fails(client, offset));
+        assert_read_fails(&mut clients[0], offset);
+        // A whole clone falls back on its own volume.
+        assert_same("the clone", &clients[1].read(offset, BLOCK), &content[offset..][..BLOCK]);
     }
 }
 

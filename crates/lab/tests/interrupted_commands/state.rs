@@ -111,7 +111,8 @@ impl Listing {
             let on_array = || site.stored(name).with_context(|| format!("{name} has no volume"));
             match kind {
                 Kind::Nothing | Kind::Waiting => return Ok(kind.holding(Vec::new())),
-                Kind::Volume => return Ok(kind.holding(on_array()?)),
+                // Hosts don't serve an image that has no index.
+                Kind::Volume | Kind::Image { indexed: false } => return Ok(kind.holding(on_array()?)),
                 _ => {}
             }
             if let Some(content) = site.read(name, READ_WITHIN)? {

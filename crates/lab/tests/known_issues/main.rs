@@ -35,7 +35,7 @@ macro_rules! scripts {
 scripts! {
     changed_image_served, [], Fixed;
     unindexed_image_changes, [], Fixed;
-    older_image_is_unchecked, [], Open("read wrong: [1-9]");
+    older_image_is_unchecked, [], Fixed;
     lost_manifest_loses_digest, [], Fixed;
     older_clone_loses_digest, [], Fixed;
     rollback_in_place, [], Fixed;

@@ -168,7 +168,7 @@ async fn complete_digests(array: &Array, entries: &mut [Entry], problems: &mut V
 }
 
 /// The header must be this image's, and list the blocks below it, since no read would ever be answered with the digest of
-/// a damaged one. Fails if the index is there and can't be read, since the image would go unchecked for good.
+/// a damaged one. Fails if the index is there and can't be read, since nothing else says what the image should hold.
 async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<String>) -> Result<Option<Fingerprint>> {
     let layout = Layout::of(image);
     let (header, index) = (layout.header(), layout.volume());
@@ -183,12 +183,14 @@ async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<Strin
         Err(_) if !array.has(&index.name).await? => return Ok(None),
         Err(why) => bail!(
             "only {index} has the digest of image {image}, and it can't be read ({why}); run this again, or if it is lost \
-             for good remove it, after which nothing checks that image"
+             for good remove it, after which that image needs `blockpool image index`"
         ),
     };
     let is_sound = blocks[0] == layout.block_at(header, blocks[1..].iter().map(Block::fingerprint));
     if !is_sound {
-        problems.push(format!("{image}: its index is damaged and no manifest has its digest, so nothing checks it"));
+        problems.push(format!(
+            "{image}: its index is damaged and no manifest has its digest, so it needs `blockpool image index`"
+        ));
     }
     Ok(is_sound.then(|| blocks[0].fingerprint()))
 }

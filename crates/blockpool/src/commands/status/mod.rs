@@ -141,7 +141,11 @@ impl Operator {
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let advice = self.power_off_advice(&survey).await?;
-        let problems = problems::find(replicas, self.etcd.is_full().await?, &hosts, &disks, &names, &survey, &advice);
+        let mut problems =
+            problems::find(replicas, self.etcd.is_full().await?, &hosts, &disks, &names, &survey, &advice);
+        if self.folder.is_some() {
+            problems.splice(..0, problems::of_missing_digests(&disks, &names));
+        }
         Ok(Status {
             health: problems.first().map_or(Severity::Ok, |worst| worst.severity),
             replicas,
