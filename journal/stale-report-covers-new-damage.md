@@ -12,4 +12,4 @@
 
 **Cost.** One more read of etcd for each drain, and a write for each disk that has a note or is reopened.
 
-**What is left.** If damage is put right and no drain follows, its note stays, and [covers later damage of that kind](undrained-report-covers-new-damage.md).
+**What it left.** If damage was put right and no drain followed, its note stayed, and [covered later damage of that kind](undrained-report-covers-new-damage.md).

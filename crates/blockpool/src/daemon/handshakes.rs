@@ -7,6 +7,7 @@ use super::acceptor::{Heard, accept_forever};
 use super::catalog::Catalog;
 use super::mailbox::{Event, Mailbox};
 use super::plain_names::Process;
+use super::reported_damage::ReportedDamage;
 use blockpool_array::Array;
 use blockpool_block::Incarnation;
 use blockpool_cluster::links::{self, Answer, Caller, Question};
@@ -31,6 +32,7 @@ pub struct Handshakes {
     pub mailbox: Mailbox,
     pub catalog: Catalog,
     pub array: Array,
+    pub reported_damage: ReportedDamage,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
@@ -123,6 +125,7 @@ impl Handshakes {
         let opening = self.catalog.opening(withdrawn);
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
+        self.reported_damage.note(&status.host.disks);
         Some(Answer::Status(Box::new(status)))
     }
 

@@ -267,12 +267,15 @@ impl Etcd {
         self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date, memory, report]).await
     }
 
-    /// Notes that the operator is being told of this damage. Gives whether that is news since the disk's last reopen or drain.
+    /// Notes that the operator is being told of this damage. Gives whether that is news since the disk's last reopen or
+    /// drain, and since a takeover last ended. That takeover may have found the disk sound, and only a host that has told
+    /// of damage ends the note itself.
     /// Nothing is noted, and nothing is news, if the disk has been reopened or removed since the record was read.
     pub async fn report_damage(&self, record: &Record, damage: Damage) -> Result<bool, EtcdError> {
-        let (key, value) = (keys::reported_damage(record.id), encode(&(record.reopen_token, damage)));
+        let key = keys::reported_damage(record.id);
         let is_current = |now: &Revised| !now.record.deleted && now.record.reopen_token == record.reopen_token;
         while let Some(now) = self.record(record.id).await?.filter(is_current) {
+            let value = encode(&(record.reopen_token, now.record.writer.map(|writer| writer.epoch), damage));
             let when = vec![unchanged(&keys::record(record.id), now.revision.0.cast_signed())];
             let outcome = self.txn(when, vec![get(&key), put(&key, value.clone())], vec![]).await?;
             if outcome.held {

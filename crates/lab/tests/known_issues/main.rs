@@ -70,7 +70,8 @@ scripts! {
     reopen_takes_unmentioned_damage, [], Fixed;
     first_reopen_takes_more, [], Fixed;
     stale_report_covers_new_damage, [], Fixed;
-    undrained_report_covers_new_damage, [], Open("had told of them: [1-9]");
+    undrained_report_covers_new_damage, [], Fixed;
+    owners_report_covers_new_damage, [], Fixed;
     clone_without_map_loses_zeros, [], Open("the image's again: [1-9]");
     bad_block_brings_leftovers_back, [], Fixed;
     bad_sector_brings_leftovers_back, [], Fixed;
