@@ -10,4 +10,6 @@ Found by a tester of the fix.
 
 **Test.** `known_issues/killed-adopt-makes-image-original`.
 
-**Cost.** A clone that is upgraded after its image was adopted with that option shares no blocks with it. If the killed command is repeated without the option, against the guide, the name still passes for new.
+**Cost.** A clone that is upgraded after its image was adopted with that option shares no blocks with it.
+
+**What it left.** Repeated without the option, the command [took the name for a new one](killed-reuse-forgets-name.md).

@@ -34,16 +34,28 @@ pub(super) async fn give_to_image(array: &Array, image: &Image, is_adopted: bool
     let earlier = if reuse == NameReuse::Allow { None } else { recall(array, name).await? };
     let is_original = match earlier {
         Some(_) => has_original_content(array, name).await?,
-        // A run that may reuse the name may have been interrupted after it had deleted the memory.
+        // A run that may reuse the name may have been interrupted after it had deleted a damaged memory.
         None => is_adopted && reuse == NameReuse::Refuse && !array.has(&memory.name).await?,
     };
-    match earlier {
-        Some(earlier) => ensure!(earlier == content && content != UNKNOWN, refusal(name)),
-        None => make_anew(array, &memory).await?,
-    }
+    ensure!(earlier.is_none_or(|earlier| earlier == content && content != UNKNOWN), refusal(name));
     let mark = if is_original { ORIGINAL } else { 0 };
-    array.store(&memory, 0, [&content.0[..], &[mark], name.as_bytes()].concat().into()).await?;
+    let bytes = [&content.0[..], &[mark], name.as_bytes()].concat();
+    if earlier.is_none() {
+        make_usable(array, &memory).await?;
+    }
+    array.store(&memory, 0, bytes.into()).await?;
     Ok(array.sync(&memory).await?)
+}
+
+/// A sound memory is kept, to be overwritten. If it were deleted, an interrupted command would leave a name that seems new.
+async fn make_usable(array: &Array, memory: &Volume) -> Result<()> {
+    let is_sound = array.has(&memory.name).await?
+        && array.read(memory, 0, BLOCK_BYTES).await.is_ok()
+        && array.sync(memory).await.is_ok();
+    if !is_sound {
+        make_anew(array, memory).await?;
+    }
+    Ok(())
 }
 
 /// Call this under the name's claim, before the disk is published. A disk's own name is remembered in etcd.
@@ -51,7 +63,11 @@ pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) ->
     let memory = memory_of(name);
     match reuse {
         NameReuse::Refuse => ensure!(recall(array, name).await?.is_none(), refusal(name)),
-        NameReuse::Allow if array.has(&memory.name).await? => make_anew(array, &memory).await?,
+        NameReuse::Allow if array.has(&memory.name).await? => {
+            make_usable(array, &memory).await?;
+            array.store(&memory, 0, vec![0; BLOCK_BYTES].into()).await?;
+            array.sync(&memory).await?;
+        }
         NameReuse::Allow => {}
     }
     Ok(())

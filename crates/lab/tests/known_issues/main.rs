@@ -93,6 +93,7 @@ scripts! {
     late_upgrade_takes_new_image, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
     killed_adopt_makes_image_original, [], Fixed;
+    killed_reuse_forgets_name, [], Fixed;
     drain_refuses_unseen_link, [Namespaces], Fixed;
     release_passes_replaced_lun, [], Fixed;
     drain_passes_lost_image, [Fuse], Fixed;
