@@ -14,4 +14,4 @@ its name gets a name again in the release, as before, if its pin is a hard link.
 
 **Cost.** `drain` opens each volume once more, 64 at a time, and waits up to 30 s for one that hangs. It flushes none.
 
-**What is left.** The command's machine does the looking. A LUN that it can't see, or a volume that gives it errors or no answer, passes if no write is left to apply, since the hosts may well reach it.
+**What it left.** The command's machine did the looking, so [a LUN that it couldn't see, or a volume that gave it errors, passed](drain-passes-failing-volume.md).

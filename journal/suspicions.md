@@ -10,7 +10,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Logging | While etcd is down, one failed write to the array may stop a disk's logging, so that a power cut loses more than P35 allows |
 | A LUN that loses its cache without failing a request | A later flush vouches for writes that are gone. The disk would then wait, with "the redo log has lost writes" |
 | `daemon/name.rs` | It believes a refused call. Behind a firewall, or with a port forward that is down, a second daemon with a copied configuration may take a live host's name |
-| `commands/drain.rs` | With nothing left to apply, a drain passes a LUN that this machine can't see, and a volume that only gives errors (P27) |
 | A drain | It needs only one note. After `recover`, damage to that note and to the last batch may lose drained writes without a word |
 
 ## Seen, but not looked into

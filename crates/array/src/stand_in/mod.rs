@@ -176,6 +176,11 @@ impl StandIn {
         Ok(None)
     }
 
+    /// The stand-in fails only as a whole.
+    pub async fn try_reading(&self, _: &Volume) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Every volume of the stand-in is writable.
     pub async fn adopt(&self, name: &str, id: VolumeId, _: Access) -> Result<Adoption, Error> {
         match self.command(Command::Adopt { name: name.into(), id }).await? {

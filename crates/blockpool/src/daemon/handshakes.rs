@@ -112,6 +112,10 @@ impl Handshakes {
             Question::Holds(blocks) => {
                 self.mailbox.ask(|operator| Event::Holds(blocks, operator)).await.map(Answer::Holds)
             }
+            Question::Inspect(volume) => Some(Answer::Inspected(match self.array.inspect(&volume).await {
+                Ok(mishap) => mishap.map_or(Ok(()), |mishap| Err(mishap.to_string())),
+                Err(error) => Err(error.to_string()),
+            })),
             Question::Leave => {
                 self.evacuation.notify_one();
                 // `evacuate` comes this far only if there are no clients, or the operator has said to disconnect them.

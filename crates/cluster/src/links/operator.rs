@@ -4,7 +4,7 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, Fingerprint, Image, Incarnation};
+use blockpool_block::{DiskId, Fingerprint, Image, Incarnation, Volume};
 use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -62,6 +62,8 @@ pub enum Question {
     /// Which of these blocks are in this host's memory?
     Holds(Vec<Fingerprint>),
     Leave,
+    /// Is this volume in its place, and can it be read, as this host sees the array?
+    Inspect(Volume),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ pub enum Answer {
     Noted,
     Holds(Vec<bool>),
     Left,
+    /// With what is wrong, in words.
+    Inspected(Result<(), String>),
 }
 
 type Asked = (Question, oneshot::Sender<Answer>);
@@ -132,6 +136,11 @@ impl HostClient {
     pub async fn image_checked(&self, image: Image) -> io::Result<()> {
         let Answer::Noted = self.ask(Question::ImageChecked(image)).await? else { return Err(wrong_answer()) };
         Ok(())
+    }
+
+    pub async fn inspect(&self, volume: Volume) -> io::Result<Result<(), String>> {
+        let Answer::Inspected(found) = self.ask(Question::Inspect(volume)).await? else { return Err(wrong_answer()) };
+        Ok(found)
     }
 
     pub async fn holds(&self, blocks: Vec<Fingerprint>) -> io::Result<Vec<bool>> {

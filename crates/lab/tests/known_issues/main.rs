@@ -95,6 +95,8 @@ scripts! {
     killed_adopt_makes_image_original, [], Fixed;
     killed_reuse_forgets_name, [], Fixed;
     drain_refuses_unseen_link, [Namespaces], Fixed;
+    drain_passes_failing_volume, [Fuse], Fixed;
+    drain_passes_unseen_lun, [Namespaces], Fixed;
     release_passes_replaced_lun, [], Fixed;
     drain_passes_lost_image, [Fuse], Fixed;
     incomplete_file_keeps_its_space, [Fuse], Fixed;
