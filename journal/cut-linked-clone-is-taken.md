@@ -16,3 +16,6 @@
   One of the two must be taken and the other refused. Only another format would help, with marks in the blocks that the guest has not written. Those would have to move as it writes,
   and would do nothing for the volumes that exist. That has not been tried.
 - *A grown copy without holes,* once its image is gone. Finding its label would mean reading the file backwards through all its zeros, at every adoption.
+
+**Why marks would not close it.** The guest may write any block. A mark at a few fixed places is gone once it has written those, and the cut copy is then a blank disk's volume again. A mark that moves is found only by reading
+the whole file at every adoption. A mark in every unwritten block takes the space of a whole clone. And a reopen without the map, which takes every block that is not zeros for the guest's, would have to tell marks from data. None of them was built.

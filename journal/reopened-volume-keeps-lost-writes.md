@@ -25,3 +25,14 @@ For a blank disk or a linked clone it reads only what the volume has in unlisted
 
 **What is left.** A redo log that is given up before the search has ended still brings the leftovers back, since nothing else tells them from a guest's blocks. The known issue
 `leftovers-outlive-redo-log` shows it. The simulator doesn't play the search.
+
+**No later reopen can mend it.** A guest writes blocks 1 and 2 directly. In one history the first write is logged and drained, and the power cut loses the second. In another it is the other way round. The volumes have the same
+bytes, the marks are equal, and `recover` makes the same record. Only the redo logs differ. Once those are gone, a reopen must keep block 1 and drop block 2 for one disk, and do the reverse for the other. It keeps both, since the other error loses drained data.
+
+A fix must therefore act before the redo log is lost. These were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Serve a disk only once it has been searched | After a power cut every VM would wait while all whole clones are read through. The lost writes would still be back if the redo log went first, although no guest would have seen them gone |
+| Keep a copy of the map from the moment of the loss | Guests go on writing, and the copy can't tell their later blocks from leftovers |
+| Each drain copies the map outside the redo log | That would do, as for [a linked clone's zeros](clone-without-map-has-no-way-out.md), and has the same price |
