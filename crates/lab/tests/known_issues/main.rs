@@ -35,7 +35,7 @@ macro_rules! scripts {
 scripts! {
     changed_image_served, [], Fixed;
     unindexed_image_changes, [], Fixed;
-    older_image_is_unchecked, [], Open("read wrong: [1-9]");
+    older_image_is_unchecked, [], Fixed;
     lost_manifest_loses_digest, [], Fixed;
     older_clone_loses_digest, [], Fixed;
     rollback_in_place, [], Fixed;
@@ -70,7 +70,8 @@ scripts! {
     reopen_takes_unmentioned_damage, [], Fixed;
     first_reopen_takes_more, [], Fixed;
     stale_report_covers_new_damage, [], Fixed;
-    undrained_report_covers_new_damage, [], Open("had told of them: [1-9]");
+    undrained_report_covers_new_damage, [], Fixed;
+    owners_report_covers_new_damage, [], Fixed;
     clone_without_map_loses_zeros, [], Open("the image's again: [1-9]");
     bad_block_brings_leftovers_back, [], Fixed;
     bad_sector_brings_leftovers_back, [], Fixed;
@@ -93,7 +94,10 @@ scripts! {
     late_upgrade_takes_new_image, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
     killed_adopt_makes_image_original, [], Fixed;
+    killed_reuse_forgets_name, [], Fixed;
     drain_refuses_unseen_link, [Namespaces], Fixed;
+    drain_passes_failing_volume, [Fuse], Fixed;
+    drain_passes_unseen_lun, [Namespaces], Fixed;
     release_passes_replaced_lun, [], Fixed;
     drain_passes_lost_image, [Fuse], Fixed;
     incomplete_file_keeps_its_space, [Fuse], Fixed;
