@@ -11,4 +11,4 @@ the writes that were given up. Had etcd been lost then, with the hosts that knew
 
 **Cost.** One empty batch for each disk that is reopened or recovered. [On a full array that can wait](reopen-hangs-on-full-array.md).
 
-**What is left.** As for the other takeovers that owe a batch: [the disk may move before it is written](unanswered-write-returns-after-a-move.md).
+**What is left.** As for the other takeovers that owe a batch: [more than N holders may be lost before it is written](unanswered-write-returns-after-a-move.md#what-is-left).

@@ -14,7 +14,26 @@ The next takeover sealed the writer, so it owed nothing, and the record became c
 
 **Cost.** The empty batch is written even while the array is busy with reads.
 
-**What is left.** The write can still return if the disk moves before that batch lands, as while the array refuses it. `known_issues/unanswered-write-returns-after-a-move` is the tester's script with such a refusal,
-and is expected to fail. It makes up to three tries, since a starved machine can miss its scene. The write can also return if more than N holders are lost before then, which has no test of its own yet.
+## A move before the batch lands
 
-**The fix to try,** for the move. Pass the debt on, in the writer's sealed page or in the record. Or have the owner log before it gives way (`must_log_first`), at the cost of waiting for the array. Neither has been tried.
+**How it showed.** The same tester's script, with a redo log that refuses writes until the disk has moved. The write was back again.
+
+**Cause.** Still only the owner knew of the debt. It was also forgotten if that owner crashed, and its only peer was sealed.
+
+**Fix** (R27, `Record::owed_epoch`). An owner that owes the batch enters its epoch in the record with each swap, so before it serves. Every later takeover owes a batch for as long as the chain ends below that epoch.
+Nothing has to clear the field, and it takes no swap of its own.
+
+Two other ways were not taken. The writer's sealed page would pass the debt on only in a handover. And if every takeover owed a batch whose chain ends below the writer's epoch, each move of a disk that is only read would write to the array.
+
+**Tests.** `known_issues/unanswered-write-returns-after-a-move`, and `nor_does_it_if_the_disk_changes_hands_before_the_array_takes_a_batch` in `corners/lost_etcd.rs`, which plays one move, three moves and a crash.
+
+**Cost.** One more field in the record. While the array refuses the batch, the disk can't be drained or become clean on any host, where a move used to free it.
+
+## What is left
+
+The write still returns if more than N holders and etcd are lost before the batch lands. The disk is then as it was when its former owner died, with a write that was unanswered at that moment. P33 allows that, and P16 doesn't.
+
+**Test.** `an_unanswered_write_stays_gone_if_all_holders_are_lost_before_the_array_takes_a_batch`, in `corners/lost_etcd.rs`, is expected to fail.
+
+`recover` can't mend this. It finds the same array and the same mirror as if the write had been acknowledged and no takeover had happened, and then it must keep the write.
+So the new owner would have to answer no read until its batch has landed.

@@ -26,4 +26,4 @@ A first attempt had every takeover from peers owe that batch. That added a write
 **Cost.** One empty batch in such a takeover, if it has nothing else to log.
 
 **What is left.** If more than N holders are gone before that batch is written, the write can still return, along with the loss that the operator accepts.
-So it can [if the disk moves before then](unanswered-write-returns-after-a-move.md).
+It no longer can [if the disk moves before then](unanswered-write-returns-after-a-move.md).

@@ -85,7 +85,7 @@ scripts! {
     draft_blocks_recover, [Fuse], Fixed;
     hung_manifest_blocks_recover, [Fuse], Fixed;
     daemon_ends_on_lost_request, [Fuse], Fixed;
-    unanswered_write_returns_after_a_move, [Namespaces], Open("a drain without it: [1-9]");
+    unanswered_write_returns_after_a_move, [Namespaces], Fixed;
 
     half_made_volume_is_adopted, [Fuse], Fixed;
     drain_passes_lost_volume, [], Fixed;

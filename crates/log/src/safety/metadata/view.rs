@@ -36,6 +36,8 @@ pub(crate) struct Standing {
     pub epoch: Epoch,
     /// The logged mark (R25).
     pub logged: Version,
+    /// The chain has yet to end in this epoch (R27).
+    pub owes_batch: bool,
     pub former_owners: Vec<FormerOwner>,
     pub rings: Rings,
 }
@@ -98,6 +100,9 @@ impl RecordView {
         let record = self.proposal.insert(self.known.record.clone());
         if let Some(standing) = self.standing.as_ref().filter(|standing| standing.epoch == record.epoch) {
             record.logged = record.logged.max(standing.logged);
+            if standing.owes_batch {
+                record.owed_epoch = standing.epoch;
+            }
             record.former_owners.clone_from(&standing.former_owners);
             record.rings = standing.rings;
         }
