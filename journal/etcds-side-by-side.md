@@ -15,7 +15,7 @@ N + 1 hosts, and otherwise those before a disk has its peers. If the array has j
 With too few hosts, a cached read goes from about 5 ms to between 110 and 210 ms on an array of 20 ms, and takes about 1.4 s on one of 150 ms.
 
 **What was tried.** At first every owner waited so, also one whose peers had only stopped giving leases. That held up drains too, and on a starved machine the torture's drain of a moving disk then ran out of time
-in three runs of three, against none of two before. Such an owner still looks at the array only every 10 s and when it swaps its silent peers out, so [it can serve older data](dirty-owner-reads-beside-second-etcd.md).
+in three runs of three, against none of two before. [A later fix](dirty-owner-reads-beside-second-etcd.md) covers such an owner too, and has replaced the one above: the log now asks for the check, for clients' reads alone.
 
 **What is left.** An owner whose array is silent or failing goes on without the check. `known_issues/etcds-side-by-side` is expected to fail for that.
 

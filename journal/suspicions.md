@@ -28,7 +28,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
-| The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and open](dirty-owner-reads-beside-second-etcd.md) |
+| The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and fixed](dirty-owner-reads-beside-second-etcd.md) |
 
 ## Earlier suspicions, of f928403
 

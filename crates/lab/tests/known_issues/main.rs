@@ -56,7 +56,7 @@ scripts! {
     etcd_goes_back_while_array_is_down, [], Open("with no reopen: [1-9]");
     owner_reads_beside_second_etcd, [Fuse], Fixed;
     etcds_side_by_side, [Fuse], Open("reads as older ones: [1-9]");
-    dirty_owner_reads_beside_second_etcd, [Fuse, Namespaces], Open("reads as older ones: [1-9]");
+    dirty_owner_reads_beside_second_etcd, [Fuse, Namespaces], Fixed;
 
     plain_name_outlives_reopen, [], Fixed;
     forked_relay_outlives_reopen, [], Fixed;

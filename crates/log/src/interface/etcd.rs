@@ -19,6 +19,9 @@ pub enum EtcdOp {
     ListSessions { hosts: Vec<Incarnation> },
     /// Gives `IsMember`.
     IsMember { host: Incarnation },
+    /// Gives `Done` once a look at the array that began after this call has shown no change that etcd lacks, or if the
+    /// array is silent (R35). The daemon answers it, so the answer doesn't show that etcd is up.
+    CheckProgress,
 }
 
 #[derive(Clone, Debug)]

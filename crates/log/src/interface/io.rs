@@ -16,6 +16,7 @@ pub(crate) enum Caller {
     Membership(Incarnation),
     Replicas(DiskId),
     Record(DiskId),
+    ProgressCheck(DiskId),
     Takeover(DiskId),
     Fence(DiskId),
     Read(DiskId),

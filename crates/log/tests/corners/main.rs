@@ -16,6 +16,7 @@ mod redo_log;
 mod rig;
 mod rollbacks;
 mod room_before_fences;
+mod second_etcd;
 mod shutdown;
 mod space;
 

@@ -79,6 +79,7 @@ impl Etcd {
                 EtcdReply::Sessions(hosts.into_iter().flat_map(of).collect())
             }
             EtcdOp::IsMember { host } => EtcdReply::IsMember(members.has(host)),
+            EtcdOp::CheckProgress => EtcdReply::Done,
         }
     }
 }

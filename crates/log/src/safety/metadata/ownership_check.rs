@@ -1,6 +1,7 @@
 //! Holds reads back until this host is sure that it still owns their disk (R9).
 //!
 //! A lease from every peer shows that. Without one, so does a read of the record that began after the item was queued.
+//! For a client's read, etcd must then also pass a comparison with the array (R35).
 
 use super::view::{RecordView, Ticket};
 use std::collections::VecDeque;
@@ -23,8 +24,22 @@ impl<T> OwnershipCheck<T> {
 
     /// The oldest item, if ownership is certain for it. Otherwise sees to it that the record is read for all that wait.
     pub fn pop_confirmed(&mut self, has_lease: bool, view: &mut RecordView) -> Option<T> {
+        self.pop_if(has_lease, view, |view, ticket| view.has_read(ticket))
+    }
+
+    /// The same for what a client is to be told, which must be right even if a copy of etcd runs beside this one.
+    pub fn pop_for_client(&mut self, has_lease: bool, view: &mut RecordView) -> Option<T> {
+        self.pop_if(has_lease, view, RecordView::has_read_and_checked)
+    }
+
+    fn pop_if(
+        &mut self,
+        has_lease: bool,
+        view: &mut RecordView,
+        confirms: fn(&mut RecordView, Ticket) -> bool,
+    ) -> Option<T> {
         let (_, ticket) = self.waiting.front()?;
-        if has_lease || ticket.is_some_and(|ticket| view.has_read(ticket)) {
+        if has_lease || ticket.is_some_and(|ticket| confirms(view, ticket)) {
             return self.waiting.pop_front().map(|(item, _)| item);
         }
         for (_, ticket) in self.waiting.iter_mut().rev().take_while(|(_, ticket)| ticket.is_none()) {

@@ -6,7 +6,7 @@ use crate::interface::ids::{Epoch, Version};
 use crate::interface::io::{Caller, Io};
 use crate::policy::backpressure::limits::TICK;
 use crate::safety::redo::Rings;
-use blockpool_block::{SessionId, Time};
+use blockpool_block::{DiskId, SessionId, Time};
 
 /// Stands for the next read of the record: one that had not begun when the ticket was given out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,7 @@ pub(crate) struct RecordView {
     answered: Ticket,
     call: Option<Call>,
     retry_at: Time,
+    progress_check: ProgressCheck,
     /// The epoch that etcd showed after this session had been recorded (R12).
     confirmed: Option<(SessionId, Epoch)>,
     /// Every proposal in its epoch records it.
@@ -47,6 +48,25 @@ struct Call {
     session: Option<SessionId>,
 }
 
+/// Compares etcd with the array (R35). That can take seconds, so it has a call of its own, and holds up no swap.
+#[derive(Default)]
+struct ProgressCheck {
+    /// The latest read that something has waited to see checked since the last `step`, and the latest that has been.
+    wanted: Ticket,
+    passed: Ticket,
+    /// Its tag, and the latest read that had been answered when it began.
+    call: Option<(u64, Ticket)>,
+    retry_at: Time,
+}
+
+impl ProgressCheck {
+    fn step(&mut self, io: &mut Io, disk: DiskId, answered: Ticket) {
+        if std::mem::take(&mut self.wanted) > self.passed && self.call.is_none() && io.now() >= self.retry_at {
+            self.call = Some((io.etcd(Caller::ProgressCheck(disk), EtcdOp::CheckProgress), answered));
+        }
+    }
+}
+
 impl RecordView {
     pub fn new(known: Revised) -> RecordView {
         let (wanted, begun, answered, retry_at) = Default::default();
@@ -59,6 +79,7 @@ impl RecordView {
             answered,
             call: None,
             retry_at,
+            progress_check: ProgressCheck::default(),
             confirmed: None,
             standing: None,
         }
@@ -132,6 +153,15 @@ impl RecordView {
         self.answered >= ticket
     }
 
+    /// Whether etcd has also been compared with the array since that read. If it hasn't, the next `step` has that done.
+    /// A successor may have used a copy of etcd, and then only its notice on the array shows the takeover (R35).
+    pub fn has_read_and_checked(&mut self, ticket: Ticket) -> bool {
+        if self.has_read(ticket) {
+            self.progress_check.wanted = self.progress_check.wanted.max(ticket);
+        }
+        self.progress_check.passed >= ticket
+    }
+
     /// Whether the owner of `epoch` may write through the session (R12). If that isn't known, the record is read.
     pub fn confirms(&mut self, session: SessionId, epoch: Epoch) -> bool {
         if planted!(NoConfirm) {
@@ -144,12 +174,13 @@ impl RecordView {
         confirmed
     }
 
-    /// Makes the next call to etcd, if one is needed. `session` is the host's usable one.
+    /// Makes the next calls to etcd, if any are needed. `session` is the host's usable one.
     pub fn step(&mut self, io: &mut Io, session: Option<SessionId>) {
+        let disk = self.known.record.id;
+        self.progress_check.step(io, disk, self.answered);
         if self.call.is_some() || io.now() < self.retry_at {
             return;
         }
-        let disk = self.known.record.id;
         let op = match &self.proposal {
             Some(record) => EtcdOp::Swap { expected: self.known.revision, record: Box::new(record.clone()) },
             None if self.wanted > self.answered => EtcdOp::Read { disk },
@@ -175,6 +206,15 @@ impl RecordView {
                 self.confirmed = call.session.map(|session| (session, found.record.epoch));
             }
             None => self.retry_at = now + TICK / 2,
+        }
+    }
+
+    pub fn handle_progress_check(&mut self, now: Time, tag: u64, has_passed: bool) {
+        let check = &mut self.progress_check;
+        match check.call.take_if(|(call, _)| *call == tag) {
+            Some((_, covered)) if has_passed => check.passed = covered,
+            Some(_) => check.retry_at = now + TICK / 2,
+            None => {}
         }
     }
 }
