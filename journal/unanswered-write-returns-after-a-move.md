@@ -37,3 +37,7 @@ The write still returns if more than N holders and etcd are lost before the batc
 
 `recover` can't mend this. It finds the same array and the same mirror as if the write had been acknowledged and no takeover had happened, and then it must keep the write.
 So the new owner would have to answer no read until its batch has landed.
+
+**What was tried.** That very wait, in `Owner::step_reads`. While the array refuses the batch, the disk can then not be read at all, and the test of the move fails. With N of 2 or more that would follow
+every crash of an owner beside a full array, since the new ring needs room (P38). It would also put a batch and a note before the first read of each such failover. It was taken out again.
+A wait that ends once the array refuses or hangs would keep those reads, but would leave just the case that the test plays.

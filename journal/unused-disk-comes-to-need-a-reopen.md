@@ -7,6 +7,9 @@ Nothing is lost, but the disk waits for `disk reopen --accept-data-loss`. If onl
 
 **Cause.** `abandoned_disks::look_for` takes the disk over although nothing can be applied before the fence. `finish_takeover` gives a disk that awaits a fence a segment, which stays until then.
 
-**The fix to try.** Make no segment while there is no client, the record has none and all is logged. This has not been tried.
+**The fix to try.** Have the look leave such a disk alone until its former owners can be fenced, which it would have to try itself. This has not been tried.
+
+Making no segment while there is no client looks simpler, but the record can't be clean before the fence, so the takeover would never end. A guest on another host would then wait for it
+as for any rival, up to 32 s (R7).
 
 **Test.** `known_issues/unused-disk-comes-to-need-a-reopen` is expected to fail.
