@@ -90,6 +90,7 @@ scripts! {
     unanswered_write_returns_after_a_move, [Namespaces], Fixed;
 
     half_made_volume_is_adopted, [Fuse], Fixed;
+    import_takes_undrained_volume, [], Fixed;
     drain_passes_lost_volume, [], Fixed;
     late_upgrade_takes_new_image, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
@@ -152,6 +153,7 @@ scripts! {
     unset_clock_prunes_tombstone, [Namespaces], Fixed;
     failed_commands_take_effect, [], Fixed;
     full_etcd_shows_ok, [], Fixed;
+    full_ring_shows_no_wait, [], Fixed;
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
