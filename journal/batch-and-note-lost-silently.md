@@ -13,6 +13,19 @@ The two are written in turn, since a power cut could tear both at once.
 
 **Cost.** A durable flush takes six round trips to the array, and not four (`a_durable_flush_takes_six_round_trips_to_the_array`). A write in write-through mode takes two more as well.
 
-**Left.** A batch for which no guest waits gets its second note only with the next batch's, or once it is applied. A tester of the fix found that none follows at all if the note that passes a batch is also its first: after a minute's rest, a power cut and
-those two bad bits, an earlier batch was applied again on top of the newer data. The fix to try is one more note when a disk comes to rest. A second note at once would nearly triple the ops of a quiet disk's logging,
-and has not been tried. `damage_to_the_only_note_of_a_batch_and_to_that_batch_is_reported` is expected to fail.
+## Batches that no guest waits for
+
+**How it showed.** A tester of that fix found that a batch gets no second note at all if the note that passes it is also its first. After a minute's rest, a power cut and
+those two bad bits, an earlier batch was applied again on top of the newer data. A review suspected the same of a drain that `recover` follows, and a test showed it.
+
+**Cause.** The owner, a drain and a clean record were all content with one note.
+
+**Fix (R32).** A logged write counts as vouched for only once both notes cover it (`destage/unvouched.rs`), so the second follows the first at once. A disk that has come to rest
+with all applied gets it however busy the array is. A drain and a clean record wait for it, and so does the command when it reads the notes of a disk that keeps moving.
+A second note only at rest would be cheaper, but would leave a disk that is written steadily open for 13 s, where a power cut may cost 10.
+
+**Tests.** In `corners/damage.rs`: `damage_to_the_only_note_of_a_batch_and_to_that_batch_is_reported`, which was expected to fail, and the four after it.
+
+**Cost.** Each batch of a quiet disk takes three writes and flushes, and not two, and the reads of one more check (R34). A drain, and a host that leaves, may take two more round trips.
+
+**Left.** A disk that [does without such notes](unawaited-batch-lost-silently.md) while it is busy does without the second too, until it has come to rest.

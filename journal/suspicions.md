@@ -12,7 +12,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `daemon/name.rs` | It believes a refused call. Behind a firewall, or with a port forward that is down, a second daemon with a copied configuration may take a live host's name |
 | `commands/image_names.rs` | An `image adopt --reuse-name` that is killed, and repeated without the option, may pass for the name's first content. A repeated `upgrade` would then tie a clone to it |
 | `commands/drain.rs` | With nothing left to apply, a drain passes a LUN that this machine can't see, and a volume that only gives errors (P27) |
-| A drain | It needs only one note. After `recover`, damage to that note and to the last batch may lose drained writes without a word |
 
 ## Seen, but not looked into
 
@@ -26,6 +25,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Suspicion | Outcome |
 |---|---|
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
+| A drain needs only one note, so damage to that and to the last batch loses drained writes after `recover` | [Reproduced and fixed](batch-and-note-lost-silently.md#batches-that-no-guest-waits-for) |
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
 | The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and open](dirty-owner-reads-beside-second-etcd.md) |

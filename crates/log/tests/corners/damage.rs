@@ -724,6 +724,81 @@ fn damage_to_both_the_last_batch_and_its_note_is_reported() {
 }
 
 #[test]
+fn damage_to_the_only_note_of_a_batch_and_to_that_batch_is_reported() {
+    for slot in [0, 8] {
+        let (mut rig, disk) = written_steadily(1);
+        rig.run(15);
+        let last = place_of(&mut rig, disk, 0);
+        [slot, last].into_iter().for_each(|addr| flip(&mut rig, disk, addr));
+        assert!(drain(rig, disk, 1, Sequel::PowerCut) != (vec![0], None), "a logged write is lost without a word");
+    }
+}
+
+#[test]
+fn a_damaged_note_hides_the_loss_of_no_write_of_ten_seconds_ago() {
+    for (seconds, slot) in (10..22).flat_map(|seconds| [(seconds, 0), (seconds, 8)]) {
+        let (mut rig, disk) = written_steadily(seconds);
+        let first_lost = place_of(&mut rig, disk, seconds - 10);
+        redo_log(&mut rig, disk).retain(|addr, _| *addr != slot && !(first_lost..first_lost + 100).contains(addr));
+        assert!(drain(rig, disk, seconds, Sequel::PowerCut).1.is_some(), "after {seconds} s, slot {slot}");
+    }
+}
+
+/// Host 0 has logged block 0 twice, in two batches that are too young for a note. Then `settle` has them applied.
+/// Damage to either note and to the second batch must not bring the first version back unnoticed.
+fn assert_overwrite_is_not_undone(settle: impl Fn(&mut Rig, DiskId, ConnectionId)) {
+    for slot in [0, 8] {
+        let mut rig = Rig::new(3, MEMORY);
+        let disk = rig.create("desktop");
+        let client = rig.connect(0, disk);
+        rig.logs[0].handle_log_now(true);
+        // The second batch is large enough to be applied as soon as the guest rests.
+        for (n, others) in [(1, 0), (0, 100)] {
+            (1..others).for_each(|other| rig.request(0, client, write(other * 100)));
+            ask(&mut rig, 0, client, Request::Write { offset: 0, data: content(n).to_vec().into() });
+            rig.run_millis(200);
+        }
+        rig.logs[0].handle_log_now(false);
+        let last = place_of(&mut rig, disk, 0);
+        settle(&mut rig, disk, client);
+        assert_eq!(lacking(&mut rig, disk, 1), []);
+        [slot, last].into_iter().for_each(|addr| flip(&mut rig, disk, addr));
+        // A record that `blockpool recover` has made has no mark.
+        rig.store(Record { logged: Default::default(), ..rig.records[&disk].record.clone() });
+        assert!(drain(rig, disk, 1, Sequel::PowerCut) != (vec![0], None), "an applied write is undone without a word");
+    }
+}
+
+fn run_until(rig: &mut Rig, is_reached: impl Fn(&Rig) -> bool) {
+    while !is_reached(rig) {
+        rig.run_millis(10);
+        assert!(rig.now.since(Default::default()).as_secs() < 600, "it never happens");
+    }
+}
+
+#[test]
+fn a_drain_returns_only_once_both_notes_vouch() {
+    assert_overwrite_is_not_undone(|rig, disk, _| {
+        rig.logs[0].handle_drain(0, &rig.records[&disk]);
+        run_until(rig, |rig| !rig.drains.is_empty());
+    });
+}
+
+#[test]
+fn a_record_becomes_clean_only_once_both_notes_vouch() {
+    assert_overwrite_is_not_undone(|rig, disk, client| {
+        rig.logs[0].handle_disconnect(client);
+        rig.logs[0].handle_drain(0, &rig.records[&disk]);
+        run_until(rig, |rig| rig.records[&disk].record.is_clean());
+    });
+}
+
+#[test]
+fn a_note_that_is_the_first_to_cover_the_batches_that_it_passes_is_followed_by_another() {
+    assert_overwrite_is_not_undone(|rig, _, _| rig.run(4));
+}
+
+#[test]
 fn over_a_thousand_bad_blocks_cost_a_host_that_is_short_of_memory_no_other() {
     assert!(lost_by_small_heir(0..1100, 10_000).len() == 1100, "a reopen would lose a sound write");
 }
@@ -762,18 +837,6 @@ fn damage_to_all_the_last_batches_of_a_busy_disk_is_reported() {
     let first = place_of(&mut rig, disk, 0);
     redo_log(&mut rig, disk).retain(|addr, _| !(first..first + 2000).contains(addr));
     assert!(drain(rig, disk, 1000, Sequel::PowerCut).1.is_some(), "logged writes are lost without a word");
-}
-
-#[test]
-#[should_panic(expected = "a logged write is lost without a word")]
-fn damage_to_the_only_note_of_a_batch_and_to_that_batch_is_reported() {
-    for slot in [0, 8] {
-        let (mut rig, disk) = written_steadily(1);
-        rig.run(15);
-        let last = place_of(&mut rig, disk, 0);
-        [slot, last].into_iter().for_each(|addr| flip(&mut rig, disk, addr));
-        assert!(drain(rig, disk, 1, Sequel::PowerCut) != (vec![0], None), "a logged write is lost without a word");
-    }
 }
 
 #[test]

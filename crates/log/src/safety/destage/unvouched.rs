@@ -1,4 +1,5 @@
-//! How old the logged writes are that no note vouches for. After a power cut, damage to them passes for a torn write (R32).
+//! How old the logged writes are for which the two notes don't both vouch. After a power cut, damage to them can pass for a
+//! torn write (R32).
 
 use crate::interface::ids::Version;
 use crate::safety::contents::ages::OldestWrite;
@@ -17,7 +18,7 @@ impl Unvouched {
     pub fn new(ring: &Ring) -> Unvouched {
         let end = ring.end().version;
         // The note would make the flush which the planted bug leaves out.
-        let is_unvouched = ring.noted_mark() < end && !planted!(RedoLogNotFlushed);
+        let is_unvouched = ring.vouched_mark() < end && !planted!(RedoLogNotFlushed);
         Unvouched { runs: is_unvouched.then_some((end, None)).into_iter().collect() }
     }
 
@@ -29,8 +30,12 @@ impl Unvouched {
         }
     }
 
-    pub fn note_counts(&mut self, noted: Version) {
-        self.runs.retain(|(last, _)| *last > noted);
+    pub fn note_counts(&mut self, ring: &Ring) {
+        self.runs.retain(|(last, _)| *last > ring.vouched_mark());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
     }
 
     pub fn age(&self, now: Time) -> Option<Duration> {
