@@ -18,6 +18,27 @@ At 1.6 intervals, which is 8 s, it goes alone. A new owner can't know that age, 
 
 **Cost.** Each batch of a quiet disk takes one more write, one more flush and up to two more reads for the checks of R34. So does a takeover that finds such a batch.
 
-**Left.** A disk that is being written with a backlog of 128 entries gets no such note, nor does any while writers are slowed for the array. A tester of the fix showed that little is enough for that:
-512 KiB and then 10 KiB a second, since unapplied entries count too. To count only the unlogged ones has not been tried. Later headers vouch for its batches, unless the damage
-takes those too. `damage_to_all_the_last_batches_of_a_busy_disk_is_reported` is expected to fail. An owner that has neither a lease nor etcd sends one note, and no other until that counts.
+## A trickle counted as busy
+
+**How it showed.** A disk that was being written with a backlog of 128 entries got no such note. A tester of the fix showed that little is enough for that: 512 KiB and then 10 KiB a second.
+
+**Cause.** The disk's backlog says nothing of whether the array can spare a note.
+
+**Fix (R32).** Such a disk does without only during a peak: for one interval after its host's buffers were so full that batches had to be cut early. A host that has just started assumes one.
+
+| Busy disks go without their notes | Longest write in a tenfold burst of 20 s (bound 0.05 s) | Fairness in `a_killed_hosts_logs_do_not_stop_…`, seeds 5 and 8 (bound 0.9) |
+|---|--:|--:|
+| Always, as before | 0 s | 0.906 and 0.902 |
+| Only with 128 entries unlogged | 1.5 s | 0.896 and 0.907 |
+| Only while writers are slowed for the array | 2.2 s | 0.891 and 0.908 |
+| Only without those that would go alone, also while writers are slowed | 3.7 s | 0.882 and 0.906 |
+| For an interval after their own batch was cut early | 0.3 s | 0.903 and 0.898 |
+| For an interval after their host's buffers were filling (chosen) | 0 s | 0.906 and 0.902 |
+
+**Tests.** `damage_to_all_the_last_batches_of_a_busy_disk_is_reported`, which was expected to fail, and `a_peak_that_has_passed_…`.
+
+**Cost.** Outside a peak a busy disk writes two notes every 5 to 8 s. In `hosts_on_long_and_noisy_paths_keep_up`, which has no fault, the oldest dirty block is 67.8 s old, and the bound has moved from 65 s to 70 s.
+
+**Left.** During a peak a busy disk gets no such notes, nor does any while writers are slowed for the array. Later headers vouch for its batches, unless the damage
+takes those too. `damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_reported` is expected to fail. To record the mark in etcd instead would cost the array nothing, and has not been tried:
+a reopen [gives up all before a lost header](carried-writes-undo-a-drain.md) that only the record's mark covers. An owner that has neither a lease nor etcd sends one note, and no other until that counts.

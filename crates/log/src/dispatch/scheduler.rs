@@ -49,6 +49,7 @@ impl Scheduler {
 
     pub fn run(&mut self, shared: &mut Shared, disks: &mut Disks, images: &dyn ImageCache) {
         let now = shared.io.now();
+        shared.array.timing.note_buffers(&shared.memory);
         self.review_passes(shared, disks);
         let another_hangs = self.passes.iter().any(|pass| pass.is_hung);
         if let Some(session) = shared.array.session.spoiled().filter(|_| self.renewal.is_allowed(now)) {

@@ -799,6 +799,35 @@ fn a_note_that_is_the_first_to_cover_the_batches_that_it_passes_is_followed_by_a
 }
 
 #[test]
+fn damage_to_all_the_last_batches_of_a_busy_disk_is_reported() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    for n in 0..1000 {
+        rig.request(0, client, write(n * 100));
+        rig.run_millis(20);
+    }
+    let first = place_of(&mut rig, disk, 0);
+    redo_log(&mut rig, disk).retain(|addr, _| !(first..first + 2000).contains(addr));
+    assert!(drain(rig, disk, 1000, Sequel::PowerCut).1.is_some(), "logged writes are lost without a word");
+}
+
+#[test]
+fn a_peak_that_has_passed_keeps_no_note_from_a_disk_that_is_still_written() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, 8 << 20) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    (0..400).for_each(|n| rig.request(0, client, write(n * 100)));
+    for n in 400..430 {
+        rig.request(0, client, write(n * 100));
+        rig.run_millis(400);
+    }
+    let first = place_of(&mut rig, disk, 0);
+    redo_log(&mut rig, disk).retain(|addr, _| !(first..first + 2000).contains(addr));
+    assert!(drain(rig, disk, 430, Sequel::PowerCut).1.is_some(), "logged writes are lost without a word");
+}
+
+#[test]
 fn over_a_thousand_bad_blocks_cost_a_host_that_is_short_of_memory_no_other() {
     assert!(lost_by_small_heir(0..1100, 10_000).len() == 1100, "a reopen would lose a sound write");
 }
@@ -826,17 +855,17 @@ fn bad_blocks_that_are_too_many_to_take_along_are_applied_once_they_are_put_righ
 
 #[test]
 #[should_panic(expected = "logged writes are lost without a word")]
-fn damage_to_all_the_last_batches_of_a_busy_disk_is_reported() {
-    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, MEMORY) };
+fn damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_reported() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(3, 8 << 20) };
     let disk = rig.create("desktop");
     let client = rig.connect(0, disk);
-    for n in 0..1000 {
-        rig.request(0, client, write(n * 100));
-        rig.run_millis(20);
+    for burst in 0..15 {
+        (0..200).for_each(|n| rig.request(0, client, write((burst * 200 + n) * 100)));
+        rig.run_millis(800);
     }
     let first = place_of(&mut rig, disk, 0);
-    redo_log(&mut rig, disk).retain(|addr, _| !(first..first + 2000).contains(addr));
-    assert!(drain(rig, disk, 1000, Sequel::PowerCut).1.is_some(), "logged writes are lost without a word");
+    redo_log(&mut rig, disk).retain(|addr, _| !(first..first + 4000).contains(addr));
+    assert!(drain(rig, disk, 3000, Sequel::PowerCut).1.is_some(), "logged writes are lost without a word");
 }
 
 #[test]
