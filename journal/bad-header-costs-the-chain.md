@@ -31,11 +31,14 @@ and `a_reopen_keeps_the_writes_around_a_lost_header_…` end to end.
 **Tried beside a damaged note, and undone.** A review of this fix found that nothing at all is taken over then, since the lost note may have had a drain's applied mark. But a drain also waits for the record's mark (R25),
 so b5493cd took over all that lay before a lost header beyond that mark. A tester of that change then [lost sound data with it](salvage-undoes-applied-writes.md), which is worse than the bug.
 
+**Beside a damaged repeat.** The newest note often only repeats the other with the next number, since both must vouch. The command can compute that repeat's checksum. If the damaged block has it, nothing
+was lost with that note, and the sound writes are taken over. That costs nothing. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` shows it, and was expected to fail.
+
 **Left.**
 
 - A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one had just been applied and no note said so yet.
-- Nothing is taken over if the newest note is damaged too, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
-  and only a second copy of the headers would tell. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` is expected to fail.
+- Nothing is taken over if the newest note is lost too, or is damaged and no such repeat, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
+  and only a second copy of the headers would tell. `a_lost_header_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - Reopen goes by the present write-through setting. Switched on over a backlog, it gives that backlog up. Just switched off, it may put an older version over a lost header's block. Neither has a test.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).

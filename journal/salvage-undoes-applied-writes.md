@@ -5,7 +5,7 @@ that note had a bad bit, and the second write's header was lost. The reopen appl
 
 **Cause.** [Beside a damaged note](bad-header-costs-the-chain.md), that commit took over all that lay before a lost header beyond the record's mark. The older note doesn't know what has been applied since.
 
-**Fix.** The commit is undone, so nothing is taken over beside a damaged note.
+**Fix.** The commit is undone, so nothing is taken over beside a damaged note, unless its checksum shows that it only repeated the other.
 
 **Test.** `known_issues/salvage-undoes-applied-writes`.
 

@@ -828,6 +828,16 @@ fn a_peak_that_has_passed_keeps_no_note_from_a_disk_that_is_still_written() {
 }
 
 #[test]
+fn a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks() {
+    for slot in [0, 8] {
+        let (mut rig, disk, _) = logged_singly(20);
+        flip(&mut rig, disk, slot);
+        rig.unreadable_block = Some(place_of(&mut rig, disk, 10) - 1);
+        assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
+    }
+}
+
+#[test]
 fn over_a_thousand_bad_blocks_cost_a_host_that_is_short_of_memory_no_other() {
     assert!(lost_by_small_heir(0..1100, 10_000).len() == 1100, "a reopen would lose a sound write");
 }
@@ -870,10 +880,10 @@ fn damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_repo
 
 #[test]
 #[should_panic(expected = "sound writes are given up")]
-fn a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks() {
+fn a_lost_header_beside_a_lost_note_costs_only_its_own_blocks() {
     for slot in [0, 8] {
         let (mut rig, disk, _) = logged_singly(20);
-        flip(&mut rig, disk, slot);
+        redo_log(&mut rig, disk).remove(&slot);
         rig.unreadable_block = Some(place_of(&mut rig, disk, 10) - 1);
         assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
     }

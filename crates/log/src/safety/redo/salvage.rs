@@ -76,7 +76,7 @@ pub async fn salvage<E>(
     }
     // A later note may have had the applied mark of a drain.
     let slots = layout.at(note.start.position).note_slots().map(|slot| &notes[slot as usize]);
-    let may_lack_note = slots.into_iter().any(|slot| note.may_have_been_followed_by(slot, logged));
+    let may_lack_note = slots.iter().any(|it| note.may_have_been_followed_by(it, logged) && !note.is_repeated_by(it));
     let remains = remains_of(&note, layout, logged, past_old_copy(&note, logged, &chain)).filter(|_| !may_lack_note);
     Ok(Salvaged { listed, has_map, remains })
 }
