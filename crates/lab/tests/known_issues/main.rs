@@ -48,6 +48,7 @@ scripts! {
     waiver_ends_before_older_note, [], Fixed;
     waived_witness_spoils_snapshots, [], Fixed;
     last_batch_lost_silently, [], Fixed;
+    recover_loses_drained_writes, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
