@@ -80,6 +80,7 @@ scripts! {
 
     deleted_disk_comes_back, [Root], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
+    second_cut_loses_parted_writes, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
     draft_blocks_recover, [Fuse], Fixed;

@@ -414,6 +414,31 @@ fn a_shutdown_keeps_the_writes_of_an_owner_that_has_died_while_etcd_was_down() {
 }
 
 #[test]
+fn parted_writes_outlive_a_power_cut_at_any_moment_of_the_next_takeover() {
+    let (old, disk) = shutdown_of_the_last_copy(|_| ());
+    for is_owner_fenced in [true, false] {
+        let mut rig = Rig { stored: old.stored.clone(), last_number: old.last_number, ..slow_rig(4) };
+        rig.store(old.with_parting_logs(disk));
+        rig.cut_off.extend(0..2);
+        rig.set_members(2..4, 0);
+        rig.sessions.clone_from(&old.sessions);
+        rig.unfenceable.extend((!is_owner_fenced).then_some(0));
+        let client = rig.connect(2, disk);
+        rig.request(2, client, Request::Read { offset: 0, length: 4096 });
+        let mut checked = None;
+        while rig.replies.is_empty() {
+            rig.run_millis(10);
+            assert!(rig.now.since(Default::default()).as_secs() < 10, "not served, fenced: {is_owner_fenced}");
+            let state = (rig.records[&disk].revision, rig.stored.clone());
+            if checked.as_ref() != Some(&state) {
+                assert!(array_has(&rig, disk, BLOCKS, reopen_if_it_waits), "lost, fenced: {is_owner_fenced}");
+                checked = Some(state);
+            }
+        }
+    }
+}
+
+#[test]
 fn the_last_copy_stays_until_it_can_be_saved() {
     let (mut rig, disk) = shutdown_of_the_last_copy(|rig| rig.is_full = true);
     assert_eq!(rig.left, []);
