@@ -7,7 +7,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/leftovers.rs` | If an image changes after the search has checked it, a whole clone may get the change in the place of a lost write |
 | `redo/salvage.rs` | Reopen may take over the wrong writes if the power was cut while `disk write-through` ran, before the drain with which it ends. It may take a block's earlier version if a lost header's was applied and not yet noted. Neither goes behind a drain |
 | `daemon/clients/` | Writes before a goodbye are still carried out, so they may land after those of a connection that was already writing. Abandoned reads of an image, or that were forwarded to another host, may pile up while the array hangs |
-| Logging | While etcd is down, one failed write to the array may stop a disk's logging, so that a power cut loses more than P35 allows |
 | A LUN that loses its cache without failing a request | A later flush vouches for writes that are gone. The disk would then wait, with "the redo log has lost writes" |
 | `daemon/name.rs` | It believes a refused call. Behind a firewall, or with a port forward that is down, a second daemon with a copied configuration may take a live host's name |
 | `commands/image_names.rs` | An `image adopt --reuse-name` that is killed, and repeated without the option, may pass for the name's first content. A repeated `upgrade` would then tie a clone to it |
@@ -26,6 +25,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Suspicion | Outcome |
 |---|---|
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
+| While etcd is down, one failed write to the array may stop a disk's logging | [Reproduced, and partly fixed](failed-write-stops-logging-without-etcd.md) |
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
 | The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and open](dirty-owner-reads-beside-second-etcd.md) |

@@ -33,6 +33,9 @@ pub enum Error {
     Refused(String),
     #[error("{0}")]
     Failed(String),
+    /// A session's write has failed, and is known to be over. A part of it may have landed, but no more of it will.
+    #[error("{0}")]
+    Ended(String),
 }
 
 impl From<Error> for ArrayError {
@@ -42,6 +45,7 @@ impl From<Error> for ArrayError {
             Error::StillWriting { volumes } => ArrayError::StillWriting { volumes },
             Error::Silent => ArrayError::Silent,
             Error::Refused(_) | Error::Gone(_) => ArrayError::Refused(error.to_string()),
+            Error::Ended(reason) => ArrayError::Ended(reason),
             other => ArrayError::Failed(other.to_string()),
         }
     }

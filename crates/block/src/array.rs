@@ -13,8 +13,8 @@ pub struct SessionId(pub u64);
 pub enum ArrayOp {
     /// Gives `Blocks`. The driver keeps trying while the array is unreachable, so an error is final.
     Read { volume: Volume, range: BlockRange },
-    /// Never retried by the driver: after any error but [`ArrayError::Refused`], the outcome is unknown until the
-    /// session is fenced (R6).
+    /// Never retried by the driver: after any error but [`ArrayError::Refused`] and [`ArrayError::Ended`], the outcome
+    /// is unknown until the session is fenced (R6).
     Write { session: SessionId, volume: Volume, start: BlockAddr, blocks: Vec<Block> },
     /// A write that gives up the range's content.
     Discard { session: SessionId, volume: Volume, range: BlockRange, mode: DiscardMode },
@@ -64,6 +64,9 @@ pub enum ArrayError {
     /// The array has turned a write down, as when it is full. A part may have landed, but no more of it will.
     #[error("{0}")]
     Refused(String),
+    /// A write has failed for another reason, and the driver knows that it is over. A part may have landed.
+    #[error("{0}")]
+    Ended(String),
     #[error("{0}")]
     Failed(String),
 }

@@ -126,6 +126,7 @@ scripts! {
     unseen_client_outlives_its_disk, [], Fixed;
     cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
     silenced_agent_means_off, [Fuse], Fixed;
+    failed_write_stops_logging_without_etcd, [Fuse], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;

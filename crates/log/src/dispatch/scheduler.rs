@@ -51,11 +51,13 @@ impl Scheduler {
         let now = shared.io.now();
         self.review_passes(shared, disks);
         let another_hangs = self.passes.iter().any(|pass| pass.is_hung);
-        if let Some(session) = shared.array.session.spoiled().filter(|_| self.renewal.is_allowed(now)) {
+        let is_owned = |disk| disks.get(disk).and_then(Disk::owner).is_some();
+        if self.renewal.is_allowed(now) && shared.array.session.wants_renewal(&mut shared.io, is_owned) {
             // No pass begins, and those that are making progress end first.
             if self.passes.iter().all(|pass| pass.is_hung) {
                 self.renewal.begun(now);
-                shared.array.session.give_up(session);
+                shared.array.session.renew();
+                disks.touch_all();
             }
         } else {
             self.begin_passes(shared, disks, images, another_hangs);

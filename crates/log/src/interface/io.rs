@@ -12,6 +12,8 @@ use std::collections::{BTreeSet, VecDeque};
 pub(crate) enum Caller {
     Nobody,
     Session,
+    /// Asks whether etcd could record another session.
+    Renewal,
     Lingering(SessionId),
     Membership(Incarnation),
     Replicas(DiskId),

@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use crate::{MEMORY, write};
-use blockpool_block::ArrayError;
+use blockpool_block::{ArrayError, DiskId};
 use std::time::Duration;
 
 const FAILING_DISKS: u64 = 30;
@@ -43,4 +43,69 @@ fn full_volumes_cost_the_host_no_session() {
 fn writes_of_unknown_outcome_cost_a_session_only_now_and_then() {
     let sessions = sessions_opened_beside(ArrayError::Failed("I/O error".into()));
     assert!((1..=25).contains(&sessions), "{sessions} sessions");
+}
+
+#[test]
+fn writes_that_are_known_to_be_over_cost_no_session() {
+    assert_eq!(sessions_opened_beside(ArrayError::Ended("I/O error".into())), 0);
+}
+
+/// While etcd is down, the array fails one disk's batches for a while, and both disks are written afterwards. Gives
+/// whether those writes are logged 10 s later: that disk's, and the other's.
+fn logged_without_etcd_after(fault: impl Fn(&mut Rig)) -> [bool; 2] {
+    let mut rig = Rig::new(2, MEMORY);
+    let disks = ["failing", "sound"].map(|name| rig.create(name));
+    let clients = disks.map(|disk| rig.connect(0, disk));
+    clients.into_iter().for_each(|client| rig.request(0, client, write(0)));
+    rig.run(20);
+    rig.etcd_calls_left = Some(0);
+    fault(&mut rig);
+    rig.request(0, clients[0], write(1));
+    rig.run(10);
+    let is_logged =
+        |rig: &Rig, disk: DiskId| rig.logs[0].disks().iter().any(|it| it.id == disk && it.unlogged_bytes == 0);
+    assert!(!is_logged(&rig, disks[0]), "no batch has failed");
+    (rig.failing_volumes, rig.flushes_fail) = (None, false);
+    clients.into_iter().for_each(|client| rig.request(0, client, write(2)));
+    rig.run(10);
+    assert_eq!(rig.replies.len(), 5);
+    let logged = disks.map(|disk| is_logged(&rig, disk));
+
+    rig.etcd_calls_left = None;
+    rig.run(10);
+    assert!(disks.iter().all(|disk| is_logged(&rig, *disk)), "etcd is back, and a disk is still not logged");
+    logged
+}
+
+fn failing_with(error: ArrayError) -> impl Fn(&mut Rig) {
+    move |rig| rig.failing_volumes = Some(("failing.redo", error.clone()))
+}
+
+#[test]
+fn without_etcd_logging_goes_on_after_a_write_that_is_known_to_be_over() {
+    assert_eq!(logged_without_etcd_after(failing_with(ArrayError::Ended("I/O error".into()))), [true, true]);
+}
+
+#[test]
+fn without_etcd_a_write_of_unknown_outcome_holds_up_only_its_own_volume() {
+    assert_eq!(logged_without_etcd_after(failing_with(ArrayError::Failed("timed out".into()))), [false, true]);
+}
+
+#[test]
+fn without_etcd_a_failed_flush_holds_up_no_other_volume() {
+    assert!(logged_without_etcd_after(|rig| rig.flushes_fail = true)[1]);
+}
+
+/// A known issue: only a new session can flush that volume again, and etcd must record it first.
+#[test]
+#[should_panic(expected = "the disk is not logged until etcd is back")]
+fn without_etcd_logging_goes_on_after_a_failed_flush() {
+    assert!(logged_without_etcd_after(|rig| rig.flushes_fail = true)[0], "the disk is not logged until etcd is back");
+}
+
+/// A known issue, for the same reason. On NFS a write that may still land ends the writer process, and its session.
+#[test]
+#[should_panic(expected = "no disk is logged until etcd is back")]
+fn without_etcd_logging_goes_on_after_the_end_of_a_session() {
+    assert!(logged_without_etcd_after(failing_with(ArrayError::Fenced))[1], "no disk is logged until etcd is back");
 }

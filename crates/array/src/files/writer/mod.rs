@@ -95,7 +95,8 @@ impl Writer {
         self.channels.close_control();
     }
 
-    /// None if the session is closed, and nothing was written.
+    /// None if the session is closed, and nothing was written. An error has an errno only if the process has answered
+    /// with that, which it does only for a write that can't land any more (R31).
     pub fn change(
         &self,
         session: u32,

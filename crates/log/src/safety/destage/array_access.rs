@@ -37,6 +37,7 @@ impl ArrayAccess {
             Err(_) if op.kind == OpKind::Read => {}
             // A refused write is over, and can't land later (R6).
             Err(ArrayError::Refused(_)) if is_write => {}
+            Err(ArrayError::Ended(_)) if is_write => self.session.write_failed(),
             Err(_) => self.session.outcome_unknown(op.disk, op.volume, op.session),
         }
         if matches!(result, Err(ArrayError::Fenced)) {

@@ -15,10 +15,21 @@ enum State {
     Forgetting(SessionId),
 }
 
+/// Asks whether etcd answers, before a session is given up that other disks still use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Probe {
+    None,
+    Sent,
+    /// The next waits for a tick.
+    Failed,
+    Answered,
+}
+
 /// Counts the moments at which a host's array may have been exchanged for an earlier copy (R25).
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Attachment {
     pub remounts: u64,
+    /// A renewal counts too if it keeps the session.
     pub sessions: u64,
 }
 
@@ -37,6 +48,9 @@ pub(crate) struct Session {
     in_flight: Map<(DiskId, VolumeId), usize>,
     /// The volumes of disks that have a write or a flush of unknown outcome in the present session.
     unknown: Set<(DiskId, VolumeId)>,
+    /// A write has failed since the last renewal, and is over.
+    has_failed_write: bool,
+    probe: Probe,
     /// Which volumes the present session has written, and for which disks.
     written: Set<(DiskId, VolumeId)>,
     lingering: Vec<Lingering>,
@@ -64,6 +78,8 @@ impl Session {
             closing: false,
             in_flight,
             unknown,
+            has_failed_write: false,
+            probe: Probe::None,
             written,
             lingering,
         }
@@ -141,15 +157,53 @@ impl Session {
         }
     }
 
-    /// The usable session, if a disk is waiting for it to be fenced.
-    pub fn spoiled(&self) -> Option<SessionId> {
-        self.usable().filter(|_| !self.unknown.is_empty())
+    /// The write can't land any more, so it needs no fence. The array is checked all the same (R25).
+    pub fn write_failed(&mut self) {
+        self.has_failed_write = true;
+    }
+
+    /// Whether to call [`Session::renew`] once the passes have ended.
+    ///
+    /// The next session is of no use until etcd has recorded it, so a spoiled one is kept for the other volumes until etcd
+    /// answers. That doesn't hold if a disk in doubt has left this host: its next owner waits for the fence.
+    pub fn wants_renewal(&mut self, io: &mut Io, is_owned: impl Fn(DiskId) -> bool) -> bool {
+        if self.usable().is_none() {
+            return false;
+        } else if self.unknown.is_empty() {
+            return self.has_failed_write;
+        } else if self.probe == Probe::Answered || self.unknown.iter().any(|(disk, _)| !is_owned(*disk)) {
+            return true;
+        }
+        if self.probe == Probe::None {
+            io.etcd(Caller::Renewal, EtcdOp::ListSessions { hosts: vec![self.me] });
+            self.probe = Probe::Sent;
+        }
+        false
+    }
+
+    /// True if the session can be renewed now.
+    pub fn handle_probe(&mut self, reply: &EtcdReply) -> bool {
+        let is_wanted = self.usable().is_some() && !self.unknown.is_empty();
+        self.probe = if is_wanted && matches!(reply, EtcdReply::Sessions(_)) { Probe::Answered } else { Probe::Failed };
+        self.probe == Probe::Answered
+    }
+
+    /// Makes every owner check the array again. The session is exchanged only if a disk is waiting for its fence.
+    pub fn renew(&mut self) {
+        self.has_failed_write = false;
+        match self.usable().filter(|_| !self.unknown.is_empty()) {
+            Some(session) => self.give_up(session),
+            None => self.attachment.sessions += 1,
+        }
     }
 
     /// Fences the session, if it is still the present one, and then opens another.
     pub fn give_up(&mut self, session: SessionId) {
         if self.state == State::Usable(session) {
             self.state = State::Fencing(session);
+            if self.probe == Probe::Answered {
+                self.probe = Probe::None;
+            }
         }
     }
 
@@ -165,6 +219,9 @@ impl Session {
 
     pub fn tick(&mut self) {
         self.resting = false;
+        if self.probe == Probe::Failed {
+            self.probe = Probe::None;
+        }
         self.lingering.iter_mut().for_each(|earlier| earlier.resting = false);
     }
 

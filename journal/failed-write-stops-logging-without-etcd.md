@@ -1,0 +1,32 @@
+# While etcd is down, one failed write stopped all of a host's logging (partly open)
+
+**How it showed.** etcd was down. The array failed the writes to one redo log for a moment, and then worked again. Guests went on writing and flushing, and were answered. 20 s later the power was cut, and
+all those writes were lost, also those of another disk of that host whose files had never failed. Without the failure nothing was lost. Found by a tester of the operator's tools, from a suspicion of the reviews.
+
+**Promise.** P35: a power cut loses at most 10 s while the array keeps up. P44: while etcd is down, disks in use go on.
+
+**Cause.** Every failed write but a refused one counted as of unknown outcome, and spoiled the host's one session (`destage/session.rs`). The session was fenced at once, and the next one is not used until etcd has recorded it (R12). So no disk of that host was logged
+until etcd was back, while writes were acknowledged as ever.
+
+**Fix.** It has two parts.
+
+- On files, the writer process answers a write only if that can't land any more (R31), so fencing the session proved nothing more. Such an error, and one from before the write was sent, is now `ArrayError::Ended`. The session is kept, and
+  the owners check their redo logs as they would in a new one (R25).
+- After any other failure, the host asks etcd a question before it gives the session up. Until that is answered, it writes the other volumes through the old session, and not the one in doubt.
+
+**Cost.** A change of session takes one more request to etcd. While etcd is down, a host repeats that request.
+
+**What is left.** While etcd is down:
+
+| The array | Not logged until etcd is back |
+|---|---|
+| Fails a flush of a redo log, or fails a write to it because it can't be reached | That disk. No later flush of the session counts for the file (R31) |
+| Fails a write that may still land, as with `EIO` on NFS. Or the writer process dies | Every disk of the host, since the session ends with the writer |
+
+The same holds for every disk of the host if etcd is full, and so answers without recording, or if it stops in the middle of a change of session.
+
+**Options for the rest,** worked out on paper and not built. A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the retry 100 ms later uses it up
+if the array still fails. On NFS it also needs a spare writer process, and each takeover would have two to fence. The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later.
+That changes the protocol of fencing.
+
+**Tests.** `failed-write-stops-logging-without-etcd`, and `without_etcd_…` in `corners/failing_volumes.rs`. Two of those show what is left, and are expected to fail.
