@@ -25,7 +25,7 @@ until etcd was back, while writes were acknowledged as ever.
 
 The same holds for every disk of the host if etcd is full, and so answers without recording, or if it stops in the middle of a change of session.
 
-**Options for the rest,** worked out on paper and not built. A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the retry 100 ms later uses it up
+**Options for the rest,** worked out on paper and not built. A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the first retry uses it up
 if the array still fails. On NFS it also needs a spare writer process, and each takeover would have two to fence. The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later.
 That changes the protocol of fencing.
 
