@@ -1,10 +1,10 @@
 //! Files that go back in place, while no session ends and no mount changes (R34).
 
 use crate::redo_log::{ask, kill, read_back, reopen_after_power_cut, scatter};
-use crate::rig::Rig;
+use crate::rig::{DISK_BYTES, Rig};
 use crate::{MEMORY, write};
 use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, DiskId, Map, VolumeId};
-use blockpool_log::redo::Damage;
+use blockpool_log::redo::{Damage, Layout, NOTES, read_chain};
 use blockpool_log::{ConnectionId, Reply, Request};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -84,6 +84,38 @@ impl Scene {
 
 fn read(addr: BlockAddr) -> Request {
     Request::Read { offset: addr * BLOCK_BYTES as u64, length: 4096 }
+}
+
+#[test]
+fn a_drain_does_not_rest_on_a_note_that_went_back_while_it_waited_for_etcd() {
+    for millis in (0..300).step_by(10) {
+        let Scene { mut rig, disk, client, .. } = Scene::unwritten();
+        rig.request(0, client, write(0));
+        rig.run(1);
+        let redo_log = rig.records[&disk].record.redo_log.as_ref().unwrap().id;
+        // With no lease, a note counts only once etcd has answered.
+        (rig.cut_off, rig.array_is_stopped) = (vec![1, 2], true);
+        rig.run(1);
+        rig.array_is_stopped = false;
+        rig.logs[0].handle_drain(0, &rig.records[&disk]);
+        rig.run_millis(millis);
+        rig.etcd_calls_left = Some(0);
+        let old_notes = Vec::from_iter(rig.stored[&redo_log].range(NOTES).map(|(addr, note)| (*addr, note.clone())));
+        rig.run(2);
+        rig.stored.get_mut(&redo_log).unwrap().retain(|addr, _| !NOTES.contains(addr));
+        rig.stored.get_mut(&redo_log).unwrap().extend(old_notes);
+        rig.drains.clear();
+        rig.logs[0].handle_drain(1, &rig.records[&disk]);
+        rig.run(1);
+        (rig.etcd_calls_left, rig.cut_off) = (None, Vec::new());
+        while !rig.drains.contains(&Ok(())) {
+            rig.run_millis(10);
+            assert!(rig.now.since(Default::default()).as_secs() < 90, "not drained, with etcd lost at {millis} ms");
+        }
+        let block = |addr| rig.stored[&redo_log].get(&addr).cloned().unwrap_or(Block::ZERO);
+        let chain = read_chain(Layout::for_disk(DISK_BYTES), DISK_BYTES / 4096, |range| range.map(block).collect());
+        assert!(chain.unwrap().unapplied.is_empty(), "the drain's note is missing, with etcd lost at {millis} ms");
+    }
 }
 
 #[test]
