@@ -82,6 +82,7 @@ scripts! {
 
     deleted_disk_comes_back, [Root], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
+    second_cut_loses_parted_writes, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
     running_daemon_vouches_for_old_folder, [LoopDevices], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
@@ -133,6 +134,7 @@ scripts! {
     cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
+    failed_write_stops_logging_without_etcd, [Fuse], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
