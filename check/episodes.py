@@ -5,6 +5,7 @@ import collections
 import concurrent.futures
 import contextlib
 import os
+import re
 import shutil
 import signal
 import time
@@ -1341,10 +1342,10 @@ def _before_etcd_is_lost(rig, **lab):
     return rig.holders("blank")
 
 
-def _recover(rig, promise, since, dead=(), may_be_gone=()):
+def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=()):
     """Follows docs/recovery.md. With at most N crashes no write may be missing afterwards, whatever the commands say."""
     lab = rig.lab
-    running, lab.should_run = lab.should_run, set()
+    running, lab.should_run = lab.should_run | set(leaving), set()
     is_confirmed, output = lab.attempt("recover")
     if not is_confirmed and not dead:
         time.sleep(3)
@@ -1746,4 +1747,211 @@ def partings(rig):
         _restart_as_they_end(rig, hosts)
         rig.settle([P.RECOVERS, P.ORDERLY])
         rig.drain(limit=draw.choice([1, 5]))
+    rig.finish()
+
+
+# Faults in the middle of putting another right
+
+
+@episode(ANY)
+def cuts_in_a_reopen(rig):
+    """After a power cut the power goes again and again: during `reopen --all`, and as soon as the disks have been read. What was read has to stay."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(iops=draw.choice([500, 20000]), latency_ms=draw.choice([5, 20]), settings=['redo.interval="1s"'])
+    rig.usual_disks(pause=0.01)
+    rig.set_habits(["stream"], pause=0.1)
+    rig.boot(1)
+    rig.stop_watching()
+    for _ in range(2):
+        since = _cut_power(rig)
+        until, unread = rig.record.count, list(rig.disks)
+        for turn in range(3):
+            lab.start(*lab.etcd, *lab.hosts)
+            rig.waiting_disks()
+            with concurrent.futures.ThreadPoolExecutor(1) as operator:
+                operator.submit(lab.attempt, "disk", "reopen", "--all", "--accept-data-loss", limit=3)
+                time.sleep(draw.uniform(0.1, 1.5))
+                for disk in draw.sample(unread, min(turn, len(unread))):
+                    if got := rig.content(disk, limit=3):
+                        rig.record.add("reopened", disk=disk, since=since, until=until, lossless=[], got=got)
+                        unread.remove(disk)
+                _cut_power(rig)
+        lab.start(*lab.etcd, *lab.hosts)
+        rig.reopen(unread, since)
+        if read := [disk for disk in rig.disks if disk not in unread]:
+            rig.reopen(read, rig.record.count, lossless=[P.UNANSWERED])
+        rig.start_guests()
+        rig.settle()
+        time.sleep(draw.uniform(0, 3))
+    rig.finish()
+
+
+@episode(ANY)
+def etcd_lost_again_and_again(rig):
+    """etcd is emptied and N holders crash. `recover` and `reopen` are killed halfway, and etcd is emptied again in between."""
+    lab, draw = rig.lab, rig.draw
+    dead = draw.sample(_before_etcd_is_lost(rig, latency_ms=20, memory_mib=64, settings=['redo.interval="30s"']), rig.replicas)
+    rig.stop_watching()
+    since = _lose_etcd(rig, P.ETCD_AND_FAULT)
+    time.sleep(draw.uniform(0, 2))
+    _crash(rig, dead)
+    lab.should_run = set()
+    lab.kill_when(lambda: not all(lab.pid(host) for host in lab.hosts if host not in dead), "recover", "--abandon-hosts")
+    for turn in range(1, 6):  # The daemons have been told to end, so these runs don't wait for the dead.
+        if draw.random() < 0.4:
+            rig.crash_array()
+        if draw.random() < 0.4:
+            lab.empty_etcd()
+        lab.attempt("recover", "--abandon-hosts", limit=turn * draw.uniform(0.3, 1))
+    rig.must_run([P.RECOVER, P.INTERRUPTED], "recover", "--abandon-hosts")
+    rig.stop_guests(grace=0)
+    rig.insist([P.RECOVER], "the old daemons to end", lambda: [host for host in lab.hosts if lab.pid(host)], 60)
+    lab.start(*lab.hosts)
+    rig.waiting_disks()
+    lab.attempt("disk", "reopen", "--all", "--accept-data-loss", limit=draw.uniform(0.1, 1.5))
+    _lose_etcd(rig, P.ETCD_AND_FAULT)
+    _recover(rig, P.ETCD_AND_FAULT, since)
+
+
+def _lose_owners_unfenced(rig):
+    """Up to three owners of a disk in a row lose power, and nobody fences them. Returns them."""
+    lab, draw, dead = rig.lab, rig.draw, []
+    rig.up(spare_hosts=3, memory_mib=draw.choice([16, 64]), settings=[f'redo.interval="{draw.choice([1, 5])}s"'])
+    rig.image("gold", Shape.whole(16))
+    for name, origin, switch in [("blank", Shape.whole(16), None), ("clone", "gold", None), ("durable", "gold", "durable-flush")]:
+        rig.disk(name, origin, switch, host="host-0", flushes=0.1, moves=0, crashes=0, patience=None)  # A tiny disk's ring would fill.
+    rig.disk("stream", Shape.whole(32), host="host-0", kind="stream", workers=1, pause=0.3)
+    rig.boot(2)
+    rig.stop_watching()
+    for _ in range(draw.randint(1, 3)):
+        rig.hold_still()
+        dead.append(rig.holders("durable")[0])
+        rig.avoid(*dead)
+        lab.power_off(dead[-1])
+        rig.set_habits(patience=3, moves=draw.choice([0, 0.3]))
+        rig.await_guests([P.RECOVERS])
+    rig.settle()
+    rig.avoid()
+    return dead
+
+
+@episode(MOUNT)
+def power_cut_before_a_fence(rig):
+    """Owners die and are not fenced, so that the chains run through several rings. A snapshot and a power cut follow."""
+    dead = _lose_owners_unfenced(rig)
+    rig.avoid(*dead)
+    _snapshot(rig)
+    rig.avoid()
+    _power_cut(rig)
+    rig.finish()
+
+
+@episode(MOUNT)
+def etcd_lost_before_a_fence(rig):
+    """The same deaths. Then etcd is emptied, and N more hosts crash."""
+    _lose_owners_unfenced(rig)
+    _lose_etcd_and_crash(rig, rig.draw.sample(sorted(rig.lab.should_run), rig.replicas))
+
+
+@episode(ANY)
+def etcd_lost_and_partings(rig):
+    """etcd is emptied while disks move. Some hosts get SIGTERM, with or without their guests, and up to N others crash."""
+    lab, draw = rig.lab, rig.draw
+    _before_etcd_is_lost(rig, memory_mib=64, latency_ms=20, settings=[f'redo.interval="{draw.choice([1, 30])}s"'])
+    rig.set_habits(moves=2, patience=3)
+    time.sleep(3)
+    since = _lose_etcd(rig, P.ETCD_AND_FAULT)
+    rig.set_habits(moves=0, patience=None)
+    dead = draw.sample(lab.hosts, draw.randint(0, rig.replicas))
+    living = [host for host in lab.hosts if host not in dead]
+    _terminate(rig, draw.sample(living, draw.randint(1, len(living))))
+    time.sleep(draw.uniform(0, 2))
+    _crash(rig, dead)
+    rig.stop_guests(draw.sample(list(rig.guests), draw.randint(3, len(rig.guests))), grace=0)
+    time.sleep(draw.uniform(4, 12))
+    _recover(rig, P.ETCD_AND_FAULT, since, dead=dead, leaving=living)
+
+
+# Finer faults
+
+
+@contextlib.contextmanager
+def _stopped(rig, what, host, pids):
+    def send(number):
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    rig.record.add("fault", what=what, nodes=[host])
+    send(signal.SIGSTOP)
+    yield
+    send(signal.SIGCONT)
+
+
+def _fine_fault(rig, faults, host):
+    lab, draw = rig.lab, rig.draw
+    kind = draw.choice(["daemon", "writer", "resets", "resets", "losses", "pair", "member", "member", "leases", "compaction"])
+    if kind == "daemon":
+        faults.enter_context(_stopped(rig, "the daemon is paused, and not its writer", host, [lab.pid(host)]))
+    elif kind == "writer":
+        faults.enter_context(_stopped(rig, "the writer is paused, and not its daemon", host, lab.writers(host)))
+    elif kind == "resets":
+        faults.enter_context(lab.cut(host, one_way=True, rule=f"meta l4proto tcp numgen random mod 100 < {draw.choice([1, 5, 99])} reject with tcp reset"))
+    elif kind == "losses":
+        faults.enter_context(lab.cut(host, rule=f"numgen random mod 100 < {draw.choice([5, 30])} drop"))
+    elif kind == "pair":
+        faults.enter_context(lab.cut(host, [draw.choice([other for other in lab.hosts if other != host])]))
+    elif kind == "member":
+        member = draw.choice(lab.etcd)
+        faults.enter_context(lab.paused(member) if draw.random() < 0.5 else lab.cut(member, [other for other in lab.etcd if other != member]))
+    elif kind == "leases":
+        rig.record.add("fault", what="leases are revoked", nodes=lab.etcd)
+        for lease in re.findall(r"^[0-9a-f]{16}$", lab.etcdctl("lease", "list"), re.MULTILINE)[: draw.choice([1, 9])]:
+            lab.etcdctl("lease", "revoke", lease)
+    elif revision := re.search(r'"revision":(\d+)', lab.etcdctl("get", "nothing", "-w", "json")):
+        rig.record.add("fault", what="etcd is compacted", nodes=lab.etcd)
+        lab.etcdctl("compact", revision[1])
+
+
+@episode(ANY)
+def restless_links(rig):
+    """Connections are reset and lose packets, daemons and writers are paused singly, and three members of etcd hold elections, revoke leases and compact."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(draw.choice([0, 1, 2]), etcd_members=3, settings=['redo.interval="1s"'])
+    rig.usual_disks(moves=draw.choice([0.2, 1]), patience=2, crashes=0.2)
+    rig.disk("through", Shape.whole(2), "write-through", moves=0.3)
+    rig.boot(1)
+    rig.put_on_trial(P.ONLY_TIME)
+    end = time.monotonic() + 45
+    while time.monotonic() < end:
+        with contextlib.ExitStack() as faults:
+            for _ in range(draw.randint(1, 3)):
+                _fine_fault(rig, faults, draw.choice(lab.hosts))
+                time.sleep(draw.choice([0, 0.3, 1, 2.5]))
+        time.sleep(draw.uniform(0, 1))
+    rig.finish()
+
+
+@episode(FILES)
+def writers_lost(rig):
+    """An owner's writer process is killed, or gives up writes that land later. The guests go on elsewhere, and then that host reboots."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(settings=['redo.interval="1s"'])
+    rig.usual_disks(patience=3, moves=0.3)
+    rig.boot(1)
+    rig.put_on_trial(P.SURVIVES, P.ONLY_TIME)
+    for _ in range(3):
+        host, fault = rig.holders(draw.choice(rig.disks))[0], draw.choice(["late-writes", "abandoned-writes"])
+        with lab.mount_fault(fault, host) if lab.backend == "mount" else contextlib.nullcontext():
+            for _ in range(3):
+                time.sleep(draw.uniform(0.3, 1.5))
+                rig.record.add("fault", what="the writer is killed", nodes=[host])
+                for pid in lab.writers(host):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGKILL)
+            rig.drain(limit=4)
+        rig.drain(limit=2)
+        lab.power_off(host)
+        lab.start(host)
+        rig.settle([P.RECOVERS, P.SURVIVES])
     rig.finish()

@@ -60,6 +60,17 @@ class Lab:
             self._record.add("fault", what="a command is killed", nodes=["operator"])
         return succeeded or not output
 
+    def kill_when(self, is_due, *words):
+        """Runs a command, and kills it once `is_due()`. Returns whether it ended by itself before that."""
+        environment = os.environ | {"BLOCKPOOL_CONFIG": str(self.folder / "blockpool.toml")}
+        with subprocess.Popen([self.programs / "blockpool", *words], env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as command:
+            while not (has_ended := command.poll() is not None) and not is_due():
+                time.sleep(0.01)
+            command.kill()
+        if not has_ended:
+            self._record.add("fault", what=f"`{' '.join(words)}` is killed", nodes=["operator"])
+        return has_ended
+
     def operate(self, *words):
         succeeded, output = self.attempt(*words)
         if not succeeded:
@@ -82,6 +93,12 @@ class Lab:
         if pid := self.pid(node):
             with contextlib.suppress(ProcessLookupError):
                 (os.killpg if with_writer else os.kill)(pid, number)
+
+    def writers(self, host):
+        """The pids of its daemon's children."""
+        with contextlib.suppress(OSError):
+            return [int(pid) for path in Path(f"/proc/{self.pid(host)}/task").glob("*/children") for pid in path.read_text().split()]
+        return []
 
     def power_off(self, *hosts):
         """All at the same moment."""
@@ -136,13 +153,13 @@ class Lab:
                 self.signal(node, signal.SIGCONT)
 
     @contextlib.contextmanager
-    def cut(self, node, others=None, one_way=False):
-        """By default from every other node. A mount is not on the network."""
+    def cut(self, node, others=None, one_way=False, rule="drop"):
+        """By default from every other node. A mount is not on the network. `rule` is what nftables does with a packet."""
         others = others or [other for other in self.addresses if other != node]
-        self._record.add("fault", what="one-way cut" if one_way else "cut", nodes=[node], others=others)
+        self._record.add("fault", what="one-way cut" if one_way else "cut", nodes=[node], others=others, rule=rule)
         addresses, table = ", ".join(self.addresses[other].split(":")[0] for other in others), f"t{time.monotonic_ns()}"
         chains = [("input", "saddr"), ("output", "daddr")][: 1 if one_way else 2]
-        rules = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; ip {end} {{ {addresses} }} drop; }}; " for hook, end in chains)
+        rules = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; ip {end} {{ {addresses} }} {rule}; }}; " for hook, end in chains)
         nft = ["nsenter", f"--net={self._namespace(node)}", "nft"]
         subprocess.run([*nft, f"table ip {table} {{ {rules} }}"], check=True)
         try:
@@ -159,6 +176,12 @@ class Lab:
             yield
         finally:
             self.control("mount-heal", *only_host)
+
+    def etcdctl(self, *words):
+        """Returns what it prints, which is nothing if it fails."""
+        tls, endpoints = self.folder / "tls" / "operator", ",".join(f"https://{self.addresses[member]}" for member in self.etcd)
+        options = ["--endpoints", endpoints, "--cacert", tls / "ca.pem", "--cert", tls / "cert.pem", "--key", tls / "key.pem"]
+        return subprocess.run(["etcdctl", *options, "--command-timeout=2s", *words], text=True, capture_output=True).stdout
 
     def empty_etcd(self):
         self.kill(*self.etcd)
