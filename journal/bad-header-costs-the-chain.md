@@ -33,7 +33,7 @@ so b5493cd took over all that lay before a lost header beyond that mark. A teste
 
 **Left.**
 
-- A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one had just been applied and no note said so yet.
+- A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one [had just been applied](salvage-undoes-unnoted-writes.md) and no note said so yet.
 - Nothing is taken over if the newest note is damaged too, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
   and only a second copy of the headers would tell. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.

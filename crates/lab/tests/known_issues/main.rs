@@ -49,6 +49,8 @@ scripts! {
     waived_witness_spoils_snapshots, [], Fixed;
     last_batch_lost_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
+    salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    lookalike_hides_no_write, [Fuse], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
     bumped_etcd_loses_writes, [], Fixed;
