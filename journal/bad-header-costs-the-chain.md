@@ -37,5 +37,5 @@ so b5493cd took over all that lay before a lost header beyond that mark. A teste
 - Nothing is taken over if the newest note is damaged too, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
   and only a second copy of the headers would tell. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
-- Reopen goes by the present write-through setting. Switched on over a backlog, it gives that backlog up. Just switched off, it may put an older version over a lost header's block. Neither has a test.
+- After `recover`, reopen [goes by the write-through setting](switch-costs-sound-writes.md) even if it was only being switched on. Just switched off, it may put an older version over a lost header's block, as above.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).

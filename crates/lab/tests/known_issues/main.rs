@@ -51,6 +51,8 @@ scripts! {
     salvage_undoes_applied_writes, [], Fixed;
     salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
+    switch_costs_sound_writes, [Fuse], Fixed;
+    recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
     bumped_etcd_loses_writes, [], Fixed;
