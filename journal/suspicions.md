@@ -4,7 +4,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
-| `commands/leftovers.rs` | If an image changes after the search has checked it, a whole clone may get the change in the place of a lost write |
 | `daemon/clients/` | Writes before a goodbye are still carried out, so they may land after those of a connection that was already writing. Abandoned reads of an image, or that were forwarded to another host, may pile up while the array hangs |
 | Logging | While etcd is down, one failed write to the array may stop a disk's logging, so that a power cut loses more than P35 allows |
 | A drain | It needs only one note. After `recover`, damage to that note and to the last batch may lose drained writes without a word |
@@ -22,6 +21,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 |---|---|
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
 | A LUN that loses its cache without failing a request | [Reproduced, worse than suspected, and partly fixed](lun-loses-its-cache.md) |
+| A whole clone gets a change of its image in the place of a lost write | [Reproduced and fixed](search-copies-changed-image.md) |
 | Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced, and fixed unless etcd is lost too](switch-costs-sound-writes.md) |
 | Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and open](salvage-undoes-unnoted-writes.md) |
 | `daemon/name.rs` believes a refused call | [Reproduced and fixed](twin-takes-live-name.md) |

@@ -53,6 +53,7 @@ scripts! {
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
     recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
+    search_copies_changed_image, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
     bumped_etcd_loses_writes, [], Fixed;
