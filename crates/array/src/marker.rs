@@ -68,3 +68,24 @@ pub(crate) fn from_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Str
         other => Err(format!("has format {other}, and this program knows only {FORMAT_VERSION}; upgrade blockpool")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With no daemon to refuse it, only the marker could stop a `recover` that knows nothing of saved logs.
+    #[test]
+    #[should_panic(expected = "an older recover takes this array")]
+    fn an_older_recover_cannot_read_the_marker() {
+        #[derive(Deserialize)]
+        struct OlderMarker {
+            version: u32,
+            cluster: ClusterId,
+        }
+        let read = serde_json::from_slice::<OlderMarker>(&encode(ClusterId(7), 1));
+        assert!(
+            !read.is_ok_and(|it| it.version == 1 && it.cluster == ClusterId(7)),
+            "an older recover takes this array"
+        );
+    }
+}
