@@ -7,7 +7,8 @@ and wrote it over the second. If the note had landed, the second stayed. Found b
 
 **Cause.** `remains_of` in `redo/salvage.rs` leaves out only what the note calls applied. Nothing says which blocks the lost header had.
 
-**Still open.** The obvious fix is to keep what the volume has, if one of the lost header's data blocks in the ring has the same content. That loses other writes. In `lookalike-hides-no-write` the volume
+**Tried, and still open.** The reopen was made to keep what the volume has, if a later block of the ring that no sound header names has the same content. The test then passed, but 64 KiB of sound,
+durably flushed writes were lost in another. In `lookalike-hides-no-write` the volume
 has the *older* version of a block, and the lost header wrote the same content elsewhere. The sound headers, the data in the ring and that block of the volume then look as they do here, and the
 write from before the lost header is the right one. Equal blocks are common, and a lost write to the ring leaves an earlier lap's data there, which is just what the volume has. A lost write of zeros leaves no data at all.
 
