@@ -50,6 +50,12 @@ scripts! {
     last_batch_lost_silently, [], Fixed;
     recover_loses_drained_writes, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
+    salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    lookalike_hides_no_write, [Fuse], Fixed;
+    switch_costs_sound_writes, [Fuse], Fixed;
+    recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
+    search_copies_changed_image, [], Fixed;
+    older_command_loses_writes, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
     bumped_etcd_loses_writes, [], Fixed;
