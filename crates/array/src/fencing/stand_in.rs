@@ -54,6 +54,10 @@ impl<M: Marks> StandIn<M> {
         self.holder.writer
     }
 
+    pub fn marks(&self) -> &M {
+        &self.answering.marks
+    }
+
     /// For a dead writer that this daemon started. The daemon's own `writes` say which were never answered, so only
     /// their volumes wait for proof. True once the writer is settled.
     pub async fn for_own(

@@ -3,7 +3,8 @@
 use crate::{CLUSTER, bytes, create_disk, daemon, folder, host};
 use blockpool_array::{Array, ArrayConfig, Error, FenceConfig, Host};
 use blockpool_block::SessionId;
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::fs::{CWD, RenameFlags};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit, test_kill_process};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -229,6 +230,38 @@ async fn a_daemon_whose_writer_is_killed_fences_its_sessions_and_goes_on_with_an
     a.fence(old).await.unwrap();
     a.write(a.open_session().await.unwrap(), &disk, 0, bytes(4096, 3)).await.unwrap();
     assert_eq!(a.read(&disk, 0, 4096).await.unwrap(), bytes(4096, 3));
+}
+
+/// The mount point is a link. The old mount's failure is a file in place of the marks' folder.
+#[tokio::test]
+async fn a_lost_write_ends_when_its_writer_has_been_settled_on_a_new_mount() {
+    let (old, new, links) = (folder(), folder(), tempfile::tempdir().unwrap());
+    let mount_point = links.path().join("array");
+    let mount = |folder: &TempDir| {
+        std::os::unix::fs::symlink(folder.path(), links.path().join("next")).unwrap();
+        fs::rename(links.path().join("next"), &mount_point).unwrap();
+    };
+    mount(&old);
+    let config = ArrayConfig::Files { directory: mount_point.clone(), fence: None };
+    let a = Array::for_host(&config, CLUSTER, daemon(old.path(), "a"));
+    let (disk, session) = (create_disk(&a, 1 << 20).await, a.open_session().await.unwrap());
+    let writer = new_writer(&old, "a").await;
+
+    let [old_marks, new_marks] = [&old, &new].map(|folder| folder.path().join(".sessions"));
+    fs::write(&new_marks, "").unwrap();
+    rustix::fs::renameat_with(CWD, &old_marks, CWD, &new_marks, RenameFlags::EXCHANGE).unwrap();
+    // The kernel kills the writer in the middle of its next write.
+    for resource in [Resource::Core, Resource::Fsize] {
+        prlimit(Some(writer), resource, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+    }
+    a.write(session, &disk, 4096, bytes(4096, 1)).await.unwrap_err();
+    wait_for_end(writer).await;
+    assert_eq!(a.fence(session).await, Err(Error::StillWriting { volumes: Some(vec![disk.id]) }));
+
+    let _next = restart(&new, "a").await;
+    eventually(async || (files_in(&new, "holders").len() == 1).then_some(())).await;
+    mount(&new);
+    assert_eq!(fence_patiently(&a, session).await, Ok(()));
 }
 
 #[tokio::test]

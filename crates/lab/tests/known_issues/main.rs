@@ -155,6 +155,7 @@ scripts! {
     failed_commands_take_effect, [], Fixed;
     full_etcd_shows_ok, [], Fixed;
     full_ring_shows_no_wait, [], Fixed;
+    remount_hides_reboot, [Fuse, Root], Fixed;
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");

@@ -82,7 +82,7 @@ impl Sessions {
         state.writers.push(OwnWriter { writer, generation: directory.generation, next_session: 1 });
         state.settling = Arc::default();
         let task = Arc::downgrade(&state.settling);
-        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(&root, &host, id, &task));
+        _ = std::thread::Builder::new().spawn(move || settle_earlier_writers(root, &host, id, &task));
         Ok(id.session(0))
     }
 
@@ -207,17 +207,21 @@ impl State {
 }
 
 /// Goes on until this host's other writers are all settled, or a later writer's thread has taken the task over. The end
-/// of `me` doesn't stop it, since a host that has nothing to write starts no later writer.
-fn settle_earlier_writers(root: &Root, host: &Host, me: WriterId, task: &Weak<()>) {
+/// of `me` doesn't stop it, nor does the end of its mount, since a host that has nothing to write starts no
+/// later writer.
+fn settle_earlier_writers(mut root: Root, host: &Host, me: WriterId, task: &Weak<()>) {
     let mut earlier = None;
     while task.strong_count() > 0 {
-        earlier = earlier.or_else(|| writers_of(root, host).ok());
+        earlier = earlier.or_else(|| writers_of(&root, host).ok());
         if let Some(writers) = &mut earlier {
             writers.retain(|stand_in| stand_in.writer() != me);
             settle(host, writers);
             if writers.is_empty() {
                 return;
             }
+        }
+        if let Some(marks) = root.marks(me).on_new_mount() {
+            (root, earlier) = (marks.root, None);
         }
         std::thread::sleep(LOOK_EVERY);
     }

@@ -12,7 +12,7 @@ pub use process::serve_writes;
 
 use super::handles::Handle;
 use super::sessions::{MarkFiles, Root, SystemClock, holder};
-use crate::fencing::{ALL_SESSIONS, Holder, LOOK_EVERY, StandIn, WriterId, Writes};
+use crate::fencing::{ALL_SESSIONS, Counter, Holder, LOOK_EVERY, Marks, StandIn, WriterId, Writes};
 use crate::{Change, Host};
 use blockpool_block::{VolumeId, VolumeName};
 use channels::Channels;
@@ -152,14 +152,18 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
         writer.channels.break_all();
     }
     while let Some(writer) = writer.upgrade() {
-        match block_on(stand_in.for_own(&writer.host, &SystemClock, &writer.writes)) {
-            Ok(true) => {
-                writer.is_over.store(true, Ordering::Relaxed);
-                break;
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => break,
-            Ok(false) | Err(_) => drop(writer),
+        if matches!(block_on(stand_in.for_own(&writer.host, &SystemClock, &writer.writes)), Ok(true)) {
+            writer.is_over.store(true, Ordering::Relaxed);
+            break;
         }
+        // Another thread may settle this writer first, and leave only its fence mark. The lost writes count until that
+        // mark has been read here, so the watch goes on for as long as the mark exists.
+        if let Some(marks) = stand_in.marks().on_new_mount() {
+            stand_in = StandIn::new(writer.holder.clone(), marks);
+        } else if block_on(stand_in.marks().get(Counter::Fenced)).is_err_and(|it| it.kind() == ErrorKind::NotFound) {
+            break;
+        }
+        drop(writer);
         thread::sleep(LOOK_EVERY);
     }
     drop(stand_in);
