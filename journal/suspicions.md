@@ -6,7 +6,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 |---|---|
 | `commands/leftovers.rs` | If an image changes after the search has checked it, a whole clone may get the change in the place of a lost write |
 | `redo/salvage.rs` | Reopen may take over the wrong writes if the power was cut while `disk write-through` ran, before the drain with which it ends. It may take a block's earlier version if a lost header's was applied and not yet noted. Neither goes behind a drain |
-| `daemon/clients/` | Writes before a goodbye are still carried out, so they may land after those of a connection that was already writing. Abandoned reads of an image, or that were forwarded to another host, may pile up while the array hangs |
 | Logging | While etcd is down, one failed write to the array may stop a disk's logging, so that a power cut loses more than P35 allows |
 | `commands/image_names.rs` | An `image adopt --reuse-name` that is killed, and repeated without the option, may pass for the name's first content. A repeated `upgrade` would then tie a clone to it |
 | `commands/drain.rs` | With nothing left to apply, a drain passes a LUN that this machine can't see, and a volume that only gives errors (P27) |
