@@ -28,7 +28,7 @@ the first two bytes of the next one, which are always the same. A source is resu
 | Was killed, even with unsent data | Answers new data with a reset. It does answer keep-alives, so those are no use | Are dropped |
 | Has lost its machine or its network | Is silent | Wait, until TCP gives up or another writer comes |
 | Has a full receive window | Acknowledges once the client reads | Wait until then |
-| Has said goodbye | | Go on, as on the Unix socket |
+| Has said goodbye | | Go on, [unless another client could overtake them](goodbye-write-lands-late.md) |
 
 Two other ways were rejected. Closing the connection once it is counted, so that a live client sends its write again, needs a second count with the same gap. An urgent byte would leave NBD's stream alone,
 but a middlebox that clears the flag would put it there.

@@ -106,7 +106,8 @@ scripts! {
     dead_tcp_destination_sends_no_fin, [], Fixed;
     first_writes_over_tcp, [Namespaces], Fixed;
     relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
-    goodbye_write_lands_late, [], Open("has overwritten: [1-9]");
+    goodbye_write_lands_late, [], Fixed;
+    tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     abandoned_merges_outgrow_memory, [Fuse], Open("have gone: [1-9]");

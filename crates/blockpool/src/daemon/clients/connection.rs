@@ -4,7 +4,7 @@ use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
 use crate::daemon::plain_names::{Binding, Stage};
-use blockpool_block::{DiskId, Time, Volume, VolumeName};
+use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
 use std::io;
@@ -20,7 +20,7 @@ enum Presence {
     Here,
     /// It has hung up. What it has left is read, but none of that is taken unless a goodbye turns up (R10).
     Gone,
-    /// It has hung up after a goodbye, and is owed the requests before that.
+    /// It has hung up after a goodbye, and is owed the requests before that, unless it has [given them up](Connection::has_given_up).
     Parting,
 }
 
@@ -45,6 +45,11 @@ pub struct Connection {
     /// Its disk has had another connection here while one of the two wrote, so its hang-up must be seen early. Never
     /// over TCP, where `probe` covers earlier writers and `is_superseded` later ones.
     pub has_rival: bool,
+    /// Another connection here has been allowed to write to its disk, at some time.
+    pub is_beside_writer: bool,
+    /// At its handshake, another host owned its disk or had been the last to be counted (R10).
+    follows_another_host: bool,
+    pub has_begun_writing: bool,
     probe: Option<Probe>,
     /// Another connection has begun to write, and this one's client may have died unseen (R10).
     pub is_superseded: bool,
@@ -67,6 +72,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(
+        me: Incarnation,
         export: &Export,
         transmission: Transmission,
         socket: Socket,
@@ -82,6 +88,8 @@ impl Connection {
         let image = record.and_then(|record| record.origin.as_ref()).map(|origin| &origin.image.volume);
         let redo_log = record.and_then(|record| record.redo_log.as_ref());
         let volumes = [own].into_iter().chain(image).chain(redo_log).cloned().collect();
+        let mut writing_hosts =
+            record.iter().flat_map(|record| [record.owner, record.first_writes.last_host]).flatten();
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
             export: own.name.clone(),
@@ -91,6 +99,9 @@ impl Connection {
             socket,
             presence: Presence::Here,
             has_rival: false,
+            is_beside_writer: false,
+            follows_another_host: writing_hosts.any(|host| host != me),
+            has_begun_writing: false,
             probe: None,
             is_superseded: false,
             turn_ends: Time::default(),
@@ -109,6 +120,25 @@ impl Connection {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
 
+    fn has_said_goodbye(&self) -> bool {
+        self.pause == Pause::Goodbye || self.presence == Presence::Parting
+    }
+
+    /// Whether another client could write ahead of this one's open writes, and not be noticed (R10).
+    fn can_be_overtaken(&self) -> bool {
+        self.is_beside_writer || self.follows_another_host && self.transmission.written_bytes() == 0
+    }
+
+    /// Its client has said goodbye and waits for no answers, so another may have taken its place and written since.
+    fn has_given_up(&self) -> bool {
+        self.has_said_goodbye() && self.can_be_overtaken() && self.socket.as_ref().is_none_or(Socket::is_closed)
+    }
+
+    /// Its client has said goodbye, and a new writer has to wait for the writes before that.
+    pub fn is_owed_its_writes(&self) -> bool {
+        self.pause == Pause::Goodbye && !(self.can_be_overtaken() && self.transmission.holds_writes())
+    }
+
     /// It waits to be allowed to write, and is not known to have been abandoned.
     pub fn wants_to_write(&self) -> bool {
         self.pause == Pause::FirstWrite && self.presence != Presence::Gone
@@ -125,6 +155,7 @@ impl Connection {
 
     pub fn is_finished(&self) -> bool {
         match self.pause {
+            _ if self.has_given_up() => true,
             Pause::Goodbye => !self.transmission.has_open_requests() && !self.has_unsent_replies(),
             _ => self.socket.is_none() && self.presence != Presence::Parting,
         }
@@ -197,7 +228,8 @@ impl Connection {
             self.send(shared);
         }
         self.look_for_sign_of_life(shared)?;
-        if self.pause == Pause::Goodbye || self.presence == Presence::Parting {
+        let has_shown_life = self.probe.is_some_and(|probe| probe.is_answered);
+        if self.has_said_goodbye() && (!self.can_be_overtaken() || has_shown_life && !self.has_given_up()) {
             self.release_writes(shared);
         }
         self.count_overhead(shared);
@@ -257,6 +289,9 @@ impl Connection {
                 return Ok(());
             }
             self.presence = Presence::Parting;
+        }
+        if self.has_given_up() {
+            return Ok(());
         }
         let mut bytes = &self.unread[..];
         self.pause = self.transmission.take(clock::now(), &mut bytes, shared)?;

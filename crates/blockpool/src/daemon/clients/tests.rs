@@ -2,7 +2,7 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use blockpool_block::{BLOCK_BYTES, Block, Random, Volume, VolumeId};
+use blockpool_block::{BLOCK_BYTES, Block, HostId, Random, Volume, VolumeId};
 use blockpool_log::{self as log, Record, Revised, Revision};
 use blockpool_nbd::{Command, ExportInfo, ReplyStyle, Request, SimpleReply};
 use std::io::{Read, Write};
@@ -10,18 +10,21 @@ use std::os::unix::net::UnixStream;
 
 const BUFFER_BYTES: usize = 2 << 20;
 const DISK_BYTES: u64 = 1 << 30;
+const ME: Incarnation = Incarnation { host: HostId(1), run: 1 };
 
 struct Bench {
     clients: Clients,
     poller: Poller,
     buffers: Buffers,
+    /// The disks' owner, as a handshake finds it.
+    owner: Option<Incarnation>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
-        let clients = Clients::new(poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
-        Bench { clients, poller, buffers: Buffers::default() }
+        let clients = Clients::new(ME, poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
+        Bench { clients, poller, buffers: Buffers::default(), owner: None }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
@@ -38,6 +41,7 @@ impl Bench {
 
     fn add(&mut self, ours: Established, disk: u64, multi_conn: bool, style: ReplyStyle) {
         let record = Record::new(DiskId(disk), Volume::new("vm", VolumeId(disk), DISK_BYTES), None);
+        let record = Record { owner: self.owner, ..record };
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
         self.clients.add(ours, Negotiated { export, info, style }, None, &mut self.buffers).unwrap();
@@ -380,6 +384,41 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
     assert!(bench.inputs().is_empty());
     bench.clients.handle_reply(open[0].0, Reply::Written);
     assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }, Input::Request { .. }]));
+}
+
+#[test]
+fn first_writes_on_another_hosts_disk_outlive_a_goodbye_only_while_their_client_listens() {
+    for (multi_conn, owner) in [(true, ME), (true, Incarnation::LOST), (false, Incarnation::LOST)] {
+        for listens in [false, true] {
+            let mut bench = Bench { owner: Some(owner), ..Bench::new() };
+            let mut guest = bench.connect_with(1, multi_conn);
+            ask(&mut guest, Command::Write, 0, 4096);
+            ask(&mut guest, Command::Disconnect, 0, 0);
+            guest.shutdown(std::net::Shutdown::Write).unwrap();
+            if multi_conn {
+                assert_eq!(bench.requests().len(), 1);
+            } else if listens {
+                assert_eq!(bench.admit(&mut guest).len(), 1);
+            } else {
+                bench.count();
+            }
+            let _listener = listens.then_some(guest);
+            assert_eq!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]), !listens && owner != ME);
+        }
+    }
+}
+
+#[test]
+fn writes_before_a_goodbye_are_not_taken_beside_a_writer_once_their_client_has_ended() {
+    let mut bench = Bench::new();
+    let mut guests = [bench.connect(1), bench.connect(1)];
+    guests.iter_mut().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+    assert_eq!(bench.requests().len(), 2);
+    let [_live, mut ended] = guests;
+    ask(&mut ended, Command::Write, 0, 4096);
+    ask(&mut ended, Command::Disconnect, 0, 0);
+    drop(ended);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }]));
 }
 
 #[test]

@@ -98,6 +98,8 @@ pub struct Transmission {
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
     open_flushes: usize,
+    /// What its answered writes had taken of the budget, in all.
+    written_bytes: u64,
     /// Writes and flushes that are done, and whose replies wait for the end of a long read's.
     deferred: Vec<usize>,
     reads: Share,
@@ -120,6 +122,7 @@ impl Transmission {
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
+            written_bytes: 0,
             deferred: Vec::new(),
             reads: Share::default(),
             writes: Share::default(),
@@ -144,6 +147,14 @@ impl Transmission {
     /// Whether its held writes wait only for a sign of life. From now on no other client writes unnoticed (R10).
     pub fn needs_sign_of_life(&self) -> bool {
         self.held.as_ref().is_some_and(|held| held.is_counted)
+    }
+
+    pub fn holds_writes(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| !held.writes.is_empty())
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     pub fn release_writes(&mut self, shared: &mut Shared) {
@@ -288,6 +299,7 @@ impl Transmission {
             (command, _) => {
                 let taken_bytes = if command == Command::Write { piece.cost() } else { BLOCK_BYTES };
                 shared.writes.give_back(&mut self.writes, taken_bytes);
+                self.written_bytes += taken_bytes as u64;
                 open.failed |= !is_written;
             }
         }
