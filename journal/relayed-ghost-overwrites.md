@@ -1,4 +1,4 @@
-# Behind a relay, a killed VM's writes land on its restart's
+# Behind a relay, a killed VM's writes landed on its restart's (open if the relay is paused)
 
 **How it showed.** A VM reached the Unix socket through a relay, by its pinned name. It had 8 MiB of writes in flight while a peer was paused, was killed, and was started again on the same host. The new VM's
 acknowledged and flushed write then read back as the dead one's data (P16, P4). `socat UNIX-LISTEN:…,fork` shows it too. The guide warns of relays only for plain names. A tester of the clients found it.
@@ -6,8 +6,14 @@ acknowledged and flushed write then read back as the dead one's data (P16, P4). 
 **Cause.** R10 takes every client of the Unix socket to show its hang-up at once (`Transmission::shows_hang_ups`). A relay passes it on only behind the data that it holds, and the host has no room for that.
 So `begin_writing` finds a live connection, and leaves it to go on writing. It is [the ghost over TCP](tcp-ghost-overwrites.md) by another way.
 
-**A fix to try.** A connection's first write closes the disk's other connections that have writes open or waiting, unless they are known to be the same client's. A threaded relay has one process for both VMs, so
-the process doesn't show that. Closing them all costs a multi-conn client that doesn't reconnect, such as `nbdcopy`, its copy. A narrower rule closes only those that were already out of room before the new
-connection's handshake began, since one client opens its connections together. That still misses a relay that is itself paused. Only giving up multi-conn for disks covers all.
+**Fix** (R10). A connection is *behind* while its writes wait for room, and for 1 s after. A first write waits for each connection of its disk that was behind when the new one came, until that has hung up, is no longer behind,
+or has written 16 MiB more. A relay is taken to hold less than that, so such a client is alive. Connections that a client opens together don't wait for each other.
 
-**Test.** `known_issues/relayed-ghost-overwrites`. It passes with `CONTROL=1`, without the relay.
+Closing the older connection was rejected. It would cut off a live client that opens its connections one by one, and a threaded relay has one process for both VMs, so the process doesn't tell them apart.
+
+**Test.** `known_issues/relayed-ghost-overwrites`, and `a_first_write_waits_only_for_…` in `daemon/clients/tests.rs`.
+
+**Cost.** A connection that comes while another of its disk is behind waits with its first write: for 1 s if that one falls idle, or else for as long as 16 MiB take to write.
+
+**What is left.** The host doesn't know that a relay holds writes if the relay is paused or slow, if the host has not yet read far enough to run out of room, or if they lie behind reads that wait. It can also hold more than 16 MiB.
+A paused relay's connection looks exactly like an idle one of a multi-conn client, so only giving up multi-conn for disks would cover all. `known_issues/paused-relay-overwrites` is expected to fail.

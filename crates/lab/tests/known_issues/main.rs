@@ -108,7 +108,8 @@ scripts! {
     relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
     goodbye_write_lands_late, [], Fixed;
     tcp_goodbye_write_lands_late, [], Fixed;
-    relayed_ghost_overwrites, [], Open("has overwritten: [1-9]");
+    relayed_ghost_overwrites, [], Fixed;
+    paused_relay_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     abandoned_merges_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     abandoned_image_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");

@@ -7,12 +7,16 @@ use crate::daemon::plain_names::{Binding, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
+use blockpool_log::ConnectionId;
 use std::io;
+use std::time::Duration;
 
 /// Thirty-two small writes. It is also the most that a paused connection holds outside the budgets.
 const RECEIVE_BYTES: usize = 132 << 10;
 /// The same while such memory is short.
 const LEAN_RECEIVE_BYTES: usize = 512;
+/// How long a relay is given to pass on what it holds, once there is room for it.
+const CATCHING_UP: Duration = Duration::from_secs(1);
 
 /// What is known of the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +61,10 @@ pub struct Connection {
     pub turn_ends: Time,
     /// While a first write waits, how many arrivals had begun when it came.
     pub arrivals_before_write: Option<u64>,
+    /// Until then a relay may still be passing on writes that had to wait for room.
+    behind_until: Time,
+    /// Its disk's connections that were behind when this one came, each with the bytes that it had written by then.
+    pub predecessors: Vec<(ConnectionId, u64)>,
     /// The client can no longer be written to.
     deaf: bool,
     /// Received, and not yet taken by the transmission.
@@ -106,6 +114,8 @@ impl Connection {
             is_superseded: false,
             turn_ends: Time::default(),
             arrivals_before_write: None,
+            behind_until: Time::default(),
+            predecessors: Vec::new(),
             deaf: false,
             unread,
             pause,
@@ -118,6 +128,15 @@ impl Connection {
 
     pub fn has_hung_up(&self) -> bool {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
+    }
+
+    /// Whether its client's hang-up could be stuck in a relay, behind writes that there was no room for (R10).
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.transmission.shows_hang_ups() && (self.lacks_room_to_write() || now < self.behind_until)
+    }
+
+    fn lacks_room_to_write(&self) -> bool {
+        self.pause == Pause::NeedsRoom && self.transmission.is_at_write()
     }
 
     fn has_said_goodbye(&self) -> bool {
@@ -216,6 +235,9 @@ impl Connection {
     /// Sends replies, and takes the requests that they made room for.
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
+        if self.lacks_room_to_write() {
+            self.behind_until = clock::now() + CATCHING_UP;
+        }
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
             if self.presence == Presence::Here && (self.has_rival || self.socket.is_none()) && self.has_hung_up() {
                 self.presence = Presence::Gone;

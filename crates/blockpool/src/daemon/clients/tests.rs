@@ -422,6 +422,25 @@ fn writes_before_a_goodbye_are_not_taken_beside_a_writer_once_their_client_has_e
 }
 
 #[test]
+fn a_first_write_waits_only_for_a_connection_that_was_behind_when_it_came_and_not_for_ever() {
+    let mut bench = Bench::new();
+    let (mut busy, mut sibling) = (bench.connect(1), bench.connect(1));
+    (0..140).for_each(|_| ask(&mut busy, Command::Trim, 0, 4096));
+    let mut open = bench.requests();
+    let mut late = bench.connect(1);
+    ask(&mut late, Command::Write, 0, 4096);
+    ask(&mut sibling, Command::Write, 0, 4096);
+    assert!(matches!(bench.requests()[..], [(RequestId { connection: ConnectionId(1), .. }, _)]));
+    for _ in 0..=RELAYED_BYTES / BLOCK_BYTES as u64 {
+        assert!(open.iter().all(|(id, _)| id.connection == ConnectionId(0)));
+        ask(&mut busy, Command::Trim, 0, 4096);
+        bench.clients.handle_reply(open.remove(0).0, Reply::Written);
+        open.extend(bench.requests());
+    }
+    assert!(open.iter().any(|(id, _)| id.connection == ConnectionId(2)));
+}
+
+#[test]
 fn replies_stay_whole_when_the_socket_is_full() {
     const READS: u64 = 200;
     let mut bench = Bench::new();

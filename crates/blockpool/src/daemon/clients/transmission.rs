@@ -191,6 +191,14 @@ impl Transmission {
         false
     }
 
+    /// Whether the next thing to be taken is a write, or more of one.
+    pub fn is_at_write(&self) -> bool {
+        match &self.step {
+            Step::Begin(request, _) => request.command.changes_content(),
+            step => matches!(step, Step::Write(_)),
+        }
+    }
+
     pub fn has_open_requests(&self) -> bool {
         !self.open.is_empty()
     }
