@@ -110,7 +110,7 @@ scripts! {
     tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Fixed;
     paused_relay_overwrites, [], Open("has overwritten: [1-9]");
-    forwarded_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
+    forwarded_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     abandoned_image_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     flush_misses_the_switch, [], Fixed;
