@@ -111,7 +111,7 @@ scripts! {
     relayed_ghost_overwrites, [], Fixed;
     paused_relay_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Fixed;
-    abandoned_merges_outgrow_memory, [Fuse], Open("have gone: [1-9]");
+    abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;

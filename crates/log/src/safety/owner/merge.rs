@@ -1,7 +1,7 @@
 //! The old content of blocks that are written in part and are not in the log, which has to be read first (R1).
 
 use blockpool_block::{Block, BlockAddr, BlockRange};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) enum Base {
     Reading { read: u64 },
@@ -35,6 +35,11 @@ impl MergeBases {
     /// A write to these blocks has been numbered, so what was read of them is out of date.
     pub fn void(&mut self, blocks: BlockRange) {
         self.0.extract_if(blocks, |_, _| true).for_each(drop);
+    }
+
+    /// Forgets all other blocks, so that a later write to one of them begins a read of its own.
+    pub fn retain(&mut self, wanted: &BTreeSet<BlockAddr>) {
+        self.0.retain(|addr, _| wanted.contains(addr));
     }
 
     pub fn clear(&mut self) {

@@ -10,7 +10,7 @@ use crate::interface::output::Output;
 use crate::safety::metadata::record::{FirstWrites, Record};
 use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map};
 use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -196,6 +196,12 @@ impl ClientWrites {
 
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
+    }
+
+    /// The blocks that queued or parked writes cover in part.
+    pub fn partial_blocks(&self) -> BTreeSet<BlockAddr> {
+        let parts = self.queue.iter().chain(&self.parked);
+        parts.filter(|part| matches!(part.data, PartData::Partial { .. })).map(|part| part.start).collect()
     }
 
     /// Takes up to this many entries from the head of the queue.
