@@ -112,7 +112,7 @@ scripts! {
     paused_relay_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
-    abandoned_image_reads_outgrow_memory, [Fuse], Open("have gone: [1-9]");
+    abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Fixed;

@@ -1,6 +1,7 @@
 //! Guests' reads that have to wait. Each is put together from one part for each of its pages.
 
 use blockpool_block::{Block, BlockAddr, Map};
+use std::collections::BTreeSet;
 
 struct Read {
     tag: u64,
@@ -17,6 +18,11 @@ impl Reads {
     pub fn begin(&mut self, id: u64, tag: u64, start: BlockAddr, blocks: Vec<Option<Block>>, open_parts: usize) {
         debug_assert!(open_parts > 0 && !self.0.contains_key(&id));
         self.0.insert(id, Read { tag, start, blocks, open_parts });
+    }
+
+    /// Forgets the reads with these tags, and returns their ids.
+    pub fn cancel(&mut self, tags: &BTreeSet<u64>) -> BTreeSet<u64> {
+        self.0.extract_if(|_, read| tags.contains(&read.tag)).map(|(id, _)| id).collect()
     }
 
     /// Returns the read's tag and blocks if this part was its last.
