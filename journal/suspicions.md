@@ -4,7 +4,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
-| `daemon/clients/` | Writes before a goodbye are still carried out, so they may land after those of a connection that was already writing. Abandoned reads of an image, or that were forwarded to another host, may pile up while the array hangs |
 
 ## Seen, but not looked into
 

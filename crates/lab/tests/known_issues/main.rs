@@ -119,6 +119,13 @@ scripts! {
     dead_tcp_destination_sends_no_fin, [], Fixed;
     first_writes_over_tcp, [Namespaces], Fixed;
     relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
+    goodbye_write_lands_late, [], Fixed;
+    tcp_goodbye_write_lands_late, [], Fixed;
+    relayed_ghost_overwrites, [], Fixed;
+    paused_relay_overwrites, [], Open("has overwritten: [1-9]");
+    forwarded_reads_outgrow_memory, [Fuse], Fixed;
+    abandoned_merges_outgrow_memory, [Fuse], Fixed;
+    abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Fixed;
