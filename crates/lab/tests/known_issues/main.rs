@@ -156,7 +156,7 @@ scripts! {
 
     handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
     drained_disk_stays_dirty, [], Open("left the disk dirty");
-    last_host_never_logs, [], Open("is lost in the power cut");
+    last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");

@@ -518,6 +518,49 @@ fn a_shutdown_just_after_an_owners_death_logs_what_its_peer_holds() {
     }
 }
 
+/// Host 0 has died with unlogged writes, and can't be fenced. Host 1 is alone, and host 2 has yet to start.
+fn last_host_after_a_death() -> (Rig, DiskId) {
+    let mut rig = slow_rig(3);
+    rig.cut_off.push(2);
+    rig.set_members(0..2, 0);
+    rig.run(30);
+    let disk = rig.create("desktop");
+    write_on(&mut rig, 0, disk, 0..BLOCKS);
+    (rig.cut_off, rig.unfenceable) = (vec![0, 2], vec![0]);
+    rig.set_members([1], 0);
+    (rig, disk)
+}
+
+#[test]
+fn the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
+    let (mut rig, disk) = last_host_after_a_death();
+    rig.run(9);
+    assert!(array_has(&rig, disk, BLOCKS, |_| ()), "the inherited writes are not logged");
+    let record = &rig.records[&disk].record;
+    assert!(!record.fence_first && !rig.stored.contains_key(&record.volume.id));
+}
+
+#[test]
+fn a_host_that_comes_while_the_last_one_logs_or_has_no_room_to_serves_the_disk_before_the_fence() {
+    for (is_full, millis) in [(false, 0), (false, 100), (false, 5000), (true, 0), (true, 30_000)] {
+        let (mut rig, disk) = last_host_after_a_death();
+        rig.is_full = is_full;
+        while !rig.records[&disk].record.fence_first {
+            rig.run_millis(10);
+            assert!(rig.now.since(Default::default()).as_secs() < 60, "it never begins");
+        }
+        rig.run_millis(millis);
+        rig.cut_off = vec![0];
+        rig.set_members(1..3, 0);
+        let client = rig.connect(2, disk);
+        rig.replies.clear();
+        rig.request(2, client, Request::Read { offset: 0, length: 4096 });
+        rig.run(10);
+        let is_read = matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 1);
+        assert!(is_read, "after {millis} ms, full: {is_full}, {:?}", rig.records[&disk]);
+    }
+}
+
 #[test]
 fn a_disk_that_a_leaving_host_could_only_log_is_applied_by_a_host_that_finds_its_record() {
     let mut rig = slow_rig(3);
