@@ -160,7 +160,7 @@ scripts! {
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
-    short_pause_waits_for_etcd, [], Open("both hosts running: hung");
+    short_pause_waits_for_etcd, [], Fixed;
 }
 
 fn play(script: &str, needs: &[Ability], bug: Bug) {
