@@ -5,6 +5,7 @@ mod damage;
 mod direct_writes;
 mod failing_volumes;
 mod fences;
+mod ghosts;
 mod hung_volumes;
 mod isolation;
 mod lost_array;

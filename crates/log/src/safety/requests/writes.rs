@@ -94,9 +94,17 @@ struct Connection {
     count_at_handshake: u64,
     reopen_token: u32,
     counted: bool,
+    has_written: bool,
     /// Its writes wait here until it is counted, so that they hold up no other connection.
     uncounted: Vec<WritePart>,
     unanswered: Map<u64, Unanswered>,
+}
+
+impl Connection {
+    fn accept(&mut self, part: WritePart, queue: &mut VecDeque<WritePart>) {
+        self.has_written = true;
+        if self.counted || planted!(FirstWriteNotCounted) { queue.push_back(part) } else { self.uncounted.push(part) }
+    }
 }
 
 #[derive(Default)]
@@ -116,21 +124,31 @@ impl ClientWrites {
     }
 
     pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64, reopen_token: u32) {
-        let (uncounted, unanswered) = Default::default();
-        let mut connection = Connection { count_at_handshake, reopen_token, counted: false, uncounted, unanswered };
-        if planted!(FirstWriteNotCounted) {
-            connection.counted = true;
-        }
+        let (counted, has_written, uncounted, unanswered) = Default::default();
+        let connection = Connection { count_at_handshake, reopen_token, counted, has_written, uncounted, unanswered };
         self.connections.insert(id, connection);
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
-        self.connections.remove(&id);
+        if self.connections.remove(&id).is_some_and(|connection| connection.has_written) {
+            self.uncount_idle();
+        }
         self.parked.retain(|part| part.write.connection != id);
         if planted!(HungUpWritesStay) {
             return;
         }
         self.queue.retain(|part| part.write.connection != id);
+    }
+
+    /// A writer that has gone may have been started again on another host. Only a new count closes that successor, so
+    /// the connections that have yet to write lose their share in earlier counts, and in one that is on its way.
+    fn uncount_idle(&mut self) {
+        for (id, connection) in self.connections.iter_mut().filter(|(_, connection)| !connection.has_written) {
+            connection.counted = false;
+            if let Some((_, ids)) = &mut self.counting {
+                ids.retain(|counted| counted != id);
+            }
+        }
     }
 
     pub fn is_connected(&self, id: ConnectionId) -> bool {
@@ -155,11 +173,7 @@ impl ClientWrites {
         let Some(connection) = self.connections.get_mut(&id.connection) else { return };
         let write = WriteId { connection: id.connection, serial };
         let part = WritePart { write, start, data };
-        if connection.counted {
-            self.queue.push_back(part)
-        } else {
-            connection.uncounted.push(part)
-        }
+        connection.accept(part, &mut self.queue);
         connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts: 1, failed: false });
     }
 
@@ -180,11 +194,7 @@ impl ClientWrites {
                 },
             };
             let part = WritePart { write, start: at / BLOCK, data };
-            if connection.counted {
-                self.queue.push_back(part)
-            } else {
-                connection.uncounted.push(part)
-            }
+            connection.accept(part, &mut self.queue);
             (at, parts) = (at + length, parts + 1);
         }
         connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts, failed: false });
@@ -302,7 +312,8 @@ impl ClientWrites {
     }
 
     /// Adds a count to a proposal if a connection waits with its first write. It stands for all that are open, since it
-    /// follows their handshakes too. So a guest's other connections need no etcd for their first writes.
+    /// follows their handshakes too. So a guest's other connections need no etcd for their first writes, until a writer
+    /// hangs up.
     pub fn count(&mut self, me: Incarnation, first_writes: &mut FirstWrites) {
         if self.need_counting() {
             first_writes.add(me);
