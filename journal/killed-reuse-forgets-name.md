@@ -13,4 +13,4 @@ Suspected by a reviewer of [an earlier fix](killed-adopt-makes-image-original.md
 
 **Cost.** One more read and flush for a name that is reused.
 
-**Limit.** A memory that is damaged already can still be lost by such a kill, just as if its file had been removed.
+A tester of the operator's tools reproduced it too. A memory that is damaged already [needed another fix](damaged-memory-makes-image-original.md).

@@ -34,27 +34,34 @@ pub(super) async fn give_to_image(array: &Array, image: &Image, is_adopted: bool
     let earlier = if reuse == NameReuse::Allow { None } else { recall(array, name).await? };
     let is_original = match earlier {
         Some(_) => has_original_content(array, name).await?,
-        // A run that may reuse the name may have been interrupted after it had deleted a damaged memory.
-        None => is_adopted && reuse == NameReuse::Refuse && !array.has(&memory.name).await?,
+        None => is_adopted && reuse == NameReuse::Refuse && is_new(array, name).await?,
     };
     ensure!(earlier.is_none_or(|earlier| earlier == content && content != UNKNOWN), refusal(name));
     let mark = if is_original { ORIGINAL } else { 0 };
     let bytes = [&content.0[..], &[mark], name.as_bytes()].concat();
     if earlier.is_none() {
-        make_usable(array, &memory).await?;
+        make_usable(array, name).await?;
     }
     array.store(&memory, 0, bytes.into()).await?;
     Ok(array.sync(&memory).await?)
 }
 
-/// A sound memory is kept, to be overwritten. If it were deleted, an interrupted command would leave a name that seems new.
-async fn make_usable(array: &Array, memory: &Volume) -> Result<()> {
-    let is_sound = array.has(&memory.name).await?
-        && array.read(memory, 0, BLOCK_BYTES).await.is_ok()
-        && array.sync(memory).await.is_ok();
-    if !is_sound {
-        make_anew(array, memory).await?;
+async fn is_new(array: &Array, name: &str) -> Result<bool> {
+    Ok(!array.has(&memory_of(name).name).await? && !array.has(&scar_of(name).name).await?)
+}
+
+/// An interrupted command must not leave a name that seems new. So a sound memory is kept, to be overwritten, and a damaged
+/// one is deleted only once it has a scar.
+async fn make_usable(array: &Array, name: &str) -> Result<()> {
+    let (memory, scar) = (memory_of(name), scar_of(name));
+    if array.has(&memory.name).await? {
+        if array.read(&memory, 0, BLOCK_BYTES).await.is_ok() && array.sync(&memory).await.is_ok() {
+            return Ok(());
+        } else if !array.has(&scar.name).await? {
+            make_anew(array, &scar).await?;
+        }
     }
+    make_anew(array, &memory).await?;
     Ok(())
 }
 
@@ -64,7 +71,7 @@ pub(super) async fn give_to_disk(array: &Array, name: &str, reuse: NameReuse) ->
     match reuse {
         NameReuse::Refuse => ensure!(recall(array, name).await?.is_none(), refusal(name)),
         NameReuse::Allow if array.has(&memory.name).await? => {
-            make_usable(array, &memory).await?;
+            make_usable(array, name).await?;
             array.store(&memory, 0, vec![0; BLOCK_BYTES].into()).await?;
             array.sync(&memory).await?;
         }
@@ -103,6 +110,11 @@ fn memory_of(name: &str) -> Volume {
     let Fingerprint(hash) = Fingerprint::of(name.as_bytes());
     let id = VolumeId(u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
     Volume::new(format!("{OWN_VOLUME_PREFIX}name-{id}"), id, BLOCK_BYTES as u64)
+}
+
+/// An empty volume which says that the name has had a memory. No name has a slash, so it is no other name's memory.
+fn scar_of(name: &str) -> Volume {
+    memory_of(&format!("{name}/replaced"))
 }
 
 fn refusal(name: &str) -> String {

@@ -91,6 +91,8 @@ scripts! {
     second_cut_loses_parted_writes, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
     running_daemon_vouches_for_old_folder, [LoopDevices], Fixed;
+    held_back_lun_loses_sound_writes, [], Fixed;
+    hung_lun_log_blocks_recover, [Fuse], Fixed;
     late_delete_on_full_array, [Fuse], Fixed;
     draft_blocks_recover, [Fuse], Fixed;
     hung_manifest_blocks_recover, [Fuse], Fixed;
@@ -99,10 +101,12 @@ scripts! {
 
     half_made_volume_is_adopted, [Fuse], Fixed;
     import_takes_undrained_volume, [], Fixed;
+    import_takes_old_volume, [], Fixed;
     drain_passes_lost_volume, [], Fixed;
     late_upgrade_takes_new_image, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
     killed_adopt_makes_image_original, [], Fixed;
+    damaged_memory_makes_image_original, [], Fixed;
     killed_reuse_forgets_name, [], Fixed;
     drain_refuses_unseen_link, [Namespaces], Fixed;
     drain_passes_failing_volume, [Fuse], Fixed;
@@ -134,6 +138,8 @@ scripts! {
     goodbye_loses_its_writes, [], Fixed;
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
+    first_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
+    blocking_client_waits_for_ever, [], Open("waits for the client to read");
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     long_read_waits_for_a_write, [], Fixed;
     replaced_daemon_hides_clients, [], Fixed;

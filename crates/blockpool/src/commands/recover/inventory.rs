@@ -107,7 +107,7 @@ async fn read_manifest(array: &Array, name: ManifestName) -> Result<Vec<Newest>>
 }
 
 /// Takes the longer the slower the array is, so time in which all of it stalls is not held against one file.
-async fn while_array_answers(array: &Array) -> Result<()> {
+pub(super) async fn while_array_answers(array: &Array) -> Result<()> {
     for _ in 0..HUNG_AFTER_PROBES {
         sleep(READ_PAUSE).await;
         array.probe().await?;

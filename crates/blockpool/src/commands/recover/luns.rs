@@ -1,6 +1,6 @@
 //! A LUN doesn't go back with the array's folder, so the chain in an old folder would overwrite its newer data (R25).
 
-use super::inventory::Inventory;
+use super::inventory::{Inventory, while_array_answers};
 use crate::commands::redo_logs::inspect;
 use crate::saved_files::SavedFile;
 use anyhow::Result;
@@ -30,8 +30,20 @@ pub async fn hold_back(config: &ArrayConfig, array: &Array, inventory: &mut Inve
 async fn is_all_applied(array: &Array, record: &Record) -> Result<bool> {
     let saved = record.saved_log.as_ref().and_then(|file| SavedFile::parse(&file.name));
     let last_saved = saved.zip(record.redo_log.as_ref()).and_then(|(file, it)| file.last_of(record.id, it.id));
-    let chain = inspect(array, record).await?;
+    // A redo log that doesn't answer costs only its own disk.
+    let chain = tokio::select! {
+        biased;
+        chain = inspect(array, record) => chain?,
+        outlasted = while_array_answers(array) => return outlasted.map(|()| false),
+    };
     Ok(chain.is_ok_and(|chain| chain.ring.is_empty() && last_saved <= Some(chain.ring.end().version)))
+}
+
+/// For an operator who has named the disk. A search of a damaged redo log would take this mark for lost batches, and keep nothing.
+pub fn end_holding_back(record: &mut Record) {
+    if record.logged == UNKNOWN_MARK {
+        record.logged = Version::default();
+    }
 }
 
 /// Accepts a redo log that ends early. If it only seemed to because its LUN was held back, the saved log still follows it.
