@@ -22,6 +22,8 @@ pub struct HostEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wished_replicas: Option<usize>,
     /// The operator has said that it is gone for good. Records may still name it.
+    /// Its stored name keeps earlier versions from reading the entry. They would drop the fields that they don't know.
+    #[serde(rename = "retired_in_format_3", alias = "retired")]
     pub retired: bool,
     /// The operator has said that this incarnation's machine is off (R28).
     #[serde(default)]

@@ -55,7 +55,9 @@ scripts! {
     switch_costs_sound_writes, [Fuse], Fixed;
     recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
     search_copies_changed_image, [], Fixed;
+    second_search_keeps_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
+    older_forget_hides_clients, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
     bumped_etcd_loses_writes, [], Fixed;
