@@ -12,9 +12,13 @@ use std::path::PathBuf;
 
 const ABANDON: &str = "recover --abandon-hosts";
 
+/// The last write, which takes two pages of a saved log. One block more would be a burst, which is logged after a
+/// quiet second whatever the interval.
+const WRITTEN: usize = 63 * 4096;
+
 /// What `vm` must hold in the end.
 fn content() -> Vec<u8> {
-    [random_bytes(1, MIB / 2), vec![0; MIB / 4], vec![1; MIB / 4]].concat()
+    [random_bytes(1, WRITTEN - 8192), vec![0; 8192], vec![1; MIB - WRITTEN]].concat()
 }
 
 /// Host 0 has drained the disk, and so has a session. The result is its client.
@@ -27,7 +31,7 @@ fn drained_disk(cluster: &Cluster, name: &str) -> nbd::Client {
 }
 
 fn write(client: &mut nbd::Client) {
-    client.write(0, &content()[..MIB / 4 * 3]);
+    client.write(0, &content()[..WRITTEN]);
 }
 
 /// Only host 0's peer, whose number this gives, has the last writes of `vm`.
@@ -212,7 +216,7 @@ fn an_array_that_fills_during_the_merge_or_the_takeover_loses_nothing() {
 fn a_file_that_a_paused_host_finishes_late_brings_no_old_write_back() {
     let Some(cluster) = on_mount() else { return };
     let mut client = drained_disk(&cluster, "vm");
-    client.write(0, &[2; MIB / 2]);
+    client.write(0, &[2; WRITTEN]);
     cluster.lose_etcd();
     cluster.break_mount(MountFault::Vanish, Scope::mount("host-0")).unwrap();
     cluster.heal_mounts(None).unwrap();
