@@ -187,6 +187,7 @@ scripts! {
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
+    kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
     short_pause_waits_for_etcd, [], Fixed;
 }
 
