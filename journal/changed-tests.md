@@ -1,0 +1,116 @@
+# The tests that changed after f928403
+
+Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
+Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
+
+## Weaker
+
+| Where | What changed | What it can hide | What would restore it |
+|---|---|---|---|
+| `sim/src/cluster/indexes.rs:62` | Every index is repaired after 0, 2, 10 or 30 s. Its damage and its failing reads used to last. So a quarter of the images never have a bad index | A host that fails to rebuild a piece only waits for the repair, and passes. The pool's tests still try one bad block at a time | No 0. No repair of the blocks where the image is sound and the hosts can rebuild them |
+| `lab/src/array/mount/client.rs:201`, `supervisor.rs:29` | The fault `fail` gives writes and flushes `EREMOTEIO`, not `EIO`, in every test that uses it. [The old tests were wrong](eio-write-lands-late.md) to demand a drain after `EIO` on FUSE | No test was found in which a write fails with `EIO` on a local file system or a device, and the disk must then drain with no fence | That test, on plain files, with a shim like that of `eio-write-lands-late` |
+| The planted bug `RedoLogNotFlushed` | It also leaves out the copy of a first note (`redo/reader.rs:267`) and the note for an unvouched batch (`destage/unvouched.rs:21`). The symptom is the same | It shows that the simulator finds the loss of all three. No seed finds the loss of the takeover's flush alone | A corner test in which neither note is due, with only that flush left out |
+| `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also [switches off the checks of R34](rollback-in-place.md) (`redo/witness.rs:41`) | The same. Witnesses are a sample, so those four guards are still needed | For each, a scene that spares the witnesses, with the checks on |
+| `sim/src/cluster/array.rs:474` | After a fence, any flush covers that host's writes. That is right for [seed 21841324](simulator-seeds.md). But a stray's fence of its own old session counts too, even for its writes in a later one | A flush that misses the writes of a stray which no other host has fenced | Only if the holder is not out of reach at that moment |
+| `corners/lost_etcd.rs`, `a_takeover_goes_on_if_the_recovery_does_not` | It reads from the running hosts. It read from new hosts that had only the array | Logging that doesn't resume after a recovery is called off | Also read back after `reopen_after_power_cut` |
+| `e2e/redo_logs/damage.rs`, `one_flipped_bit_before_a_power_cut_…` | The file that is kept of `batch` need only exist. It had to be the damaged one, untouched | An empty or wrong copy | Compare its blocks with those from before the reopen |
+
+## The saved logs' tests (1d6aa58)
+
+**The old tests were wrong, and the new ones are as strict.** 64 entries are a burst, which is logged after a quiet second whatever the interval (`policy/pacing/urgency.rs:263`). The old writes had 128 blocks of data.
+If that second passed, the tests that demand a saved file failed with nothing lost, and the others passed without saving anything.
+
+| | Before | Now |
+|---|---|---|
+| The last write | 128 blocks and 256 KiB of zeros | 61 blocks and 8 KiB of zeros: 63 entries at most. Its client stays connected, so no other rule logs it |
+| Pages, of 60 entries | Three or more | Two. The second has a block of data and the zeros |
+| The bad bits at 10, 100, 10,000 and in block 62 | The file's head, the first page's header and data, the second page's data | The same. Block 62 is now a copy's last |
+| The late file's old write | Wholly overwritten by the new | The same |
+| A page in the middle | Here | Only in `a_saved_log_that_does_not_fit_in_memory_…` (50 pages, the hosts' reader) and the fuzz target `saved_log` (up to five, the commands') |
+
+## Bounds on speed or size that moved
+
+None is a limit of a fault test.
+
+| Test | Before | Now | Cost |
+|---|---|---|---|
+| `sim/tests/pacing.rs`: p99 of reads, twice | 15 ms | 18 ms (17.3 measured) | [Recorded](rollback-in-place.md) |
+| The least share of a writer | 2.8 and 2.0 | 2.5 and 1.85 (2.57 and 1.90) | The same |
+| The oldest dirty block on long paths | 60 s | 70 s (67.8) | The same, and [here](unawaited-batch-lost-silently.md) |
+| `a_stream_of_new_data_costs_…` | 1.1 times the ops | 1.1, and 0.1 for reads | [Recorded](cost-of-the-fixes.md) |
+| A durable flush | 2 round trips | 6, exactly | [Recorded](batch-and-note-lost-silently.md) |
+| A cold boot with an index | As without | 1.05 times the time, 2.1 times the ops | [Recorded](changed-image-served.md) |
+| The pool's counts of ops, in `speed.rs` and `sharing.rs` | All | Without the index's | The same |
+| Blocks that the pool reads again | 0 and 0 | 128 and 11 | The same |
+| Blocks that the pool keeps | The distinct ones | 5 more, of the indexes | Only here |
+| Bytes read for a whole clone, in `e2e/indexes.rs` and `monitoring.rs` | | Less one reading of the image | [Recorded](changed-image-served.md) |
+| Threads that are left beside hung volumes | 64 | 4 each way | [Recorded](threads-outgrow-memory.md) |
+| Exact counts: an adoption's bytes, and the reads of a check | | 1,000 for each place of a label, 1 for a mark, 2 witnesses | Only here. They are still exact |
+
+## The old test pinned wrong behaviour
+
+| It demanded | Now |
+|---|---|
+| A client that waits is served across a reopen (`damage.rs`, `status.rs`, `recovery/mod.rs`, the guide) | [The reopen is refused](reopen-under-running-guest.md), and a new client reads and writes |
+| The first reopen, or `--all`, gives up damage | It is refused once, and the disk must be named |
+| A name is used again without a word | `--reuse-name`, with a test of the refusal |
+| One process is the same VM for good | The lab's clients [announce each as new](plain-name-outlives-reopen.md) |
+| One bad bit in a header or a block costs the chain | [It takes two](bad-header-costs-the-chain.md), and a bad block costs only itself. The content is checked |
+| Lost writes stay on a reopened volume | [They are gone](reopened-volume-keeps-lost-writes.md). The old checks of leftovers run after `recover` |
+| A linked clone refuses `--volume-only` | [It is served](clone-without-map-has-no-way-out.md). Without a note and without the option it still refuses |
+| A paused `recover` loses writes, a peer "can't log", and a provisional batch has no room | Every write is read back, with any one host silent |
+| Reads go on without their piece of the index, and files are served with no index | They wait, and must be right afterwards. A miss still reaches the array before the piece |
+| The last host can't leave before the fence | [Two tests](shutdown-in-a-failover.md), which drain afterwards |
+| An agent's exit code alone means off, and a container's boot id proves a reboot | The agents print their status, and the guide's machines change the id on the array |
+| A refusal advises `qemu-img convert` | It advises no tool |
+| A switch fails and takes effect, and a reopen can't be repeated (the guide) | Both succeed |
+| A delete goes on beside the torture's silent extra members | They answer that one question |
+
+## As strict, or stricter
+
+| What | Why |
+|---|---|
+| The planted bug `FirstWriteNotCounted` | It moved from `connect` to `accept`, since a connection can now lose its count. It still skips every count, and must still show as a wrong read |
+| `ProvisionalCounts`, `ProvisionalNeverCounts` and three situations are gone | No host writes such a batch. A test in `fuzz/src/redo.rs` holds the reader to both rules. Eleven bugs were added |
+| The simulator's loss of etcd may end after 1 ms, not 2 s | It checked only if all was logged. It now checks every time, with up to three hosts silent, and also at swaps and amid replies |
+| `corners/lost_etcd.rs` asks for saved, not logged. `copies_count_for_as_long_as_…` is gone | Checked before and after logging. Its subject went with the provisional batches |
+| `a_small_host_that_many_full_logs_move_to_…` | The upper bound holds for the old logs and for longer ones. One of them must reach the lower |
+| The torture [goes on until it has met what it must](torture-covers-by-luck.md), and [an absent host has a guest](absence-meets-no-guest.md) | Every added round is checked too. No promise's limit has moved, but the first split and a direct write have 90 s more to come |
+| A changed image is read with no piece loaded first. A drain's note must list its blocks. A takeover must end | Stricter |
+| Copies of the array are repeated if a notice vanishes. A test waits until its command has stopped. `image list` comes before a read | Races of the tests |
+
+## New exceptions in the checkers
+
+Each is for a case that was not checked before.
+
+| Exception | Its limit |
+|---|---|
+| `SparedWitnesses` | Only in the new seeds of rollbacks in place, in 10 of 3,000 at most. [A known issue](old-volume-passes.md) |
+| An unanswered write may return from a saved log (`sim/src/trial/lost_etcd.rs:216`) | Only with more than N holders gone. [A known issue](unanswered-write-returns-after-a-move.md) |
+| A request fails that needs a rotten block of an image | Only for that block, and not for a whole clone |
+| Interrupted commands don't count spare chutes, `progress/` and `former-disks/`, and drain after a recovery before they count | Saved files are counted. Nothing there bounds the spare chutes |
+
+## What had been eased before f928403
+
+| What | Now |
+|---|---|
+| Only the operator's mount is cut during `recover`, and disks are drained before etcd is lost | Undone |
+| A deleted clone may be back without its writes | Undone |
+| The test flushes drafts, and removes half-made files | Still so |
+| Damage to the newest note may hide a provisional batch | Undone |
+| The same for a lone note, and a redo log with only one is skipped | Undone for a new redo log. A later ring's first note is excused until a host relies on it, and so is a torn other slot |
+| A write that a read has shown to be gone may return after a power cut | Undone. The exception above is new |
+| While a copy is in place the array and the marks are not checked, and reads of the ring may fail | Still so. Undone: drained blocks may be unlisted, and a rollback in place spares the volume |
+| The simulator changes no images, and the pool refuses a changed block only once its piece is there | Undone |
+| A former stray gets 10 s more to fail over | Still so |
+| A report in a tenth of the seeds, not half | Still so |
+| Fairness of 0.80, 0.73 and 0.89 | The last is 0.9 again. The others are still so, and their aims are tests that are expected to fail |
+| Planted bugs count as found by a stuck disk, or a ring that isn't freed | Still so |
+| The model exempts the late retirement | Undone |
+| The torture doesn't check promise 4 for a disk that is ever write-through | Still so |
+| It excuses a failed read through every host, and for 1 s after the fault | Still so |
+| Its racing commands and write-through rest while an owner is unfenced, and the watcher sees no linked clone | Still so |
+| The audit excuses unlisted blocks, and lacks hashes, agents, NFS, full arrays and damage | Still so in `audit/` |
+| No bound on the busiest host, two tests of a restored etcd gone, no rack reported off on real processes | Still so |
+| No test of a removal that reads the marker again | In part: `a_delete_that_wakes_after_a_recovery_retires_no_manifest` holds a delete before its retirement, not after |
+| The patched guest's 15%, the full array's figure, the pool's bound on guesses, the failure detector's counts | Still so. The pool's bound now also leaves the index's ops out |
