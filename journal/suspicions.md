@@ -4,12 +4,22 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
+| `commands/leftovers.rs` | A new owner copies the record's runs again. If the image changes after the search's last check and the disk then moves, a whole clone may keep the change |
+| `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
+| `commands/upgrade.rs`, `commands/restore.rs` | A repeated `upgrade` may trust a stale bitmap once the tombstone is gone. A restore from the live folder relies on times of change, which NFS caches |
+| A parting log | Its owner keeps its peers' leases, while a takeover from the file seals nobody. It could count a note after it has lost the disk (R23) |
+| `array/src/files/` | Of two disks on one LUN, only one may learn of a failed flush. A writer may be killed between `write_tail`'s buffered write and its sync. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
+| A last host | If peers exist but have no room, inherited writes may stay unlogged. If etcd fails just after it has answered, a paused peer still costs a wait for etcd |
 
 ## Seen, but not looked into
 
 | What | How it showed |
 |---|---|
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
+| An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The cause is not known |
+| A host that is started on a full array takes a disk that it can't serve | It can't make its session's file, and the disk stays `recovering` until there is room |
+| `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
+| `recover` once called a saved file damaged that no daemon had written | Beside drained daemons of f928403. Nothing was lost |
 | The lab's `mount-power-cut` doesn't sever a mount that was detached (`cut_power` in `lab/src/array/mount/mod.rs`) | A flush through that mount vouches for writes that the cut has undone, and the disk waits. Seen twice. It is a defect of the lab, and the check's `restless_array` no longer detaches |
 
 ## Those that have been tried since

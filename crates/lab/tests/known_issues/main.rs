@@ -14,8 +14,8 @@ use std::sync::RwLock;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues");
 const README: &str = include_str!("../../../../README.md");
-/// These judge a fraction of a second, so no other script runs beside them.
-const TIMED: [&str; 1] = ["handover-waits-for-notices"];
+/// These judge how long something takes, so no other script runs beside them.
+const TIMED: [&str; 2] = ["handover-waits-for-notices", "forwarded-read-starves"];
 
 #[derive(PartialEq)]
 enum Bug {
@@ -140,6 +140,10 @@ scripts! {
     goodbye_loses_its_writes, [], Fixed;
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
+    shutdown_loses_writes, [], Fixed;
+    first_write_cuts_off_shutdown, [], Open("that are missing: [1-9]");
+    twice_restarted_relay_overwrites, [], Fixed;
+    forwarded_read_starves, [Fuse], Fixed;
     first_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
     blocking_client_waits_for_ever, [], Open("waits for the client to read");
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
@@ -187,6 +191,8 @@ scripts! {
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
+    last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
+    first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
     short_pause_waits_for_etcd, [], Fixed;
 }

@@ -130,13 +130,17 @@ impl Connection {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
 
-    /// Whether its client's hang-up could be stuck in a relay, behind writes that there was no room for (R10).
+    /// Whether its client's hang-up could be stuck in a relay, behind writes that wait for room or for a predecessor (R10).
     pub fn is_behind(&self, now: Time) -> bool {
-        self.transmission.shows_hang_ups() && (self.lacks_room_to_write() || now < self.behind_until)
+        self.transmission.shows_hang_ups() && (self.has_blocked_write() || now < self.behind_until)
     }
 
-    fn lacks_room_to_write(&self) -> bool {
-        self.pause == Pause::NeedsRoom && self.transmission.is_at_write()
+    fn has_blocked_write(&self) -> bool {
+        match self.pause {
+            Pause::NeedsRoom => self.transmission.is_at_write(),
+            Pause::FirstWrite => !self.predecessors.is_empty(),
+            Pause::NeedsBytes | Pause::Goodbye => false,
+        }
     }
 
     fn has_said_goodbye(&self) -> bool {
@@ -228,6 +232,10 @@ impl Connection {
             Ok(())
         });
         self.socket = received.is_ok().then_some(socket);
+        if self.presence == Presence::Gone && understood.is_ok() {
+            // Only with the socket back in place does it show whether the client still listens.
+            understood = self.take_unread(shared);
+        }
         self.count_overhead(shared);
         understood
     }
@@ -235,7 +243,7 @@ impl Connection {
     /// Sends replies, and takes the requests that they made room for.
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
-        if self.lacks_room_to_write() {
+        if self.has_blocked_write() {
             self.behind_until = clock::now() + CATCHING_UP;
         }
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
@@ -298,7 +306,7 @@ impl Connection {
     fn take(&mut self, mut bytes: &[u8], shared: &mut Shared) -> io::Result<()> {
         if !self.unread.is_empty() || self.presence == Presence::Gone {
             self.unread.extend_from_slice(bytes);
-            return self.take_unread(shared);
+            return if self.presence == Presence::Gone { Ok(()) } else { self.take_unread(shared) };
         }
         self.pause = self.transmission.take(clock::now(), &mut bytes, shared)?;
         self.unread = bytes.to_vec();
