@@ -8,7 +8,7 @@
 this one. Except for reads they are now `EREMOTEIO`, which is what a client gives when the server has answered with a failure.
 The errors of a network, such as `EHOSTDOWN` and `ECONNRESET`, had the same fault, and count as `EIO` does.
 
-**Tests.** The known issues' scripts `eio-write-lands-late` and `unreachable-write-lands-late`.
+**Tests.** The known issues' scripts `eio-write-lands-late` and `unreachable-write-lands-late`. `local-eio-needs-no-fence` tries the other side, on plain files.
 
 **Cost.** On such a file system, a disk whose write fails with `EIO` is served, but is not drained until that host has rebooted. A subvolume of btrfs counts as unknown.
 

@@ -159,6 +159,7 @@ scripts! {
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
+    local_eio_needs_no_fence, [], Fixed;
     lun_keeps_writes_in_its_cache, [Fuse, LoopDevices], Fixed;
     lun_loses_its_cache, [Fuse, LoopDevices], Open("older than it wrote them: [1-9]");
 
