@@ -7,13 +7,18 @@ Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `lo
 
 | Where | What changed | What it can hide | What would restore it |
 |---|---|---|---|
-| `sim/src/cluster/indexes.rs:62` | Every index is repaired after 0, 2, 10 or 30 s. Its damage and its failing reads used to last. So a quarter of the images never have a bad index | A host that fails to rebuild a piece only waits for the repair, and passes. The pool's tests still try one bad block at a time | No 0. No repair of the blocks where the image is sound and the hosts can rebuild them |
-| `lab/src/array/mount/client.rs:201`, `supervisor.rs:29` | The fault `fail` gives writes and flushes `EREMOTEIO`, not `EIO`, in every test that uses it. [The old tests were wrong](eio-write-lands-late.md) to demand a drain after `EIO` on FUSE | No test was found in which a write fails with `EIO` on a local file system or a device, and the disk must then drain with no fence | That test, on plain files, with a shim like that of `eio-write-lands-late` |
-| The planted bug `RedoLogNotFlushed` | It also leaves out the copy of a first note (`redo/reader.rs:267`) and the note for an unvouched batch (`destage/unvouched.rs:21`). The symptom is the same | It shows that the simulator finds the loss of all three. No seed finds the loss of the takeover's flush alone | A corner test in which neither note is due, with only that flush left out |
 | `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also [switches off the checks of R34](rollback-in-place.md) (`redo/witness.rs:41`) | The same. Witnesses are a sample, so those four guards are still needed | For each, a scene that spares the witnesses, with the checks on |
 | `sim/src/cluster/array.rs:474` | After a fence, any flush covers that host's writes. That is right for [seed 21841324](simulator-seeds.md). But a stray's fence of its own old session counts too, even for its writes in a later one | A flush that misses the writes of a stray which no other host has fenced | Only if the holder is not out of reach at that moment |
-| `corners/lost_etcd.rs`, `a_takeover_goes_on_if_the_recovery_does_not` | It reads from the running hosts. It read from new hosts that had only the array | Logging that doesn't resume after a recovery is called off | Also read back after `reopen_after_power_cut` |
-| `e2e/redo_logs/damage.rs`, `one_flipped_bit_before_a_power_cut_…` | The file that is kept of `batch` need only exist. It had to be the damaged one, untouched | An empty or wrong copy | Compare its blocks with those from before the reopen |
+
+## Weaker at 1d6aa58, and restored since
+
+| Where | How it was weaker | Now |
+|---|---|---|
+| `sim/src/cluster/indexes.rs` | Every index was wholly repaired after 0, 2, 10 or 30 s, so a host that failed to rebuild a block only waited | No 0. Where the image is sound, a block stays damaged for good if all that it lists are sound. A host that accepts no rebuilt block fails `sim/tests/indexes.rs`. Failing and hanging reads still end with the repair |
+| The mount's fault `fail` | It gives writes `EREMOTEIO`, [rightly](eio-write-lands-late.md). So no test drained a disk after a write's `EIO` | The script `local-eio-needs-no-fence` does, on plain files, on that host and the next. No write may be held to "still land". With `ETIMEDOUT` that check fails it, though the drains succeed. No test does this on a device |
+| The planted bug `RedoLogNotFlushed` | It also leaves out two notes, so nothing found the loss of the takeover's flush alone | `a_takeover_flushes_the_note_that_a_dead_owner_has_left_in_a_cache`, in `corners/redo_log.rs`. It fails with only that flush left out |
+| `corners/lost_etcd.rs`, `a_takeover_goes_on_if_the_recovery_does_not` | It read only from the running hosts | It also reads from new hosts that have only the array |
+| `e2e/redo_logs/damage.rs`, `one_flipped_bit_before_a_power_cut_…` | The file that is kept of `batch` needed only to exist | Its size and every block of its chain, with the flipped bit, must be as before the restart. Its notes are not compared, since a host takes the disk over meanwhile |
 
 ## The saved logs' tests (1d6aa58)
 

@@ -14,4 +14,5 @@ only the chain has: the note itself must list it. It finds the planted bug `Drai
 
 **Cost.** A drain of a disk in use takes up to one more write and flush of its redo log, and waits while the redo log can't be written.
 
-**What is left.** The simulator still excuses an unlisted block while an old copy has overwritten the ring under a running owner (R25).
+**What is left.** The simulator's `check_drained` excuses no unlisted block. It skips a drain only if the disk is deleted, or if the drain was asked for
+before an old copy displaced the disk's files (R25).
