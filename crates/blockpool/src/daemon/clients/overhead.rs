@@ -3,7 +3,7 @@
 //! Each connection's is small, but thousands add up. While the sum is excessive, every connection receives only what
 //! it can use at once and keeps its queues short. That costs speed, and stops nobody.
 
-const LIMIT_BYTES: usize = 8 << 20;
+const LIMIT_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Overhead {
