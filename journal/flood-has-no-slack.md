@@ -5,8 +5,8 @@
 **Cause.** There was almost no slack. The flood had taken that host to 109 MiB before, and the [fixes for goodbyes and relays](relayed-ghost-overwrites.md), which keep more for each connection, added about 3.
 Why one run took several more is not known.
 
-**Fix** (R30, `daemon/clients/overhead.rs`). Connections' queues and unread bytes may take 4 MiB in all, and not 8. Six runs side by side then peaked at 105 or 106 MiB.
+**Fix** (R30, `daemon/clients/overhead.rs`). Connections' queues and unread bytes may take 4 MiB in all [on a small host](crowd-closes-slow-reader.md), and not 8. Six runs side by side then peaked at 105 or 106 MiB.
 
 **Test.** The same, unchanged.
 
-**Cost.** Once about 30 connections wait for room with full buffers, where it was 60, all take their requests a few at a time. That was not measured.
+**Cost.** Once about 30 connections wait for room with full buffers, where it was 60, all take their requests a few at a time, and stalled clients are closed. That was not measured.

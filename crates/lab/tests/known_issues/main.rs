@@ -143,6 +143,9 @@ scripts! {
     shutdown_loses_writes, [], Fixed;
     first_write_cuts_off_shutdown, [], Open("that are missing: [1-9]");
     twice_restarted_relay_overwrites, [], Fixed;
+    relay_behind_goodbye_overwrites, [], Fixed;
+    first_writes_queue_without_end, [], Fixed;
+    crowd_closes_slow_reader, [], Fixed;
     forwarded_read_starves, [Fuse], Fixed;
     first_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
     blocking_client_waits_for_ever, [], Open("waits for the client to read");

@@ -65,6 +65,8 @@ pub struct Connection {
     behind_until: Time,
     /// Its disk's connections that were behind when this one came, each with the bytes that it had written by then.
     pub predecessors: Vec<(ConnectionId, u64)>,
+    /// Its first write waits for the writes before another connection's goodbye.
+    pub awaits_owed_writes: bool,
     /// The client can no longer be written to.
     deaf: bool,
     /// Received, and not yet taken by the transmission.
@@ -116,6 +118,7 @@ impl Connection {
             arrivals_before_write: None,
             behind_until: Time::default(),
             predecessors: Vec::new(),
+            awaits_owed_writes: false,
             deaf: false,
             unread,
             pause,
@@ -138,7 +141,11 @@ impl Connection {
     fn has_blocked_write(&self) -> bool {
         match self.pause {
             Pause::NeedsRoom => self.transmission.is_at_write(),
-            Pause::FirstWrite => !self.predecessors.is_empty(),
+            // With an empty socket nothing is stuck, and connections that come one by one must not queue without end.
+            Pause::FirstWrite => {
+                (self.awaits_owed_writes || !self.predecessors.is_empty())
+                    && self.socket.as_ref().is_some_and(Socket::has_input)
+            }
             Pause::NeedsBytes | Pause::Goodbye => false,
         }
     }

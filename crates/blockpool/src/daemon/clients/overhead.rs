@@ -3,11 +3,14 @@
 //! Each connection's is small, but thousands add up. While the sum is excessive, every connection receives only what
 //! it can use at once and keeps its queues short. That costs speed, and stops nobody.
 
-const LIMIT_BYTES: usize = 4 << 20;
+use std::ops::RangeInclusive;
 
-#[derive(Default)]
+/// As much as the host's buffers, within these bounds.
+const LIMIT_BYTES: RangeInclusive<usize> = 4 << 20..=8 << 20;
+
 pub struct Overhead {
     bytes: usize,
+    limit_bytes: usize,
 }
 
 /// One connection's part of the sum.
@@ -17,8 +20,12 @@ pub struct Charge {
 }
 
 impl Overhead {
+    pub fn new(buffer_bytes: usize) -> Overhead {
+        Overhead { bytes: 0, limit_bytes: buffer_bytes.clamp(*LIMIT_BYTES.start(), *LIMIT_BYTES.end()) }
+    }
+
     pub fn is_excessive(&self) -> bool {
-        self.bytes > LIMIT_BYTES
+        self.bytes > self.limit_bytes
     }
 
     pub fn set(&mut self, charge: &mut Charge, bytes: usize) {
