@@ -2,12 +2,30 @@
 
 Each bug's page has its own costs in availability, formats and protocol. This is the scoreboard with all of them together. None of these figures is from real processes.
 
-## Since e21c7e3
+## Since c113989
+
+These fixes add [a second note for each batch](batch-and-note-lost-silently.md), and notes for busy disks outside a peak. Of the figures that moved by more than the scoreboard allows for chance, 23 got worse and 4 better.
+These are the largest losses. Which fix costs what was not worked out.
+
+| Row | Figure | c113989 | Now |
+|---|---|---:|---:|
+| `morning-few-ops` | Median wait, s | 2.85 | 11.6 |
+| `morning-few-ops` | p99 wait, s | 17.6 | 20.0 |
+| `morning-few-ops` | p99 of reads, ms | 29 | 153 |
+| `burst` | p99 wait, s | 1.47 | 2.43 |
+| `burst` | Writes not taken, % | 17.8 | 19.7 |
+| `burst-wide` | Longest stall, s | 3.5 | 6.3 |
+| `burst-wide` | Writes not taken, % | 0.25 | 3.2 |
+| `office` | Read ops | 86,794 | 97,547 |
+| `office` | Reads of rings for applying | 6,388 | 17,137 |
+| `patch` | MiB written to the array | 2,528 | 2,839 |
+
+## From e21c7e3 to c113989
 
 These fixes add [a note for each batch of a quiet disk](unawaited-batch-lost-silently.md), and [an empty batch for some takeovers](unanswered-write-returns-from-a-saved-log.md). Twelve figures got worse by more than the
 scoreboard allows for chance, and none better. Which fix costs what was not worked out.
 
-| Row | Figure | e21c7e3 | Now |
+| Row | Figure | e21c7e3 | c113989 |
 |---|---|---:|---:|
 | `burst` | p99 wait, s | 1.31 | 1.47 |
 | `burst` | Writes not taken, % | 15.7 | 17.8 |
