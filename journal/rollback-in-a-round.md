@@ -19,11 +19,4 @@ On the volume the owner then takes the disk over from itself, and on the redo lo
 
 The third form adds no read, and its fairness is within what other seeds give without it. It also failed seed 402653196 of `going_back.rs`, with `NotDrained`, which has not been explained.
 
-## A round's note, where the check reads the notes anyway
-
-**How it showed.** Seed 402653324 of `going_back.rs` met the twin again. The round counted without its note, so the next note replaced the only one that led to the round's batch.
-
-**Fix (R34).** A round writes its note in an earlier pass mostly right after another has come to count, and then its check reads the notes in any case. That check now needs the round's note too.
-It adds no read. If the check reads only the last header, the note's loss still passes.
-
-**Tests.** That seed, and `a_check_misses_a_note_that_its_round_has_flushed_in_an_earlier_pass` in `redo/tests.rs`.
+One case [has been fixed](rollback-takes-early-note.md).

@@ -9,6 +9,8 @@ succeeded. After the image was put right, the released volume had bytes that the
 
 **Fix.** The swap that clears the flag requires that the record's runs are those that it had before this command's last check of the image, or none. Otherwise the command checks the image and searches again.
 
+**Cost.** A command whose search overlaps another reads the image and searches the volume once more.
+
 **Limit.** By reading: a new owner copies the record's runs again. If the image changes after the last check, and the disk moves before the second search, that search finds both equal.
 
 **Test.** `known_issues/second-search-keeps-changed-image`.

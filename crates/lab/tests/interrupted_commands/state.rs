@@ -111,8 +111,11 @@ impl Listing {
             let on_array = || site.stored(name).with_context(|| format!("{name} has no volume"));
             match kind {
                 Kind::Nothing | Kind::Waiting => return Ok(kind.holding(Vec::new())),
-                // Hosts don't serve an image that has no index.
-                Kind::Volume | Kind::Image { indexed: false } => return Ok(kind.holding(on_array()?)),
+                Kind::Volume => return Ok(kind.holding(on_array()?)),
+                Kind::Image { indexed: false } => {
+                    ensure!(site.read(name, PATIENCE).is_err(), "{name} has no index, and is not refused");
+                    return Ok(kind.holding(on_array()?));
+                }
                 _ => {}
             }
             if let Some(content) = site.read(name, READ_WITHIN)? {

@@ -189,7 +189,7 @@ scripts! {
     remount_hides_reboot, [Fuse, Root], Fixed;
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
-    handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
+    handed_map_outgrows_memory, [], Fixed;
     drained_disk_stays_dirty, [], Open("left the disk dirty");
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
