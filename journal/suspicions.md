@@ -7,7 +7,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/leftovers.rs` | A new owner copies the record's runs again. If the image changes after the search's last check and the disk then moves, a whole clone may keep the change |
 | `daemon/clients/` | Behind a relay, a VM that is killed while its first write waits for an arriving connection may overwrite its restart's |
 | `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
-| `commands/upgrade.rs`, `commands/restore.rs` | A repeated `upgrade` may trust a stale bitmap once the tombstone is gone. A restore from the live folder relies on times of change, which NFS caches |
 | A parting log | Its owner keeps its peers' leases, while a takeover from the file seals nobody. It could count a note after it has lost the disk (R23) |
 | `array/src/files/` | Of two disks on one LUN, only one may learn of a failed flush. A writer may be killed between `write_tail`'s buffered write and its sync. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 | A last host | If peers exist but have no room, inherited writes may stay unlogged. If etcd fails just after it has answered, a paused peer still costs a wait for etcd |
@@ -33,6 +32,8 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced, and fixed unless etcd is lost too](switch-costs-sound-writes.md) |
 | Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and open](salvage-undoes-unnoted-writes.md) |
 | `daemon/name.rs` believes a refused call | [Reproduced and fixed](twin-takes-live-name.md) |
+| A repeated `upgrade` trusts a stale bitmap | [Reproduced and fixed](repeated-upgrade-trusts-old-bitmap.md) |
+| A restore from the live folder relies on times that NFS caches | [Reproduced and fixed](restore-misses-change-on-nfs.md) |
 | A drain needs only one note, so damage to that and to the last batch loses drained writes after `recover` | [Reproduced and fixed](batch-and-note-lost-silently.md#batches-that-no-guest-waits-for) |
 | While etcd is down, one failed write to the array may stop a disk's logging | [Reproduced, and partly fixed](failed-write-stops-logging-without-etcd.md) |
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |

@@ -46,7 +46,7 @@ impl Operator {
         self.claims().or_undo(claimed, check).await
     }
 
-    async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>> {
+    pub(super) async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>> {
         if let Some(former) = self.etcd.former_disk(name).await? {
             return Ok(Some(former));
         }

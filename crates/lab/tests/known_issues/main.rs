@@ -7,7 +7,7 @@
 //! To run one by hand: `BLOCKPOOL_BIN=target/debug crates/lab/tests/known_issues/NAME`.
 
 use Bug::{Fixed, Open};
-use blockpool_lab::abilities::Ability::{self, Fuse, LoopDevices, Namespaces, Root};
+use blockpool_lab::abilities::Ability::{self, Fuse, LoopDevices, Namespaces, Qemu, Root};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::RwLock;
@@ -199,6 +199,10 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
     short_pause_waits_for_etcd, [], Fixed;
+    restore_misses_change_on_nfs, [Qemu], Fixed;
+    late_reopen_drops_paused_log, [], Fixed;
+    repeated_upgrade_trusts_old_bitmap, [], Fixed;
+    repair_blesses_changed_image, [], Fixed;
 }
 
 fn play(script: &str, needs: &[Ability], bug: Bug) {
