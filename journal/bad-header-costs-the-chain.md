@@ -34,11 +34,14 @@ so b5493cd took over all that lay before a lost header beyond that mark. A teste
 **Beside a damaged repeat.** The newest note often only repeats the other with the next number, since both must vouch. The command can compute that repeat's checksum. If the damaged block has it, nothing
 was lost with that note, and the sound writes are taken over. That costs nothing. `a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks` shows it, and was expected to fail.
 
-**Left.**
+**Beside a lost note.** A header can now be [rebuilt from the next one](salvage-undoes-unnoted-writes.md). If that makes the chain whole up to both marks, its writes are taken over whichever note is lost,
+just as an owner would apply them from the older note. `a_lost_header_beside_a_lost_note_costs_nothing` shows it, and was expected to fail.
+
+**Left.** The first two hold only for a header that can't be rebuilt.
 
 - A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one [had just been applied](salvage-undoes-unnoted-writes.md) and no note said so yet.
 - Nothing is taken over if the newest note is lost too, or is damaged and no such repeat, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
-  and only a second copy of the headers would tell. `a_lost_header_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
+  and only a full second copy of the headers would tell. `a_lost_part_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - After `recover`, reopen [goes by the write-through setting](switch-costs-sound-writes.md) even if it was only being switched on. Just switched off, it may put an older version over a lost header's block, as above.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).

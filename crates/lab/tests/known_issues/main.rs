@@ -50,7 +50,8 @@ scripts! {
     last_batch_lost_silently, [], Fixed;
     recover_loses_drained_writes, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
-    salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    salvage_undoes_unnoted_writes, [Fuse], Fixed;
+    lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
     recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");

@@ -574,11 +574,39 @@ fn lost_by_reopening(rig: Rig, disk: DiskId, writes: u64, damage: Damage) -> Vec
     lost
 }
 
+/// Loses the header of this write, and its data too.
+fn lose_part(rig: &mut Rig, disk: DiskId, n: u64) {
+    let data = place_of(rig, disk, n);
+    rig.unreadable_block = Some(data - 1);
+    flip(rig, disk, data);
+}
+
 #[test]
-fn a_lost_header_costs_only_its_own_blocks() {
-    for n in [0, 10, 48, 59] {
+fn a_lost_header_costs_nothing_unless_it_is_the_last() {
+    for (n, lost) in [(0, vec![]), (10, vec![]), (47, vec![]), (48, vec![]), (59, vec![59])] {
         let (mut rig, disk, _) = logged_singly(60);
         rig.unreadable_block = Some(place_of(&mut rig, disk, n) - 1);
+        assert_eq!(lost_by_reopening(rig, disk, 60, Damage::Unreadable), lost);
+    }
+}
+
+#[test]
+fn a_new_owner_outlines_the_last_header_of_the_one_before() {
+    let (mut rig, disk, _) = logged_singly(10);
+    kill(&mut rig, 0);
+    rig.array_queue.clear();
+    let client = rig.connect(2, disk);
+    ask(&mut rig, 2, client, write(10 * 100));
+    ask(&mut rig, 2, client, Request::Flush);
+    rig.unreadable_block = Some(place_of(&mut rig, disk, 9) - 1);
+    assert_eq!(lost_by_reopening(rig, disk, 11, Damage::Unreadable), []);
+}
+
+#[test]
+fn a_header_that_is_lost_with_its_data_costs_only_its_own_blocks() {
+    for n in [0, 10, 48, 59] {
+        let (mut rig, disk, _) = logged_singly(60);
+        lose_part(&mut rig, disk, n);
         assert_eq!(lost_by_reopening(rig, disk, 60, Damage::Unreadable), [n]);
     }
 }
@@ -832,8 +860,18 @@ fn a_lost_header_beside_a_damaged_note_costs_only_its_own_blocks() {
     for slot in [0, 8] {
         let (mut rig, disk, _) = logged_singly(20);
         flip(&mut rig, disk, slot);
-        rig.unreadable_block = Some(place_of(&mut rig, disk, 10) - 1);
+        lose_part(&mut rig, disk, 10);
         assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
+    }
+}
+
+#[test]
+fn a_lost_header_beside_a_lost_note_costs_nothing() {
+    for slot in [0, 8] {
+        let (mut rig, disk, _) = logged_singly(20);
+        redo_log(&mut rig, disk).remove(&slot);
+        rig.unreadable_block = Some(place_of(&mut rig, disk, 10) - 1);
+        assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable).is_empty(), "sound writes are given up");
     }
 }
 
@@ -880,11 +918,11 @@ fn damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_repo
 
 #[test]
 #[should_panic(expected = "sound writes are given up")]
-fn a_lost_header_beside_a_lost_note_costs_only_its_own_blocks() {
+fn a_lost_part_beside_a_lost_note_costs_only_its_own_blocks() {
     for slot in [0, 8] {
         let (mut rig, disk, _) = logged_singly(20);
         redo_log(&mut rig, disk).remove(&slot);
-        rig.unreadable_block = Some(place_of(&mut rig, disk, 10) - 1);
+        lose_part(&mut rig, disk, 10);
         assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
     }
 }

@@ -53,6 +53,7 @@ impl Remains {
                 break;
             }
             runs.push((layout.address(batch.start), batch.blocks));
+            ring.header_flushed(batch.last_header, batch.end);
             ring.extend_to(batch.end);
         }
         // An owner allocates the reserve only with a ring's first batch.

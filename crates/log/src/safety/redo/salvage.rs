@@ -5,10 +5,12 @@
 
 use super::batch::Header;
 use super::careful_read::read_carefully;
+use super::outline::Outline;
 use super::{BlockMap, Damage, Layout, NOTES, Note, Place, Point, Position, Remains, Unapplied};
 use crate::Version;
 use blockpool_block::{Block, BlockRange};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// The search ends after this many stripes in a row that have no header: 3 MiB of the usual ring.
 const MOST_EMPTY_STRIPES: usize = 8;
@@ -27,12 +29,16 @@ pub struct Salvaged {
 
 /// What is kept of a header.
 struct Part {
+    /// Of the header and its data.
+    positions: Range<Position>,
     previous: [u8; blake3::OUT_LEN],
     hash: [u8; blake3::OUT_LEN],
     after: Version,
     through: Version,
     ends_batch: bool,
     entries: Vec<(BlockRange, Place)>,
+    /// Of the header before.
+    outline: Option<Outline>,
 }
 
 /// `logged` is the record's mark. It goes round bad sectors, and fails if the redo log can't be read at all.
@@ -51,7 +57,7 @@ pub async fn salvage<E>(
     let has_map = map.is_ok();
     let mut listed = map.or_else(|_| BlockMap::of_note_alone(&note.map, disk_blocks)).unwrap_or_default();
 
-    let mut chain = Vec::new();
+    let (mut chain, mut has_rebuilt, mut has_gap) = (Vec::new(), false, false);
     let stretches = note.stretches.iter().map(|stretch| (stretch.start, stretch.end.position));
     for (start, end) in stretches.chain([(note.start, Position::MAX)]) {
         let end = end.min(start.position + layout.at(start.position).ring_blocks());
@@ -68,7 +74,19 @@ pub async fn salvage<E>(
             empty_stripes = if parts.len() == parts_before { empty_stripes + 1 } else { 0 };
             position = stripe_end;
         }
-        chain.extend(of_this_chain(parts, start, [logged, note.logged]));
+        // The first header of a batch that never counted is erased on purpose (R17). Such a batch is left out first.
+        let mut tip = (start.position, start.hash);
+        for part in of_this_chain(parts, start, [logged, note.logged]) {
+            if part.previous != tip.1 {
+                let rebuilt = part.rebuild_previous(layout, tip, &read).await?;
+                has_rebuilt |= rebuilt.is_some();
+                has_gap |= rebuilt.is_none();
+                chain.extend(rebuilt);
+            }
+            tip = (part.positions.end, part.hash);
+            chain.push(part);
+        }
+        has_gap |= note.stretches.iter().any(|stretch| stretch.start == start && stretch.end.hash != tip.1);
     }
     for part in &mut chain {
         part.entries.retain(|(run, _)| !run.is_empty() && run.end <= disk_blocks);
@@ -77,16 +95,18 @@ pub async fn salvage<E>(
     // A later note may have had the applied mark of a drain.
     let slots = layout.at(note.start.position).note_slots().map(|slot| &notes[slot as usize]);
     let may_lack_note = slots.iter().any(|it| note.may_have_been_followed_by(it, logged) && !note.is_repeated_by(it));
-    let remains = remains_of(&note, layout, logged, past_old_copy(&note, logged, &chain)).filter(|_| !may_lack_note);
+    // That mark isn't needed if the damage has cost no header, since an owner would follow such a chain from this note too.
+    let reaches_marks = chain.last().is_some_and(|last| last.whole_up_to() >= logged.max(note.logged));
+    let is_safe = !may_lack_note || has_rebuilt && !has_gap && reaches_marks;
+    let remains = remains_of(&note, layout, logged, past_old_copy(&note, logged, &chain)).filter(|_| is_safe);
     Ok(Salvaged { listed, has_map, remains })
 }
 
 /// If batches are missing that the record's mark covers and the note's doesn't, all before them may be an old copy, whose
 /// original was drained since. An owner may have put a batch on top of that copy (R34).
 fn past_old_copy<'a>(note: &Note, logged: Version, chain: &'a [Part]) -> &'a [Part] {
-    let whole_up_to = |part: &Part| if part.ends_batch { part.through } else { part.after };
     let lacks_batches_before = |index: &usize| {
-        let reached = chain[..*index].last().map_or(note.logged, whole_up_to).max(note.logged);
+        let reached = chain[..*index].last().map_or(note.logged, Part::whole_up_to).max(note.logged);
         reached < chain.get(*index).map_or(logged, |next| next.after.min(logged))
     };
     &chain[(0..=chain.len()).rfind(lacks_batches_before).unwrap_or(0)..]
@@ -134,7 +154,30 @@ impl Part {
     fn decode(note: &Note, layout: Layout, position: Position, block: &Block) -> Option<Part> {
         let (header, hash) = Header::decode(&note.key, layout, position, block)?;
         let Header { previous, after, through, ends_batch, .. } = header;
-        Some(Part { previous, hash, after, through, ends_batch, entries: header.entries().collect() })
+        let (positions, entries) = (position..header.end(), header.entries().collect());
+        Some(Part { positions, previous, hash, after, through, ends_batch, entries, outline: header.outline })
+    }
+
+    fn whole_up_to(&self) -> Version {
+        if self.ends_batch { self.through } else { self.after }
+    }
+
+    /// The part before this one, if that alone is missing since the position and the hash given, and its data is sound.
+    async fn rebuild_previous<E>(
+        &self,
+        layout: Layout,
+        (position, previous): (Position, [u8; blake3::OUT_LEN]),
+        read: &impl AsyncFn(BlockRange) -> Result<Vec<Block>, E>,
+    ) -> Result<Option<Part>, E> {
+        let (positions, mut data) = (position..self.positions.start, Vec::new());
+        let fills_gap = |outline: &&Outline| position + 1 + outline.data_blocks() == positions.end;
+        let Some(outline) = self.outline.as_ref().filter(fills_gap) else { return Ok(None) };
+        for range in layout.addresses(position + 1..positions.end) {
+            data.extend(read_carefully(range, read).await?);
+        }
+        let (&Outline { after, through, ends_batch, .. }, hash) = (outline, self.previous);
+        let part = |entries| Part { positions, previous, hash, after, through, ends_batch, entries, outline: None };
+        Ok(outline.entries(position, &previous, &data).map(part))
     }
 }
 
