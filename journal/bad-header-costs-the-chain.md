@@ -43,5 +43,5 @@ just as an owner would apply them from the older note. `a_lost_header_beside_a_l
 - Nothing is taken over if the newest note is lost too, or is damaged and no such repeat, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
   and only a full second copy of the headers would tell. `a_lost_part_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
-- After `recover`, reopen [goes by the write-through setting](switch-costs-sound-writes.md) even if it was only being switched on. Just switched off, it may put an older version over a lost header's block, as above.
+- If [write-through](switch-costs-sound-writes.md) has just been switched off, reopen may put an older version over a lost header's block, as above.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).

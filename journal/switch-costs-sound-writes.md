@@ -14,4 +14,14 @@ replaced it. While it is there, a reopen takes the sound writes over. Always tak
 
 **Cost.** One more field in the record, and one more swap for the command. If it is interrupted and not repeated, a reopen treats the disk like one without write-through.
 
-**Left.** The manifest has no such field, so the bug is still there if etcd is lost as well: `recovered-switch-costs-sound-writes` is expected to fail. The manifest could carry the number, if `mend_manifest` kept it as it keeps the settings.
+## With etcd lost as well
+
+**How it showed.** The same 64 KiB were given up after `recover`, in `recovered-switch-costs-sound-writes`.
+
+**Cause.** The manifest had the setting, and didn't say that it was unfinished.
+
+**Fix (R18).** The manifest says so, and `recover` gives the record a new number. The command writes one more manifest once it has cleared the record's. A setting that only the manifest has is kept as unfinished when that is mended.
+
+**Test.** `recovered-switch-costs-sound-writes`, which was expected to fail.
+
+**Cost.** One more manifest for each switch. The field is there only during a switch, and earlier versions ignore it, so the format keeps its number.

@@ -80,6 +80,7 @@ pub fn manifest() -> Vec<Vec<u8>> {
         origin: Some(Origin { image: image.id, volume: image.volume.clone(), linked: true }),
         origin_index: image.index,
         write_through: false,
+        has_unfinished_switch: false,
         durable_flush: true,
     };
     let first_line = |manifest: Manifest| manifest.encode().into_iter().take_while(|byte| *byte != b'\n').collect();

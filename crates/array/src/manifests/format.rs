@@ -29,6 +29,9 @@ pub struct DiskManifest {
     #[serde(default)]
     pub origin_index: Option<Fingerprint>,
     pub write_through: bool,
+    /// Write-through is still being switched on, so the volume may lack writes that were acknowledged before (R18).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unfinished_switch: bool,
     pub durable_flush: bool,
 }
 

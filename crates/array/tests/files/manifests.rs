@@ -16,6 +16,7 @@ fn manifest(volume: &Volume, write_through: bool) -> Manifest {
         origin: Some(Origin { image: ImageId(u64::MAX), volume: volume.clone(), linked: true }),
         origin_index: Some(blockpool_block::Fingerprint::ZERO),
         write_through,
+        has_unfinished_switch: write_through,
         durable_flush: false,
     })
 }

@@ -40,7 +40,9 @@ impl Operator {
         // A setting that only the manifest has may be one that is being switched on, whose swap is yet to come.
         let keep_switches = |record: &mut Record| {
             if let Some(Manifest::Disk(disk)) = &found {
-                record.write_through |= disk.write_through;
+                if disk.write_through && !record.write_through {
+                    (record.write_through, record.unfinished_switch) = (true, Some(0));
+                }
                 record.durable_flush |= disk.durable_flush;
             }
         };
@@ -64,6 +66,7 @@ pub(super) fn describe(record: &Record) -> Result<Manifest> {
         origin: record.origin.clone().map(origin),
         origin_index: record.origin.as_ref().and_then(|origin| origin.image.index),
         write_through: record.write_through,
+        has_unfinished_switch: record.unfinished_switch.is_some(),
         durable_flush: record.durable_flush,
     }))
 }

@@ -54,7 +54,7 @@ scripts! {
     lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
-    recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
+    recovered_switch_costs_sound_writes, [Fuse], Fixed;
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;

@@ -197,7 +197,16 @@ async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<Strin
 
 impl Inventory {
     fn add_disk(&mut self, disk: DiskManifest) {
-        let DiskManifest { id, volume, redo_log, origin, origin_index, write_through, durable_flush } = disk;
+        let DiskManifest {
+            id,
+            volume,
+            redo_log,
+            origin,
+            origin_index,
+            write_through,
+            has_unfinished_switch,
+            durable_flush,
+        } = disk;
         // A clone keeps its origin even without the image, since it reads there all that its block map doesn't list.
         let origin = origin.map(|origin| {
             let image = self.images.iter().find(|image| image.id == origin.image).cloned().unwrap_or_else(|| {
@@ -207,7 +216,8 @@ impl Inventory {
             CloneOrigin { image, linked: origin.linked }
         });
         let new = Record::new(id, volume, origin);
-        self.disks.push(Record { redo_log: Some(redo_log), write_through, durable_flush, ..new });
+        let unfinished_switch = has_unfinished_switch.then(rand::random);
+        self.disks.push(Record { redo_log: Some(redo_log), write_through, unfinished_switch, durable_flush, ..new });
     }
 }
 
