@@ -28,4 +28,4 @@ A second note only at rest would be cheaper, but would leave a disk that is writ
 
 **Cost.** Each batch of a quiet disk takes three writes and flushes, and not two, and the reads of one more check (R34). A drain, and a host that leaves, may take two more round trips.
 
-**Left.** A disk that [does without such notes](unawaited-batch-lost-silently.md) while it is busy does without the second too, until it has come to rest.
+**Left.** A disk that [does without such notes](unawaited-batch-lost-silently.md) while it is busy does without the second too, until it has come to rest. Its mark is then only in etcd.

@@ -39,6 +39,19 @@ At 1.6 intervals, which is 8 s, it goes alone. A new owner can't know that age, 
 
 **Cost.** Outside a peak a busy disk writes two notes every 5 to 8 s. In `hosts_on_long_and_noisy_paths_keep_up`, which has no fault, the oldest dirty block is 67.8 s old, and the bound has moved from 65 s to 70 s.
 
-**Left.** During a peak a busy disk gets no such notes, nor does any while writers are slowed for the array. Later headers vouch for its batches, unless the damage
-takes those too. `damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_reported` is expected to fail. To record the mark in etcd instead would cost the array nothing, and has not been tried:
-a reopen [gives up all before a lost header](carried-writes-undo-a-drain.md) that only the record's mark covers. An owner that has neither a lease nor etcd sends one note, and no other until that counts.
+## During a peak
+
+**How it showed.** The fix above left it: during a peak a busy disk gets no such notes, nor does any while writers are slowed for the array. Damage to all its last batches and a power cut lost up to 30 s without a word.
+
+**Fix (R32).** Once a logged write has lacked its notes for 8.5 s, the daemon posts the logged marks of all such disks in one key of etcd's. A reopen puts that mark in the record, so a chain that ends before it is reported.
+
+A swap of each disk's record would have been simpler. But each swap leaves a notice on the array (R35), so it costs more than the note that it saves, and 9,600 busy disks would fill etcd within the hour. The record's
+mark also makes a reopen [give up all before a lost header](carried-writes-undo-a-drain.md). So the reopen leaves the posted mark out if the chain shows its damage anyway.
+
+**Test.** `busy-disk-loses-batches-silently`.
+
+**Cost.** Nothing for the array. A daemon takes its own status once a second. During a peak it writes up to 40 bytes for each such disk to etcd every 4 s, which would be 350 MB of history an hour for 9,600 disks; that was not measured.
+A daemon that dies during a peak leaves its key behind, and a reopen reads the chains of its disks once more. A disk's status has one more field. The report is the one for an old copy of the redo log.
+
+**Left.** The loss is still silent if etcd was down during the peak, or is lost with the power. `damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_reported` has only the array and the record, and is expected to fail.
+One file on the array for each host could take the key's place. An owner that has neither a lease nor etcd sends one note, and no other until that counts.

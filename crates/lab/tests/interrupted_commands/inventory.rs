@@ -22,6 +22,7 @@ const NOT_COUNTED: &[&str] = &[
     "/blockpool/progress/",
     "/blockpool/members/",
     "/blockpool/sessions/",
+    "/blockpool/logged-marks/",
     "/blockpool/last-change/",
     "/blockpool/tombstones/",
     "/blockpool/records/",

@@ -49,6 +49,7 @@ scripts! {
     waived_witness_spoils_snapshots, [], Fixed;
     last_batch_lost_silently, [], Fixed;
     recover_loses_drained_writes, [], Fixed;
+    busy_disk_loses_batches_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
     salvage_undoes_unnoted_writes, [Fuse], Fixed;
     lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");

@@ -117,6 +117,9 @@ pub struct DiskStatus {
     /// An owner's logged mark, or the one that a takeover requires of the chain. Either may be beyond the record's.
     #[serde(default)]
     pub logged: Version,
+    /// The age of the oldest logged write for which the two notes don't both vouch (R32).
+    #[serde(default)]
+    pub oldest_unvouched: Option<Duration>,
     /// Why a takeover can't use the redo log, or an owner can't apply all of it.
     pub redo_damage: Option<Damage>,
     /// The damage is bad blocks, and other writes have yet to reach the volume. A new redo log would lose those too (R32).
@@ -149,6 +152,7 @@ impl DiskStatus {
             unlogged_bytes: 0,
             oldest_unlogged: Duration::ZERO,
             logged: Version::default(),
+            oldest_unvouched: None,
             redo_damage: None,
             applies_sound_blocks: false,
             short_of_copies: false,

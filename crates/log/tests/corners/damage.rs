@@ -901,6 +901,7 @@ fn bad_blocks_that_are_too_many_to_take_along_are_applied_once_they_are_put_righ
 
 // The README's known issues
 
+/// The daemon posts the mark in etcd, and a reopen uses that. Here it is lost.
 #[test]
 #[should_panic(expected = "logged writes are lost without a word")]
 fn damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_reported() {
