@@ -49,11 +49,13 @@ scripts! {
     waived_witness_spoils_snapshots, [], Fixed;
     last_batch_lost_silently, [], Fixed;
     recover_loses_drained_writes, [], Fixed;
+    busy_disk_loses_batches_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
-    salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    salvage_undoes_unnoted_writes, [Fuse], Fixed;
+    lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
-    recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
+    recovered_switch_costs_sound_writes, [Fuse], Fixed;
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
