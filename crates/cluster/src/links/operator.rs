@@ -50,7 +50,7 @@ pub struct HostStatus {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
-    /// Forget any earlier reading of these exports, which may be about to be deleted. Gives `Status`.
+    /// Forget any earlier reading of these exports, which have been reopened or may be about to be deleted. Gives `Status`.
     Withdraw(Vec<String>),
     Drain(Box<Revised>),
     Quiesce(Box<Revised>),

@@ -201,6 +201,7 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
     short_pause_waits_for_etcd, [], Fixed;
+    restarted_vm_gets_old_record, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
     repeated_upgrade_trusts_old_bitmap, [], Fixed;
