@@ -7,7 +7,7 @@
 //! To run one by hand: `BLOCKPOOL_BIN=target/debug crates/lab/tests/known_issues/NAME`.
 
 use Bug::{Fixed, Open};
-use blockpool_lab::abilities::Ability::{self, Fuse, LoopDevices, Namespaces, Root};
+use blockpool_lab::abilities::Ability::{self, Fuse, LoopDevices, Namespaces, Qemu, Root};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::RwLock;
@@ -49,11 +49,13 @@ scripts! {
     waived_witness_spoils_snapshots, [], Fixed;
     last_batch_lost_silently, [], Fixed;
     recover_loses_drained_writes, [], Fixed;
+    busy_disk_loses_batches_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
-    salvage_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    salvage_undoes_unnoted_writes, [Fuse], Fixed;
+    lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
-    recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
+    recovered_switch_costs_sound_writes, [Fuse], Fixed;
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
@@ -189,7 +191,7 @@ scripts! {
     remount_hides_reboot, [Fuse, Root], Fixed;
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
-    handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
+    handed_map_outgrows_memory, [], Fixed;
     drained_disk_stays_dirty, [], Open("left the disk dirty");
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
@@ -199,6 +201,11 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
     short_pause_waits_for_etcd, [], Fixed;
+    restarted_vm_gets_old_record, [], Fixed;
+    restore_misses_change_on_nfs, [Qemu], Fixed;
+    late_reopen_drops_paused_log, [], Fixed;
+    repeated_upgrade_trusts_old_bitmap, [], Fixed;
+    repair_blesses_changed_image, [], Fixed;
 }
 
 fn play(script: &str, needs: &[Ability], bug: Bug) {
