@@ -9,7 +9,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
 | `commands/upgrade.rs`, `commands/restore.rs` | A repeated `upgrade` may trust a stale bitmap once the tombstone is gone. A restore from the live folder relies on times of change, which NFS caches |
 | A parting log | Its owner keeps its peers' leases, while a takeover from the file seals nobody. It could count a note after it has lost the disk (R23) |
-| `array/src/files/` | Of two disks on one LUN, only one may learn of a failed flush. A writer may be killed between `write_tail`'s buffered write and its sync. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
+| `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 | A last host | If peers exist but have no room, inherited writes may stay unlogged. If etcd fails just after it has answered, a paused peer still costs a wait for etcd |
 
 ## Seen, but not looked into
@@ -28,7 +28,9 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Suspicion | Outcome |
 |---|---|
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
-| A LUN that loses its cache without failing a request | [Reproduced, worse than suspected, and partly fixed](lun-loses-its-cache.md) |
+| A LUN that loses its cache without failing a request | [Reproduced, worse than suspected, and fixed](lun-loses-its-cache.md) |
+| Of two disks on one LUN, only one may learn of a failed flush | No disk on a device relies on a later flush any more, since [each write and discard is durable when it returns](lun-loses-its-cache.md). Files were not tried |
+| A writer may be killed between `write_tail`'s buffered write and its sync | [True of a LUN, and fixed](lun-tail-stays-in-page-cache.md) |
 | A whole clone gets a change of its image in the place of a lost write | [Reproduced and fixed](search-copies-changed-image.md) |
 | Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced, and fixed unless etcd is lost too](switch-costs-sound-writes.md) |
 | Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and open](salvage-undoes-unnoted-writes.md) |

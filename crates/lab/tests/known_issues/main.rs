@@ -168,7 +168,9 @@ scripts! {
     aborted_write_lands_late, [Fuse], Fixed;
     local_eio_needs_no_fence, [], Fixed;
     lun_keeps_writes_in_its_cache, [Fuse, LoopDevices], Fixed;
-    lun_loses_its_cache, [Fuse, LoopDevices], Open("older than it wrote them: [1-9]");
+    lun_loses_its_cache, [Fuse, LoopDevices], Fixed;
+    lun_loses_a_discard, [Fuse, LoopDevices], Fixed;
+    lun_tail_stays_in_page_cache, [Fuse, LoopDevices], Fixed;
 
     drain_says_nothing_of_failing_volume, [Fuse], Fixed;
     threads_outgrow_memory, [Fuse], Fixed;
