@@ -10,4 +10,7 @@ that had never been written, and `status` said that hosts held writes which the 
 That room alone would not do. A ring's first batch also allocates the reserve (`ring_writes_of`), and fails with it. If an empty batch skipped that, a later one would have to make up for it, or the disk could never drain on a full array.
 Redo logs that exist already have no such room, and a second reopen would need room for a second header.
 
+Two other ways were weighed, and not built. A reserve in every new redo log would cost each idle clone 1 MiB, and leave existing ones as they are. Owing no batch where the record counts no first write would be wrong
+for a disk whose saved log was copied to peers and then given up, unless the record remembered that.
+
 **Test.** `known_issues/reopen-hangs-on-full-array` is expected to fail.

@@ -18,7 +18,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 |---|---|
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
 | An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The cause is not known |
-| A host that is started on a full array takes a disk that it can't serve | It can't make its session's file, and the disk stays `recovering` until there is room |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
 | `recover` once called a saved file damaged that no daemon had written | Beside drained daemons of f928403. Nothing was lost |
 | The lab's `mount-power-cut` doesn't sever a mount that was detached (`cut_power` in `lab/src/array/mount/mod.rs`) | A flush through that mount vouches for writes that the cut has undone, and the disk waits. Seen twice. It is a defect of the lab, and the check's `restless_array` no longer detaches |
@@ -31,6 +30,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | A LUN that loses its cache without failing a request | [Reproduced, worse than suspected, and fixed](lun-loses-its-cache.md) |
 | Of two disks on one LUN, only one may learn of a failed flush | No disk on a device relies on a later flush any more, since [each write and discard is durable when it returns](lun-loses-its-cache.md). Files were not tried |
 | A writer may be killed between `write_tail`'s buffered write and its sync | [True of a LUN, and fixed](lun-tail-stays-in-page-cache.md) |
+| A host that is started on a full array takes a disk that it can't serve | [Reproduced and fixed, though its own guests may wait](host-without-session-takes-disk.md) |
 | A whole clone gets a change of its image in the place of a lost write | [Reproduced and fixed](search-copies-changed-image.md) |
 | Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced, and fixed unless etcd is lost too](switch-costs-sound-writes.md) |
 | Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and open](salvage-undoes-unnoted-writes.md) |

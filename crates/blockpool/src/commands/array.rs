@@ -39,6 +39,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     if ours.is_none() {
         ensure_no_manifests(&array).await?;
     }
+    array.keep_spare_room().await?;
     if take_over {
         etcd.forget_visits().await?;
     }

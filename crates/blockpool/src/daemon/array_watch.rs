@@ -27,6 +27,11 @@ pub struct ArrayWatch {
     next_check: Time,
     marker: Target,
     marker_trouble: Option<Trouble>,
+    /// The tag of the request for a session, while that is in flight.
+    opening_session: Option<u64>,
+    /// Why the last such request failed, as it does on an array that is too full for a new writer's files. Without a
+    /// session this host can finish no takeover, so it must leave disks to the others.
+    session_trouble: Option<Trouble>,
     /// What `poll_reachable` said last.
     was_reachable: bool,
     volumes: Map<VolumeName, Target>,
@@ -61,6 +66,8 @@ impl ArrayWatch {
             next_check,
             marker,
             marker_trouble: None,
+            opening_session: None,
+            session_trouble: None,
             was_reachable: true,
             volumes,
             failures,
@@ -69,6 +76,9 @@ impl ArrayWatch {
     }
 
     pub fn handle_request(&mut self, now: Time, tag: u64, op: &ArrayOp) {
+        if matches!(op, ArrayOp::OpenSession) {
+            self.opening_session = Some(tag);
+        }
         if let ArrayOp::Read { volume, .. }
         | ArrayOp::Write { volume, .. }
         | ArrayOp::Discard { volume, .. }
@@ -81,6 +91,9 @@ impl ArrayWatch {
     }
 
     pub fn handle_answer(&mut self, now: Time, tag: u64, error: Option<&Error>) {
+        if self.opening_session.take_if(|opening| *opening == tag).is_some() {
+            self.session_trouble = error.map(|error| Trouble::Failing(format!("can't open a session: {error}")));
+        }
         if let Some((volume, _)) = self.requests.remove(&tag) {
             self.note_answer(now, &volume, error);
         }
@@ -142,7 +155,7 @@ impl ArrayWatch {
 
     fn array_trouble(&self, now: Time) -> Option<Trouble> {
         let marker_hangs = self.marker.probing_since.is_some_and(|since| now.since(since) >= HUNG_AFTER);
-        marker_hangs.then_some(Trouble::Hung).or(self.marker_trouble.clone())
+        marker_hangs.then_some(Trouble::Hung).or(self.marker_trouble.clone()).or(self.session_trouble.clone())
     }
 
     pub fn health(&self, now: Time) -> ArrayHealth {

@@ -18,6 +18,7 @@ const NOT_COUNTED: &[&str] = &[
     ".blockpool/marker.after-",
     ".blockpool/visits",
     ".blockpool/chute.spare.",
+    ".blockpool/spare-room.",
     "/blockpool/latest-visit",
     "/blockpool/progress/",
     "/blockpool/members/",

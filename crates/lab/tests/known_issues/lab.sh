@@ -95,6 +95,13 @@ power_cut() {
   local h; for h in $(hosts); do kill -STOP "$(pid $h)"; done
   for h in $(hosts); do "$BIN/blockpool-lab" power-off "$L" $h >/dev/null || exit 2; done; stop_vms
 }
+# move_array_to_ext4: of a lab whose hosts are idle. Its folder becomes a small file system, which `fill_ext4` fills for real.
+move_array_to_ext4() {
+  power_cut; mv "$V" "$W/former" && mkdir "$V" && mkfs.ext4 -q -m 0 -b 4096 "$W/ext4" 96M >/dev/null && mount -o loop "$W/ext4" "$V" || exit 2
+  extra_cleanup() { umount -l "$V"; }
+  cp -a "$W/former/." "$V" || exit 2; start_hosts
+}
+fill_ext4() { local step; for step in 1M 4k 4k; do dd if=/dev/zero of="$V/.filler" bs=$step oflag=append,direct conv=notrunc 2>/dev/null; sync -f "$V"; done; }
 # is_sent_to HOST BYTES: so much waits unread in one connection of that daemon, which is paused
 is_sent_to() { /usr/bin/python3 -c 'import glob,os,sys
 own = {os.readlink(fd) for fd in glob.glob(f"/proc/{sys.argv[1]}/fd/*")}

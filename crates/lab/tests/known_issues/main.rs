@@ -152,6 +152,10 @@ scripts! {
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     long_read_waits_for_a_write, [], Fixed;
     replaced_daemon_hides_clients, [], Fixed;
+    host_without_session_takes_disk, [Fuse], Fixed;
+    host_starts_on_full_ext4, [LoopDevices], Fixed;
+    recover_on_full_ext4, [LoopDevices], Fixed;
+    guest_waits_on_host_without_session, [Fuse], Open("its write exits with 124");
     recover_stuck_on_full_array, [Fuse], Open("recover exits with 1, and a delete that would make room with 1");
 
     restore_takes_older_volume, [], Fixed;

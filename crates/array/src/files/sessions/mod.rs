@@ -12,13 +12,14 @@ pub use marks::{MarkFiles, Root};
 
 use super::directory::{Directory, if_present};
 use super::handles::Handle;
+use super::spare_room::SpareRoom;
 use super::writer::Writer;
 use crate::fencing::{self, ALL_SESSIONS, Counter, LOOK_EVERY, Marks, StandIn, WriterId};
 use crate::{Change, Error, FenceConfig, Host};
 use blockpool_block::{SessionId, VolumeId, VolumeName};
 use futures::executor::block_on;
 use std::collections::{HashMap, HashSet};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -73,7 +74,13 @@ impl Sessions {
             return Ok(session);
         }
         let root = self.root_of(directory).map_err(|error| self.failure(&error))?;
-        let writer = Writer::start(&root, host).map_err(|error| {
+        let started = Writer::start(&root, host).or_else(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded if SpareRoom::Writer.free(directory) => {
+                Writer::start(&root, host)
+            }
+            _ => Err(error),
+        });
+        let writer = started.map_err(|error| {
             // An array that is too full for new files still takes marks.
             settle(host, &mut writers_of(&root, host).unwrap_or_default());
             self.failure(&error)
