@@ -154,6 +154,10 @@ scripts! {
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     long_read_waits_for_a_write, [], Fixed;
     replaced_daemon_hides_clients, [], Fixed;
+    host_without_session_takes_disk, [Fuse], Fixed;
+    host_starts_on_full_ext4, [LoopDevices], Fixed;
+    recover_on_full_ext4, [LoopDevices], Fixed;
+    guest_waits_on_host_without_session, [Fuse], Open("its write exits with 124");
     recover_stuck_on_full_array, [Fuse], Open("recover exits with 1, and a delete that would make room with 1");
 
     restore_takes_older_volume, [], Fixed;
@@ -170,7 +174,9 @@ scripts! {
     aborted_write_lands_late, [Fuse], Fixed;
     local_eio_needs_no_fence, [], Fixed;
     lun_keeps_writes_in_its_cache, [Fuse, LoopDevices], Fixed;
-    lun_loses_its_cache, [Fuse, LoopDevices], Open("older than it wrote them: [1-9]");
+    lun_loses_its_cache, [Fuse, LoopDevices], Fixed;
+    lun_loses_a_discard, [Fuse, LoopDevices], Fixed;
+    lun_tail_stays_in_page_cache, [Fuse, LoopDevices], Fixed;
 
     drain_says_nothing_of_failing_volume, [Fuse], Fixed;
     threads_outgrow_memory, [Fuse], Fixed;
