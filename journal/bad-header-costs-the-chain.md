@@ -41,4 +41,4 @@ was lost with that note, and the sound writes are taken over. That costs nothing
   and only a second copy of the headers would tell. `a_lost_header_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - After `recover`, reopen [goes by the write-through setting](switch-costs-sound-writes.md) even if it was only being switched on. Just switched off, it may put an older version over a lost header's block, as above.
-- `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).
+- `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses the zeros since its last drain](clone-without-map-has-no-way-out.md).

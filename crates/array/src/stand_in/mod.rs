@@ -145,6 +145,15 @@ impl StandIn {
         self.create_unnamed(volume, Some(image.volume.clone())).await.map(|()| false)
     }
 
+    /// The stand-in has no linked clones.
+    pub async fn read_map_copy(&self, _: &Volume) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(Vec::new())
+    }
+
+    pub async fn write_map_copy(&self, volume: &Volume, _: Vec<u8>) -> Result<(), Error> {
+        Err(Error::Failed(format!("{volume} has no label")))
+    }
+
     pub async fn replace_with(&self, _: &str, draft: Draft) -> Result<(), Error> {
         self.command(Command::ReplaceWith(draft)).await.map(drop)
     }

@@ -19,8 +19,8 @@ use std::pin::pin;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 16;
-pub(super) const ZEROS_MAY_BE_LOST: &str =
-    "this linked clone has no current block map, so blocks that its guest has set to zeros may hold the image's again";
+pub(super) const ZEROS_MAY_BE_LOST: &str = "this linked clone has no current block map, so blocks that its guest has set to zeros \
+    since the last `blockpool drain` of this version may hold the image's again";
 
 /// A draft, and the blocks that it has from the disk's own volume.
 pub(super) struct Filled {

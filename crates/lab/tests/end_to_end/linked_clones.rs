@@ -436,9 +436,14 @@ fn a_linked_clone_keeps_the_zeros_that_follow_a_bad_header() {
 }
 
 #[test]
-fn a_linked_clone_that_does_without_its_block_map_loses_only_zeros_and_says_so() {
-    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
-    content[MIB..][..8192].copy_from_slice(&random_bytes(1, 2 * MIB)[MIB..][..8192]);
+fn a_linked_clone_that_does_without_its_block_map_loses_only_zeros_since_its_last_drain_and_says_so() {
+    let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
+    // These reach the volume while the file has the copy of the map from before them.
+    let (volume, disk_bytes) = (file_of(&cluster, "vm"), content.len().next_multiple_of(4096));
+    let drained_end = fs::read(&volume).unwrap().split_off(disk_bytes);
+    let mut later = content.clone();
+    write(&cluster, &mut later, MIB / 2, &[0; 8192]);
+    File::options().write(true).open(&volume).unwrap().write_all_at(&drained_end, disk_bytes as u64).unwrap();
     RedoFile::of(&cluster, "vm").overwrite_notes();
     assert!(cluster.fails("drain vm").contains("no readable note"));
     for (disk, command) in [
@@ -462,6 +467,19 @@ fn a_linked_clone_that_sets_an_old_redo_log_aside_keeps_its_newer_volume() {
     assert!(cluster.fails("drain vm").contains("ends before"));
     cluster.ok("disk reopen vm --accept-data-loss --volume-only");
     cluster.assert_holds(1, "vm", &content);
+}
+
+#[test]
+fn the_copy_of_a_block_map_forgets_the_blocks_that_a_reopen_gives_up() {
+    let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
+    let (path, mut old) = (RedoFile::of(&cluster, "vm").path, vec![0; 4 * MIB]);
+    File::open(&path).unwrap().read_exact_at(&mut old, 0).unwrap();
+    write(&cluster, &mut content.clone(), MIB / 2, &[3; 8192]);
+    File::options().write(true).open(&path).unwrap().write_all_at(&old, 0).unwrap();
+    assert!(cluster.fails("drain vm").contains("ends before"));
+    cluster.ok("disk reopen vm --accept-data-loss");
+    cluster.ok(&format!("disk restore vm --from {} --as saved --volume-only", snapshot(&cluster)));
+    cluster.assert_holds(1, "saved", &content);
 }
 
 /// A library that makes every read of one byte of one file fail.

@@ -81,7 +81,7 @@ scripts! {
     stale_report_covers_new_damage, [], Fixed;
     undrained_report_covers_new_damage, [], Fixed;
     owners_report_covers_new_damage, [], Fixed;
-    clone_without_map_loses_zeros, [], Open("the image's again: [1-9]");
+    clone_without_map_loses_zeros, [], Fixed;
     bad_block_brings_leftovers_back, [], Fixed;
     bad_sector_brings_leftovers_back, [], Fixed;
     bad_block_erases_earlier_write, [], Fixed;

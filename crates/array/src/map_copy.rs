@@ -1,0 +1,109 @@
+//! The copy of a linked clone's block map that `blockpool drain` leaves in the file of its volume (R24).
+//!
+//! The volume has a hole where the guest has written zeros, just as where it has written nothing, and only the map tells
+//! the two apart. Since the copy is in the same file, it goes back, is backed up and is deleted with the blocks it lists.
+//!
+//! The block of the label is followed by two slots with the same content, and then by the label again, since that must
+//! end the file. A slot has a 32-bit length, a BLAKE3 hash and the map. The slots are flushed one after the other.
+
+use crate::label::{self, LABEL_BYTES};
+use blockpool_block::BLOCK_BYTES;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+pub const SLOTS: u64 = 2;
+const HEAD_BYTES: usize = size_of::<u32>() + blake3::OUT_LEN;
+/// A roaring bitmap takes at most a bit for each block of a chunk, and a few bytes besides.
+const CHUNK_BLOCKS: u64 = 1 << 16;
+const MOST_CHUNK_BYTES: u64 = CHUNK_BLOCKS / 8 + 16;
+
+/// The maps of the slots that are sound, the newest first. A slot that can't be read is an error only if none is sound.
+pub fn read(file: &File, disk_bytes: u64) -> io::Result<Vec<Vec<u8>>> {
+    let (mut maps, mut failure) = (Vec::new(), None);
+    for slot in 0..SLOTS {
+        match read_slot(file, disk_bytes, slot) {
+            Ok(map) => maps.extend(map),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
+            Err(error) => failure = Some(error),
+        }
+    }
+    failure.filter(|_| maps.is_empty()).map_or(Ok(maps), Err)
+}
+
+/// Needs no fence. It changes no block of the disk, and no file without a label, such as one that a release has filled.
+pub(crate) fn write(file: &File, disk_bytes: u64, map: &[u8]) -> io::Result<()> {
+    let mut label = [0; LABEL_BYTES];
+    file.read_exact_at(&mut label, disk_bytes.next_multiple_of(BLOCK))?;
+    if !label::has_title(&label) {
+        return Err(io::Error::other("it has no label"));
+    }
+    let content = [&(map.len() as u32).to_le_bytes()[..], blake3::hash(map).as_bytes(), map].concat();
+    if content.len() as u64 > slot_bytes(disk_bytes) {
+        return Err(io::Error::other("its block map is too large"));
+    }
+    let write =
+        |bytes: &[u8], slot| file.write_all_at(bytes, start_of(disk_bytes, slot)).and_then(|()| file.sync_data());
+    write(&label, SLOTS)?;
+    (0..SLOTS).try_for_each(|slot| write(&content, slot))
+}
+
+fn read_slot(file: &File, disk_bytes: u64, slot: u64) -> io::Result<Option<Vec<u8>>> {
+    let (start, mut head) = (start_of(disk_bytes, slot), [0; HEAD_BYTES]);
+    file.read_exact_at(&mut head, start)?;
+    let (length, hash) = head.split_first_chunk().expect("a head begins with a length");
+    let length = u32::from_le_bytes(*length);
+    if u64::from(length) > slot_bytes(disk_bytes) {
+        return Ok(None);
+    }
+    let mut map = vec![0; length as usize];
+    file.read_exact_at(&mut map, start + HEAD_BYTES as u64)?;
+    Ok((blake3::hash(&map) == *hash).then_some(map))
+}
+
+fn slot_bytes(disk_bytes: u64) -> u64 {
+    let chunks = disk_bytes.div_ceil(BLOCK * CHUNK_BLOCKS).min((1 << u32::BITS) / CHUNK_BLOCKS);
+    (HEAD_BYTES as u64 + (chunks + 1) * MOST_CHUNK_BYTES).next_multiple_of(BLOCK)
+}
+
+fn start_of(disk_bytes: u64, slot: u64) -> u64 {
+    disk_bytes.next_multiple_of(BLOCK) + BLOCK + slot * slot_bytes(disk_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifests::Origin;
+    use blockpool_block::{ImageId, Volume, VolumeId};
+
+    const DISK_BYTES: u64 = BLOCK + 512;
+
+    #[test]
+    fn the_file_still_ends_in_its_label_and_a_damaged_slot_costs_nothing() {
+        let origin = Origin { image: ImageId(1), volume: Volume::new("image", VolumeId(1), DISK_BYTES), linked: true };
+        let (file, label) = (tempfile::tempfile().unwrap(), label::encode(origin, VolumeId(2)));
+        file.write_all_at(&label, 2 * BLOCK).unwrap();
+        assert!(read(&file, DISK_BYTES).unwrap().is_empty());
+        write(&file, DISK_BYTES, b"a longer map").unwrap();
+        write(&file, DISK_BYTES, b"map").unwrap();
+        let mut end = [0; LABEL_BYTES];
+        file.read_exact_at(&mut end, label::offset_in(file.metadata().unwrap().len()).unwrap()).unwrap();
+        assert_eq!(end[..], label);
+        for offset in [0, 3, HEAD_BYTES as u64] {
+            write(&file, DISK_BYTES, b"map").unwrap();
+            file.write_all_at(&[0xff], start_of(DISK_BYTES, 0) + offset).unwrap();
+            assert_eq!(read(&file, DISK_BYTES).unwrap(), [b"map"]);
+        }
+    }
+
+    #[test]
+    fn a_file_without_a_label_is_left_alone() {
+        for bytes in [DISK_BYTES, 1 << 20] {
+            let file = tempfile::tempfile().unwrap();
+            file.set_len(bytes).unwrap();
+            assert!(write(&file, DISK_BYTES, b"map").is_err());
+            assert_eq!(file.metadata().unwrap().len(), bytes);
+        }
+    }
+}
