@@ -24,5 +24,14 @@ reading also `saved_log`, `parting_logs` and `lacked_witness`. And it takes a da
 
 **Cost.** There is no way back to f928403 with the same etcd. Its daemons can't read a record that a newer command has written, so the hosts must be upgraded first, and all together.
 
-**Left.** If no daemon answers, nothing stops the older `recover`. By reading, it then leaves behind the logs that daemons saved when they were stopped. Only a new form of the marker could stop it, and a marker is
-so far replaced only when the array passes to another cluster. `an_older_recover_cannot_read_the_marker` in `array/src/marker.rs` is expected to fail.
+## With no daemon to refuse it
+
+**How it showed.** By reading: if no daemon answers, nothing stopped the older `recover`, and it leaves behind the logs that daemons saved when they were stopped.
+
+**Fix.** The marker has version 2, with the same content. Every earlier program refuses that, and says to upgrade. An array that has an early marker keeps it until a log is saved there, and then one byte of it is changed in place. That needs no room,
+and can't touch a later cluster's marker, which is another file. Raising it when a daemon starts would cut the array off from older daemons that still hold writes.
+
+**Tests.** `an_older_recover_cannot_read_the_marker` in `array/src/marker.rs`, and the script `older-recover-takes-early-marker`. The test of an unknown version now uses 3.
+
+**Cost.** No earlier program, 9614435 included, can use an array with such a marker. Saving a log takes one more read. If the marker can't be written, the log is saved all the same, with a warning.
+Logs that an earlier version has saved are not protected.

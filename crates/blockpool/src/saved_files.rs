@@ -147,6 +147,10 @@ impl SavedFile {
         blocks: &[Block],
         go_on: impl Fn(u64) -> bool,
     ) -> Result<bool, Error> {
+        // The writes are worth saving even if an older `blockpool recover` could overlook them.
+        if let Err(error) = array.raise_marker().await {
+            tracing::warn!(%error, "the array's marker may not stop an older `blockpool recover`");
+        }
         Notices::announce_file(array, &self.volume.name).await?;
         array.create(&self.volume).await?;
         let mut body = blocks.to_vec();

@@ -57,6 +57,7 @@ scripts! {
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
+    older_recover_takes_early_marker, [], Fixed;
     older_forget_hides_clients, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
