@@ -1,4 +1,4 @@
-# A cut copy of a linked clone's volume is taken for a whole disk (open)
+# A cut copy of a linked clone's volume is taken for a whole disk (in part open)
 
 **How it shows.** A copy that has been cut to the disk's size is adopted or imported, with zeros where the image should show. So was a copy that had been grown, once its image was gone.
 

@@ -56,6 +56,7 @@ scripts! {
     recovered_switch_costs_sound_writes, [Fuse], Open("has given up: [1-9]");
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
+    move_copies_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
     older_recover_takes_early_marker, [], Fixed;
     older_forget_hides_clients, [], Fixed;
