@@ -29,10 +29,21 @@ For a blank disk or a linked clone it reads only what the volume has in unlisted
 **No later reopen can mend it.** A guest writes blocks 1 and 2 directly. In one history the first write is logged and drained, and the power cut loses the second. In another it is the other way round. The volumes have the same
 bytes, the marks are equal, and `recover` makes the same record. Only the redo logs differ. Once those are gone, a reopen must keep block 1 and drop block 2 for one disk, and do the reverse for the other. It keeps both, since the other error loses drained data.
 
-A fix must therefore act before the redo log is lost. These were weighed, and none was built:
+A fix must therefore act before the redo log is lost. The last of these was tried, and the others were only weighed:
 
 | Option | Why not |
 |---|---|
 | Serve a disk only once it has been searched | After a power cut every VM would wait while all whole clones are read through. The lost writes would still be back if the redo log went first, although no guest would have seen them gone |
 | Keep a copy of the map from the moment of the loss | Guests go on writing, and the copy can't tell their later blocks from leftovers |
-| Each drain copies the map outside the redo log | That would do, as for [a linked clone's zeros](clone-without-map-has-no-way-out.md), and has the same price |
+| The owner keeps every note and its map in a second file | That would do, unless both files are lost. It doubles the writes of notes, and changes the destager and the takeover. Not tried |
+| Each drain copies the map outside the redo log | It trades lost writes that come back for flushed writes that are lost. See below |
+
+**The attempt.** Linked clones have [such a copy](clone-without-map-has-no-way-out.md) now. In a trial, a reopen that found leftovers flagged and no map listed only the copy's blocks. The scene was that of the known issue, on a linked clone,
+with 1 MiB that reached the volume between the last `blockpool drain` and the power cut.
+
+| Reopen lists | Bytes of the lost write that are back | Bytes of the flushed write that are gone |
+|---|---|---|
+| Every written block, as now | 1,048,576 | 0 |
+| Only the copy's blocks | 0 | 1,048,576 |
+
+The copy is as old as the last drain, and any block that it lacks may be either. Losing what was flushed is worse, so the change was not kept.
