@@ -48,15 +48,3 @@ def from_runs(runs):
     for first, count in runs:
         values.extend(range(first, first + count) if first > 0 else [first] * count)
     return values
-
-
-def without_marks(data, offset):
-    """A linked clone's volume begins with a mark in a few blocks, and zeros in all others. Both mean that nothing is written there."""
-    data, end = bytearray(data), 16384
-    while end - 4096 < offset + len(data):
-        start = end - 4096 - offset
-        mark = bytes(data[start:start + 1000]) if start >= 0 else b""
-        if mark.startswith(b"This file is not a whole disk.") and mark.rstrip(b"\n").endswith(b'"mark_at":%d}' % (end - 4096)):
-            data[start:start + 1000] = bytes(1000)
-        end *= 4
-    return bytes(data)

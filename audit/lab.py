@@ -13,7 +13,7 @@ import time
 from urllib.parse import urlsplit
 
 from block_map import read_block_map
-from content import SECTOR, decode, from_runs, without_marks
+from content import SECTOR, decode, from_runs
 from nbd_client import Connection, read_once
 
 ETCD, ARRAY = "etcd-0", "array"
@@ -118,10 +118,7 @@ class Lab:
         if self.backend == "stand-in":
             return from_runs(read_once(self._manifest()["array"]["nbd"], disk, sector, count, timeout))
         with open(self.volumes / disk, "rb") as volume:
-            # From the start of a block, so that a mark is seen whole.
-            start, offset = sector * SECTOR // 4096 * 4096, sector * SECTOR
-            data = without_marks(os.pread(volume.fileno(), offset - start + count * SECTOR + SECTOR, start), start)
-            return decode(data[offset - start:][:count * SECTOR])
+            return decode(os.pread(volume.fileno(), count * SECTOR, sector * SECTOR))
 
     def read_block_map(self, redo_log, timeout):
         if self.backend == "stand-in":

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import nbd_wire as wire
 import promises as P
-from content import Shape, decode, encode, image_value, without_marks
+from content import Shape, decode, encode, image_value
 from guest import Guest, Habits, change, read
 from lab import Lab, SceneFailed
 
@@ -329,7 +329,7 @@ class Rig:
         for piece in shape.pieces():
             offset, length = shape.extent(*piece)
             os.preadv(file, [memoryview(buffer)[:length]], offset)
-            runs += decode(disk, *piece, without_marks(buffer[:length], offset))
+            runs += decode(disk, *piece, buffer[:length])
         os.close(file)
         return runs
 

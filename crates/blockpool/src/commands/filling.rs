@@ -5,8 +5,8 @@
 
 use super::redo_logs::inspect;
 use anyhow::{Result, ensure};
-use blockpool_array::{Array, Draft, label};
-use blockpool_block::{BLOCK_BYTES, BlockAddr, BlockRange, Volume, VolumeId};
+use blockpool_array::{Array, Draft};
+use blockpool_block::{BLOCK_BYTES, BlockRange, Volume, VolumeId};
 use blockpool_log::Record;
 use blockpool_log::redo::BlockMap;
 use bytes::Bytes;
@@ -63,23 +63,20 @@ pub(super) async fn fill_draft(
     Ok(Some(Filled { draft, listed: chain.listed.clone() }))
 }
 
-/// Lists every block of a linked clone's volume that is neither zeros nor a mark. The volume began with no other, so
-/// the disk has had each. A block that still has its mark is unlisted, since zeros that were logged for it never arrived.
+/// Lists every block of a linked clone's volume that is not zeros. The volume began empty, so the disk has had each.
 pub(super) async fn list_written_blocks(array: &Array, volume: &Volume, listed: &mut BlockMap) -> Result<()> {
     let read = async |chunk: Range<u64>| anyhow::Ok((chunk.start, read(array, Some(volume), &chunk).await?));
     let chunks = chunks_with_data(array, vec![volume], 0..volume.size_bytes.div_ceil(BLOCK));
     let mut chunks = pin!(chunks.map_ok(read).try_buffered(CHUNKS_IN_FLIGHT));
     while let Some((offset, bytes)) = chunks.try_next().await? {
         list_data(listed, offset, &bytes);
-        let marked = (offset / BLOCK..).zip(bytes.chunks(BLOCK_BYTES)).filter(|(addr, block)| is_mark(*addr, block));
-        marked.for_each(|(addr, _)| listed.remove(addr));
     }
     Ok(())
 }
 
-/// Lists the guest's blocks among the bytes that such a volume has at this offset.
+/// The same for the bytes that such a volume has at this offset.
 pub(super) fn list_data(listed: &mut BlockMap, offset: u64, bytes: &[u8]) {
-    let written = (offset / BLOCK..).zip(bytes.chunks(BLOCK_BYTES)).filter(|(addr, block)| !is_unwritten(*addr, block));
+    let written = (offset / BLOCK..).zip(bytes.chunks(BLOCK_BYTES)).filter(|(_, block)| !is_zeros(block));
     written.for_each(|(addr, _)| listed.insert(addr..addr + 1));
 }
 
@@ -105,7 +102,7 @@ pub(super) async fn find_leftovers(
         while let Some((start, held, origin)) = chunks.try_next().await? {
             for (addr, (held, origin)) in (start..).zip(held.chunks(BLOCK_BYTES).zip(origin.chunks(BLOCK_BYTES))) {
                 match found.last_mut() {
-                    _ if listed.contains(addr) || held == origin || disk.is_linked() && is_unwritten(addr, held) => {}
+                    _ if listed.contains(addr) || held == origin || disk.is_linked() && is_zeros(held) => {}
                     Some(run) if run.end == addr => run.end += 1,
                     _ => found.push(addr..addr + 1),
                 }
@@ -166,15 +163,6 @@ async fn read(array: &Array, volume: Option<&Volume>, chunk: &Range<u64>) -> Res
         Some(volume) => Ok(array.read(volume, chunk.start, length).await?),
         None => Ok(vec![0; length].into()),
     }
-}
-
-/// Whether a linked clone's volume may have begun with this block.
-fn is_unwritten(addr: BlockAddr, block: &[u8]) -> bool {
-    is_zeros(block) || is_mark(addr, block)
-}
-
-fn is_mark(addr: BlockAddr, block: &[u8]) -> bool {
-    label::offset_of_mark(block) == Some(addr * BLOCK)
 }
 
 fn is_zeros(bytes: &[u8]) -> bool {

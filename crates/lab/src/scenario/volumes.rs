@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool::commands::{CloneSource, Companions, Content, Operator};
 use blockpool::config::Config;
-use blockpool_array::{ArrayConfig, label};
+use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -216,8 +216,6 @@ impl Volumes {
                     let disk = StoredDisk::described_by(storage, manifest).await?;
                     // A linked clone's label follows the disk.
                     written.pop_if(|(block, _)| disk.is_linked && *block == IMAGE_BYTES / BLOCK_BYTES as u64);
-                    // Its marks are no guest's blocks. One that the map lists then counts as never sent.
-                    written.retain(|(block, content)| !(disk.is_linked && is_mark(*block, content)));
                     check_block_map(&volume, &disk, &written, &ledger)?;
                 }
                 compare(&volume, &written, &ledger)
@@ -242,10 +240,6 @@ fn operators_config(lab: &Lab) -> Result<Config> {
         *directory = lab.volumes_dir();
     }
     Ok(config)
-}
-
-fn is_mark(block: u64, content: &Written) -> bool {
-    matches!(content, Written::Bytes(bytes) if label::offset_of_mark(bytes) == Some(block * BLOCK_BYTES as u64))
 }
 
 /// A block that the map doesn't list must be right as the image has it. A listed block of a linked clone must have been

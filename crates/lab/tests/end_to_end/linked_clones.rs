@@ -162,47 +162,6 @@ fn nor_is_a_copy_that_has_been_grown_by_a_hole_once_its_image_is_gone() {
 }
 
 #[test]
-fn nor_is_a_copy_that_has_been_cut_or_is_grown_without_a_hole_once_its_image_is_gone() {
-    let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
-    let (snapshot, redo_log) = (snapshot(&cluster), cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned());
-    let cut = &cluster.volume("vm")[..content.len()];
-    fs::write(file_of(&cluster, "cut"), cut).unwrap();
-    fs::write(file_of(&cluster, "grown"), [cluster.volume("vm"), vec![0; 24 + MIB]].concat()).unwrap();
-    assert!(cluster.fails("disk adopt cut --as-is").contains("linked clone"));
-    fs::write(format!("{snapshot}/vm"), cut).unwrap();
-    cluster.ok(&format!("disk restore vm --from {snapshot} --as back --redo-log {redo_log} --trust-files"));
-    cluster.assert_holds(0, "back", &content);
-    cluster.ok("disk delete vm back");
-    cluster.ok("image delete golden");
-    for copy in ["cut", "grown"] {
-        let import = format!("image import other {}", file_of(&cluster, copy).display());
-        for command in [format!("disk adopt {copy}"), format!("image adopt {copy}"), import] {
-            assert!(cluster.fails(&command).contains("linked clone"), "{command}");
-        }
-    }
-}
-
-#[test]
-fn no_mark_is_ever_taken_for_a_block_of_the_disk() {
-    let Some((cluster, mut content)) = with_linked_clone(Backend::Files) else { return };
-    // The zeros of block 15 are drained. Those of block 3 are only logged, behind a bad header. Block 63 keeps its mark too.
-    write(&cluster, &mut content, 15 * 4096, &[0; 4096]);
-    let redo_log = RedoFile::of(&cluster, "vm");
-    let first = redo_log.log(&content[..4096]);
-    content[3 * 4096..4 * 4096].fill(0);
-    redo_log.log(&content[..4 * 4096]);
-    redo_log.spoil(first);
-    cluster.ok(&format!("disk restore vm --from {} --as saved --volume-only", snapshot(&cluster)));
-    cluster.assert_holds(0, "saved", &content);
-    assert!(cluster.fails("drain vm").contains("redo log"));
-    cluster.ok("disk reopen vm --accept-data-loss");
-    cluster.assert_holds(1, "vm", &content);
-    cluster.ok("disk release vm");
-    assert_released(&cluster, &content);
-    cluster.ok("disk adopt vm");
-}
-
-#[test]
 fn a_guest_cannot_give_its_disk_a_label_that_counts() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let size = MIB + 1000;

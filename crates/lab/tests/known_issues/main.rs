@@ -161,8 +161,7 @@ scripts! {
     running_vm_gets_adopted_file, [], Fixed;
     tcp_client_outlives_its_disk, [], Fixed;
     unseen_client_outlives_its_disk, [], Fixed;
-    cut_linked_clone_is_taken, [Fuse], Fixed;
-    cut_clone_without_marks_is_taken, [Fuse], Open("the copy lacks: [1-9]");
+    cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
