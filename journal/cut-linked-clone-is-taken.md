@@ -14,8 +14,12 @@
 
 - *A cut copy* (`known_issues/cut-linked-clone-is-taken`, which is expected to fail). No check of the file can tell: the script makes a blank disk with the same write, and shows that its volume has the same bytes.
   One of the two must be taken and the other refused. Only another format would help, with marks in the blocks that the guest has not written. Those would have to move as it writes,
-  and would do nothing for the volumes that exist. That has not been tried.
+  and would do nothing for the volumes that exist.
 - *A grown copy without holes,* once its image is gone. Finding its label would mean reading the file backwards through all its zeros, at every adoption.
 
 **Why marks would not close it.** The guest may write any block. A mark at a few fixed places is gone once it has written those, and the cut copy is then a blank disk's volume again. A mark that moves is found only by reading
-the whole file at every adoption. A mark in every unwritten block takes the space of a whole clone. And a reopen without the map, which takes every block that is not zeros for the guest's, would have to tell marks from data. None of them was built.
+the whole file at every adoption. A mark in every unwritten block takes the space of a whole clone. And a reopen without the map, which takes every block that is not zeros for the guest's, would have to tell marks from data.
+
+**Marks at fixed places were built, and taken out again.** A new linked clone's volume got a label in the last block of its first 16 KiB, 64 KiB, 256 KiB and so on. A cut copy was then refused, unless its guest had written all those blocks
+or an earlier version had made it. But the disk's own blocks then hold bytes that nobody wrote. The audit, the check and the lab's scenarios each had to be taught to pass over them. And by reading there were new ways to a wrong answer:
+an earlier version's `--volume-only` serves the marks, a reopen without the map drops a guest's block that looks like one, and zeros that were logged for a marked block can be lost with a damaged redo log.
