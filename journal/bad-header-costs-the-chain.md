@@ -44,4 +44,4 @@ just as an owner would apply them from the older note. `a_lost_header_beside_a_l
   and only a full second copy of the headers would tell. `a_lost_part_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - If [write-through](switch-costs-sound-writes.md) has just been switched off, reopen may put an older version over a lost header's block, as above.
-- `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses its zeros](clone-without-map-has-no-way-out.md).
+- `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses the zeros since its last drain](clone-without-map-has-no-way-out.md).

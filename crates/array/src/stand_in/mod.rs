@@ -38,6 +38,11 @@ impl StandIn {
         ask(&mut self.connections.negotiate().await?, &command).await.map(drop)
     }
 
+    /// No stand-in outlives an upgrade.
+    pub async fn raise_marker(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     pub async fn read(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
         let client = self.client(volume, None).await?;
         let present = within(volume.size_bytes, offset, length as u64)?;
@@ -143,6 +148,15 @@ impl StandIn {
 
     pub async fn create_clone(&self, volume: &Volume, image: &Image) -> Result<bool, Error> {
         self.create_unnamed(volume, Some(image.volume.clone())).await.map(|()| false)
+    }
+
+    /// The stand-in has no linked clones.
+    pub async fn read_map_copy(&self, _: &Volume) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(Vec::new())
+    }
+
+    pub async fn write_map_copy(&self, volume: &Volume, _: Vec<u8>) -> Result<(), Error> {
+        Err(Error::Failed(format!("{volume} has no label")))
     }
 
     pub async fn replace_with(&self, _: &str, draft: Draft) -> Result<(), Error> {

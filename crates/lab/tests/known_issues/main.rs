@@ -58,7 +58,9 @@ scripts! {
     recovered_switch_costs_sound_writes, [Fuse], Fixed;
     search_copies_changed_image, [], Fixed;
     second_search_keeps_changed_image, [], Fixed;
+    move_copies_changed_image, [], Fixed;
     older_command_loses_writes, [], Fixed;
+    older_recover_takes_early_marker, [], Fixed;
     older_forget_hides_clients, [], Fixed;
     copied_etcd_serves_old_data, [], Fixed;
     etcd_member_old_in_partition, [Namespaces], Fixed;
@@ -83,7 +85,7 @@ scripts! {
     stale_report_covers_new_damage, [], Fixed;
     undrained_report_covers_new_damage, [], Fixed;
     owners_report_covers_new_damage, [], Fixed;
-    clone_without_map_loses_zeros, [], Open("the image's again: [1-9]");
+    clone_without_map_loses_zeros, [], Fixed;
     bad_block_brings_leftovers_back, [], Fixed;
     bad_sector_brings_leftovers_back, [], Fixed;
     bad_block_erases_earlier_write, [], Fixed;
