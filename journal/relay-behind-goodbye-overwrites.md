@@ -8,7 +8,7 @@ a relay that holds 2 MiB, and is killed. The third VM's acknowledged and flushed
 **Cause.** The second VM's first write waits for the writes before the goodbye (`must_wait` in `begin_writing`). It is not read meanwhile, so its hang-up is stuck in the relay. But it has no predecessors, so
 `has_blocked_write` doesn't count it as *behind*. The second and third are then let go together.
 
-**Fix** (R10). A connection is also behind while its first write waits for another's goodbye. By reading, the wait for an arriving connection has the same gap, which is left.
+**Fix** (R10). A connection is also behind while its first write waits for another's goodbye. The wait for an arriving connection had the same gap, so [every wait now counts](relay-overwrites-earlier-connection.md).
 
 **Test.** `known_issues/relay-behind-goodbye-overwrites`.
 

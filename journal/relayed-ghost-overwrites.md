@@ -7,7 +7,7 @@ acknowledged and flushed write then read back as the dead one's data (P16, P4). 
 So `begin_writing` finds a live connection, and leaves it to go on writing. It is [the ghost over TCP](tcp-ghost-overwrites.md) by another way.
 
 **Fix** (R10). A connection is *behind* while its writes wait for room, and for 1 s after. A first write waits for each connection of its disk that was behind when the new one came, until that has hung up, is no longer behind,
-or has written 16 MiB more. A relay is taken to hold less than that, so such a client is alive. Connections that a client opens together don't wait for each other.
+or has written 16 MiB more. A relay is taken to hold less than that, so such a client is alive. They are [now chosen at the first write](relay-overwrites-earlier-connection.md).
 
 Closing the older connection was rejected. It would cut off a live client that opens its connections one by one, and a threaded relay has one process for both VMs, so the process doesn't tell them apart.
 

@@ -5,7 +5,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Where | Suspicion |
 |---|---|
 | `commands/leftovers.rs` | A new owner copies the record's runs again. If the image changes after the search's last check and the disk then moves, a whole clone may keep the change |
-| `daemon/clients/` | Behind a relay, a VM that is killed while its first write waits for an arriving connection may overwrite its restart's |
 | `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
 | `commands/upgrade.rs`, `commands/restore.rs` | A repeated `upgrade` may trust a stale bitmap once the tombstone is gone. A restore from the live folder relies on times of change, which NFS caches |
 | A parting log | Its owner keeps its peers' leases, while a takeover from the file seals nobody. It could count a note after it has lost the disk (R23) |

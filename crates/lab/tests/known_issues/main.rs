@@ -144,6 +144,7 @@ scripts! {
     first_write_cuts_off_shutdown, [], Open("that are missing: [1-9]");
     twice_restarted_relay_overwrites, [], Fixed;
     relay_behind_goodbye_overwrites, [], Fixed;
+    relay_overwrites_earlier_connection, [], Fixed;
     first_writes_queue_without_end, [], Fixed;
     crowd_closes_slow_reader, [], Fixed;
     forwarded_read_starves, [Fuse], Fixed;

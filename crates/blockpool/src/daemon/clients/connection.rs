@@ -37,6 +37,16 @@ struct Probe {
     is_answered: bool,
 }
 
+/// A first write that waits, and what was ahead of it when it came (R10).
+pub struct FirstWrite {
+    /// First writes go in the order of these numbers, so no two wait for each other.
+    pub place: u64,
+    /// How many arrivals had begun.
+    pub arrivals: u64,
+    /// The connections that were behind, each with the bytes that it had written.
+    pub predecessors: Vec<(ConnectionId, u64)>,
+}
+
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
@@ -59,14 +69,9 @@ pub struct Connection {
     pub is_superseded: bool,
     /// Until then, another connection's first write over TCP waits for this one's open writes.
     pub turn_ends: Time,
-    /// While a first write waits, how many arrivals had begun when it came.
-    pub arrivals_before_write: Option<u64>,
-    /// Until then a relay may still be passing on writes that had to wait for room.
+    pub first_write: Option<FirstWrite>,
+    /// Until then a relay may still be passing on writes that had to wait.
     behind_until: Time,
-    /// Its disk's connections that were behind when this one came, each with the bytes that it had written by then.
-    pub predecessors: Vec<(ConnectionId, u64)>,
-    /// Its first write waits for the writes before another connection's goodbye.
-    pub awaits_owed_writes: bool,
     /// The client can no longer be written to.
     deaf: bool,
     /// Received, and not yet taken by the transmission.
@@ -115,10 +120,8 @@ impl Connection {
             probe: None,
             is_superseded: false,
             turn_ends: Time::default(),
-            arrivals_before_write: None,
+            first_write: None,
             behind_until: Time::default(),
-            predecessors: Vec::new(),
-            awaits_owed_writes: false,
             deaf: false,
             unread,
             pause,
@@ -133,21 +136,25 @@ impl Connection {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
 
-    /// Whether its client's hang-up could be stuck in a relay, behind writes that wait for room or for a predecessor (R10).
-    pub fn is_behind(&self, now: Time) -> bool {
-        self.transmission.shows_hang_ups() && (self.has_blocked_write() || now < self.behind_until)
+    /// Whether its client's hang-up could be stuck in a relay, behind writes that came before the first write at `place` (R10).
+    pub fn is_behind(&self, now: Time, place: u64) -> bool {
+        let is_queued_earlier = self.first_write.as_ref().is_some_and(|write| write.place < place);
+        self.transmission.shows_hang_ups()
+            && (is_queued_earlier || self.lacks_room_to_write() || now < self.behind_until)
     }
 
-    fn has_blocked_write(&self) -> bool {
-        match self.pause {
-            Pause::NeedsRoom => self.transmission.is_at_write(),
-            // With an empty socket nothing is stuck, and connections that come one by one must not queue without end.
-            Pause::FirstWrite => {
-                (self.awaits_owed_writes || !self.predecessors.is_empty())
-                    && self.socket.as_ref().is_some_and(Socket::has_input)
-            }
-            Pause::NeedsBytes | Pause::Goodbye => false,
+    fn lacks_room_to_write(&self) -> bool {
+        self.pause == Pause::NeedsRoom && self.transmission.is_at_write()
+    }
+
+    pub fn allow_writes(&mut self, now: Time, has_waited: bool) {
+        // With an empty socket nothing is stuck, and connections that come one by one must not queue without end.
+        if has_waited && self.socket.as_ref().is_some_and(Socket::has_input) {
+            self.behind_until = now + CATCHING_UP;
         }
+        self.first_write = None;
+        self.has_begun_writing = true;
+        self.transmission.allow_writes();
     }
 
     fn has_said_goodbye(&self) -> bool {
@@ -250,7 +257,7 @@ impl Connection {
     /// Sends replies, and takes the requests that they made room for.
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
-        if self.has_blocked_write() {
+        if self.lacks_room_to_write() {
             self.behind_until = clock::now() + CATCHING_UP;
         }
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {

@@ -422,22 +422,41 @@ fn writes_before_a_goodbye_are_not_taken_beside_a_writer_once_their_client_has_e
 }
 
 #[test]
-fn a_first_write_waits_only_for_a_connection_that_was_behind_when_it_came_and_not_for_ever() {
+fn a_first_write_waits_only_for_a_connection_that_is_behind_when_it_comes_and_not_for_ever() {
     let mut bench = Bench::new();
-    let (mut busy, mut sibling) = (bench.connect(1), bench.connect(1));
-    (0..140).for_each(|_| ask(&mut busy, Command::Trim, 0, 4096));
+    let (mut busy, mut sibling, mut early) = (bench.connect(1), bench.connect(1), bench.connect(1));
+    ask(&mut busy, Command::Trim, 0, 4096);
     let mut open = bench.requests();
-    let mut late = bench.connect(1);
-    ask(&mut late, Command::Write, 0, 4096);
     ask(&mut sibling, Command::Write, 0, 4096);
     assert!(matches!(bench.requests()[..], [(RequestId { connection: ConnectionId(1), .. }, _)]));
+    (0..140).for_each(|_| ask(&mut busy, Command::Trim, 0, 4096));
+    open.extend(bench.requests());
+    let mut late = bench.connect(1);
+    [&mut early, &mut late].into_iter().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+    assert!(bench.inputs().is_empty());
     for _ in 0..=RELAYED_BYTES / BLOCK_BYTES as u64 {
         assert!(open.iter().all(|(id, _)| id.connection == ConnectionId(0)));
         ask(&mut busy, Command::Trim, 0, 4096);
         bench.clients.handle_reply(open.remove(0).0, Reply::Written);
         open.extend(bench.requests());
     }
-    assert!(open.iter().any(|(id, _)| id.connection == ConnectionId(2)));
+    assert!([2, 3].iter().all(|waiter| open.iter().any(|(id, _)| id.connection == ConnectionId(*waiter))));
+}
+
+#[test]
+fn a_first_write_waits_for_an_earlier_one_whose_socket_fills_only_later() {
+    let mut bench = Bench::new();
+    let (mut relayed, mut successor) = (bench.connect(1), bench.connect(1));
+    let arrival = bench.clients.arrivals.begin(DiskId(1));
+    for guest in [&mut relayed, &mut successor] {
+        ask(guest, Command::Write, 0, 4096);
+        assert!(bench.inputs().is_empty());
+    }
+    (0..140).for_each(|_| ask(&mut relayed, Command::Trim, 0, 4096));
+    drop(arrival);
+    assert!(bench.requests().iter().all(|(id, _)| id.connection == ConnectionId(0)));
+    drop(relayed);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }, Input::Request { .. }]));
 }
 
 #[test]
