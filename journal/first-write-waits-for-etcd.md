@@ -8,7 +8,7 @@
 
 **Test.** `first-write-waits-for-etcd`.
 
-**Cost.** It let [a ghost write land](ghost-write-past-idle-connection.md), so a shared count now lasts only until a writer hangs up.
+**Cost.** It let [a ghost write land](ghost-write-past-idle-connection.md), so a count is now shared only within one client, and only until a writer hangs up.
 
 **What is left, and why it must be.** A guest that has only read waits at its first write. Say its VM ran on host B, which was paused with the VM's write in it, and the VM was started again on A. Only the count tells B
 that the write is a ghost. If A acknowledged a write without it, B could wake once etcd is back, take the disk over, and put the old write on top. A can't warn B, since it doesn't know of B. Counting at the handshake would

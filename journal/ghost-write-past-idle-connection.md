@@ -1,4 +1,4 @@
-# A ghost write landed past an idle connection (open while the first writer stays connected)
+# A ghost write landed past an idle connection (open behind a shared relay)
 
 **How it showed.** A migration's source and destination were connected to one host, and the source made its first write. It was killed, and started again on a second host, which was paused with the
 guest's write in it. The destination then took over, and wrote. The second host woke, took the disk over, and put its older write on top. The simulator found it, as seed 3287 at 939ecf8, when
@@ -15,6 +15,15 @@ The daemon closes the connections that have hung up before it passes a first wri
 
 **Cost.** One more swap for such a first write. While etcd is down it waits, like that of any guest that has only read.
 
-**What is left.** The first writer may still seem connected: it has migrated away and not yet ended, or it died unseen over TCP or behind a relay. The log then sees what it sees of one guest with two connections, whose
-second must write without etcd. The ghost lands if its own host also misses its client's hang-up until the takeover is done. `no_ghost_write_lands_while_the_first_writer_…` is expected to fail.
-A count for every first write would close this, and bring back the wait for etcd. Sharing a count only among the connections of one process, on the Unix socket, has not been tried.
+## While the first writer stays connected
+
+**Cause.** The first writer may still seem connected: it has migrated away and not yet ended, or it died unseen over TCP or behind a relay. The ghost then landed if its own host also missed its client's hang-up until the takeover was done.
+
+**Fix.** The daemon tells the log which connections are one [client's](paused-relay-overwrites.md), and a count stands only for those of the client that waits for it.
+
+**Test.** `no_ghost_write_lands_on_another_client_…`.
+
+**Cost.** Another process's first write needs a swap of its own, and so waits while etcd is down.
+
+**What is left.** Guests that share a relay pass for one client. The host then sees exactly what it sees of one guest with two connections, whose second must write without etcd (P44). Only etcd can warn the ghost's host, so
+no fix keeps both promises. A count for every first write would keep P16, and bring back [the wait for etcd](first-write-waits-for-etcd.md). `no_ghost_write_lands_while_the_first_writer_…` is expected to fail.

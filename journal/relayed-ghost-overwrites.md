@@ -1,4 +1,4 @@
-# Behind a relay, a killed VM's writes landed on its restart's (open if the relay is paused)
+# Behind a relay, a killed VM's writes landed on its restart's (open if both use one relay, and it is slow)
 
 **How it showed.** A VM reached the Unix socket through a relay, by its pinned name. It had 8 MiB of writes in flight while a peer was paused, was killed, and was started again on the same host. The new VM's
 acknowledged and flushed write then read back as the dead one's data (P16, P4). `socat UNIX-LISTEN:…,fork` shows it too. The guide warns of relays only for plain names. A tester of the clients found it.
@@ -15,5 +15,15 @@ Closing the older connection was rejected. It would cut off a live client that o
 
 **Cost.** A connection that comes while another of its disk is behind waits with its first write: for 1 s if that one falls idle, or else for as long as 16 MiB take to write.
 
-**What is left.** The host doesn't know that a relay holds writes if the relay is paused or slow, if the host has not yet read far enough to run out of room, or if they lie behind reads that wait. It can also hold more than 16 MiB.
-A paused relay's connection looks exactly like an idle one of a multi-conn client, so only giving up multi-conn for disks would cover all. `known_issues/paused-relay-overwrites` is expected to fail.
+## What is left
+
+The host doesn't know that a relay holds writes if the relay is paused or slow, if the host has not yet read far enough to run out of room, or if they lie behind reads that wait. It can also hold more than 16 MiB.
+That [no longer matters](paused-relay-overwrites.md) unless the successor passes for the same client. `known_issues/shared-relay-overwrites` is expected to fail.
+
+No fix can keep both P16 and P17 there. Take one process with connections A and B. A writes, then B writes and is answered, and then A writes the same block.
+
+- If the process is a guest with two connections, A's second write is the latest. It must be carried out (P17, P4).
+- If it is a relay that has held that write since its client died, and B is the restart, it must not be (P16).
+
+The host gets the same bytes from the same process at the same times. A server can't ask an NBD client anything, and the relay reads whatever it is sent. So the host does the same in both cases.
+It could close A in both, as over TCP. But a guest that spreads its writes over its connections would then lose one at each turn, which ends multi-conn for disks. A relay's forks look like the jobs of fio in the same way.

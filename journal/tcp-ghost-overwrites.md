@@ -7,7 +7,7 @@ acknowledged write then read back as the dead one's data. A tester of the client
 
 **Fix.** Nothing shows that a TCP client is still alive: NBD has no probe, and the kernel answers keep-alives for a dead process that has unsent data. So a TCP connection is treated like another host. Once another
 connection of its disk has begun to write, it is closed if it has open writes, or else at its next write. It can still read. Its own first write makes the others' next writes count as first ones, so
-a migration's source that is resumed on the same host drops it too. The second connection of one client can't be told from a successor, so disks no longer offer `CAN_MULTI_CONN` over TCP.
+a migration's source that is resumed on the same host drops it too. ([It now has to reconnect for that.](paused-relay-overwrites.md)) The second connection of one client can't be told from a successor, so disks no longer offer `CAN_MULTI_CONN` over TCP.
 
 **Test.** `killed-tcp-client-writes-late` and `tcp-ghost-overwrites`. In `daemon/clients/tests.rs`, `a_tcp_client_that_may_have_died_unseen_…` sends no hang-up at all.
 

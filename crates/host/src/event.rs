@@ -3,7 +3,7 @@
 use crate::Message;
 use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
 use blockpool_log::{
-    ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
+    ClientId, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
 
 #[derive(Clone, Debug)]
@@ -17,6 +17,7 @@ pub enum Export {
 pub enum Input {
     Connect {
         connection: ConnectionId,
+        client: ClientId,
         export: Export,
     },
     /// Before a connection's first write, the driver must look for hung-up connections of the same disk, and

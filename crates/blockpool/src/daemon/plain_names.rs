@@ -21,7 +21,7 @@ const PRUNE_EVERY: Duration = Duration::from_secs(60);
 const IS_FORK: u64 = 0x40;
 
 /// A client's process. Its start tells it from a later one with the same number.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Process {
     pid: i32,
     start_ticks: u64,
@@ -43,6 +43,13 @@ impl Process {
         let first = socket.peer_cred().ok().and_then(|peer| Stat::of(peer.pid()?));
         let original = |child: &Stat| Stat::of(child.parent).filter(|it| child.is_fork && it.program == child.program);
         std::iter::successors(first, original).map(|stat| stat.process).collect()
+    }
+}
+
+#[cfg(test)]
+impl Process {
+    pub fn numbered(pid: i32) -> Process {
+        Process { pid, start_ticks: 0 }
     }
 }
 

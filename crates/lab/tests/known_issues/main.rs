@@ -128,7 +128,8 @@ scripts! {
     goodbye_write_lands_late, [], Fixed;
     tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Fixed;
-    paused_relay_overwrites, [], Open("has overwritten: [1-9]");
+    paused_relay_overwrites, [], Fixed;
+    shared_relay_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Fixed;

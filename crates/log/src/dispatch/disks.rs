@@ -1,6 +1,6 @@
 //! The disks that a host has something to do with, and which of them need a step.
 
-use crate::interface::client::ConnectionId;
+use crate::interface::client::{ClientId, ConnectionId};
 use crate::policy::backpressure::memory::Memory;
 use crate::safety::disk::Disk;
 use crate::safety::metadata::record::{Record, Revised};
@@ -90,10 +90,10 @@ impl Disks {
     }
 
     /// `at_handshake` is the record of a disk that has been added.
-    pub fn connect(&mut self, connection: ConnectionId, at_handshake: &Record) {
+    pub fn connect(&mut self, connection: ConnectionId, client: ClientId, at_handshake: &Record) {
         self.by_connection.insert(connection, at_handshake.id);
         if let Some(disk) = self.touch(at_handshake.id) {
-            disk.connect(connection, at_handshake);
+            disk.connect(connection, client, at_handshake);
         }
     }
 

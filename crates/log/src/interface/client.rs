@@ -12,6 +12,10 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+/// The same for connections that may be one guest's (R10).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub u64);
+
 /// `cookie` is the driver's own, and only comes back in the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestId {

@@ -4,7 +4,7 @@ use crate::redo_log::ask;
 use crate::rig::Rig;
 use crate::{MEMORY, READ, write};
 use blockpool_block::{BLOCK_BYTES, DiskId};
-use blockpool_log::{ConnectionId, Reply, Request};
+use blockpool_log::{ClientId, ConnectionId, Reply, Request};
 
 fn fill_first_block(byte: u8) -> Request {
     Request::Write { offset: 0, data: vec![byte; BLOCK_BYTES].into() }
@@ -51,6 +51,16 @@ fn no_ghost_write_lands_if_the_writer_hangs_up_before_its_count_is_confirmed() {
     restart_twice(&mut rig, disk, destination);
 }
 
+#[test]
+fn no_ghost_write_lands_on_another_client_than_the_one_that_was_counted() {
+    let mut rig = Rig::new(3, MEMORY);
+    let disk = rig.create("desktop");
+    let [source, destination] = [1, 2].map(|client| rig.connect_as(ClientId(client), 0, disk));
+    ask(&mut rig, 0, source, fill_first_block(1));
+    restart_twice(&mut rig, disk, destination);
+}
+
+/// Both guests come through one relay, so they pass for one client.
 #[test]
 #[should_panic(expected = "a ghost write has landed")]
 fn no_ghost_write_lands_while_the_first_writer_stays_connected() {

@@ -4,7 +4,7 @@ use super::{Cluster, Event};
 use crate::queue::{MICROSECOND, Nanos};
 use blockpool_block::{DiskId, Incarnation};
 use blockpool_host::{Export, Input};
-use blockpool_log::{ConnectionId, Request};
+use blockpool_log::{ClientId, ConnectionId, Request};
 
 const SOCKET_LATENCY: Nanos = 20 * MICROSECOND;
 
@@ -27,7 +27,8 @@ impl Cluster {
         if let Some(process) = self.process(host) {
             process.connections.insert(connection, Connection { disk, has_written: false, is_hung_up: false });
         }
-        self.tell(host, Input::Connect { connection, export });
+        // As behind one relay, the host can't tell the guests apart.
+        self.tell(host, Input::Connect { connection, client: ClientId(0), export });
         connection
     }
 

@@ -3,11 +3,11 @@
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
-use crate::daemon::plain_names::{Binding, Stage};
+use crate::daemon::plain_names::{Binding, Process, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
-use blockpool_log::ConnectionId;
+use blockpool_log::{ClientId, ConnectionId};
 use std::io;
 use std::time::Duration;
 
@@ -52,6 +52,9 @@ pub struct Connection {
     pub disk: Option<DiskId>,
     /// The export's own volume, that of a clone's image, and a disk's redo log.
     pub volumes: Vec<Volume>,
+    pub client: ClientId,
+    /// Those at the other end, if they can be seen.
+    processes: Vec<Process>,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
@@ -65,9 +68,9 @@ pub struct Connection {
     follows_another_host: bool,
     pub has_begun_writing: bool,
     probe: Option<Probe>,
-    /// Another connection has begun to write, and this one's client may have died unseen (R10).
+    /// Another client has begun to write, and this one may have died unseen (R10).
     pub is_superseded: bool,
-    /// Until then, another connection's first write over TCP waits for this one's open writes.
+    /// Until then, another client's first write waits for this one's open writes.
     pub turn_ends: Time,
     pub first_write: Option<FirstWrite>,
     /// Until then a relay may still be passing on writes that had to wait.
@@ -92,6 +95,7 @@ impl Connection {
         transmission: Transmission,
         socket: Socket,
         mut binding: Option<Binding>,
+        processes: Vec<Process>,
     ) -> Connection {
         if let Some(binding) = &mut binding {
             binding.stage = Stage::Served;
@@ -110,6 +114,8 @@ impl Connection {
             export: own.name.clone(),
             disk: record.map(|record| record.id),
             volumes,
+            client: ClientId(transmission.id.0),
+            processes,
             transmission,
             socket,
             presence: Presence::Here,
@@ -130,6 +136,17 @@ impl Connection {
             overhead: Charge::default(),
             binding,
         }
+    }
+
+    /// Whether the two may be one guest's: both use the Unix socket, from one process or its forks, or from unseen ones.
+    pub fn shares_client_with(&self, other: &Connection) -> bool {
+        let are_unseen = self.processes.is_empty() && other.processes.is_empty();
+        let are_related = are_unseen || self.processes.iter().any(|process| other.processes.contains(process));
+        are_related && self.transmission.shows_hang_ups() && other.transmission.shows_hang_ups()
+    }
+
+    pub fn is_local_writer(&self) -> bool {
+        self.has_begun_writing && !self.is_superseded && self.transmission.shows_hang_ups()
     }
 
     pub fn has_hung_up(&self) -> bool {

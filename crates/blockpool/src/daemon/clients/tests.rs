@@ -18,17 +18,35 @@ struct Bench {
     buffers: Buffers,
     /// The disks' owner, as a handshake finds it.
     owner: Option<Incarnation>,
+    /// Those of the next client.
+    processes: Vec<Process>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let clients = Clients::new(ME, poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
-        Bench { clients, poller, buffers: Buffers::default(), owner: None }
+        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new() }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
         self.connect_with(disk, true)
+    }
+
+    fn connect_from(&mut self, pids: &[i32]) -> UnixStream {
+        self.processes = pids.iter().copied().map(Process::numbered).collect();
+        self.connect(1)
+    }
+
+    fn end_turns(&mut self) {
+        self.clients.connections.values_mut().for_each(|connection| connection.turn_ends = Time::default());
+    }
+
+    /// Answers the empty write by which a client is counted before it displaces another.
+    fn count_newcomer(&mut self) {
+        self.end_turns();
+        let [(id, log::Request::EmptyWrite)] = self.requests()[..] else { panic!("a first write has not waited") };
+        self.clients.handle_reply(id, Reply::Written);
     }
 
     /// Without `multi_conn`, it stands for a client over TCP.
@@ -44,7 +62,9 @@ impl Bench {
         let record = Record { owner: self.owner, ..record };
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
-        self.clients.add(ours, Negotiated { export, info, style }, None, &mut self.buffers).unwrap();
+        self.clients
+            .add(ours, Negotiated { export, info, style }, None, self.processes.clone(), &mut self.buffers)
+            .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
     }
 
@@ -257,12 +277,56 @@ fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
     let mut bench = Bench::new();
     let mut source = bench.connect(1);
     ask(&mut source, Command::Write, 0, 4096);
-    bench.requests();
+    let (id, _) = bench.requests().remove(0);
+    bench.clients.handle_reply(id, Reply::Written);
     let mut target = bench.connect_with(1, false);
     (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
+    bench.count_newcomer();
     bench.admit(&mut target);
+    // The source can't be told from a relay that has held a dead guest's write, so it has to reconnect.
+    ask(&mut source, Command::Write, 0, 4096);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }]));
+    let mut source = bench.connect(1);
+    bench.end_turns();
     ask(&mut source, Command::Write, 0, 4096);
     assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+}
+
+#[test]
+fn a_writer_goes_on_until_another_process_is_counted_and_then_only_reads() {
+    let mut bench = Bench::new();
+    let (mut old, mut idle) = (bench.connect_from(&[10]), bench.connect_from(&[10]));
+    ask(&mut old, Command::Write, 0, 4096);
+    let (id, _) = bench.requests().remove(0);
+    bench.clients.handle_reply(id, Reply::Written);
+    let mut relayed = bench.connect_from(&[20]);
+    ask(&mut relayed, Command::Write, 0, 4096);
+    assert!(matches!(bench.requests()[..], [(_, log::Request::EmptyWrite)]));
+    ask(&mut old, Command::Write, 0, 4096);
+    let [Input::Disconnect { connection: ConnectionId(2) }, Input::Request { id, .. }] = bench.inputs()[..] else {
+        panic!("a write may land on a resumed guest's")
+    };
+    bench.clients.handle_reply(id, Reply::Written);
+    let mut new = bench.connect_from(&[30]);
+    ask(&mut new, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    assert!(matches!(bench.requests()[..], [(RequestId { connection: ConnectionId(3), .. }, _)]));
+    for guest in [&mut old, &mut idle] {
+        ask(guest, Command::Read, 0, 4096);
+        assert_eq!(bench.serve_reads(), 1);
+        ask(guest, Command::Write, 0, 4096);
+        assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+    }
+}
+
+#[test]
+fn a_process_and_its_forks_write_side_by_side() {
+    let mut bench = Bench::new();
+    let mut guests = [&[11, 10][..], &[12, 10], &[10], &[10]].map(|pids| bench.connect_from(pids));
+    for _ in 0..2 {
+        guests.iter_mut().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+        assert_eq!(bench.requests().len(), guests.len());
+    }
 }
 
 #[test]

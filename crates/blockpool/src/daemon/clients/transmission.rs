@@ -22,7 +22,8 @@ const MAX_OUTBOX_PARTS: usize = 4096;
 const LEAN_QUEUE_LENGTH: usize = 16;
 /// Flushes carry no data, so no budget counts them, and none waits for room behind writes.
 const MAX_OPEN_FLUSHES: usize = 64;
-/// No piece has this key.
+/// No piece has these keys.
+const COUNT_COOKIE: u64 = u64::MAX - 1;
 const EMPTY_WRITE_COOKIE: u64 = u64::MAX;
 
 /// What all of a host's transmissions share.
@@ -86,12 +87,21 @@ struct Held {
     is_counted: bool,
 }
 
+/// How far the empty write of [`Transmission::seek_count`] has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Count {
+    Unsought,
+    Sought,
+    Done,
+}
+
 pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
     step: Step,
     may_write: bool,
+    count: Count,
     /// Until [`Transmission::release_writes`].
     held: Option<Held>,
     open: Slab<Open>,
@@ -118,6 +128,7 @@ impl Transmission {
             style,
             step: Step::Header,
             may_write: false,
+            count: Count::Unsought,
             held: (!info.multi_conn).then(Held::default),
             open: Slab::new(),
             pieces: Slab::new(),
@@ -132,6 +143,16 @@ impl Transmission {
 
     pub fn allow_writes(&mut self) {
         self.may_write = true;
+    }
+
+    /// Has the connection counted while its first write still waits, by an empty one. Says whether that is done (R10).
+    pub fn seek_count(&mut self, shared: &mut Shared) -> bool {
+        if self.count == Count::Unsought {
+            self.count = Count::Sought;
+            let id = RequestId { connection: self.id, cookie: COUNT_COOKIE };
+            shared.inputs.push_back(Input::Request { id, request: log::Request::EmptyWrite });
+        }
+        self.count == Count::Done
     }
 
     /// Its next write pauses as its first did.
@@ -270,6 +291,9 @@ impl Transmission {
 
     /// Fails if only hanging up can tell the client of an error.
     pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
+        if cookie == COUNT_COOKIE {
+            self.count = Count::Done;
+        }
         if let (EMPTY_WRITE_COOKIE, Some(held)) = (cookie, &mut self.held) {
             held.is_counted = true;
         }

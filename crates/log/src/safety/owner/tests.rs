@@ -2,7 +2,7 @@
 
 use super::commit::CommitQueue;
 use super::merge::{Base, MergeBases};
-use crate::interface::client::{ConnectionId, RequestId};
+use crate::interface::client::{ClientId, ConnectionId, RequestId};
 use crate::interface::ids::Epoch;
 use crate::interface::io::Io;
 use crate::interface::output::Output;
@@ -17,7 +17,7 @@ const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
 fn two_writes() -> (Io, ClientWrites, CommitQueue) {
     let (mut io, mut writes) = (Io::new(ME, Time::default(), 0), ClientWrites::default());
     let (connection, mut first_writes) = (ConnectionId(1), FirstWrites::default());
-    writes.connect(connection, 0, 0);
+    writes.connect(connection, ClientId(0), 0, 0);
     for cookie in 0..2 {
         writes.push(RequestId { connection, cookie }, io.serial(), 0, BLOCK_BYTES as u64, None);
     }

@@ -4,7 +4,7 @@
 //! counts each connection's first write, and a connection may write only if no other host was counted since its
 //! handshake (R10). No connection outlasts a reopen (R28).
 
-use crate::interface::client::{ConnectionId, Reply, RequestId};
+use crate::interface::client::{ClientId, ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::safety::metadata::record::{FirstWrites, Record};
@@ -91,6 +91,7 @@ struct Unanswered {
 }
 
 struct Connection {
+    client: ClientId,
     count_at_handshake: u64,
     reopen_token: u32,
     counted: bool,
@@ -123,9 +124,10 @@ impl ClientWrites {
         self.connections.len()
     }
 
-    pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64, reopen_token: u32) {
+    pub fn connect(&mut self, id: ConnectionId, client: ClientId, count_at_handshake: u64, reopen_token: u32) {
         let (counted, has_written, uncounted, unanswered) = Default::default();
-        let connection = Connection { count_at_handshake, reopen_token, counted, has_written, uncounted, unanswered };
+        let connection =
+            Connection { client, count_at_handshake, reopen_token, counted, has_written, uncounted, unanswered };
         self.connections.insert(id, connection);
     }
 
@@ -317,13 +319,16 @@ impl ClientWrites {
         self.connections.values().any(|connection| !connection.uncounted.is_empty())
     }
 
-    /// Adds a count to a proposal if a connection waits with its first write. It stands for all that are open, since it
-    /// follows their handshakes too. So a guest's other connections need no etcd for their first writes, until a writer
-    /// hangs up.
+    /// Adds a count to a proposal if a connection waits with its first write. It stands for all that its client has open,
+    /// since it follows their handshakes too. So a guest's other connections need no etcd for their first writes, until a
+    /// writer hangs up.
     pub fn count(&mut self, me: Incarnation, first_writes: &mut FirstWrites) {
         if self.need_counting() {
             first_writes.add(me);
-            self.counting = Some((first_writes.count, self.connections.keys().copied().collect()));
+            let waiting = self.connections.values().filter(|connection| !connection.uncounted.is_empty());
+            let clients: BTreeSet<_> = waiting.map(|connection| connection.client).collect();
+            let sharing = self.connections.iter().filter(|(_, connection)| clients.contains(&connection.client));
+            self.counting = Some((first_writes.count, sharing.map(|(id, _)| *id).collect()));
         }
     }
 
