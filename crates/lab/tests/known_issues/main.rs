@@ -142,7 +142,7 @@ scripts! {
     goodbye_beside_a_writer, [Namespaces], Fixed;
     dead_tcp_destination_on_one_host, [], Fixed;
     shutdown_loses_writes, [], Fixed;
-    first_write_cuts_off_shutdown, [], Open("that are missing: [1-9]");
+    first_write_cuts_off_shutdown, [], Fixed;
     twice_restarted_relay_overwrites, [], Fixed;
     relay_behind_goodbye_overwrites, [], Fixed;
     relay_overwrites_earlier_connection, [], Fixed;

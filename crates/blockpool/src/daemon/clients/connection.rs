@@ -193,6 +193,12 @@ impl Connection {
         self.pause == Pause::Goodbye && !(self.can_be_overtaken() && self.transmission.holds_writes())
     }
 
+    /// Its client has stopped sending but still listens, and writes that it is owed may be yet to come.
+    pub fn is_winding_down(&self) -> bool {
+        let may_write = self.pause == Pause::FirstWrite || self.lacks_room_to_write() || !self.has_said_goodbye();
+        may_write && self.socket.as_ref().is_some_and(|socket| socket.has_hung_up() && !socket.is_closed())
+    }
+
     /// It waits to be allowed to write, and is not known to have been abandoned.
     pub fn wants_to_write(&self) -> bool {
         self.pause == Pause::FirstWrite && self.presence != Presence::Gone

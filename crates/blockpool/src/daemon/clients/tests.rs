@@ -451,6 +451,32 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
 }
 
 #[test]
+fn a_first_write_lets_its_clients_other_connections_finish_their_goodbyes() {
+    for (has_written, both_leave) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut bench = Bench::new();
+        let mut guests = [bench.connect(1), bench.connect(1)];
+        // Beyond its budget, so that its goodbye is not taken at once.
+        (0..140).for_each(|_| ask(&mut guests[0], Command::Trim, 0, 4096));
+        let mut inputs = if has_written { bench.inputs() } else { Vec::new() };
+        ask(&mut guests[1], Command::Write, 0, 4096);
+        for guest in &mut guests[..=usize::from(both_leave)] {
+            ask(guest, Command::Disconnect, 0, 0);
+            guest.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        let mut writers = Vec::new();
+        for _ in 0..10 {
+            inputs.extend(bench.inputs());
+            for input in inputs.drain(..) {
+                let Input::Request { id, .. } = input else { continue };
+                writers.push(id.connection.0);
+                bench.clients.handle_reply(id, Reply::Written);
+            }
+        }
+        assert_eq!(writers, [vec![0; 140], vec![1]].concat());
+    }
+}
+
+#[test]
 fn first_writes_on_another_hosts_disk_outlive_a_goodbye_only_while_their_client_listens() {
     for (multi_conn, owner) in [(true, ME), (true, Incarnation::LOST), (false, Incarnation::LOST)] {
         for listens in [false, true] {

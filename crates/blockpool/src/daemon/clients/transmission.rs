@@ -145,6 +145,10 @@ impl Transmission {
         self.may_write = true;
     }
 
+    pub fn may_write(&self) -> bool {
+        self.may_write
+    }
+
     /// Has the connection counted while its first write still waits, by an empty one. Says whether that is done (R10).
     pub fn seek_count(&mut self, shared: &mut Shared) -> bool {
         if self.count == Count::Unsought {
