@@ -67,6 +67,8 @@ pub struct Connection {
     /// At its handshake, another host owned its disk or had been the last to be counted (R10).
     follows_another_host: bool,
     pub has_begun_writing: bool,
+    /// It may write, and has yet to displace the other clients at the Unix socket.
+    pub is_displacing: bool,
     probe: Option<Probe>,
     /// Another client has begun to write, and this one may have died unseen (R10).
     pub is_superseded: bool,
@@ -123,6 +125,7 @@ impl Connection {
             is_beside_writer: false,
             follows_another_host: writing_hosts.any(|host| host != me),
             has_begun_writing: false,
+            is_displacing: false,
             probe: None,
             is_superseded: false,
             turn_ends: Time::default(),

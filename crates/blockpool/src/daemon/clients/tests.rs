@@ -274,22 +274,30 @@ fn a_tcp_client_that_has_just_begun_to_write_is_closed_by_another_only_after_its
 
 #[test]
 fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
-    let mut bench = Bench::new();
-    let mut source = bench.connect(1);
-    ask(&mut source, Command::Write, 0, 4096);
-    let (id, _) = bench.requests().remove(0);
-    bench.clients.handle_reply(id, Reply::Written);
-    let mut target = bench.connect_with(1, false);
-    (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
-    bench.count_newcomer();
-    bench.admit(&mut target);
-    // The source can't be told from a relay that has held a dead guest's write, so it has to reconnect.
-    ask(&mut source, Command::Write, 0, 4096);
-    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }]));
-    let mut source = bench.connect(1);
-    bench.end_turns();
-    ask(&mut source, Command::Write, 0, 4096);
-    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+    for has_shown_life in [false, true] {
+        let mut bench = Bench::new();
+        let mut source = bench.connect(1);
+        ask(&mut source, Command::Write, 0, 4096);
+        let (id, _) = bench.requests().remove(0);
+        bench.clients.handle_reply(id, Reply::Written);
+        let mut target = bench.connect_with(1, false);
+        (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
+        if has_shown_life {
+            bench.admit(&mut target);
+            // The source can't be told from a relay that has held a dead guest's write, so it has to reconnect.
+            ask(&mut source, Command::Write, 0, 4096);
+            assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }]));
+            source = bench.connect(1);
+        } else {
+            bench.count();
+        }
+        bench.end_turns();
+        ask(&mut source, Command::Write, 0, 4096);
+        assert!(matches!(
+            bench.inputs()[..],
+            [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]
+        ));
+    }
 }
 
 #[test]

@@ -174,6 +174,10 @@ impl Transmission {
         self.held.as_ref().is_some_and(|held| held.is_counted)
     }
 
+    pub fn is_holding(&self) -> bool {
+        self.held.is_some()
+    }
+
     pub fn holds_writes(&self) -> bool {
         self.held.as_ref().is_some_and(|held| !held.writes.is_empty())
     }
