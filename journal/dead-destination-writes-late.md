@@ -18,7 +18,7 @@ several connections on a host, each is also checked for a hang-up before its req
 **Cause.** The hang-up may not arrive: a FIN waits behind data that the host has no room for, and a machine that dies sends none. The destination's host then couldn't tell this from a migration that succeeds.
 In both, the source has written since the destination's handshake, and is still connected.
 
-**Fix** (R10). The host holds a TCP connection's first writes, and sends an empty write in their place. Its answer means that the connection is counted, and that no earlier owner can commit a write. The count alone
+**Fix** (R10). The host holds a TCP connection's first writes [if another client could overtake them](first-write-before-a-close-is-lost.md), and sends an empty write in their place. Its answer means that the connection is counted, and that no earlier owner can commit a write. The count alone
 would not do, since the source's host goes on committing until its peers are sealed. The writes are released when the client's kernel acknowledges a byte that was sent after that. If no reply is on its way, the host sends
 the first two bytes of the next one, which are always the same. A source is resumed only after the destination's death, so its writes come after the count, and close the destination.
 
@@ -27,16 +27,23 @@ the first two bytes of the next one, which are always the same. A source is resu
 | Runs, or is paused | Acknowledges | Go on |
 | Was killed, even with unsent data | Answers new data with a reset. It does answer keep-alives, so those are no use | Are dropped |
 | Has lost its machine or its network | Is silent | Wait, until TCP gives up or another writer comes |
-| Has a full receive window | Acknowledges once the client reads | Wait until then |
+| Has a full receive window | Acknowledges once the client reads | Wait until then, or [for 10 s](blocking-client-waits-for-ever.md) if more are behind them |
 | Has said goodbye | | Go on, [unless another client could overtake them](goodbye-write-lands-late.md) |
 
-Two other ways were rejected. Closing the connection once it is counted, so that a live client sends its write again, needs a second count with the same gap. An urgent byte would leave NBD's stream alone,
+An urgent byte was rejected. It would leave NBD's stream alone,
 but a middlebox that clears the flag would put it there.
 
 **Test.** `dead-tcp-destination-writes-late` and `dead-tcp-destination-sends-no-fin`. `first-writes-over-tcp` has QEMU and libnbd, with TLS and without.
 
 **Cost.** One round trip to the client for a TCP connection's first write. The two bytes go in two segments, since Linux delays the acknowledgement of one. A client that doesn't read them meanwhile may still take a delayed
-acknowledgement's 40 to 200 ms. With structured replies, the reply that they begin is a structured one, even for a write. A client that leaves its receive window full, and reads only after its first write is sent, now waits for ever.
+acknowledgement's 40 to 200 ms. With structured replies, the reply that they begin is a structured one, even for a write.
 
 **What is left.** A relay's kernel acknowledges for a dead client. The host drops the writes if the relay's hang-up has arrived by then, but that too can be stuck behind data. NBD has no request that a server can
-make of a client, so until it hangs up, such a relay sends exactly what it would for a live client. `relayed-destination-writes-late` is expected to fail.
+make of a client, so until it hangs up, such a relay sends exactly what it would for a live client. So the host must treat a live destination behind a relay, or one that may be, as it treats the dead one.
+
+**An attempt.** The one thing that a relay can't do for a dead client is to reconnect and send the write again. So a TCP connection whose handshake named another host was closed once it had been counted. Its next handshake follows that count, so
+the source can then write only by a later count, which closes the destination. That cured `relayed-destination-writes-late`. But it fails the first write of every client over TCP that doesn't reconnect, such as qemu-img, whenever the disk
+was last written elsewhere, and `first-writes-over-tcp` failed. It was undone. For a relay at the Unix socket it would have to close every client after every move.
+
+**The fix to try.** Close the connection only if the disk has been written since its handshake, as in a migration, where QEMU reconnects. The handshake would have to learn the owner's latest version, and the takeover compare it.
+`relayed-destination-writes-late` is expected to fail.

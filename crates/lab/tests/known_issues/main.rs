@@ -149,8 +149,10 @@ scripts! {
     first_writes_queue_without_end, [], Fixed;
     crowd_closes_slow_reader, [], Fixed;
     forwarded_read_starves, [Fuse], Fixed;
-    first_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
-    blocking_client_waits_for_ever, [], Open("waits for the client to read");
+    first_write_before_a_close_is_lost, [Namespaces], Fixed;
+    moved_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
+    blocking_client_waits_for_ever, [], Fixed;
+    moved_blocking_client_waits, [], Fixed;
     reopen_hangs_on_full_array, [Fuse], Open("exits with 124, and a drain with 124");
     long_read_waits_for_a_write, [], Fixed;
     replaced_daemon_hides_clients, [], Fixed;

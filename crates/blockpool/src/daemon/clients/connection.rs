@@ -17,6 +17,8 @@ const RECEIVE_BYTES: usize = 132 << 10;
 const LEAN_RECEIVE_BYTES: usize = 512;
 /// How long a relay is given to pass on what it holds, once there is room for it.
 const CATCHING_UP: Duration = Duration::from_secs(1);
+/// How long a client that can send no more is given to show a sign of life.
+const MUTUAL_WAIT: Duration = Duration::from_secs(10);
 
 /// What is known of the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,6 +174,9 @@ impl Connection {
         if has_waited && self.socket.as_ref().is_some_and(Socket::has_input) {
             self.behind_until = now + CATCHING_UP;
         }
+        if !self.transmission.shows_hang_ups() && self.can_be_overtaken() {
+            self.transmission.hold_writes();
+        }
         self.first_write = None;
         self.has_begun_writing = true;
         self.transmission.allow_writes();
@@ -193,7 +198,7 @@ impl Connection {
 
     /// Its client has said goodbye, and a new writer has to wait for the writes before that.
     pub fn is_owed_its_writes(&self) -> bool {
-        self.pause == Pause::Goodbye && !(self.can_be_overtaken() && self.transmission.holds_writes())
+        self.pause == Pause::Goodbye && !self.transmission.holds_writes()
     }
 
     /// Its client has stopped sending but still listens, and writes that it is owed may be yet to come.
@@ -299,7 +304,7 @@ impl Connection {
         }
         self.look_for_sign_of_life(shared)?;
         let has_shown_life = self.probe.is_some_and(|probe| probe.is_answered);
-        if self.has_said_goodbye() && (!self.can_be_overtaken() || has_shown_life && !self.has_given_up()) {
+        if self.has_said_goodbye() && has_shown_life && !self.has_given_up() {
             self.release_writes(shared);
         }
         self.count_overhead(shared);
@@ -312,7 +317,7 @@ impl Connection {
         let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
             return Ok(());
         };
-        let sent_bytes = socket.sent_bytes();
+        let (sent_bytes, lacks_room) = (socket.sent_bytes(), self.lacks_room_to_write());
         let probe = self.probe.get_or_insert_with(|| Probe { began: clock::now(), sent_bytes, is_answered: false });
         probe.is_answered = socket.acknowledged_bytes() > probe.sent_bytes;
         if probe.is_answered && !socket.has_hung_up() {
@@ -321,6 +326,13 @@ impl Connection {
             // A relay acknowledges for a dead client too, but may have passed its hang-up on.
             self.presence = Presence::Gone;
             self.take_unread(shared)?;
+        } else if !probe.is_answered && lacks_room && clock::now().since(probe.began) > MUTUAL_WAIT {
+            // It may read only once its write is sent. It has been counted, and now displaces the other writers,
+            // so its next connection needs no sign of life.
+            self.transmission.drop_held_writes();
+            return Err(io::Error::other(
+                "it takes no replies while its first write waits for that, and has to reconnect",
+            ));
         } else if sent_bytes == probe.sent_bytes && !self.has_unsent_replies() {
             // Linux delays the acknowledgement of one small segment by 40 ms or more, but not that of two.
             for _ in 0..2 {

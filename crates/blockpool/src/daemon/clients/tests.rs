@@ -29,6 +29,11 @@ impl Bench {
         Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new() }
     }
 
+    /// Another host owns the disks, so first writes over TCP need a sign of life.
+    fn after_move() -> Bench {
+        Bench { owner: Some(Incarnation::LOST), ..Bench::new() }
+    }
+
     fn connect(&mut self, disk: u64) -> UnixStream {
         self.connect_with(disk, true)
     }
@@ -239,7 +244,7 @@ fn a_first_write_waits_for_the_connections_to_its_disk_that_were_arriving_before
 #[test]
 fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_successor() {
     for has_written in [false, true] {
-        let mut bench = Bench::new();
+        let mut bench = Bench::after_move();
         let mut old = bench.connect_with(1, false);
         if has_written {
             ask(&mut old, Command::Write, 0, 4096);
@@ -258,7 +263,7 @@ fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_su
 
 #[test]
 fn a_tcp_client_that_has_just_begun_to_write_is_closed_by_another_only_after_its_turn() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::after_move();
     let mut first = bench.connect_with(1, false);
     ask(&mut first, Command::Write, 0, 4096);
     bench.count();
@@ -341,7 +346,7 @@ fn a_process_and_its_forks_write_side_by_side() {
 fn the_bytes_that_ask_for_a_sign_of_life_begin_whichever_reply_comes_next() {
     for style in [ReplyStyle::Simple, ReplyStyle::Structured] {
         for (command, offset) in [(Command::Flush, 0), (Command::Read, 0), (Command::Read, DISK_BYTES)] {
-            let mut bench = Bench::new();
+            let mut bench = Bench::after_move();
             let (mut guest, ours) = UnixStream::pair().unwrap();
             ours.set_nonblocking(true).unwrap();
             bench.add(ours.into(), 1, false, style);
@@ -364,7 +369,7 @@ fn the_bytes_that_ask_for_a_sign_of_life_begin_whichever_reply_comes_next() {
 #[test]
 fn held_writes_outlive_their_client_only_after_a_goodbye() {
     for (says_goodbye, is_counted) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut bench = Bench::new();
+        let mut bench = Bench::after_move();
         let mut guest = bench.connect_with(1, false);
         // Beyond its budget, so that it is not being read when it hangs up.
         (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
@@ -378,13 +383,29 @@ fn held_writes_outlive_their_client_only_after_a_goodbye() {
             drop(guest);
         }
         let requests = bench.inputs().into_iter().filter(|input| matches!(input, Input::Request { .. }));
-        assert_eq!(requests.count(), if says_goodbye { 128 } else { 0 });
+        assert_eq!(requests.count(), if says_goodbye && is_counted { 128 } else { 0 });
+    }
+}
+
+#[test]
+fn writes_over_tcp_that_nobody_can_overtake_are_not_held_and_outlive_their_client_only_after_a_goodbye() {
+    for says_goodbye in [false, true] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect_with(1, false);
+        (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+        (0..u8::from(says_goodbye)).for_each(|_| ask(&mut guest, Command::Disconnect, 0, 0));
+        let open = bench.requests();
+        assert_eq!(open.len(), 128);
+        drop(guest);
+        assert_eq!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]), !says_goodbye);
+        open.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
+        assert_eq!(bench.requests().len(), if says_goodbye { 12 } else { 0 });
     }
 }
 
 #[test]
 fn a_sign_of_life_stands_if_there_is_no_room_to_look_for_a_goodbye() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::after_move();
     let mut guest = bench.connect_with(1, false);
     (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
     bench.count();

@@ -129,7 +129,7 @@ impl Transmission {
             step: Step::Header,
             may_write: false,
             count: Count::Unsought,
-            held: (!info.multi_conn).then(Held::default),
+            held: None,
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
@@ -143,6 +143,10 @@ impl Transmission {
 
     pub fn allow_writes(&mut self) {
         self.may_write = true;
+    }
+
+    pub fn hold_writes(&mut self) {
+        self.held = Some(Held::default());
     }
 
     pub fn may_write(&self) -> bool {
@@ -184,6 +188,10 @@ impl Transmission {
 
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes
+    }
+
+    pub fn drop_held_writes(&mut self) {
+        self.held = None;
     }
 
     pub fn release_writes(&mut self, shared: &mut Shared) {
