@@ -4,7 +4,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
-| `daemon/clients/` | Behind a relay, a VM that is killed while its first write waits for an arriving connection may overwrite its restart's |
 | `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
 | A parting log | Its owner keeps its peers' leases, while a takeover from the file seals nobody. It could count a note after it has lost the disk (R23) |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |

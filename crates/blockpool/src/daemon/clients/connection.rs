@@ -3,11 +3,11 @@
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::daemon::clock;
-use crate::daemon::plain_names::{Binding, Stage};
+use crate::daemon::plain_names::{Binding, Process, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
-use blockpool_log::ConnectionId;
+use blockpool_log::{ClientId, ConnectionId};
 use std::io;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ const RECEIVE_BYTES: usize = 132 << 10;
 const LEAN_RECEIVE_BYTES: usize = 512;
 /// How long a relay is given to pass on what it holds, once there is room for it.
 const CATCHING_UP: Duration = Duration::from_secs(1);
+/// How long a client that can send no more is given to show a sign of life.
+const MUTUAL_WAIT: Duration = Duration::from_secs(10);
 
 /// What is known of the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,11 +39,24 @@ struct Probe {
     is_answered: bool,
 }
 
+/// A first write that waits, and what was ahead of it when it came (R10).
+pub struct FirstWrite {
+    /// First writes go in the order of these numbers, so no two wait for each other.
+    pub place: u64,
+    /// How many arrivals had begun.
+    pub arrivals: u64,
+    /// The connections that were behind, each with the bytes that it had written.
+    pub predecessors: Vec<(ConnectionId, u64)>,
+}
+
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
     /// The export's own volume, that of a clone's image, and a disk's redo log.
     pub volumes: Vec<Volume>,
+    pub client: ClientId,
+    /// Those at the other end, if they can be seen.
+    processes: Vec<Process>,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
     socket: Option<Socket>,
@@ -54,19 +69,16 @@ pub struct Connection {
     /// At its handshake, another host owned its disk or had been the last to be counted (R10).
     follows_another_host: bool,
     pub has_begun_writing: bool,
+    /// It may write, and has yet to displace the other clients at the Unix socket.
+    pub is_displacing: bool,
     probe: Option<Probe>,
-    /// Another connection has begun to write, and this one's client may have died unseen (R10).
+    /// Another client has begun to write, and this one may have died unseen (R10).
     pub is_superseded: bool,
-    /// Until then, another connection's first write over TCP waits for this one's open writes.
+    /// Until then, another client's first write waits for this one's open writes.
     pub turn_ends: Time,
-    /// While a first write waits, how many arrivals had begun when it came.
-    pub arrivals_before_write: Option<u64>,
-    /// Until then a relay may still be passing on writes that had to wait for room.
+    pub first_write: Option<FirstWrite>,
+    /// Until then a relay may still be passing on writes that had to wait.
     behind_until: Time,
-    /// Its disk's connections that were behind when this one came, each with the bytes that it had written by then.
-    pub predecessors: Vec<(ConnectionId, u64)>,
-    /// Its first write waits for the writes before another connection's goodbye.
-    pub awaits_owed_writes: bool,
     /// The client can no longer be written to.
     deaf: bool,
     /// Received, and not yet taken by the transmission.
@@ -87,6 +99,7 @@ impl Connection {
         transmission: Transmission,
         socket: Socket,
         mut binding: Option<Binding>,
+        processes: Vec<Process>,
     ) -> Connection {
         if let Some(binding) = &mut binding {
             binding.stage = Stage::Served;
@@ -105,6 +118,8 @@ impl Connection {
             export: own.name.clone(),
             disk: record.map(|record| record.id),
             volumes,
+            client: ClientId(transmission.id.0),
+            processes,
             transmission,
             socket,
             presence: Presence::Here,
@@ -112,13 +127,12 @@ impl Connection {
             is_beside_writer: false,
             follows_another_host: writing_hosts.any(|host| host != me),
             has_begun_writing: false,
+            is_displacing: false,
             probe: None,
             is_superseded: false,
             turn_ends: Time::default(),
-            arrivals_before_write: None,
+            first_write: None,
             behind_until: Time::default(),
-            predecessors: Vec::new(),
-            awaits_owed_writes: false,
             deaf: false,
             unread,
             pause,
@@ -129,25 +143,43 @@ impl Connection {
         }
     }
 
+    /// Whether the two may be one guest's: both use the Unix socket, from one process or its forks, or from unseen ones.
+    pub fn shares_client_with(&self, other: &Connection) -> bool {
+        let are_unseen = self.processes.is_empty() && other.processes.is_empty();
+        let are_related = are_unseen || self.processes.iter().any(|process| other.processes.contains(process));
+        are_related && self.transmission.shows_hang_ups() && other.transmission.shows_hang_ups()
+    }
+
+    pub fn is_local_writer(&self) -> bool {
+        self.has_begun_writing && !self.is_superseded && self.transmission.shows_hang_ups()
+    }
+
     pub fn has_hung_up(&self) -> bool {
         self.socket.as_ref().is_none_or(Socket::has_hung_up)
     }
 
-    /// Whether its client's hang-up could be stuck in a relay, behind writes that wait for room or for a predecessor (R10).
-    pub fn is_behind(&self, now: Time) -> bool {
-        self.transmission.shows_hang_ups() && (self.has_blocked_write() || now < self.behind_until)
+    /// Whether its client's hang-up could be stuck in a relay, behind writes that came before the first write at `place` (R10).
+    pub fn is_behind(&self, now: Time, place: u64) -> bool {
+        let is_queued_earlier = self.first_write.as_ref().is_some_and(|write| write.place < place);
+        self.transmission.shows_hang_ups()
+            && (is_queued_earlier || self.lacks_room_to_write() || now < self.behind_until)
     }
 
-    fn has_blocked_write(&self) -> bool {
-        match self.pause {
-            Pause::NeedsRoom => self.transmission.is_at_write(),
-            // With an empty socket nothing is stuck, and connections that come one by one must not queue without end.
-            Pause::FirstWrite => {
-                (self.awaits_owed_writes || !self.predecessors.is_empty())
-                    && self.socket.as_ref().is_some_and(Socket::has_input)
-            }
-            Pause::NeedsBytes | Pause::Goodbye => false,
+    fn lacks_room_to_write(&self) -> bool {
+        self.pause == Pause::NeedsRoom && self.transmission.is_at_write()
+    }
+
+    pub fn allow_writes(&mut self, now: Time, has_waited: bool) {
+        // With an empty socket nothing is stuck, and connections that come one by one must not queue without end.
+        if has_waited && self.socket.as_ref().is_some_and(Socket::has_input) {
+            self.behind_until = now + CATCHING_UP;
         }
+        if !self.transmission.shows_hang_ups() && self.can_be_overtaken() {
+            self.transmission.hold_writes();
+        }
+        self.first_write = None;
+        self.has_begun_writing = true;
+        self.transmission.allow_writes();
     }
 
     fn has_said_goodbye(&self) -> bool {
@@ -166,7 +198,13 @@ impl Connection {
 
     /// Its client has said goodbye, and a new writer has to wait for the writes before that.
     pub fn is_owed_its_writes(&self) -> bool {
-        self.pause == Pause::Goodbye && !(self.can_be_overtaken() && self.transmission.holds_writes())
+        self.pause == Pause::Goodbye && !self.transmission.holds_writes()
+    }
+
+    /// Its client has stopped sending but still listens, and writes that it is owed may be yet to come.
+    pub fn is_winding_down(&self) -> bool {
+        let may_write = self.pause == Pause::FirstWrite || self.lacks_room_to_write() || !self.has_said_goodbye();
+        may_write && self.socket.as_ref().is_some_and(|socket| socket.has_hung_up() && !socket.is_closed())
     }
 
     /// It waits to be allowed to write, and is not known to have been abandoned.
@@ -250,7 +288,7 @@ impl Connection {
     /// Sends replies, and takes the requests that they made room for.
     pub fn advance(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.send(shared);
-        if self.has_blocked_write() {
+        if self.lacks_room_to_write() {
             self.behind_until = clock::now() + CATCHING_UP;
         }
         while matches!(self.pause, Pause::NeedsRoom | Pause::FirstWrite) {
@@ -266,7 +304,7 @@ impl Connection {
         }
         self.look_for_sign_of_life(shared)?;
         let has_shown_life = self.probe.is_some_and(|probe| probe.is_answered);
-        if self.has_said_goodbye() && (!self.can_be_overtaken() || has_shown_life && !self.has_given_up()) {
+        if self.has_said_goodbye() && has_shown_life && !self.has_given_up() {
             self.release_writes(shared);
         }
         self.count_overhead(shared);
@@ -279,7 +317,7 @@ impl Connection {
         let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
             return Ok(());
         };
-        let sent_bytes = socket.sent_bytes();
+        let (sent_bytes, lacks_room) = (socket.sent_bytes(), self.lacks_room_to_write());
         let probe = self.probe.get_or_insert_with(|| Probe { began: clock::now(), sent_bytes, is_answered: false });
         probe.is_answered = socket.acknowledged_bytes() > probe.sent_bytes;
         if probe.is_answered && !socket.has_hung_up() {
@@ -288,6 +326,13 @@ impl Connection {
             // A relay acknowledges for a dead client too, but may have passed its hang-up on.
             self.presence = Presence::Gone;
             self.take_unread(shared)?;
+        } else if !probe.is_answered && lacks_room && clock::now().since(probe.began) > MUTUAL_WAIT {
+            // It may read only once its write is sent. It has been counted, and now displaces the other writers,
+            // so its next connection needs no sign of life.
+            self.transmission.drop_held_writes();
+            return Err(io::Error::other(
+                "it takes no replies while its first write waits for that, and has to reconnect",
+            ));
         } else if sent_bytes == probe.sent_bytes && !self.has_unsent_replies() {
             // Linux delays the acknowledgement of one small segment by 40 ms or more, but not that of two.
             for _ in 0..2 {

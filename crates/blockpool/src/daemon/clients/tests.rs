@@ -18,17 +18,40 @@ struct Bench {
     buffers: Buffers,
     /// The disks' owner, as a handshake finds it.
     owner: Option<Incarnation>,
+    /// Those of the next client.
+    processes: Vec<Process>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let clients = Clients::new(ME, poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
-        Bench { clients, poller, buffers: Buffers::default(), owner: None }
+        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new() }
+    }
+
+    /// Another host owns the disks, so first writes over TCP need a sign of life.
+    fn after_move() -> Bench {
+        Bench { owner: Some(Incarnation::LOST), ..Bench::new() }
     }
 
     fn connect(&mut self, disk: u64) -> UnixStream {
         self.connect_with(disk, true)
+    }
+
+    fn connect_from(&mut self, pids: &[i32]) -> UnixStream {
+        self.processes = pids.iter().copied().map(Process::numbered).collect();
+        self.connect(1)
+    }
+
+    fn end_turns(&mut self) {
+        self.clients.connections.values_mut().for_each(|connection| connection.turn_ends = Time::default());
+    }
+
+    /// Answers the empty write by which a client is counted before it displaces another.
+    fn count_newcomer(&mut self) {
+        self.end_turns();
+        let [(id, log::Request::EmptyWrite)] = self.requests()[..] else { panic!("a first write has not waited") };
+        self.clients.handle_reply(id, Reply::Written);
     }
 
     /// Without `multi_conn`, it stands for a client over TCP.
@@ -44,7 +67,9 @@ impl Bench {
         let record = Record { owner: self.owner, ..record };
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
-        self.clients.add(ours, Negotiated { export, info, style }, None, &mut self.buffers).unwrap();
+        self.clients
+            .add(ours, Negotiated { export, info, style }, None, self.processes.clone(), &mut self.buffers)
+            .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
     }
 
@@ -219,7 +244,7 @@ fn a_first_write_waits_for_the_connections_to_its_disk_that_were_arriving_before
 #[test]
 fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_successor() {
     for has_written in [false, true] {
-        let mut bench = Bench::new();
+        let mut bench = Bench::after_move();
         let mut old = bench.connect_with(1, false);
         if has_written {
             ask(&mut old, Command::Write, 0, 4096);
@@ -238,7 +263,7 @@ fn a_tcp_client_that_may_have_died_unseen_reads_on_but_never_writes_after_its_su
 
 #[test]
 fn a_tcp_client_that_has_just_begun_to_write_is_closed_by_another_only_after_its_turn() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::after_move();
     let mut first = bench.connect_with(1, false);
     ask(&mut first, Command::Write, 0, 4096);
     bench.count();
@@ -254,22 +279,74 @@ fn a_tcp_client_that_has_just_begun_to_write_is_closed_by_another_only_after_its
 
 #[test]
 fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
+    for has_shown_life in [false, true] {
+        let mut bench = Bench::new();
+        let mut source = bench.connect(1);
+        ask(&mut source, Command::Write, 0, 4096);
+        let (id, _) = bench.requests().remove(0);
+        bench.clients.handle_reply(id, Reply::Written);
+        let mut target = bench.connect_with(1, false);
+        (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
+        if has_shown_life {
+            bench.admit(&mut target);
+            // The source can't be told from a relay that has held a dead guest's write, so it has to reconnect.
+            ask(&mut source, Command::Write, 0, 4096);
+            assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }]));
+            source = bench.connect(1);
+        } else {
+            bench.count();
+        }
+        bench.end_turns();
+        ask(&mut source, Command::Write, 0, 4096);
+        assert!(matches!(
+            bench.inputs()[..],
+            [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]
+        ));
+    }
+}
+
+#[test]
+fn a_writer_goes_on_until_another_process_is_counted_and_then_only_reads() {
     let mut bench = Bench::new();
-    let mut source = bench.connect(1);
-    ask(&mut source, Command::Write, 0, 4096);
-    bench.requests();
-    let mut target = bench.connect_with(1, false);
-    (0..140).for_each(|_| ask(&mut target, Command::Trim, 0, 4096));
-    bench.admit(&mut target);
-    ask(&mut source, Command::Write, 0, 4096);
-    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+    let (mut old, mut idle) = (bench.connect_from(&[10]), bench.connect_from(&[10]));
+    ask(&mut old, Command::Write, 0, 4096);
+    let (id, _) = bench.requests().remove(0);
+    bench.clients.handle_reply(id, Reply::Written);
+    let mut relayed = bench.connect_from(&[20]);
+    ask(&mut relayed, Command::Write, 0, 4096);
+    assert!(matches!(bench.requests()[..], [(_, log::Request::EmptyWrite)]));
+    ask(&mut old, Command::Write, 0, 4096);
+    let [Input::Disconnect { connection: ConnectionId(2) }, Input::Request { id, .. }] = bench.inputs()[..] else {
+        panic!("a write may land on a resumed guest's")
+    };
+    bench.clients.handle_reply(id, Reply::Written);
+    let mut new = bench.connect_from(&[30]);
+    ask(&mut new, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    assert!(matches!(bench.requests()[..], [(RequestId { connection: ConnectionId(3), .. }, _)]));
+    for guest in [&mut old, &mut idle] {
+        ask(guest, Command::Read, 0, 4096);
+        assert_eq!(bench.serve_reads(), 1);
+        ask(guest, Command::Write, 0, 4096);
+        assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+    }
+}
+
+#[test]
+fn a_process_and_its_forks_write_side_by_side() {
+    let mut bench = Bench::new();
+    let mut guests = [&[11, 10][..], &[12, 10], &[10], &[10]].map(|pids| bench.connect_from(pids));
+    for _ in 0..2 {
+        guests.iter_mut().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+        assert_eq!(bench.requests().len(), guests.len());
+    }
 }
 
 #[test]
 fn the_bytes_that_ask_for_a_sign_of_life_begin_whichever_reply_comes_next() {
     for style in [ReplyStyle::Simple, ReplyStyle::Structured] {
         for (command, offset) in [(Command::Flush, 0), (Command::Read, 0), (Command::Read, DISK_BYTES)] {
-            let mut bench = Bench::new();
+            let mut bench = Bench::after_move();
             let (mut guest, ours) = UnixStream::pair().unwrap();
             ours.set_nonblocking(true).unwrap();
             bench.add(ours.into(), 1, false, style);
@@ -292,7 +369,7 @@ fn the_bytes_that_ask_for_a_sign_of_life_begin_whichever_reply_comes_next() {
 #[test]
 fn held_writes_outlive_their_client_only_after_a_goodbye() {
     for (says_goodbye, is_counted) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut bench = Bench::new();
+        let mut bench = Bench::after_move();
         let mut guest = bench.connect_with(1, false);
         // Beyond its budget, so that it is not being read when it hangs up.
         (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
@@ -306,13 +383,29 @@ fn held_writes_outlive_their_client_only_after_a_goodbye() {
             drop(guest);
         }
         let requests = bench.inputs().into_iter().filter(|input| matches!(input, Input::Request { .. }));
-        assert_eq!(requests.count(), if says_goodbye { 128 } else { 0 });
+        assert_eq!(requests.count(), if says_goodbye && is_counted { 128 } else { 0 });
+    }
+}
+
+#[test]
+fn writes_over_tcp_that_nobody_can_overtake_are_not_held_and_outlive_their_client_only_after_a_goodbye() {
+    for says_goodbye in [false, true] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect_with(1, false);
+        (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+        (0..u8::from(says_goodbye)).for_each(|_| ask(&mut guest, Command::Disconnect, 0, 0));
+        let open = bench.requests();
+        assert_eq!(open.len(), 128);
+        drop(guest);
+        assert_eq!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]), !says_goodbye);
+        open.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
+        assert_eq!(bench.requests().len(), if says_goodbye { 12 } else { 0 });
     }
 }
 
 #[test]
 fn a_sign_of_life_stands_if_there_is_no_room_to_look_for_a_goodbye() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::after_move();
     let mut guest = bench.connect_with(1, false);
     (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
     bench.count();
@@ -387,6 +480,32 @@ fn a_goodbye_keeps_its_open_write_and_the_next_writer_waits_for_it() {
 }
 
 #[test]
+fn a_first_write_lets_its_clients_other_connections_finish_their_goodbyes() {
+    for (has_written, both_leave) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut bench = Bench::new();
+        let mut guests = [bench.connect(1), bench.connect(1)];
+        // Beyond its budget, so that its goodbye is not taken at once.
+        (0..140).for_each(|_| ask(&mut guests[0], Command::Trim, 0, 4096));
+        let mut inputs = if has_written { bench.inputs() } else { Vec::new() };
+        ask(&mut guests[1], Command::Write, 0, 4096);
+        for guest in &mut guests[..=usize::from(both_leave)] {
+            ask(guest, Command::Disconnect, 0, 0);
+            guest.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        let mut writers = Vec::new();
+        for _ in 0..10 {
+            inputs.extend(bench.inputs());
+            for input in inputs.drain(..) {
+                let Input::Request { id, .. } = input else { continue };
+                writers.push(id.connection.0);
+                bench.clients.handle_reply(id, Reply::Written);
+            }
+        }
+        assert_eq!(writers, [vec![0; 140], vec![1]].concat());
+    }
+}
+
+#[test]
 fn first_writes_on_another_hosts_disk_outlive_a_goodbye_only_while_their_client_listens() {
     for (multi_conn, owner) in [(true, ME), (true, Incarnation::LOST), (false, Incarnation::LOST)] {
         for listens in [false, true] {
@@ -422,22 +541,41 @@ fn writes_before_a_goodbye_are_not_taken_beside_a_writer_once_their_client_has_e
 }
 
 #[test]
-fn a_first_write_waits_only_for_a_connection_that_was_behind_when_it_came_and_not_for_ever() {
+fn a_first_write_waits_only_for_a_connection_that_is_behind_when_it_comes_and_not_for_ever() {
     let mut bench = Bench::new();
-    let (mut busy, mut sibling) = (bench.connect(1), bench.connect(1));
-    (0..140).for_each(|_| ask(&mut busy, Command::Trim, 0, 4096));
+    let (mut busy, mut sibling, mut early) = (bench.connect(1), bench.connect(1), bench.connect(1));
+    ask(&mut busy, Command::Trim, 0, 4096);
     let mut open = bench.requests();
-    let mut late = bench.connect(1);
-    ask(&mut late, Command::Write, 0, 4096);
     ask(&mut sibling, Command::Write, 0, 4096);
     assert!(matches!(bench.requests()[..], [(RequestId { connection: ConnectionId(1), .. }, _)]));
+    (0..140).for_each(|_| ask(&mut busy, Command::Trim, 0, 4096));
+    open.extend(bench.requests());
+    let mut late = bench.connect(1);
+    [&mut early, &mut late].into_iter().for_each(|guest| ask(guest, Command::Write, 0, 4096));
+    assert!(bench.inputs().is_empty());
     for _ in 0..=RELAYED_BYTES / BLOCK_BYTES as u64 {
         assert!(open.iter().all(|(id, _)| id.connection == ConnectionId(0)));
         ask(&mut busy, Command::Trim, 0, 4096);
         bench.clients.handle_reply(open.remove(0).0, Reply::Written);
         open.extend(bench.requests());
     }
-    assert!(open.iter().any(|(id, _)| id.connection == ConnectionId(2)));
+    assert!([2, 3].iter().all(|waiter| open.iter().any(|(id, _)| id.connection == ConnectionId(*waiter))));
+}
+
+#[test]
+fn a_first_write_waits_for_an_earlier_one_whose_socket_fills_only_later() {
+    let mut bench = Bench::new();
+    let (mut relayed, mut successor) = (bench.connect(1), bench.connect(1));
+    let arrival = bench.clients.arrivals.begin(DiskId(1));
+    for guest in [&mut relayed, &mut successor] {
+        ask(guest, Command::Write, 0, 4096);
+        assert!(bench.inputs().is_empty());
+    }
+    (0..140).for_each(|_| ask(&mut relayed, Command::Trim, 0, 4096));
+    drop(arrival);
+    assert!(bench.requests().iter().all(|(id, _)| id.connection == ConnectionId(0)));
+    drop(relayed);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(0) }, Input::Request { .. }]));
 }
 
 #[test]
