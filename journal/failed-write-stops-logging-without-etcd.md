@@ -8,11 +8,13 @@ all those writes were lost, also those of another disk of that host whose files 
 **Cause.** Every failed write but a refused one counted as of unknown outcome, and spoiled the host's one session (`destage/session.rs`). The session was fenced at once, and the next one is not used until etcd has recorded it (R12). So no disk of that host was logged
 until etcd was back, while writes were acknowledged as ever.
 
-**Fix.** It has two parts.
+**Fix.** It has three parts.
 
 - On files, the writer process answers a write only if that can't land any more (R31), so fencing the session proved nothing more. Such an error, and one from before the write was sent, is now `ArrayError::Ended`. The session is kept, and
   the owners check their redo logs as they would in a new one (R25).
 - After any other failure, the host asks etcd a question before it gives the session up. Until that is answered, it writes the other volumes through the old session, and not the one in doubt.
+- A failed flush leaves no write that could still land. It needed a new session only because Linux reports a lost write once, so that a later flush could pass for the earlier writes too. If etcd fails that
+  question, the owner now waits until it has no round on the redo log, and has the array forget the failure (`ArrayOp::ForgetFailedFlush`). The next round writes everything again, as it would in a new session.
 
 **Cost.** A change of session takes one more request to etcd. While etcd is down, a host repeats that request.
 
@@ -20,7 +22,7 @@ until etcd was back, while writes were acknowledged as ever.
 
 | The array | Not logged until etcd is back |
 |---|---|
-| Fails a flush of a redo log, or fails a write to it because it can't be reached | That disk. No later flush of the session counts for the file (R31) |
+| Fails a write to a redo log because it can't be reached | That disk |
 | Fails a write that may still land, as with `EIO` on NFS. Or the writer process dies | Every disk of the host, since the session ends with the writer |
 
 The same holds for every disk of the host if etcd is full, and so answers without recording, or if it stops in the middle of a change of session.
@@ -29,4 +31,4 @@ The same holds for every disk of the host if etcd is full, and so answers withou
 if the array still fails. On NFS it also needs a spare writer process, and each takeover would have two to fence. The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later.
 That changes the protocol of fencing.
 
-**Tests.** `failed-write-stops-logging-without-etcd`, and `without_etcd_…` in `corners/failing_volumes.rs`. Two of those show what is left, and are expected to fail.
+**Tests.** `failed-write-stops-logging-without-etcd`, `failed-flush-stops-logging-without-etcd`, and `without_etcd_…` in `corners/failing_volumes.rs`. One of those shows what is left, and is expected to fail.

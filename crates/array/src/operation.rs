@@ -13,6 +13,7 @@ pub enum Operation {
     Write { session: SessionId, volume: Volume, offset: u64, bytes: Bytes },
     Discard { session: SessionId, volume: Volume, bytes: Range<u64>, mode: DiscardMode },
     Flush { session: SessionId, volume: Volume },
+    ForgetFailedFlush { session: SessionId, volume: VolumeId },
     SaveTrace { image: VolumeId, offset: u64, bytes: Bytes },
     Close { volume: Volume },
     OpenSession,
@@ -51,6 +52,7 @@ impl From<ArrayOp> for Operation {
                 Operation::Discard { session, volume, bytes: in_bytes(range), mode }
             }
             ArrayOp::Flush { session, volume } => Operation::Flush { session, volume },
+            ArrayOp::ForgetFailedFlush { session, volume } => Operation::ForgetFailedFlush { session, volume },
             ArrayOp::Close { volume } => Operation::Close { volume },
             ArrayOp::OpenSession => Operation::OpenSession,
             ArrayOp::Fence { session } => Operation::Fence { session },
@@ -84,6 +86,10 @@ impl Array {
                 self.discard(session, &volume, bytes, mode).await.map(done)
             }
             Operation::Flush { session, volume } => self.flush(session, &volume).await.map(done),
+            Operation::ForgetFailedFlush { session, volume } => {
+                self.forget_failed_flush(session, volume);
+                Ok(Outcome::Done)
+            }
             Operation::SaveTrace { image, offset, bytes } => {
                 let volume = Volume::boot_trace(image);
                 async {

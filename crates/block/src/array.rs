@@ -20,6 +20,8 @@ pub enum ArrayOp {
     Discard { session: SessionId, volume: Volume, range: BlockRange, mode: DiscardMode },
     /// Fails if the session was fenced, or may have lost a completed write.
     Flush { session: SessionId, volume: Volume },
+    /// Lets the session's flushes of the volume succeed again after one has failed. They then cover only later writes.
+    ForgetFailedFlush { session: SessionId, volume: VolumeId },
     /// Writes to the [`Volume::boot_trace`] of this image, and flushes it. That needs no session, since a late or torn
     /// write there costs only speed, and the op can reach no other volume.
     SaveTrace { image: VolumeId, start: BlockAddr, blocks: Vec<Block> },

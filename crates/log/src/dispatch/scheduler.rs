@@ -51,6 +51,9 @@ impl Scheduler {
         let now = shared.io.now();
         shared.array.timing.note_buffers(&shared.memory);
         self.review_passes(shared, disks);
+        for owner in disks.owners() {
+            owner.forget_failed_flush(shared);
+        }
         let another_hangs = self.passes.iter().any(|pass| pass.is_hung);
         let is_owned = |disk| disks.get(disk).and_then(Disk::owner).is_some();
         if self.renewal.is_allowed(now) && shared.array.session.wants_renewal(&mut shared.io, is_owned) {

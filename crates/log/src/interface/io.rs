@@ -15,6 +15,7 @@ pub(crate) enum Caller {
     /// Asks whether etcd could record another session.
     Renewal,
     Lingering(SessionId),
+    FailedFlush(DiskId, VolumeId, SessionId),
     Membership(Incarnation),
     Replicas(DiskId),
     Record(DiskId),

@@ -1,8 +1,10 @@
 //! Volumes whose writes keep failing, beside a sound one on the same host.
 
 use crate::rig::Rig;
+use crate::shutdown::array_has;
 use crate::{MEMORY, write};
 use blockpool_block::{ArrayError, DiskId};
+use blockpool_log::Record;
 use std::time::Duration;
 
 const FAILING_DISKS: u64 = 30;
@@ -96,14 +98,30 @@ fn without_etcd_a_failed_flush_holds_up_no_other_volume() {
     assert!(logged_without_etcd_after(|rig| rig.flushes_fail = true)[1]);
 }
 
-/// A known issue: only a new session can flush that volume again, and etcd must record it first.
 #[test]
-#[should_panic(expected = "the disk is not logged until etcd is back")]
 fn without_etcd_logging_goes_on_after_a_failed_flush() {
     assert!(logged_without_etcd_after(|rig| rig.flushes_fail = true)[0], "the disk is not logged until etcd is back");
 }
 
-/// A known issue, for the same reason. On NFS a write that may still land ends the writer process, and its session.
+#[test]
+fn without_etcd_what_a_failed_flush_has_dropped_is_written_again() {
+    let mut rig = Rig { volumes_hang: true, ..Rig::new(2, MEMORY) };
+    let disk = rig.create("desktop");
+    let client = rig.connect(0, disk);
+    rig.request(0, client, write(0));
+    rig.run(10);
+    (rig.etcd_calls_left, rig.flushes_fail) = (Some(0), true);
+    rig.request(0, client, write(1));
+    rig.run(10);
+    assert!(rig.cached.values().any(|is_dropped| *is_dropped), "no flush has failed");
+    rig.flushes_fail = false;
+    rig.run(10);
+    assert_eq!(rig.logs[0].stats().unlogged_bytes, 0);
+    rig.evict_dropped_blocks();
+    assert!(array_has(&rig, disk, 2, Record::accept_data_loss));
+}
+
+/// A known issue: etcd must record the next session. On NFS a write that may still land ends the writer process, and its session.
 #[test]
 #[should_panic(expected = "no disk is logged until etcd is back")]
 fn without_etcd_logging_goes_on_after_the_end_of_a_session() {

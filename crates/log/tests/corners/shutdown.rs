@@ -30,7 +30,7 @@ fn write_on(rig: &mut Rig, host: usize, disk: DiskId, blocks: Range<u64>) -> Con
 }
 
 /// Whether hosts that start afresh find the first blocks on the array alone, with the record as `prepare` leaves it.
-fn array_has(old: &Rig, disk: DiskId, count: u64, prepare: impl Fn(&mut Record)) -> bool {
+pub fn array_has(old: &Rig, disk: DiskId, count: u64, prepare: impl Fn(&mut Record)) -> bool {
     let mut rig = Rig { stored: old.stored.clone(), last_number: old.last_number, ..Rig::new(8, MEMORY) };
     let mut record = old.with_parting_logs(disk);
     prepare(&mut record);

@@ -47,7 +47,8 @@ struct State {
     settling: Arc<()>,
     /// The volumes that each open session has written.
     written: HashSet<(SessionId, VolumeId)>,
-    /// Those of them where a flush has failed since. Linux reports that only once, so no later flush can be trusted.
+    /// Those of them where a flush has failed since. Linux reports that only once, so no later flush can be trusted
+    /// until the caller has given up the earlier writes.
     unflushable: HashSet<(SessionId, VolumeId)>,
     /// Other hosts' sessions that were lately found silent: when, and with what fence mark and pulse before that.
     silent: HashMap<SessionId, (Instant, [u32; 2])>,
@@ -119,6 +120,10 @@ impl Sessions {
             _ => {}
         }
         Ok(result)
+    }
+
+    pub fn forget_failed_flush(&self, session: SessionId, volume: VolumeId) {
+        self.state().unflushable.remove(&(session, volume));
     }
 
     /// None if the session is not one of this daemon's.

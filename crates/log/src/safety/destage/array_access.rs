@@ -38,7 +38,7 @@ impl ArrayAccess {
             // A refused write is over, and can't land later (R6).
             Err(ArrayError::Refused(_)) if is_write => {}
             Err(ArrayError::Ended(_)) if is_write => self.session.write_failed(),
-            Err(_) => self.session.outcome_unknown(op.disk, op.volume, op.session),
+            Err(_) => self.session.outcome_unknown(op),
         }
         if matches!(result, Err(ArrayError::Fenced)) {
             self.session.give_up(op.session);

@@ -1,7 +1,7 @@
 //! This host's session at the array (R12), and its writes that may yet land (R6).
 
 use crate::interface::etcd::{EtcdOp, EtcdReply};
-use crate::interface::io::{Caller, Io};
+use crate::interface::io::{Caller, DestageOp, Io, OpKind};
 use blockpool_block::{
     ArrayError, ArrayOp, ArrayReply, ArrayResult, DiskId, Incarnation, Map, SessionId, Set, Time, VolumeId,
 };
@@ -23,6 +23,17 @@ enum Probe {
     /// The next waits for a tick.
     Failed,
     Answered,
+}
+
+/// Why a volume may not be written through the present session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// A flush has failed, and the array is being told that nothing relies on the writes before it.
+    ForgettingFlush,
+    /// A flush has failed, so writes may be lost. None can land any more.
+    Flush,
+    /// A write may yet land.
+    Write,
 }
 
 /// Counts the moments at which a host's array may have been exchanged for an earlier copy (R25).
@@ -47,10 +58,12 @@ pub(crate) struct Session {
     /// How many writes to each disk have had no answer.
     in_flight: Map<(DiskId, VolumeId), usize>,
     /// The volumes of disks that have a write or a flush of unknown outcome in the present session.
-    unknown: Set<(DiskId, VolumeId)>,
+    unknown: Map<(DiskId, VolumeId), Doubt>,
     /// A write has failed since the last renewal, and is over.
     has_failed_write: bool,
     probe: Probe,
+    /// A change of session is due or under way, and etcd has failed the last call for it.
+    lacks_etcd: bool,
     /// Which volumes the present session has written, and for which disks.
     written: Set<(DiskId, VolumeId)>,
     lingering: Vec<Lingering>,
@@ -80,6 +93,7 @@ impl Session {
             unknown,
             has_failed_write: false,
             probe: Probe::None,
+            lacks_etcd: false,
             written,
             lingering,
         }
@@ -112,7 +126,7 @@ impl Session {
     /// The same for just one of the volumes that the disk uses, apart from this many writes that a pass still awaits.
     pub fn is_quiet_on(&self, disk: DiskId, volume: VolumeId, awaited_writes: usize) -> bool {
         let target = (disk, volume);
-        let is_in_doubt = self.unknown.contains(&target) || self.lingering_writes().any(|it| *it == target);
+        let is_in_doubt = self.unknown.contains_key(&target) || self.lingering_writes().any(|it| *it == target);
         !is_in_doubt && self.in_flight.get(&target).is_none_or(|count| *count <= awaited_writes)
     }
 
@@ -122,7 +136,7 @@ impl Session {
     }
 
     fn may_land(&self) -> impl Iterator<Item = &(DiskId, VolumeId)> {
-        self.in_flight.keys().chain(&self.unknown).chain(self.lingering_writes())
+        self.in_flight.keys().chain(self.unknown.keys()).chain(self.lingering_writes())
     }
 
     fn lingering_writes(&self) -> impl Iterator<Item = &(DiskId, VolumeId)> {
@@ -148,12 +162,32 @@ impl Session {
     }
 
     /// The disk does not write that volume again until the session has been fenced. Other disks may go on using it.
-    pub fn outcome_unknown(&mut self, disk: DiskId, volume: VolumeId, session: SessionId) {
+    pub fn outcome_unknown(&mut self, DestageOp { disk, volume, session, kind, .. }: DestageOp) {
         if planted!(RewriteWithoutFence) {
             return;
         }
         if [State::Usable(session), State::Fencing(session)].contains(&self.state) {
-            self.unknown.insert((disk, volume));
+            let doubt = if kind == OpKind::Flush { Doubt::Flush } else { Doubt::Write };
+            self.unknown.entry((disk, volume)).and_modify(|known| *known = doubt.max(*known)).or_insert(doubt);
+        }
+    }
+
+    /// Without etcd there is no next session. A volume that has only failed a flush needs no fence, and so goes on in this
+    /// one (R31). Call only while no pass could count on an earlier write to the volume.
+    pub fn forget_failed_flush(&mut self, io: &mut Io, disk: DiskId, volume: VolumeId) {
+        if let Some(session) = self.usable().filter(|_| self.lacks_etcd)
+            && let Some(doubt @ Doubt::Flush) = self.unknown.get_mut(&(disk, volume))
+        {
+            *doubt = Doubt::ForgettingFlush;
+            io.array(Caller::FailedFlush(disk, volume, session), ArrayOp::ForgetFailedFlush { session, volume });
+        }
+    }
+
+    pub fn handle_flush_forgotten(&mut self, disk: DiskId, volume: VolumeId, session: SessionId) {
+        if self.usable() == Some(session) && self.unknown.get(&(disk, volume)) == Some(&Doubt::ForgettingFlush) {
+            self.unknown.remove(&(disk, volume));
+            self.lacks_etcd &= !self.unknown.is_empty();
+            self.write_failed();
         }
     }
 
@@ -171,7 +205,7 @@ impl Session {
             return false;
         } else if self.unknown.is_empty() {
             return self.has_failed_write;
-        } else if self.probe == Probe::Answered || self.unknown.iter().any(|(disk, _)| !is_owned(*disk)) {
+        } else if self.probe == Probe::Answered || self.unknown.keys().any(|(disk, _)| !is_owned(*disk)) {
             return true;
         }
         if self.probe == Probe::None {
@@ -184,7 +218,10 @@ impl Session {
     /// True if the session can be renewed now.
     pub fn handle_probe(&mut self, reply: &EtcdReply) -> bool {
         let is_wanted = self.usable().is_some() && !self.unknown.is_empty();
-        self.probe = if is_wanted && matches!(reply, EtcdReply::Sessions(_)) { Probe::Answered } else { Probe::Failed };
+        if is_wanted {
+            self.lacks_etcd = !matches!(reply, EtcdReply::Sessions(_));
+        }
+        self.probe = if is_wanted && !self.lacks_etcd { Probe::Answered } else { Probe::Failed };
         self.probe == Probe::Answered
     }
 
@@ -291,7 +328,7 @@ impl Session {
 
     /// True if a session has just become usable.
     pub fn handle_etcd(&mut self, reply: &EtcdReply) -> bool {
-        self.calling = false;
+        (self.calling, self.lacks_etcd) = (false, !matches!(reply, EtcdReply::Done));
         match (self.state, reply) {
             (State::Recording(session), EtcdReply::Done) => self.state = State::Usable(session),
             // Nothing was written through it, and etcd must not keep a leaving host.
