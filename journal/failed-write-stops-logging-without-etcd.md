@@ -8,15 +8,18 @@ all those writes were lost, also those of another disk of that host whose files 
 **Cause.** Every failed write but a refused one counted as of unknown outcome, and spoiled the host's one session (`destage/session.rs`). The session was fenced at once, and the next one is not used until etcd has recorded it (R12). So no disk of that host was logged
 until etcd was back, while writes were acknowledged as ever.
 
-**Fix.** It has three parts.
+**Fix.** It has four parts.
 
 - On files, the writer process answers a write only if that can't land any more (R31), so fencing the session proved nothing more. Such an error, and one from before the write was sent, is now `ArrayError::Ended`. The session is kept, and
   the owners check their redo logs as they would in a new one (R25).
 - After any other failure, the host asks etcd a question before it gives the session up. Until that is answered, it writes the other volumes through the old session, and not the one in doubt.
 - A failed flush leaves no write that could still land. It needed a new session only because Linux reports a lost write once, so that a later flush could pass for the earlier writes too. If etcd fails that
   question, the owner now waits until it has no round on the redo log, and has the array forget the failure (`ArrayOp::ForgetFailedFlush`). The next round writes everything again, as it would in a new session.
+- Where a disk still can't be logged, it takes no more writes once etcd has failed a call that logging needs (`Owner::follow_session`), and `status` says `no etcd`. That also covers a case that was found on the way: a disk
+  that was idle during a change of session read its record only for its next batch, so it wasn't logged if etcd had stopped by then. It now reads it at once.
 
-**Cost.** A change of session takes one more request to etcd. While etcd is down, a host repeats that request.
+**Cost.** A change of session takes one more request to etcd, and one for each disk that has a client. While etcd is down, a host repeats that request. In the cases below guests used to go on, and now their writes wait
+until etcd is back, also if the array is down too. So P44 gives way to P35.
 
 **What is left.** While etcd is down:
 
@@ -26,9 +29,10 @@ until etcd was back, while writes were acknowledged as ever.
 | Fails a write that may still land, as with `EIO` on NFS. Or the writer process dies | Every disk of the host, since the session ends with the writer |
 
 The same holds for every disk of the host if etcd is full, and so answers without recording, or if it stops in the middle of a change of session.
+A power cut then loses what was acknowledged before etcd's call had failed: about one `redo.interval` of writes and the time of that call, however long ago that was.
 
 **Options for the rest,** worked out on paper and not built. A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the first retry uses it up
 if the array still fails. On NFS it also needs a spare writer process, and each takeover would have two to fence. The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later.
 That changes the protocol of fencing.
 
-**Tests.** `failed-write-stops-logging-without-etcd`, `failed-flush-stops-logging-without-etcd`, and `without_etcd_…` in `corners/failing_volumes.rs`. One of those shows what is left, and is expected to fail.
+**Tests.** `failed-write-stops-logging-without-etcd`, `failed-flush-stops-logging-without-etcd`, and `without_etcd_…` and `no_write_is_acknowledged_and_left_unlogged_…` in `corners/failing_volumes.rs`. One of those shows what is left, and is expected to fail.

@@ -182,6 +182,8 @@ pub enum Throttled {
     NoPeers,
     /// Its writes have been so scattered that this host has no memory for a longer list of them (R30).
     BlockMapFull,
+    /// They could not be logged until etcd has recorded a new session (R12).
+    NoEtcd,
 }
 
 /// Counts since the start, and sizes now.

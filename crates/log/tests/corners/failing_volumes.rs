@@ -4,7 +4,7 @@ use crate::rig::Rig;
 use crate::shutdown::array_has;
 use crate::{MEMORY, write};
 use blockpool_block::{ArrayError, DiskId};
-use blockpool_log::Record;
+use blockpool_log::{Record, Throttled};
 use std::time::Duration;
 
 const FAILING_DISKS: u64 = 30;
@@ -53,7 +53,7 @@ fn writes_that_are_known_to_be_over_cost_no_session() {
 }
 
 /// While etcd is down, the array fails one disk's batches for a while, and both disks are written afterwards. Gives
-/// whether those writes are logged 10 s later: that disk's, and the other's.
+/// whether those writes are logged 10 s later: that disk's, and the other's. One that isn't must wait for its answer.
 fn logged_without_etcd_after(fault: impl Fn(&mut Rig)) -> [bool; 2] {
     let mut rig = Rig::new(2, MEMORY);
     let disks = ["failing", "sound"].map(|name| rig.create(name));
@@ -70,12 +70,14 @@ fn logged_without_etcd_after(fault: impl Fn(&mut Rig)) -> [bool; 2] {
     (rig.failing_volumes, rig.flushes_fail) = (None, false);
     clients.into_iter().for_each(|client| rig.request(0, client, write(2)));
     rig.run(10);
-    assert_eq!(rig.replies.len(), 5);
-    let logged = disks.map(|disk| is_logged(&rig, disk));
+    let is_answered = [rig.answered[&clients[0]] == 3, rig.answered[&clients[1]] == 2];
+    let logged = [0, 1].map(|index| is_answered[index] && is_logged(&rig, disks[index]));
+    assert_eq!(is_answered, logged, "a write is acknowledged although it can't be logged");
 
     rig.etcd_calls_left = None;
     rig.run(10);
     assert!(disks.iter().all(|disk| is_logged(&rig, *disk)), "etcd is back, and a disk is still not logged");
+    assert_eq!(rig.replies.len(), 5);
     logged
 }
 
@@ -119,6 +121,39 @@ fn without_etcd_what_a_failed_flush_has_dropped_is_written_again() {
     assert_eq!(rig.logs[0].stats().unlogged_bytes, 0);
     rig.evict_dropped_blocks();
     assert!(array_has(&rig, disk, 2, Record::accept_data_loss));
+}
+
+#[test]
+fn without_etcd_writes_wait_after_the_end_of_a_session() {
+    assert_eq!(logged_without_etcd_after(failing_with(ArrayError::Fenced)), [false, false]);
+}
+
+#[test]
+fn no_write_is_acknowledged_and_left_unlogged_wherever_in_a_change_of_session_etcd_stops() {
+    for calls in (1..8).chain([1000]) {
+        let mut rig = Rig::new(2, MEMORY);
+        let disks = ["failing", "idle"].map(|name| rig.create(name));
+        let clients = disks.map(|disk| rig.connect(0, disk));
+        clients.into_iter().for_each(|client| rig.request(0, client, write(0)));
+        rig.run(120);
+        rig.etcd_calls_left = Some(calls);
+        failing_with(ArrayError::Fenced)(&mut rig);
+        rig.request(0, clients[0], write(1));
+        for _ in 0..1000 {
+            rig.run_millis(10);
+            if !rig.fenced.is_empty() {
+                rig.failing_volumes = None;
+            }
+        }
+        assert!(!rig.fenced.is_empty(), "the session has not ended");
+        rig.etcd_calls_left = Some(0);
+        rig.request(0, clients[1], write(1));
+        rig.run(10);
+        let status = rig.logs[0].disks().into_iter().find(|disk| disk.id == disks[1]).unwrap();
+        assert_eq!(status.unlogged_bytes, 0, "with etcd lost at call {calls}");
+        assert_eq!(status.throttled == Some(Throttled::NoEtcd), rig.answered[&clients[1]] == 1);
+        assert!(calls < 1000 || status.throttled.is_none(), "it waits although etcd had outlasted the change");
+    }
 }
 
 /// A known issue: etcd must record the next session. On NFS a write that may still land ends the writer process, and its session.

@@ -165,6 +165,7 @@ impl Snapshot {
             ("peer_full", Throttled::PeerFull),
             ("no_peers", Throttled::NoPeers),
             ("block_map_full", Throttled::BlockMapFull),
+            ("no_etcd", Throttled::NoEtcd),
         ];
         let throttled = reasons.map(|(name, reason)| (name, count(&|disk| disk.throttled == Some(reason))));
         page.gauges("disks_throttled", "Disks whose writes are waiting", "reason", throttled)

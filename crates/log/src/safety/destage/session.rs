@@ -130,6 +130,16 @@ impl Session {
         !is_in_doubt && self.in_flight.get(&target).is_none_or(|count| *count <= awaited_writes)
     }
 
+    /// Whether the volume can't be written before there is a new session, and etcd doesn't answer for that.
+    pub fn awaits_etcd(&self, disk: DiskId, volume: VolumeId) -> bool {
+        self.lacks_etcd
+            && match self.state {
+                State::Usable(_) => self.unknown.get(&(disk, volume)) == Some(&Doubt::Write),
+                State::Recording(_) => true,
+                State::None | State::Fencing(_) | State::Forgetting(_) => false,
+            }
+    }
+
     /// Whether a write to the disk has outlasted its session.
     pub fn lingers_for(&self, disk: DiskId) -> bool {
         self.lingering_writes().any(|(written_for, _)| *written_for == disk)

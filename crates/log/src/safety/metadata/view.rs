@@ -25,6 +25,7 @@ pub(crate) struct RecordView {
     answered: Ticket,
     call: Option<Call>,
     retry_at: Time,
+    has_last_call_failed: bool,
     progress_check: ProgressCheck,
     /// The epoch that etcd showed after this session had been recorded (R12).
     confirmed: Option<(SessionId, Epoch)>,
@@ -79,6 +80,7 @@ impl RecordView {
             answered,
             call: None,
             retry_at,
+            has_last_call_failed: false,
             progress_check: ProgressCheck::default(),
             confirmed: None,
             standing: None,
@@ -174,6 +176,11 @@ impl RecordView {
         confirmed
     }
 
+    /// Whether it doesn't, and etcd has failed to answer.
+    pub fn fails_to_confirm(&mut self, session: SessionId, epoch: Epoch) -> bool {
+        !self.confirms(session, epoch) && self.has_last_call_failed
+    }
+
     /// Makes the next calls to etcd, if any are needed. `session` is the host's usable one.
     pub fn step(&mut self, io: &mut Io, session: Option<SessionId>) {
         let disk = self.known.record.id;
@@ -200,6 +207,7 @@ impl RecordView {
             self.proposal = None;
             return;
         }
+        self.has_last_call_failed = found.is_none();
         match found {
             Some(found) => {
                 self.answered = self.begun;
