@@ -196,9 +196,9 @@ scripts! {
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
-    last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
+    last_hosts_flag_stops_disk, [Fuse], Fixed;
     first_write_after_a_close_waits, [], Open("that is writing: hung");
-    kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
+    kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
 }
 

@@ -565,15 +565,61 @@ fn the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
     assert!(!record.fence_first && !rig.stored.contains_key(&record.volume.id));
 }
 
+/// A moment in the takeover of a host that logs before step 5.
+#[derive(Clone, Copy, Debug)]
+enum Before {
+    Batch,
+    Note,
+}
+
+fn run_until(rig: &mut Rig, disk: DiskId, moment: Before, most_seconds: u64) {
+    let has_come = |record: &Record| match moment {
+        Before::Batch => record.is_recovering() && record.rings.0.contains(&Some(record.epoch)),
+        Before::Note => record.fence_first,
+    };
+    while !has_come(&rig.records[&disk].record) {
+        rig.run_millis(10);
+        assert!(rig.now.since(Default::default()).as_secs() < most_seconds, "it never begins");
+    }
+}
+
+/// The last host hangs and can't be fenced. The first owner is back, and another host has come.
+fn is_served_after_the_last_host_hangs(moment: Before, is_full: bool, millis: u64) -> bool {
+    let (mut rig, disk) = last_host_after_a_death();
+    rig.is_full = is_full;
+    run_until(&mut rig, disk, moment, 60);
+    rig.run_millis(millis);
+    (rig.cut_off, rig.unfenceable, rig.is_full) = (vec![1], vec![1], false);
+    rig.set_members([0, 2], 0);
+    let client = rig.connect(2, disk);
+    rig.replies.clear();
+    rig.request(2, client, Request::Read { offset: 0, length: 4096 });
+    rig.run(30);
+    matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 1)
+}
+
+#[test]
+fn a_last_host_that_hangs_in_its_batch_or_has_no_room_for_it_does_not_stop_the_disk() {
+    for (is_full, millis) in [(false, 0), (false, 30), (true, 0), (true, 30_000)] {
+        assert!(is_served_after_the_last_host_hangs(Before::Batch, is_full, millis), "{millis} ms, full: {is_full}");
+    }
+}
+
+/// A known issue: its note may yet land, and no sealed log accounts for that.
+#[test]
+#[should_panic(expected = "the disk waits for the fence")]
+fn a_last_host_that_hangs_in_its_note_does_not_stop_the_disk() {
+    assert!(is_served_after_the_last_host_hangs(Before::Note, false, 0), "the disk waits for the fence");
+}
+
 #[test]
 fn a_host_that_comes_while_the_last_one_logs_or_has_no_room_to_serves_the_disk_before_the_fence() {
-    for (is_full, millis) in [(false, 0), (false, 100), (false, 5000), (true, 0), (true, 30_000)] {
+    let in_batch = [(false, 0), (false, 100), (false, 5000), (true, 0), (true, 30_000)].map(|it| (Before::Batch, it));
+    let in_note = [0, 100].map(|millis| (Before::Note, (false, millis)));
+    for (moment, (is_full, millis)) in in_batch.into_iter().chain(in_note) {
         let (mut rig, disk) = last_host_after_a_death();
         rig.is_full = is_full;
-        while !rig.records[&disk].record.fence_first {
-            rig.run_millis(10);
-            assert!(rig.now.since(Default::default()).as_secs() < 60, "it never begins");
-        }
+        run_until(&mut rig, disk, moment, 60);
         rig.run_millis(millis);
         rig.cut_off = vec![0];
         rig.set_members(1..3, 0);
@@ -613,13 +659,11 @@ fn a_disk_that_a_leaving_host_could_only_log_is_applied_by_a_host_that_finds_its
 /// The owner was only cut off, so its log is the copy that outlasts one crash.
 #[test]
 fn a_leaving_host_that_crashes_while_it_logs_before_the_fence_loses_nothing() {
-    for millis in (0..600).step_by(30) {
+    let delays = |moment| (0..600).step_by(30).map(move |millis| (moment, millis));
+    for (moment, millis) in delays(Before::Batch).chain(delays(Before::Note)) {
         let (mut rig, disk) = shutdown_after_a_death(2, 0);
         rig.volumes_hang = true;
-        while !rig.records[&disk].record.fence_first {
-            rig.run_millis(10);
-            assert!(rig.now.since(Default::default()).as_secs() < 30, "it never begins");
-        }
+        run_until(&mut rig, disk, moment, 30);
         rig.run_millis(millis);
         (rig.cut_off, rig.unfenceable, rig.volumes_hang) = (vec![1], Vec::new(), false);
         rig.array_queue.retain(|(host, ..)| *host != 1);
