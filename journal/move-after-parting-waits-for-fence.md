@@ -1,4 +1,4 @@
-# After a parting, one more change of hosts makes a disk wait for the dead owner's fence (open)
+# After a parting, one more change of hosts made a disk wait for the dead owner's fence
 
 **How it showed.** etcd and a disk's owner died, and the other hosts were shut down, so the peer left a parting log. The site started again without that owner. The new owner's first batch was held up, and the VM
 started on another host, which took the disk after about 8 s. The disk then waited, also once the array worked again, until `blockpool fence host-0 --powered-off`. A redo log that is full for 10 s does the same.
@@ -7,11 +7,12 @@ Found by a tester of that fix.
 
 **Promise.** P38: a dead owner's disks are served with no fence. P37, and P26: all goes on once there is room.
 
-**Cause.** The owner sets the flag *fence first* to log the parted writes before step 5. A takeover that finds the flag fences everyone (R23), also owners from before the flag.
+**Cause.** The owner set the flag *fence first* to log the parted writes before step 5. A takeover that found the flag fenced everyone (R23), also owners from before the flag.
 
-**A fix to try.** Record the epoch that set the flag, with 0 for a reopen and for an older record. A takeover then waits only for the owners from that epoch on, since only they can have written under the flag,
-and treats the earlier ones as R23 does otherwise. That has not been built, and needs the simulator.
+**Fix.** The record names the epoch that set the flag without the fences (`Record::flagged_in`), and has 0 after a reopen, after the fences, and if an older version wrote it. A takeover waits only for the owners from that epoch on.
+A later owner sets the flag anew before it writes under it. Otherwise it could fence the first owner without a swap and go on in that one's ring, which its own successor would take for contested and follow only to the mark.
+The flag is also [set later](last-hosts-flag-stops-disk.md), for the note and not for the batch.
 
-The fix for parted writes stays, since its bug lost data.
+**Cost.** A new field in the record, and so in the messages that carry one. One more swap for an owner that finds such a flag and has to log before step 5.
 
-**Test.** `known_issues/kill-after-parting-waits-for-fence` is expected to fail.
+**Tests.** `known_issues/kill-after-parting-waits-for-fence`, and `parted_writes_are_served_if_the_next_owner_is_killed_…` in `corners/shutdown.rs`.

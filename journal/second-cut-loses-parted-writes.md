@@ -12,6 +12,6 @@ parting log was not.
 **Fix.** If the record names a parting log that has entries, the new owner logs what it has inherited before step 5 (`Owner::owes_saved_log`). It sets the flag *fence first* for that, as for a disk that outruns its batches, so it needs no fence.
 The record names the files until the batch has been flushed. The other way, to keep them named past step 5, would need a reopen that reads them, and that knows whether they were the whole log.
 
-**Cost.** Such a disk is served one swap and one batch later, and not at all while the array takes no batch for it. If it changes hosts within that batch, the next takeover waits for every fence (R23).
+**Cost.** Such a disk is served one swap and one batch later, and not at all while the array takes no batch for it. If it changes hosts under the flag, the next takeover waits for [that host's fence](move-after-parting-waits-for-fence.md) (R23).
 
 **Tests.** `second-cut-loses-parted-writes`, and `parted_writes_outlive_a_power_cut_…` in `corners/shutdown.rs`, which cuts the power after each step, with and without the dead owner's fence.

@@ -438,6 +438,33 @@ fn parted_writes_outlive_a_power_cut_at_any_moment_of_the_next_takeover() {
     }
 }
 
+/// The first owner can't be fenced, and the second can.
+#[test]
+fn parted_writes_are_served_if_the_next_owner_is_killed_at_any_moment_of_its_takeover() {
+    let (old, disk) = shutdown_of_the_last_copy(|_| ());
+    let delays = |moment| (0..200).step_by(20).map(move |millis| (moment, millis));
+    for (moment, millis) in delays(Before::Batch).chain(delays(Before::Note)) {
+        let mut rig = Rig { stored: old.stored.clone(), last_number: old.last_number, ..slow_rig(5) };
+        rig.store(old.with_parting_logs(disk));
+        (rig.cut_off, rig.unfenceable, rig.sessions) = (vec![0, 1], vec![0], old.sessions.clone());
+        rig.set_members(2..5, 0);
+        let read = || Request::Read { offset: 0, length: 4096 };
+        let client = rig.connect(2, disk);
+        rig.request(2, client, read());
+        run_until(&mut rig, disk, moment, 10);
+        rig.run_millis(millis);
+        rig.cut_off.push(2);
+        rig.array_queue.retain(|(host, ..)| *host != 2);
+        rig.set_members(3..5, 0);
+        rig.replies.clear();
+        let client = rig.connect(3, disk);
+        rig.request(3, client, read());
+        rig.run(15);
+        let is_read = matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 1);
+        assert!(is_read && array_has(&rig, disk, BLOCKS, reopen_if_it_waits), "{millis} ms after {moment:?}");
+    }
+}
+
 #[test]
 fn the_last_copy_stays_until_it_can_be_saved() {
     let (mut rig, disk) = shutdown_of_the_last_copy(|rig| rig.is_full = true);
