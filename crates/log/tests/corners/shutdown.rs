@@ -366,6 +366,41 @@ fn a_peer_that_has_posted_its_mirror_in_a_partition_takes_no_write_and_ends_once
 }
 
 /// Each new owner is the other's peer, and can't log what it has inherited.
+/// Host 0 is leaving, lacks etcd, and has posted the log of a disk that is logged and not applied. Host 2 takes that disk
+/// over from the file. It can't fence host 0, and can reach neither that nor host 1, which is the peer and lacks etcd too.
+#[test]
+fn an_owner_that_has_posted_its_log_frees_nothing_that_its_successor_reads() {
+    const MANY: u64 = 2000;
+    let mut rig = Rig { volumes_hang: true, cut_off: vec![2, 3], unfenceable: vec![0], ..slow_rig(4) };
+    rig.set_members(0..2, 0);
+    let [disk, other] = ["desktop", "other"].map(|name| rig.create(name));
+    let client = write_on(&mut rig, 0, disk, 0..MANY);
+    write_on(&mut rig, 0, other, 0..1);
+    rig.run(30);
+    rig.without_etcd = vec![0, 1];
+    rig.logs[0].handle_disconnect(client);
+    rig.logs[0].handle_leave();
+    rig.run(10);
+    rig.store(rig.with_parting_logs(disk));
+    assert!(!rig.records[&disk].record.parting_logs.is_empty(), "the log is not posted");
+
+    let is_split = |from: usize, to: usize| (from < 2) != (to < 2);
+    rig.network = Some(Box::new(move |from, to, now| now + Duration::from_secs(3600 * is_split(from, to) as u64)));
+    rig.cut_off.clear();
+    rig.set_members(0..4, 0);
+    let client = rig.connect(2, disk);
+    rig.request(2, client, write(MANY));
+    rig.run(20);
+    assert_eq!(rig.answered.get(&client), Some(&1), "the disk is not served");
+    rig.volumes_hang = false;
+    rig.run(60);
+    rig.replies.clear();
+    (0..MANY).for_each(|addr| rig.request(2, client, Request::Read { offset: addr * 4096, length: 4096 }));
+    rig.run(30);
+    let sound = rig.replies.iter().filter(|reply| matches!(reply, Reply::Blocks(_))).count();
+    assert_eq!(sound as u64, MANY, "some blocks can't be read");
+}
+
 #[test]
 fn hosts_end_that_were_exchanging_disks_as_etcd_stopped() {
     for (hosts, calls) in [2, 3].into_iter().flat_map(|hosts| (0..24).map(move |calls| (hosts, calls))) {
