@@ -9,7 +9,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
 | `commands/upgrade.rs`, `commands/restore.rs` | A repeated `upgrade` may trust a stale bitmap once the tombstone is gone. A restore from the live folder relies on times of change, which NFS caches |
 | `array/src/files/` | Of two disks on one LUN, only one may learn of a failed flush. A writer may be killed between `write_tail`'s buffered write and its sync. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
-| A last host | If peers exist but have no room, inherited writes may stay unlogged. If etcd fails just after it has answered, a paused peer still costs a wait for etcd |
 
 ## Seen, but not looked into
 
@@ -35,6 +34,8 @@ Those of the first table were found by reading. None has been reproduced, so non
 | A drain needs only one note, so damage to that and to the last batch loses drained writes after `recover` | [Reproduced and fixed](batch-and-note-lost-silently.md#batches-that-no-guest-waits-for) |
 | While etcd is down, one failed write to the array may stop a disk's logging | [Reproduced, and partly fixed](failed-write-stops-logging-without-etcd.md) |
 | The owner of a parting log keeps its leases, and may count a note after it has lost the disk | [Reproduced and fixed](posted-owner-frees-the-ring.md) |
+| If peers exist but have no room, inherited writes may stay unlogged | [Reproduced and fixed](full-peers-keep-writes-unlogged.md) |
+| If etcd fails just after it has answered, a paused peer still costs a wait for etcd | True by reading, and [as it must be](short-pause-waits-for-etcd.md): the swap that drops the segment may have been made (R5). P44 leaves out a peer that fails |
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
 | The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and fixed](dirty-owner-reads-beside-second-etcd.md) |

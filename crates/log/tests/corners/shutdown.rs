@@ -1,6 +1,6 @@
 //! Hosts are stopped in good order, while etcd stops too or a former owner can't be fenced (R29).
 
-use crate::rig::Rig;
+use crate::rig::{Network, Rig};
 use crate::write;
 use blockpool_block::{Block, DiskId};
 use blockpool_log::message::{Content, SegmentHead};
@@ -625,6 +625,22 @@ fn the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
     assert!(array_has(&rig, disk, BLOCKS, |_| ()), "the inherited writes are not logged");
     let record = &rig.records[&disk].record;
     assert!(!record.fence_first && !rig.stored.contains_key(&record.volume.id));
+}
+
+#[test]
+fn a_host_whose_peers_have_no_room_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
+    for (small_hosts, latency) in [(1, 10), (3, 10), (3, 200), (30, 10), (30, 100)] {
+        let network: Network = Box::new(move |_, _, now| now + Duration::from_millis(latency));
+        let memory = Vec::from_iter([MEMORY; 2].into_iter().chain(vec![1 << 20; small_hosts]));
+        let mut rig = Rig { cut_off: Vec::from_iter(2..memory.len()), ..Rig::with_memory(&memory) };
+        rig.set_members(0..2, 0);
+        let disk = rig.create("desktop");
+        write_on(&mut rig, 0, disk, 0..1000);
+        (rig.cut_off, rig.unfenceable, rig.network) = (vec![0], vec![0], Some(network));
+        rig.set_members(1..memory.len(), 0);
+        rig.run(9);
+        assert!(array_has(&rig, disk, 1000, Record::accept_data_loss), "{small_hosts} hosts, {latency} ms away");
+    }
 }
 
 /// A moment in the takeover of a host that logs before step 5.
