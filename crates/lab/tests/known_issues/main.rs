@@ -191,7 +191,7 @@ scripts! {
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Open("taken for a handover: [1-9]");
-    drained_disk_stays_dirty, [], Open("left the disk dirty");
+    drained_disk_stays_dirty, [], Fixed;
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");

@@ -193,6 +193,25 @@ fn disk_beside_dead_host(hosts: usize) -> (Rig, DiskId, ConnectionId) {
 }
 
 #[test]
+fn a_drain_makes_a_disk_clean_whose_stopped_guest_has_left_a_write_that_waits_for_a_peer() {
+    let mut rig = slow_rig(2);
+    let disk = rig.create("desktop");
+    let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
+    rig.cut_off.push(1);
+    rig.request(0, client, write(BLOCKS));
+    rig.run_millis(10);
+    rig.set_members(0..1, 0);
+    rig.logs[0].handle_disconnect(client);
+    rig.logs[0].handle_drain(1, &rig.records[&disk]);
+    while rig.drains.is_empty() {
+        rig.run_millis(10);
+        assert!(rig.now.since(Default::default()).as_secs() < 30, "the drain never ends");
+    }
+    assert!(rig.drains[0].is_ok() && rig.records[&disk].record.is_clean());
+    assert!(array_has(&rig, disk, BLOCKS, |_| ()));
+}
+
+#[test]
 fn a_shutdown_beside_a_dead_host_ends_and_needs_no_reopen() {
     for order in [&[1, 2][..], &[2, 1], &[1, 2, 3], &[3, 2, 1], &[2, 1, 3]] {
         for millis_between in [0, 10, 50, 200, 3000] {

@@ -96,7 +96,7 @@ impl Drain {
             Ownership::Owner(owner) if !record.is_recovering() => {
                 let through = *self.through.get_or_insert(owner.contents().committed());
                 // An unused disk's record is made clean too, so that every host may be switched off afterwards.
-                let waits_for_clean_record = clients == 0 && !owner.has_uncommitted();
+                let waits_for_clean_record = clients == 0;
                 if !owner.contents().has_applied(through) || owner.has_leftovers() || waits_for_clean_record {
                     return None;
                 }
