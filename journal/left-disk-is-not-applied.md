@@ -13,4 +13,4 @@ and a host that has crashed at the same point. An invitation from the leaving ho
 shared mount leaves out no seed any more. The simulator looks for such records only while it settles, after the faults have ended, so it never plays such a takeover amid faults. It no longer drains disks that have parting logs before it checks their volumes.
 
 **Cost.** One listing of all records for each cell, at most every 10 s while members change, and otherwise every five minutes. A thousand abandoned disks take a cell twenty minutes.
-A disk whose former owner is unfenced gets a segment by that takeover, although nothing can be applied. So it [needs a reopen](unused-disk-comes-to-need-a-reopen.md) after a power cut before the fence, and is shown as `waiting` while there are too few hosts.
+A disk whose former owner was unfenced got a segment by that takeover, and so [needed a reopen](unused-disk-comes-to-need-a-reopen.md) after a power cut before the fence.

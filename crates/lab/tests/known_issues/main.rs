@@ -194,7 +194,8 @@ scripts! {
     drained_disk_stays_dirty, [], Fixed;
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
-    unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
+    unused_disk_comes_to_need_a_reopen, [], Fixed;
+    unused_disk_is_applied_after_the_fence, [], Fixed;
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
     last_hosts_flag_stops_disk, [Fuse], Fixed;
     first_write_after_a_close_waits, [], Open("that is writing: hung");
