@@ -385,3 +385,35 @@ fn a_bad_bit_in_a_witness_holds_up_only_that_block() {
     scene.flip_bit(9900);
     assert!(scene.is_answered(0, scene.client, 500), "the whole disk waits");
 }
+
+/// No mark shows that the redo log is old, but the volume no longer has the witness that its note names.
+#[test]
+fn the_right_redo_log_can_be_put_back_after_a_reopen_has_met_an_old_one() {
+    let mut first = Rig::new(2, MEMORY);
+    let disk = first.create("desktop");
+    let redo_log = first.records[&disk].record.redo_log.as_ref().unwrap().id;
+    let client = first.connect(0, disk);
+    let mut copies = Vec::new();
+    for byte in [1, 2] {
+        first.request(0, client, Request::Write { offset: 0, data: vec![byte; 4096].into() });
+        first.run(600);
+        copies.push(first.stored[&redo_log].clone());
+    }
+    let mut rig = Rig { stored: first.stored.clone(), last_number: first.last_number, ..Rig::new(4, MEMORY) };
+    (rig.cut_off, rig.array_latency) = (vec![0, 1], Duration::from_millis(100));
+    rig.set_members(2..4, 0);
+    rig.stored.insert(redo_log, copies[0].clone());
+    let mut record = first.records[&disk].record.clone();
+    record.accept_data_loss();
+    rig.store(record);
+    let client = rig.connect(2, disk);
+    rig.request(2, client, Request::Read { offset: 0, length: 4096 });
+    rig.run(10);
+    assert!(rig.replies.is_empty() && rig.records[&disk].record.lacked_witness.is_some(), "the old copy passes");
+    assert!(rig.stored[&redo_log] == copies[0], "the old copy has been continued");
+
+    rig.stored.insert(redo_log, copies[1].clone());
+    rig.logs[2].handle_remount();
+    rig.run(20);
+    assert!(matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 2));
+}
