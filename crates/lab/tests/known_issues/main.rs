@@ -175,6 +175,7 @@ scripts! {
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
+    failed_flush_stops_logging_without_etcd, [], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
     aborted_write_lands_late, [Fuse], Fixed;
@@ -204,14 +205,15 @@ scripts! {
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Fixed;
-    drained_disk_stays_dirty, [], Open("left the disk dirty");
+    drained_disk_stays_dirty, [], Fixed;
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
-    unused_disk_comes_to_need_a_reopen, [], Open("nobody had opened is waiting");
+    unused_disk_comes_to_need_a_reopen, [], Fixed;
+    unused_disk_is_applied_after_the_fence, [], Fixed;
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
-    last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
+    last_hosts_flag_stops_disk, [Fuse], Fixed;
     first_write_after_a_close_waits, [], Open("that is writing: hung");
-    kill_after_parting_waits_for_fence, [], Open("the second restarted: hung");
+    kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;

@@ -1,6 +1,6 @@
 //! Hosts are stopped in good order, while etcd stops too or a former owner can't be fenced (R29).
 
-use crate::rig::Rig;
+use crate::rig::{Network, Rig};
 use crate::write;
 use blockpool_block::{Block, DiskId};
 use blockpool_log::message::{Content, SegmentHead};
@@ -30,7 +30,7 @@ fn write_on(rig: &mut Rig, host: usize, disk: DiskId, blocks: Range<u64>) -> Con
 }
 
 /// Whether hosts that start afresh find the first blocks on the array alone, with the record as `prepare` leaves it.
-fn array_has(old: &Rig, disk: DiskId, count: u64, prepare: impl Fn(&mut Record)) -> bool {
+pub fn array_has(old: &Rig, disk: DiskId, count: u64, prepare: impl Fn(&mut Record)) -> bool {
     let mut rig = Rig { stored: old.stored.clone(), last_number: old.last_number, ..Rig::new(8, MEMORY) };
     let mut record = old.with_parting_logs(disk);
     prepare(&mut record);
@@ -190,6 +190,25 @@ fn disk_beside_dead_host(hosts: usize) -> (Rig, DiskId, ConnectionId) {
     rig.run_millis(50);
     assert!(rig.answered[&client] as u64 == BLOCKS - 1 && rig.logs[1].stats().unlogged_bytes > 0);
     (rig, disk, client)
+}
+
+#[test]
+fn a_drain_makes_a_disk_clean_whose_stopped_guest_has_left_a_write_that_waits_for_a_peer() {
+    let mut rig = slow_rig(2);
+    let disk = rig.create("desktop");
+    let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
+    rig.cut_off.push(1);
+    rig.request(0, client, write(BLOCKS));
+    rig.run_millis(10);
+    rig.set_members(0..1, 0);
+    rig.logs[0].handle_disconnect(client);
+    rig.logs[0].handle_drain(1, &rig.records[&disk]);
+    while rig.drains.is_empty() {
+        rig.run_millis(10);
+        assert!(rig.now.since(Default::default()).as_secs() < 30, "the drain never ends");
+    }
+    assert!(rig.drains[0].is_ok() && rig.records[&disk].record.is_clean());
+    assert!(array_has(&rig, disk, BLOCKS, |_| ()));
 }
 
 #[test]
@@ -366,6 +385,41 @@ fn a_peer_that_has_posted_its_mirror_in_a_partition_takes_no_write_and_ends_once
 }
 
 /// Each new owner is the other's peer, and can't log what it has inherited.
+/// Host 0 is leaving, lacks etcd, and has posted the log of a disk that is logged and not applied. Host 2 takes that disk
+/// over from the file. It can't fence host 0, and can reach neither that nor host 1, which is the peer and lacks etcd too.
+#[test]
+fn an_owner_that_has_posted_its_log_frees_nothing_that_its_successor_reads() {
+    const MANY: u64 = 2000;
+    let mut rig = Rig { volumes_hang: true, cut_off: vec![2, 3], unfenceable: vec![0], ..slow_rig(4) };
+    rig.set_members(0..2, 0);
+    let [disk, other] = ["desktop", "other"].map(|name| rig.create(name));
+    let client = write_on(&mut rig, 0, disk, 0..MANY);
+    write_on(&mut rig, 0, other, 0..1);
+    rig.run(30);
+    rig.without_etcd = vec![0, 1];
+    rig.logs[0].handle_disconnect(client);
+    rig.logs[0].handle_leave();
+    rig.run(10);
+    rig.store(rig.with_parting_logs(disk));
+    assert!(!rig.records[&disk].record.parting_logs.is_empty(), "the log is not posted");
+
+    let is_split = |from: usize, to: usize| (from < 2) != (to < 2);
+    rig.network = Some(Box::new(move |from, to, now| now + Duration::from_secs(3600 * is_split(from, to) as u64)));
+    rig.cut_off.clear();
+    rig.set_members(0..4, 0);
+    let client = rig.connect(2, disk);
+    rig.request(2, client, write(MANY));
+    rig.run(20);
+    assert_eq!(rig.answered.get(&client), Some(&1), "the disk is not served");
+    rig.volumes_hang = false;
+    rig.run(60);
+    rig.replies.clear();
+    (0..MANY).for_each(|addr| rig.request(2, client, Request::Read { offset: addr * 4096, length: 4096 }));
+    rig.run(30);
+    let sound = rig.replies.iter().filter(|reply| matches!(reply, Reply::Blocks(_))).count();
+    assert_eq!(sound as u64, MANY, "some blocks can't be read");
+}
+
 #[test]
 fn hosts_end_that_were_exchanging_disks_as_etcd_stopped() {
     for (hosts, calls) in [2, 3].into_iter().flat_map(|hosts| (0..24).map(move |calls| (hosts, calls))) {
@@ -435,6 +489,33 @@ fn parted_writes_outlive_a_power_cut_at_any_moment_of_the_next_takeover() {
                 checked = Some(state);
             }
         }
+    }
+}
+
+/// The first owner can't be fenced, and the second can.
+#[test]
+fn parted_writes_are_served_if_the_next_owner_is_killed_at_any_moment_of_its_takeover() {
+    let (old, disk) = shutdown_of_the_last_copy(|_| ());
+    let delays = |moment| (0..200).step_by(20).map(move |millis| (moment, millis));
+    for (moment, millis) in delays(Before::Batch).chain(delays(Before::Note)) {
+        let mut rig = Rig { stored: old.stored.clone(), last_number: old.last_number, ..slow_rig(5) };
+        rig.store(old.with_parting_logs(disk));
+        (rig.cut_off, rig.unfenceable, rig.sessions) = (vec![0, 1], vec![0], old.sessions.clone());
+        rig.set_members(2..5, 0);
+        let read = || Request::Read { offset: 0, length: 4096 };
+        let client = rig.connect(2, disk);
+        rig.request(2, client, read());
+        run_until(&mut rig, disk, moment, 10);
+        rig.run_millis(millis);
+        rig.cut_off.push(2);
+        rig.array_queue.retain(|(host, ..)| *host != 2);
+        rig.set_members(3..5, 0);
+        rig.replies.clear();
+        let client = rig.connect(3, disk);
+        rig.request(3, client, read());
+        rig.run(15);
+        let is_read = matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 1);
+        assert!(is_read && array_has(&rig, disk, BLOCKS, reopen_if_it_waits), "{millis} ms after {moment:?}");
     }
 }
 
@@ -566,14 +647,76 @@ fn the_last_host_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
 }
 
 #[test]
+fn a_host_whose_peers_have_no_room_logs_a_dead_owners_writes_in_time_for_a_power_cut() {
+    for (small_hosts, latency) in [(1, 10), (3, 10), (3, 200), (30, 10), (30, 100)] {
+        let network: Network = Box::new(move |_, _, now| now + Duration::from_millis(latency));
+        let memory = Vec::from_iter([MEMORY; 2].into_iter().chain(vec![1 << 20; small_hosts]));
+        let mut rig = Rig { cut_off: Vec::from_iter(2..memory.len()), ..Rig::with_memory(&memory) };
+        rig.set_members(0..2, 0);
+        let disk = rig.create("desktop");
+        write_on(&mut rig, 0, disk, 0..1000);
+        (rig.cut_off, rig.unfenceable, rig.network) = (vec![0], vec![0], Some(network));
+        rig.set_members(1..memory.len(), 0);
+        rig.run(9);
+        assert!(array_has(&rig, disk, 1000, Record::accept_data_loss), "{small_hosts} hosts, {latency} ms away");
+    }
+}
+
+/// A moment in the takeover of a host that logs before step 5.
+#[derive(Clone, Copy, Debug)]
+enum Before {
+    Batch,
+    Note,
+}
+
+fn run_until(rig: &mut Rig, disk: DiskId, moment: Before, most_seconds: u64) {
+    let has_come = |record: &Record| match moment {
+        Before::Batch => record.is_recovering() && record.rings.0.contains(&Some(record.epoch)),
+        Before::Note => record.fence_first,
+    };
+    while !has_come(&rig.records[&disk].record) {
+        rig.run_millis(10);
+        assert!(rig.now.since(Default::default()).as_secs() < most_seconds, "it never begins");
+    }
+}
+
+/// The last host hangs and can't be fenced. The first owner is back, and another host has come.
+fn is_served_after_the_last_host_hangs(moment: Before, is_full: bool, millis: u64) -> bool {
+    let (mut rig, disk) = last_host_after_a_death();
+    rig.is_full = is_full;
+    run_until(&mut rig, disk, moment, 60);
+    rig.run_millis(millis);
+    (rig.cut_off, rig.unfenceable, rig.is_full) = (vec![1], vec![1], false);
+    rig.set_members([0, 2], 0);
+    let client = rig.connect(2, disk);
+    rig.replies.clear();
+    rig.request(2, client, Request::Read { offset: 0, length: 4096 });
+    rig.run(30);
+    matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 1)
+}
+
+#[test]
+fn a_last_host_that_hangs_in_its_batch_or_has_no_room_for_it_does_not_stop_the_disk() {
+    for (is_full, millis) in [(false, 0), (false, 30), (true, 0), (true, 30_000)] {
+        assert!(is_served_after_the_last_host_hangs(Before::Batch, is_full, millis), "{millis} ms, full: {is_full}");
+    }
+}
+
+/// A known issue: its note may yet land, and no sealed log accounts for that.
+#[test]
+#[should_panic(expected = "the disk waits for the fence")]
+fn a_last_host_that_hangs_in_its_note_does_not_stop_the_disk() {
+    assert!(is_served_after_the_last_host_hangs(Before::Note, false, 0), "the disk waits for the fence");
+}
+
+#[test]
 fn a_host_that_comes_while_the_last_one_logs_or_has_no_room_to_serves_the_disk_before_the_fence() {
-    for (is_full, millis) in [(false, 0), (false, 100), (false, 5000), (true, 0), (true, 30_000)] {
+    let in_batch = [(false, 0), (false, 100), (false, 5000), (true, 0), (true, 30_000)].map(|it| (Before::Batch, it));
+    let in_note = [0, 100].map(|millis| (Before::Note, (false, millis)));
+    for (moment, (is_full, millis)) in in_batch.into_iter().chain(in_note) {
         let (mut rig, disk) = last_host_after_a_death();
         rig.is_full = is_full;
-        while !rig.records[&disk].record.fence_first {
-            rig.run_millis(10);
-            assert!(rig.now.since(Default::default()).as_secs() < 60, "it never begins");
-        }
+        run_until(&mut rig, disk, moment, 60);
         rig.run_millis(millis);
         rig.cut_off = vec![0];
         rig.set_members(1..3, 0);
@@ -613,13 +756,11 @@ fn a_disk_that_a_leaving_host_could_only_log_is_applied_by_a_host_that_finds_its
 /// The owner was only cut off, so its log is the copy that outlasts one crash.
 #[test]
 fn a_leaving_host_that_crashes_while_it_logs_before_the_fence_loses_nothing() {
-    for millis in (0..600).step_by(30) {
+    let delays = |moment| (0..600).step_by(30).map(move |millis| (moment, millis));
+    for (moment, millis) in delays(Before::Batch).chain(delays(Before::Note)) {
         let (mut rig, disk) = shutdown_after_a_death(2, 0);
         rig.volumes_hang = true;
-        while !rig.records[&disk].record.fence_first {
-            rig.run_millis(10);
-            assert!(rig.now.since(Default::default()).as_secs() < 30, "it never begins");
-        }
+        run_until(&mut rig, disk, moment, 30);
         rig.run_millis(millis);
         (rig.cut_off, rig.unfenceable, rig.volumes_hang) = (vec![1], Vec::new(), false);
         rig.array_queue.retain(|(host, ..)| *host != 1);
