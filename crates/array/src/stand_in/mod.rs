@@ -252,6 +252,11 @@ impl StandIn {
         Ok(())
     }
 
+    /// The stand-in never loses its marker.
+    pub async fn has_successor(&self, cluster: ClusterId) -> Result<bool, Error> {
+        Ok(self.read_marker().await? != Some(cluster))
+    }
+
     /// The stand-in replaces its marker in one step.
     pub async fn settle_marker(&self) -> Result<Option<ClusterId>, Error> {
         self.read_marker().await

@@ -3,6 +3,7 @@
 use super::notice;
 use super::recover::take_array;
 use crate::config::Config;
+use crate::saved_files::{Kind, SavedFile};
 use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::{Notices, Request};
 use blockpool_array::{Access, Adoption, Array, Error, manifests};
@@ -48,15 +49,32 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
 }
 
 /// Daemons that still run hold writes. They can log those, and hear `blockpool recover`, only under their own marker.
+/// And that command heeds only the saved files and the deletes of the marker's cluster.
 async fn put_lost_marker_back(array: &Array) -> Result<()> {
-    match Notices::live_clusters(array).await?[..] {
-        [] => Ok(()),
-        [cluster] => Ok(array.write_marker(cluster, None).await?),
-        _ => bail!(
-            "the array's marker is lost, and daemons of several clusters may use the array; remove the folders \
-             .blockpool/notices/*.daemons of all but the latest"
-        ),
+    let files = Notices::announced_files(array).await?.into_iter().filter_map(|name| SavedFile::parse(&name));
+    let unmerged = files.filter(|file| !matches!(file.kind, Kind::Disk { .. })).map(|file| file.cluster).collect();
+    let signs = [
+        (Notices::live_clusters(array).await?, "daemons", "folders .blockpool/notices/*.daemons"),
+        (unmerged, "saved writes", "files in .blockpool/notices/saved"),
+        (Notices::clusters_with_deletes(array).await?, "deletes", "folders .blockpool/notices/*.deleted"),
+    ];
+    for (clusters, what, notices) in signs {
+        let mut latest = Vec::new();
+        for cluster in clusters {
+            if !latest.contains(&cluster) && !array.has_successor(cluster).await? {
+                latest.push(cluster);
+            }
+        }
+        match latest[..] {
+            [] => {}
+            [cluster] => return Ok(array.write_marker(cluster, None).await?),
+            _ => bail!(
+                "the array's marker is lost, and the array lists {what} of several clusters; remove the {notices} of \
+                 all but the latest"
+            ),
+        }
     }
+    Ok(())
 }
 
 async fn ensure_no_manifests(array: &Array) -> Result<()> {

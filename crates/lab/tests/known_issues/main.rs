@@ -93,6 +93,8 @@ scripts! {
     deleted_disk_comes_back, [Root], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
     second_cut_loses_parted_writes, [], Fixed;
+    lost_marker_loses_parted_writes, [], Fixed;
+    lost_marker_amid_recover, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
     running_daemon_vouches_for_old_folder, [LoopDevices], Fixed;
     held_back_lun_loses_sound_writes, [], Fixed;
