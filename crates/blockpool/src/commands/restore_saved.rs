@@ -1,10 +1,10 @@
 //! The part of `disk restore` for a snapshot whose last writes are in a saved log, as between `blockpool recover` and the
-//! reopen (R27), or in parting logs, as after a shutdown without etcd (R29).
+//! reopen (R27), or in the daemons' files, as amid that command or after a shutdown without etcd (R29).
 
 use crate::saved_files::{Index, Kind, SavedFile, UNKNOWN};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::Array;
 use blockpool_array::manifests::DiskManifest;
+use blockpool_array::{Array, cluster_of_copy};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, Volume};
 use blockpool_cluster::etcd::may_have_name;
 use blockpool_log::Version;
@@ -22,7 +22,7 @@ const TO_DO_WITHOUT: &str = "to do without those writes, restore from a folder t
 
 /// The saved writes that the disk's chain lacks. Fails if there may be some that can't be used.
 pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result<Vec<(BlockRange, Block)>> {
-    let (mut own, mut parted) = (Vec::new(), Vec::new());
+    let (mut own, mut unmerged, marked) = (Vec::new(), Vec::new(), cluster_of_copy(folder));
     for entry in fs::read_dir(folder)? {
         let Some(file) = SavedFile::parse(&entry?.file_name().to_string_lossy()) else { continue };
         match (file.last_of(disk.id, disk.redo_log.id), file.kind) {
@@ -39,13 +39,15 @@ pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result
                     file.name_with(disk.redo_log.id)
                 )
             }
-            (None, Kind::Parting { .. }) => parted.push(file),
+            (None, Kind::Parting { .. }) => unmerged.push(file),
+            // Once the marker has passed on, such a file has been merged or never counts.
+            (None, Kind::Host { .. }) if marked.is_none_or(|cluster| cluster == file.cluster) => unmerged.push(file),
             (None, _) => {}
         }
     }
     own.sort_by_key(|(last, _)| Reverse(*last));
     let newest = own.first().map_or(chain_end, |(last, _)| *last);
-    let (file, log) = match (merge_parting_logs(folder, disk, &parted, newest)?, own.first()) {
+    let (file, log) = match (merge_daemons_logs(folder, disk, &unmerged, newest)?, own.first()) {
         (Some((file, log)), _) => (file, Some(log)),
         (None, Some((_, first))) => {
             let mut copies = own.iter().filter(|(last, _)| *last == newest).map(|(_, file)| &file.volume);
@@ -65,7 +67,7 @@ pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result
 
 /// The disk's log as `blockpool recover` would choose it, and one of its files, if it has a write after `known`. A file
 /// without its notice will do here, since it has a state that the disk once had.
-fn merge_parting_logs<'a>(
+fn merge_daemons_logs<'a>(
     folder: &Path,
     disk: &DiskManifest,
     files: &'a [SavedFile],
@@ -88,6 +90,12 @@ fn merge_parting_logs<'a>(
     ensure!(disk.id.0 != 0, "{}, and only a manifest can show that it is this one; {TO_DO_WITHOUT}", what(newest));
     offers.retain(|(_, file)| file.cluster == newest.cluster);
     let seen = Vec::from_iter(seen.into_iter().filter(|(cluster, _)| *cluster == newest.cluster).map(|it| it.1));
+    // An owner may have gone back to work since it saved its log, which would then be chosen over newer mirrors.
+    let heads = Vec::from_iter(offers.iter().map(|((head, _), _)| *head));
+    offers.retain(|((head, _), file)| {
+        let is_newer = |other: &Head| other.epoch == head.epoch && other.last > head.last.max(Some(head.watermark));
+        !(matches!(file.kind, Kind::Host { .. }) && head.mirror.is_none() && heads.iter().any(is_newer))
+    });
     let mut damaged = Vec::new();
     'choice: loop {
         let (choice, mut logs) =

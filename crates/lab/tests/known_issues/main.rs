@@ -93,6 +93,7 @@ scripts! {
     deleted_disk_comes_back, [Root], Fixed;
     lost_manifest_undoes_durable_flush, [], Fixed;
     second_cut_loses_parted_writes, [], Fixed;
+    restore_skips_daemons_files, [], Fixed;
     adoption_skips_saved_log, [], Fixed;
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
