@@ -1,7 +1,7 @@
 # A new owner copied a changed image after the last check
 
 **How it showed.** A whole clone had leftovers. The search had them replaced, checked the image, and began its last pass. The image then changed, and the disk moved. The search ended without a word,
-and the released volume had 7 bytes that the disk never had. A review had suspected this, and the script reproduced it.
+and the released volume had 7 bytes that the disk never had. A review had suspected this, and the script reproduced it. A tester of the operator's tools reproduced it too.
 
 **Promise.** P23 and P19.
 

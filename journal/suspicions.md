@@ -4,7 +4,9 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
-| `commands/recover/` | With the marker and etcd lost and no host signed in, it may delete parting logs that it has not merged. The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
+| `commands/recover/` | The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
+| `commands/array.rs`, `commands/create.rs`, `commands/restore_saved.rs` | If every manifest is lost, `array init --take-over` lets unmerged files be tidied away, and an adoption doesn't count them. `image import` takes the volume of a disk that `recover` has left out as any copy. A restore from a copy without `.blockpool` may apply an earlier cluster's late file |
+| `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 
 ## Seen, but not looked into
@@ -27,9 +29,10 @@ Those of the first table were found by reading. None has been reproduced, so non
 | A writer may be killed between `write_tail`'s buffered write and its sync | [True of a LUN, and fixed](lun-tail-stays-in-page-cache.md) |
 | A host that is started on a full array takes a disk that it can't serve | [Reproduced and fixed, though its own guests may wait](host-without-session-takes-disk.md) |
 | A whole clone gets a change of its image in the place of a lost write | [Reproduced and fixed](search-copies-changed-image.md) |
-| Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced, and fixed unless etcd is lost too](switch-costs-sound-writes.md) |
-| Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and open](salvage-undoes-unnoted-writes.md) |
+| Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced and fixed](switch-costs-sound-writes.md) |
+| Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and partly fixed](salvage-undoes-unnoted-writes.md) |
 | `daemon/name.rs` believes a refused call | [Reproduced and fixed](twin-takes-live-name.md) |
+| With the marker lost, `recover` deletes parting logs that it has not merged | [Reproduced and fixed](lost-marker-loses-parted-writes.md) |
 | A repeated `upgrade` trusts a stale bitmap | [Reproduced and fixed](repeated-upgrade-trusts-old-bitmap.md) |
 | A restore from the live folder relies on times that NFS caches | [Reproduced and fixed](restore-misses-change-on-nfs.md) |
 | A drain needs only one note, so damage to that and to the last batch loses drained writes after `recover` | [Reproduced and fixed](batch-and-note-lost-silently.md#batches-that-no-guest-waits-for) |

@@ -8,12 +8,15 @@ use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::{Notices, Request};
 use blockpool_array::{Access, Adoption, Array, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
-use blockpool_cluster::etcd::{Etcd, Succession};
+use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
 
 /// Writes the marker. It never gives another cluster's images and disks to this one, which is for
 /// `blockpool recover` to do.
 pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let etcd = Etcd::connect_patiently(&config.etcd.endpoints, &config.credentials()?).await?;
+    if let Some(succession) = Vacancy::find(&etcd).await?.and_then(|vacancy| vacancy.unfinished) {
+        put_marker_back_amid(succession, &Array::new(&config.array, None)).await?;
+    }
     let ours = etcd.cluster().await?;
     // Every run proposes the same identity, so a run that follows an interrupted one knows the marker for its own.
     let cluster = ours.unwrap_or(ClusterId(etcd.identity_number()));
@@ -74,6 +77,18 @@ async fn put_lost_marker_back(array: &Array) -> Result<()> {
                  all but the latest"
             ),
         }
+    }
+    Ok(())
+}
+
+/// An interrupted `blockpool recover` can't go on without the marker. A bare mount point has no trace of that run.
+async fn put_marker_back_amid(Succession { old, new }: Succession, array: &Array) -> Result<()> {
+    if array.read_marker().await?.is_some() {
+        return Ok(());
+    } else if array.has_successor(old).await? {
+        array.write_marker(new, None).await?;
+    } else if !Notices::new(array.clone(), old).requests().await?.is_empty() {
+        array.write_marker(old, None).await?;
     }
     Ok(())
 }

@@ -99,6 +99,7 @@ scripts! {
     adoption_skips_saved_log, [], Fixed;
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
+    lost_marker_stops_recover, [], Fixed;
     old_saved_log_overwrites_lun, [LoopDevices], Fixed;
     running_daemon_vouches_for_old_folder, [LoopDevices], Fixed;
     held_back_lun_loses_sound_writes, [], Fixed;
