@@ -81,10 +81,13 @@ class Checker:
     def __init__(self):
         self.verdicts, self._disks, self._requests, self._times = Verdicts(), {}, {}, [0]
         self._on_trial, self._errors_allowed_until, self._too_few = [], 0, None
+        self._timed, self._bystanders_now = {}, []
 
     def judge(self, events):
         for self._line, event in enumerate(events, 1):
             self._times.append(event["t"])
+            if event["e"] in ("read", "write", "flush") and event["disk"] in self._bystanders_now:
+                self._timed[self._line] = f"{event['e']} of {event['disk']}"
             getattr(self, "_" + event["e"].replace("-", "_"), lambda event: None)(event)
         return self.verdicts
 
@@ -122,6 +125,17 @@ class Checker:
         """These hosts, at most N, can reach no others. An empty list ends that."""
         self._too_few = (event["hosts"], self._line)
 
+    def _bystanders(self, event):
+        """Another's trouble may hold these disks' requests up for only 1.5 s. An empty list ends that, also for those still open."""
+        for number in list(self._timed):
+            self._judge_wait(number)
+        self._bystanders_now = event["disks"]
+
+    def _judge_wait(self, number):
+        if what := self._timed.pop(number, None):
+            seconds = self._times[-1] - self._times[number]
+            self._add([P.NEIGHBOURS], f"the {what} (line {number}) waited {seconds:.1f} s" if seconds > 1.5 else None)
+
     def _connected(self, event):
         disk = self._disks[event["disk"]]
         self.verdicts.figures["moves of guests"] += disk.host not in (None, event["host"])
@@ -156,6 +170,7 @@ class Checker:
         number = event["of"]
         request, disk, state = self._requests[number]
         self.verdicts.figures["answered requests"] += 1
+        self._judge_wait(number)
         if number > self._errors_allowed_until:
             self._add([P.NO_ERRORS], event["error"] and f"the {request['e']} of line {number}, of {disk.name}, failed with error {event['error']}")
         if event["error"]:

@@ -4,16 +4,19 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import glob
 import os
 import re
 import shutil
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import nbd_wire as wire
 import promises as P
 import strangers as outsiders
-from content import BLOCK, CELLS, Shape, block_written_by, encode
+from content import BLOCK, CELLS, Shape, block_written_by, encode, image_value
 from lab import SceneFailed
 from rig import Stuck, copy
 
@@ -1955,3 +1958,326 @@ def writers_lost(rig):
         lab.start(host)
         rig.settle([P.RECOVERS, P.SURVIVES])
     rig.finish()
+
+
+# Commands, clocks, neighbours and the cache
+
+
+@episode(FILES)
+def foreign_files(rig):
+    """Files that are not blockpool's lie in the way of commands, which are refused, killed and repeated. Then etcd is lost. Each has to stay."""
+    rig.up()
+    lab, draw, precious = rig.lab, rig.draw, {}
+    rig.image("gold", Shape.whole(4))
+    rig.disk("blank", Shape.whole(4))
+    rig.boot(1)
+
+    def plant(path):
+        precious[path] = draw.randbytes(1 << 20)
+        path.write_bytes(precious[path])
+        return path
+
+    def look(after):
+        """It may have been given another name."""
+        files = [path for folder in [lab.volumes, rig.folder] for path in folder.iterdir() if path.is_file() and path.stat().st_size == 1 << 20]
+        contents = {path.read_bytes() for path in files}
+        for path, content in precious.items():
+            rig.observe([P.IRREPLACEABLE], content in contents, f"what {path.name} held is gone after {after}")
+
+    def run(*words):
+        lab.attempt(*words, limit=30)
+        look(f"`{' '.join(map(str, words))}`")
+
+    source = plant(rig.folder / "source")
+    for name in ["taken", "blank.bak", "_redo.taken.old", "_redo.blank.old", "gold.old"]:
+        plant(lab.volumes / name)
+    (lab.volumes / "link").symlink_to(plant(rig.folder / "target"))
+    rig.stop_guests()
+    rig.must_drain([P.DRAINED])
+    snapshot = rig.copy_array("snapshot")
+    rig.start_guests()
+    for name in ["taken", "link"]:
+        run("disk", "create", name, "--size", "1MiB")
+        run("disk", "clone", name, "--from", "gold")
+        run("image", "import", name, source)
+        run("disk", "restore", "blank", "--from", snapshot, "--as", name)
+        run("disk", "delete", name)
+        run("image", "delete", name)
+    for kind in ["disk", "image"]:
+        run(kind, "adopt", "taken", *(["--reuse-name"] if kind == "image" else []))
+        run(kind, "release", "taken")
+        run(kind, "delete", "taken")
+    for removal in [1, 2, 3]:  # A file takes the name of a disk whose delete was killed.
+        name = f"doomed{removal}"
+        lab.operate("disk", "create", name, "--size", "1MiB")
+        lab.interrupt(removal, "disk", "delete", name)
+        (lab.volumes / name).unlink(missing_ok=True)
+        plant(lab.volumes / name)
+        run("disk", "delete", name)
+    rig.hold_still()
+    _recover(rig, P.ETCD_ALONE, _lose_etcd(rig, P.ETCD_ALONE))
+    look("`recover` and the releases")
+
+
+# Daemons read CLOCK_BOOTTIME past the C library, so that has a namespace's offset. Its rate can't be changed from outside.
+WITH_BAD_CLOCKS = """#!/bin/sh
+export LD_PRELOAD={library} FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1
+export FAKETIME_TIMESTAMP_FILE={folder}/clock-$(($$ % 5))
+exec unshare --time --boottime $(($$ * 7919 % 1000 * 86400)) --monotonic $(($$ * 104729 % 1000 * 86400)) {program} "$@"
+"""
+
+
+@episode(ANY)
+def bad_clocks(rig):
+    """Each daemon and command has an uptime of its own, and dates that jump by up to ten years. Owners are away and crash, and the power is cut."""
+    lab, draw, programs = rig.lab, rig.draw, rig.folder / "programs"
+    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    if not libraries:
+        raise SceneFailed("libfaketime is missing")
+    programs.mkdir()
+    (programs / "blockpool-lab").symlink_to(lab.programs / "blockpool-lab")
+    (programs / "blockpool").write_text(WITH_BAD_CLOCKS.format(library=libraries[0], folder=programs, program=lab.programs / "blockpool"))
+    (programs / "blockpool").chmod(0o755)
+    lab.programs = programs
+
+    def jump():
+        rig.record.add("fault", what="the dates jump", nodes=[])
+        for number in range(5):
+            (programs / "next").write_text(f"{draw.choice([-1, 1]) * draw.choice([2, 3600, 8 * 86400, 3650 * 86400]):+}\n")
+            (programs / "next").rename(programs / f"clock-{number}")
+
+    jump()
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.CLOCKS)
+    for fault in [lab.cut, lab.paused]:
+        rig.hold_still()
+        host = rig.holders(draw.choice(rig.disks))[0]
+        rig.avoid(host)
+        with fault(host):
+            jump()
+            rig.set_habits(patience=1.5, moves=0.15)
+            rig.await_guests([P.FAILOVER, P.CLOCKS], seconds=30)
+            jump()
+        rig.avoid()
+        rig.settle([P.RECOVERS, P.CLOCKS])
+    victims = rig.holders(draw.choice(rig.disks))[: rig.replicas]
+    _crash(rig, victims)
+    jump()
+    lab.start(*victims)
+    rig.settle([P.RECOVERS, P.CLOCKS])
+    rig.must_drain([P.DRAINED, P.CLOCKS])
+    _power_cut(rig)
+    jump()
+    rig.put_on_trial(P.CLOCKS)
+    rig.finish()
+
+
+@episode(MOUNT)
+def reserve_on_a_full_array(rig):
+    """The array is full. A disk overwrites a quarter of its reserve and is drained, on one host after another. Then a dirty disk is deleted."""
+    rig.up(memory_mib=128)  # The buffers have to hold what the array refuses.
+    lab, draw, shape = rig.lab, rig.draw, Shape.scattered(1, 64, 16, rig.draw)
+    writes = [(wire.WRITE, start * BLOCK, 16 * BLOCK) for start in shape.starts]
+    for disk in ["kept", "doomed"]:
+        rig.disk(disk, shape)
+        rig.flood(disk, "host-0", writes)
+    rig.must_drain([P.DRAINED])
+    rig.put_on_trial(P.RESERVE)
+    with lab.mount_fault("full"):
+        for host in lab.hosts * 2:
+            rig.flood("kept", host, draw.sample(writes, 4))
+            rig.must_drain([P.RESERVE], ["kept"])
+            rig.look("kept")
+        rig.flood("doomed", "host-1", writes)
+        rig.must_run([P.RESERVE], "disk", "delete", "doomed")
+        rig.observe([P.RESERVE], not (lab.volumes / "doomed").exists(), "a deleted disk's volume is still there")
+    rig.disks.remove("doomed")
+    del rig.guests["doomed"]
+    rig.boot(1)
+    rig.finish()
+
+
+@episode(MOUNT)
+def bystanders(rig):
+    """One volume hangs, one host loses its path to the array, and one runs only a tenth of the time. The other disks' requests are timed."""
+    rig.up(memory_mib=128)
+    lab = rig.lab
+    rig.image("gold", Shape.whole(32))
+    for number, host in enumerate([lab.hosts[0], *lab.hosts]):
+        rig.disk(f"clone{number}", "gold", host=host, pause=0.05, workers=2, moves=0, crashes=0, patience=None)
+    rig.boot()
+    rig.stop_watching()
+    elsewhere = [disk for disk in rig.disks if rig.guests[disk].host != "host-1"]
+    for fault, others in [(lab.mount_fault("hang", None, "clone0"), rig.disks[1:]), (lab.mount_fault("hang", "host-1"), elsewhere), (None, elsewhere)]:
+        rig.record.add("bystanders", disks=others)
+        with fault or contextlib.nullcontext():
+            end = time.monotonic() + 10
+            while time.monotonic() < end:
+                with contextlib.nullcontext() if fault else lab.paused("host-1"):
+                    time.sleep(0.18)
+                time.sleep(0.02)
+            rig.record.add("bystanders", disks=[])
+        rig.settle()
+    rig.finish()
+
+
+@episode(MOUNT)
+def truthful_lists(rig):
+    """`status` and `disk list` are asked while the array hangs, a peer and an owner are away, and just before a power cut."""
+    rig.up(spare_hosts=1)
+    lab = rig.lab
+    rig.disk("blank", Shape.whole(8), host="host-0", moves=0, crashes=0, patience=None)
+    rig.boot()
+    rig.stop_watching()
+    with lab.mount_fault("hang"):
+        began = time.monotonic()
+        rig.await_guests([P.GOES_ON])
+        row, total = rig.row("blank"), lab.status()["totals"]
+        rig.observe([P.TRUTH], 0 not in (row["unlogged_bytes"], total["unlogged_bytes"]), f"nothing can be logged, and nothing is unlogged: {row}")
+        time.sleep(max(0, began + 11 - time.monotonic()))
+        status = lab.status()
+        rig.observe([P.TRUTH], any("doesn't answer" in problem["what"] for problem in status["problems"]), f"the array has hung for 11 s: {status}")
+        row = rig.row("blank")
+        rig.observe([P.TRUTH], row["oldest_unlogged_seconds"] is None or row["oldest_unlogged_seconds"] > 8, f"nothing was logged for 11 s: {row}")
+    rig.settle()
+    away = [host for host in lab.hosts if host not in rig.holders("blank")[: rig.replicas]]
+    with lab.paused(*away):
+        for _ in range(3):
+            row = rig.row("blank")
+            is_true = not set(away) & set(row["peers"]) and (row["short_of_copies"] or row["state"] != "dirty" or not row["unlogged_bytes"])
+            rig.observe([P.TRUTH], is_true, f"{away} are paused, which leaves too few hosts: {row}")
+    rig.settle()
+    with _absent(rig, "host-0", "paused"):
+        rig.avoid("host-0")
+        rig.set_habits(patience=2)
+        time.sleep(0.5)
+        rig.await_guests([P.FAILOVER], seconds=30)
+        row, status = rig.row("blank"), lab.status()
+        rig.observe([P.TRUTH], row["owner"] != "host-0" and "host-0" in row["unfenced"] + row["waits_for"], f"host-0 is paused and unfenced: {row}")
+        rig.observe([P.TRUTH], status["health"] != "ok" and "fence" in str(status["problems"]), f"host-0 is paused and unfenced: {status}")
+    rig.avoid()
+    rig.settle()
+    rig.hold_still()
+    rig.call(rig.guests["blank"].write_a_last_time(0, CELLS))
+    rig.insist([P.TRUTH], "all to be logged", lambda: (row := rig.row("blank"))["unlogged_bytes"] != 0 and row)
+    since = _cut_power(rig)
+    lab.start(*lab.etcd, *lab.hosts)
+    rig.reopen(rig.disks, since, lossless=[P.TRUTH])
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(["files"])
+def array_moves(rig):
+    """Twice, the site is drained and stopped, and the array is copied to new storage, as the guide says."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    lab = rig.lab
+    rig.put_on_trial(P.UPGRADE)
+    for turn in range(2):
+        rig.stop_guests()
+        rig.insist([P.CLEAN], "clean disks", lambda: not rig.drain() or [row for row in lab.listing().values() if row["state"] != "clean"])
+        with rig.not_watching():
+            _terminate(rig, lab.hosts)
+            rig.insist([P.ORDERLY], "daemons to end after SIGTERM", lambda: [host for host in lab.hosts if lab.pid(host)])
+            old = lab.volumes.rename(rig.folder / f"old{turn}")
+            subprocess.run(["cp", "-a", old, lab.volumes], check=True)
+            lab.start(*lab.hosts)
+        rig.must_read([P.UPGRADE], [*rig.disks, "gold"])
+        rig.start_guests()
+        rig.settle([P.RECOVERS, P.UPGRADE])
+    rig.finish()
+
+
+@episode(FILES)
+def upgrade(rig):
+    """What 0.1.0 left in etcd is adopted, with volumes that have no bitmaps. The first runs of the command are killed."""
+    rig.up()
+    lab, saved = rig.lab, Path(__file__).resolve().parent.parent / "crates/lab/tests/end_to_end/upgrading/etcd-0.1.0.json"
+    shapes = {"gold": Shape.whole(4), "vm1": Shape.whole(4), "vm2": Shape.whole(4), "vm3": Shape.whole(4), "blank": Shape.whole(1)}
+    for name, shape in shapes.items():
+        values = [0 if name == "blank" else image_value(cell) for cell in range(shape.cells)]
+        rig.record.add("disk", disk=name, cells=shape.cells, clone=name != "blank", linked=False)
+        for cell in rig.draw.sample(range(shape.cells), 0 if name == "gold" else 200):
+            values[cell] = rig.record.add("write", disk=name, cell=cell, count=1, value=None, fua=False, command=wire.WRITE)
+            rig.record.add("answer", of=values[cell], host="0.1.0", sent=values[cell], error=0)
+        (lab.volumes / name).touch()
+        _overwrite(lab.volumes / name, {0: encode(name, 0, values)})
+    for _ in range(3):
+        due = time.monotonic() + rig.draw.uniform(0.1, 0.8)
+        lab.kill_when(lambda: time.monotonic() > due, "upgrade", str(saved))
+    rig.must_run([P.UPGRADE, P.INTERRUPTED], "upgrade", str(saved))
+    rig.shapes |= shapes
+    rig.disks += list(shapes)[1:]
+    rig.put_on_trial(P.UPGRADE)
+    rig.must_read([P.UPGRADE], list(shapes))
+    for disk in rig.disks:
+        rig.guest(disk)
+    rig.boot()
+    rig.finish()
+
+
+@episode(ANY)
+def kept_once(rig):
+    """Two images and their clones have the same content, and are read through every host. That is repeated after a crash."""
+    rig.up(memory_mib=128)
+    lab, shape = rig.lab, Shape.whole(16)
+    distinct = BLOCK * sum(bool(image_value(cell)) for cell in range(0, shape.cells, CELLS))
+    for image in ["gold", "twin"]:
+        rig.image(image, shape)
+        rig.disk(f"of-{image}", image)
+    for turn in range(2):
+        for host in lab.hosts:
+            for name in ["gold", "twin", *rig.disks]:
+                rig.insist([P.RECOVERS], "a whole read", lambda: not rig.read_disk(name, host) and name)
+        time.sleep(3)
+        kept = lab.status()["totals"]["cached_bytes"]  # Without the copies that hosts have for their own guests, which give way first.
+        rig.observe([P.KEPT_ONCE], distinct / 2 < kept <= distinct * 1.1, f"the pool keeps {kept} bytes for {distinct} distinct ones")
+        if not turn:
+            lab.power_off("host-1")
+            lab.start("host-1")
+    rig.boot(1)
+    rig.finish()
+
+
+@episode(FILES)
+def forgeries(rig):
+    """A guest writes true blocks of its own redo log and of another's, and blocks that differ in one bit. The power is cut after each flush."""
+    rig.up()
+    lab, draw, size = rig.lab, rig.draw, 6 << 20
+    rig.disk("other", Shape.whole(4), "durable-flush")
+    lab.operate("disk", "create", "forger", "--size", size)
+    lab.operate("disk", "durable-flush", "forger", "on")
+    redo_logs, expected = [lab.volumes / rig.row(disk)["redo_log"] for disk in ["forger", "other"]], bytearray(size)
+    rig.boot(1)
+    for _ in range(2):
+        for _ in range(4):
+            twin = int.from_bytes(draw.randbytes(BLOCK), "big")
+            blocks = [(twin ^ 1 << bit).to_bytes(BLOCK, "big") for bit in draw.sample(range(8 * BLOCK), 32)]
+            for path in redo_logs:
+                with open(path, "rb") as file:
+                    blocks += [os.pread(file.fileno(), BLOCK, block * BLOCK) for block in list(_allocated_blocks(path))[:200]]
+            data = b"".join(blocks)
+            offset = draw.randrange((size - len(data)) // BLOCK) * BLOCK
+            expected[offset : offset + len(data)] = data
+            if not rig.ask("forger", draw.choice(lab.hosts), [(wire.WRITE, offset, len(data), data), (wire.FLUSH,)]):
+                raise SceneFailed("the forger couldn't write")
+        _power_cut_at_once(rig)
+        for host in lab.hosts:
+            got = rig.ask("forger", host, [(wire.READ, at, 1 << 20) for at in range(0, size, 1 << 20)])
+            rig.observe([P.FORGERY], got and b"".join(got) == expected, f"through {host} the forger's disk is not what it has flushed")
+        rig.put_on_trial(P.FORGERY)
+        rig.start_guests()
+    rig.finish()
+
+
+def _power_cut_at_once(rig):
+    with rig.not_watching():
+        since = _cut_power(rig)
+        rig.lab.start(*rig.lab.etcd, *rig.lab.hosts)
+        rig.waiting_disks()
+        _reopen_all(rig)
+        rig.reopen(rig.disks, since)

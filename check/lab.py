@@ -26,7 +26,7 @@ class Lab:
     def up(self, hosts, memory_mib, iops, etcd_members, settings, latency_ms):
         """Also moves this thread into the lab's network, and with it all threads and commands that start later."""
         options = ["--hosts", hosts, "--memory", f"{memory_mib}MiB", "--replicas", self.replicas, "--backend", self.backend]
-        options += ["--etcd-members", etcd_members, "--namespaces", *(word for line in settings for word in ["--set", line])]
+        options += ["--etcd-members", etcd_members, "--namespaces", "--programs", self.programs, *(word for line in settings for word in ["--set", line])]
         if self.backend != "files":
             options += ["--array-iops", iops, "--array-latency", f"{latency_ms}ms", "--array-option=--volatile-cache"]
         self.control("up", *options)
@@ -79,6 +79,12 @@ class Lab:
     def listing(self):
         succeeded, output = self.attempt("disk", "list", "--json", limit=15)
         return {row["name"]: row for row in json.loads(output.splitlines()[0])} if succeeded else {}
+
+    def status(self):
+        """Empty if it can't be had. Its exit code tells of the cluster's health, and so is ignored."""
+        with contextlib.suppress(ValueError):
+            return json.loads(self.attempt("status", "--json", limit=15)[1].partition("\n")[0])
+        return {}
 
     def pid(self, node):
         """None unless the node runs, or is paused."""

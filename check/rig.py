@@ -282,6 +282,15 @@ class Rig:
 
         return self._connected(address or self.lab.sockets[self._some_host()], export or disk, limit, read_all)
 
+    def ask(self, disk, host, requests, limit=60):
+        """Sends (command, offset, length, data) in turn, past the record. Returns the answers' data, or None unless all succeed."""
+
+        async def send_all(connection):
+            answers = [await connection.ask(*request) for request in requests]
+            return [answer[1] for answer in answers] if all(answer and not answer[0] for answer in answers) else None
+
+        return self._connected(self.lab.sockets[host], disk, limit, send_all)
+
     def look(self, disk, released=False, unfenced_since=None):
         with self._looking:
             number = self.record.add("look", disk=disk, released=released, unfenced_since=unfenced_since)

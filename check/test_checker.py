@@ -214,12 +214,28 @@ def too_much_memory(story, is_wrong):
     return {P.MEMORY}
 
 
+def bystander_waits(story, is_wrong):
+    story.add("bystanders", disks=["d"])
+    number = story.send()
+    story.clock = 1.6 if is_wrong else 1.4
+    story.answer(number)
+    return {P.NEIGHBOURS}
+
+
+def bystander_is_never_answered(story, is_wrong):
+    story.add("bystanders", disks=["d" if is_wrong else "e"])
+    story.send()
+    story.clock = 9
+    story.add("bystanders", disks=[])
+    return {P.NEIGHBOURS}
+
+
 STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__", None) and "is_wrong" in tell.__code__.co_varnames]
 
 
 class Test(unittest.TestCase):
     def test_each_violation_is_found_and_its_twin_passes(self):
-        self.assertEqual(len(STORIES), 24)
+        self.assertEqual(len(STORIES), 26)
         for tell in STORIES:
             for is_wrong in [False, True]:
                 with self.subTest(story=tell.__name__, is_wrong=is_wrong):
