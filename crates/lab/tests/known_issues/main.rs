@@ -146,6 +146,7 @@ scripts! {
     relay_behind_goodbye_overwrites, [], Fixed;
     first_writes_queue_without_end, [], Fixed;
     crowd_closes_slow_reader, [], Fixed;
+    backup_stops_writes, [Fuse], Fixed;
     forwarded_read_starves, [Fuse], Fixed;
     first_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
     blocking_client_waits_for_ever, [], Open("waits for the client to read");

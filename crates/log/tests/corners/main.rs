@@ -1,6 +1,7 @@
 //! Corners that the simulator's small disks and short runs don't reach.
 
 mod ages;
+mod backups;
 mod damage;
 mod direct_writes;
 mod failing_volumes;

@@ -8,7 +8,7 @@ use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::safety::metadata::record::{FirstWrites, Record};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map, Time};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -95,6 +95,8 @@ struct Connection {
     reopen_token: u32,
     counted: bool,
     has_written: bool,
+    /// When its last request of any kind came.
+    heard_at: Time,
     /// Its writes wait here until it is counted, so that they hold up no other connection.
     uncounted: Vec<WritePart>,
     unanswered: Map<u64, Unanswered>,
@@ -124,8 +126,9 @@ impl ClientWrites {
     }
 
     pub fn connect(&mut self, id: ConnectionId, count_at_handshake: u64, reopen_token: u32) {
-        let (counted, has_written, uncounted, unanswered) = Default::default();
-        let connection = Connection { count_at_handshake, reopen_token, counted, has_written, uncounted, unanswered };
+        let (counted, has_written, heard_at, uncounted, unanswered) = Default::default();
+        let connection =
+            Connection { count_at_handshake, reopen_token, counted, has_written, heard_at, uncounted, unanswered };
         self.connections.insert(id, connection);
     }
 
@@ -153,6 +156,15 @@ impl ClientWrites {
 
     pub fn is_connected(&self, id: ConnectionId) -> bool {
         self.connections.contains_key(&id)
+    }
+
+    pub fn note_request(&mut self, id: ConnectionId, now: Time) {
+        self.connections.entry(id).and_modify(|connection| connection.heard_at = now);
+    }
+
+    /// When a connection that has ever written last sent a request.
+    pub fn writer_heard_at(&self) -> Option<Time> {
+        self.connections.values().filter(|it| it.has_written).map(|it| it.heard_at).max()
     }
 
     /// Whether any write is unanswered, at whatever stage.
