@@ -167,3 +167,19 @@ fn each_failed_dial_is_reported_and_the_next_waits_longer_up_to_a_bound() {
     let waits: Vec<_> = (0..50).map(|_| fail()).collect();
     assert!(waits.is_sorted() && waits[0] == 0 && (100..=250).contains(&waits[49]), "{waits:?}");
 }
+
+#[tokio::test]
+async fn a_crowd_whose_handshakes_are_long_is_let_in() {
+    let host = Cluster::new().host();
+    let mut config = rustls::ClientConfig::clone(&host.client().unwrap());
+    // A hello of 20 KiB.
+    config.alpn_protocols = vec![vec![b'x'; 255]; 80];
+    let (config, mut calls) = (std::sync::Arc::new(config), tokio::task::JoinSet::new());
+    for _ in 0..50 {
+        let (host, config) = (host.clone(), config.clone());
+        calls.spawn(
+            async move { meet(&host, async |address| links::dial(config, address, A, B, Lane::Pool).await).await },
+        );
+    }
+    assert!(calls.join_all().await.iter().all(|(dialled, answered)| dialled.is_ok() && answered.is_ok()));
+}

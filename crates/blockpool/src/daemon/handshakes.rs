@@ -22,7 +22,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio_rustls::{TlsAcceptor, TlsStream};
+use tokio_rustls::TlsStream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 const PORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -152,7 +152,7 @@ impl Handshakes {
         heard.note();
         match handshake.negotiate(&mut socket, &mut self.catalog.clone(), Tls::Required).await? {
             Outcome::StartTls => {
-                let stream = TlsStream::from(TlsAcceptor::from(tls).accept(socket).await?);
+                let stream = TlsStream::from(blockpool_cluster::tls::accept(tls, socket).await?);
                 // The set ends its task if this exchange is ended.
                 let (mut rest, background) = (JoinSet::new(), self.background.clone());
                 rest.spawn_on(self.negotiate(handshake, stream, Tls::Started), &background);

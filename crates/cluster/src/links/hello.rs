@@ -1,7 +1,7 @@
 //! How a connection to a host's port begins: TLS, then a hello that says who is at each end.
 
 use super::frame::{read_json, write_json};
-use crate::tls::CertRole;
+use crate::tls::{CertRole, accept};
 use blockpool_block::Incarnation;
 use blockpool_host::{Message, PROTOCOL_VERSION};
 use rustls::{ClientConfig, ServerConfig};
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsConnector, TlsStream};
 
 const MAX_HELLO_BYTES: usize = 4096;
 
@@ -105,7 +105,7 @@ pub(super) async fn greet(
 pub async fn answer(tls: Arc<ServerConfig>, socket: TcpStream, me: Incarnation) -> io::Result<Caller> {
     socket.set_nodelay(true)?;
     let exchange = async {
-        let mut stream = TlsAcceptor::from(tls).accept(socket).await?;
+        let mut stream = accept(tls, socket).await?;
         let hello: Hello = read_json(&mut stream, MAX_HELLO_BYTES).await?;
         let chain = stream.get_ref().1.peer_certificates();
         let welcome = judge(&hello, me, |role| role.is_held_by(chain));

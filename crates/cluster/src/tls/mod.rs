@@ -3,9 +3,11 @@
 //! There are two roots. etcd admits anyone whom its root signed, so NBD clients get a root of their own, which
 //! neither etcd nor the links trust. Under the cluster's root, a reserved DNS name in each certificate gives the role.
 
+mod accept;
 mod authority;
 mod credentials;
 
+pub use accept::accept;
 pub use authority::Authority;
 pub use credentials::Credentials;
 
