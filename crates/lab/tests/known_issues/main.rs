@@ -157,6 +157,7 @@ scripts! {
     relay_overwrites_earlier_connection, [], Fixed;
     first_writes_queue_without_end, [], Fixed;
     crowd_closes_slow_reader, [], Fixed;
+    backup_stops_writes, [Fuse], Fixed;
     forwarded_read_starves, [Fuse], Fixed;
     first_write_before_a_close_is_lost, [Namespaces], Fixed;
     moved_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
@@ -201,6 +202,7 @@ scripts! {
     mistaken_n_starts_first, [], Fixed;
     twin_takes_live_name, [], Fixed;
     device_read_from_page_cache, [LoopDevices], Fixed;
+    long_hellos_outgrow_memory, [Namespaces], Fixed;
     listings_outgrow_memory, [], Fixed;
     unset_clock_prunes_tombstone, [Namespaces], Fixed;
     failed_commands_take_effect, [], Fixed;
