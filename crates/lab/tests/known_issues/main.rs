@@ -222,6 +222,8 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
+    blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
