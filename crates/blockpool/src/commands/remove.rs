@@ -37,7 +37,7 @@ impl Operator {
         if let (Overlays::Protect, Named::Image(image)) = (overlays, &found.named) {
             self.ensure_no_overlays(image).await?;
         }
-        self.remove(Kind::Image, found, removal).await
+        self.remove(Kind::Image, found, removal, overlays).await
     }
 
     /// Drains the disk, and leaves a volume that holds all of it. Refused while it has clients.
@@ -48,7 +48,7 @@ impl Operator {
             notice(&format!("{name} has been released already"));
             return Ok(());
         }
-        self.remove(Kind::Disk, self.existing(name).await?, Removal::Release).await
+        self.remove(Kind::Disk, self.existing(name).await?, Removal::Release, Overlays::Ignore).await
     }
 
     /// Comes first in every removal, which would otherwise fail only after it had taken the name away for good.
@@ -86,7 +86,7 @@ impl Operator {
     }
 
     /// This also clears what an interrupted command has left, whatever its kind.
-    async fn remove(&self, kind: Kind, mut found: Name, removal: Removal) -> Result<()> {
+    async fn remove(&self, kind: Kind, mut found: Name, removal: Removal, overlays: Overlays) -> Result<()> {
         let (name, volume) = (&found.name.clone(), self.volume_of(&found).await?);
         let delete_volume = removal == Removal::Delete;
         let keeps_volume = matches!(&found.named, Named::Claimed(left) if !left.delete_volume);
@@ -95,7 +95,7 @@ impl Operator {
                 (Named::Disk(_), Kind::Image) => bail!("{name} is a disk, not an image"),
                 (Named::Image(_), Kind::Disk) => bail!("{name} is an image, not a disk"),
                 (Named::Disk(id), _) => self.claim_drained_disk(*id).await?,
-                (Named::Image(image), _) => self.claim_image(&found, image, delete_volume).await?,
+                (Named::Image(image), _) => self.claim_image(&found, image, delete_volume, overlays).await?,
                 (Named::Claimed(left), _) if left.delete_volume && !delete_volume => return Err(busy(name, left)),
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
@@ -188,7 +188,13 @@ impl Operator {
     }
 
     /// Hosts count a client before they look its export up, so the second check sees every one that found the image.
-    async fn claim_image(&self, name: &Name, image: &Image, delete_volume: bool) -> Result<Option<Claimed>> {
+    async fn claim_image(
+        &self,
+        name: &Name,
+        image: &Image,
+        delete_volume: bool,
+        overlays: Overlays,
+    ) -> Result<Option<Claimed>> {
         match self.etcd.count_clones(image.id).await? {
             0 => {}
             clones => bail!("image {} is in use by {clones} clones; delete or release them first", name.name),
@@ -198,7 +204,12 @@ impl Operator {
         }
         self.ensure_no_clients(Kind::Image, &name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume).await? else { return Ok(None) };
-        if let Err(in_use) = self.ensure_no_clients(Kind::Image, &name.name).await {
+        let check_again = async {
+            self.ensure_no_clients(Kind::Image, &name.name).await?;
+            // One of those that have come and gone may have made an overlay.
+            if overlays == Overlays::Protect { self.ensure_no_overlays(image).await } else { Ok(()) }
+        };
+        if let Err(in_use) = check_again.await {
             self.etcd.publish_image(&claimed, image.clone()).await?;
             return Err(in_use);
         }
