@@ -28,6 +28,12 @@ enum Store {
     File { inode: u64, created: Option<(i64, u32)>, path: PathBuf },
 }
 
+/// Tells whether a file or a device shares content with this one, by whatever path. False if either can't be told.
+pub fn overlap_with(file: &File) -> impl Fn(&Path) -> bool + use<> {
+    let backing = Backing::of(file).ok();
+    move |path| backing.as_ref().is_some_and(|backing| Backing::at(path).is_ok_and(|other| other.overlaps(backing)))
+}
+
 impl Backing {
     pub fn of(file: &File) -> io::Result<Backing> {
         Backing::at(&path_through(file))
