@@ -6,6 +6,7 @@
 //! The memory is a key in etcd, which the swap that removes the disk also writes. It needs no room on the array.
 //! The array gets a copy afterwards, which counts wherever etcd has no such key.
 
+use super::image_names::UsedName;
 use super::{NameReuse, Operator};
 use anyhow::{Result, ensure};
 use blockpool_array::former_names;
@@ -24,6 +25,10 @@ pub(super) enum Heir {
 impl Operator {
     /// Call this as soon as the name is claimed. It gives the name back if it refuses.
     pub(super) async fn ensure_no_vm_awaits(&self, claimed: &Claimed, heir: Heir) -> Result<()> {
+        self.ensure_no_vm_awaits_with(claimed, heir, self.name_reuse).await
+    }
+
+    pub(super) async fn ensure_no_vm_awaits_with(&self, claimed: &Claimed, heir: Heir, reuse: NameReuse) -> Result<()> {
         let name = &claimed.name;
         // A host refuses the VMs that it can recognise (`daemon/plain_names.rs`).
         let may_inherit = |former: FormerDisk| match heir {
@@ -32,14 +37,16 @@ impl Operator {
             Heir::Restored => former.hosts_were_steady,
         };
         let check = async {
-            if self.name_reuse == NameReuse::Allow {
+            if reuse == NameReuse::Allow {
                 return Ok(());
             }
             let Some(former) = self.former_disk(name).await? else { return Ok(()) };
             ensure!(
                 may_inherit(former) && !self.etcd.has_unknown_clients().await?,
-                "an earlier disk was named {name}, and if its VM still runs or is paused, that would reconnect to this \
+                UsedName(format!(
+                    "an earlier disk was named {name}, and if its VM still runs or is paused, that would reconnect to this \
                  one; choose another name, or make sure that the VM is stopped and add --reuse-name"
+                ))
             );
             Ok(())
         };

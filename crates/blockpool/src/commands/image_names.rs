@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use blockpool_array::Array;
 use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Image, OWN_VOLUME_PREFIX, Volume, VolumeId};
 use blockpool_pool::index::Layout;
+use std::fmt;
 
 /// Stands for the content of an image that has no index. It matches no content, not even itself.
 const UNKNOWN: Fingerprint = Fingerprint([u8::MAX; size_of::<Fingerprint>()]);
@@ -117,9 +118,19 @@ fn scar_of(name: &str) -> Volume {
     memory_of(&format!("{name}/replaced"))
 }
 
-fn refusal(name: &str) -> String {
-    format!(
+/// The refusal of a name that has stood for something else.
+#[derive(Debug)]
+pub(super) struct UsedName(pub String);
+
+impl fmt::Display for UsedName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+fn refusal(name: &str) -> UsedName {
+    UsedName(format!(
         "an earlier image named {name} may have had other content, and a qcow2 overlay that names it would read wrong \
          data; choose another name, or add --reuse-name if no overlay uses the plain name"
-    )
+    ))
 }
