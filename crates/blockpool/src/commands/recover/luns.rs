@@ -39,6 +39,10 @@ async fn is_all_applied(array: &Array, record: &Record) -> Result<bool> {
     Ok(chain.is_ok_and(|chain| chain.ring.is_empty() && last_saved <= Some(chain.ring.end().version)))
 }
 
+pub fn is_held_back(record: &Record) -> bool {
+    record.logged == UNKNOWN_MARK
+}
+
 /// For an operator who has named the disk. A search of a damaged redo log would take this mark for lost batches, and keep nothing.
 pub fn end_holding_back(record: &mut Record) {
     if record.logged == UNKNOWN_MARK {
