@@ -4,6 +4,7 @@ use super::Operator;
 use super::redo_logs::noted_block_map;
 use anyhow::{Context, Result};
 use blockpool_array::{Array, map_copy};
+use blockpool_block::DiskId;
 use blockpool_log::redo::BlockMap;
 use blockpool_log::{Record, Revised};
 use futures::{StreamExt, stream};
@@ -21,8 +22,7 @@ impl Operator {
     /// Call after these disks have been drained. It only warns if it fails, as on a full array, since they are drained.
     pub(super) async fn copy_block_maps(&self, disks: &[Revised]) {
         let copy = async |disk: &Record| {
-            let Some(now) = self.etcd.record(disk.id).await?.filter(|it| !it.record.deleted) else { return Ok(()) };
-            let copied = timeout(COPY_WITHIN, copy_block_map(&self.array, &now.record)).await;
+            let copied = timeout(COPY_WITHIN, self.copy_latest_block_map(disk.id)).await;
             match copied.context("the array doesn't answer").and_then(|copied| copied) {
                 Err(_) if self.etcd.record(disk.id).await?.is_none_or(|it| it.record.deleted) => Ok(()),
                 copied => copied,
@@ -37,6 +37,17 @@ impl Operator {
         let clones = disks.iter().map(|disk| &disk.record).filter(|disk| disk.is_linked());
         let copies = Vec::from_iter(clones.map(warn_unless_copied));
         stream::iter(copies).buffer_unordered(COPIES_IN_FLIGHT).collect().await
+    }
+
+    /// A later drain moves the record's mark, and this one may have written over its copy.
+    async fn copy_latest_block_map(&self, id: DiskId) -> Result<()> {
+        let mut copied = None;
+        while let Some(Revised { record, .. }) = self.etcd.record(id).await?
+            && !record.deleted
+            && copied.replace(record.logged) != Some(record.logged)
+            && copy_block_map(&self.array, &record).await?
+        {}
+        Ok(())
     }
 }
 
@@ -58,18 +69,19 @@ pub(super) fn list_copied_blocks(listed: &mut BlockMap, copies: &[Vec<u8>], disk
     }
 }
 
-async fn copy_block_map(array: &Array, disk: &Record) -> Result<()> {
+/// True if the map has changed in every round, so that the copy may be out of date.
+async fn copy_block_map(array: &Array, disk: &Record) -> Result<bool> {
     let mut copies = array.read_map_copy(&disk.volume).await.unwrap_or_default();
     for _ in 0..MOST_ROUNDS {
         let listed = read_map(array, disk).await?;
         let wanted = vec![listed.to_bytes(); map_copy::SLOTS as usize];
         if copies == wanted || copies.is_empty() && listed.runs().next().is_none() {
-            break;
+            return Ok(false);
         }
         array.write_map_copy(&disk.volume, wanted[0].clone()).await?;
         copies = wanted;
     }
-    Ok(())
+    Ok(true)
 }
 
 async fn read_map(array: &Array, disk: &Record) -> Result<BlockMap> {
