@@ -4,7 +4,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 
 | Where | Suspicion |
 |---|---|
-| `commands/recover/` | The reopen of a LUN that was only held back warns of a loss, so one whose redo log is really old looks the same |
 | `commands/array.rs`, `commands/create.rs`, `commands/restore_saved.rs` | If every manifest is lost, `array init --take-over` lets unmerged files be tidied away, and an adoption doesn't count them. `image import` takes the volume of a disk that `recover` has left out as any copy. A restore from a copy without `.blockpool` may apply an earlier cluster's late file |
 | `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
@@ -32,6 +31,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Reopen takes over the wrong writes if the power was cut while `disk write-through` ran | [Reproduced and fixed](switch-costs-sound-writes.md) |
 | Reopen takes a block's earlier version if a lost header's was applied and not yet noted | [Reproduced, and partly fixed](salvage-undoes-unnoted-writes.md) |
 | `daemon/name.rs` believes a refused call | [Reproduced and fixed](twin-takes-live-name.md) |
+| The reopen of a LUN that was only held back warns of a loss | [Reproduced and fixed](held-back-lun-claims-a-loss.md) |
 | With the marker lost, `recover` deletes parting logs that it has not merged | [Reproduced and fixed](lost-marker-loses-parted-writes.md) |
 | A repeated `upgrade` trusts a stale bitmap | [Reproduced and fixed](repeated-upgrade-trusts-old-bitmap.md) |
 | A restore from the live folder relies on times that NFS caches | [Reproduced and fixed](restore-misses-change-on-nfs.md) |

@@ -222,6 +222,15 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    held_back_lun_claims_a_loss, [], Fixed;
+    restore_reuses_image_name, [], Fixed;
+    import_takes_incomplete_copy, [], Fixed;
+    import_misses_other_path, [LoopDevices], Fixed;
+    image_delete_misses_new_overlay, [], Fixed;
+    slow_copy_restores_zeros, [], Open("never had: [1-9]");
+    old_clone_volume_reads_zeros, [], Fixed;
+    old_clone_volume_keeps_new_map, [], Open("never had: [1-9]");
+    older_drain_replaces_map_copy, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
