@@ -222,6 +222,10 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    second_program_closes_the_first, [], Open("connection was closed");
+    many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
+    displaced_vm_waits_for_etcd, [], Open("while etcd is down: hung");
+    newcomer_stops_second_connection, [], Fixed;
     held_back_lun_claims_a_loss, [], Fixed;
     restore_reuses_image_name, [], Fixed;
     import_takes_incomplete_copy, [], Fixed;

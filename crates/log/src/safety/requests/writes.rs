@@ -142,8 +142,8 @@ impl ClientWrites {
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
-        if self.connections.remove(&id).is_some_and(|connection| connection.has_written) {
-            self.uncount_idle();
+        if let Some(writer) = self.connections.remove(&id).filter(|connection| connection.has_written) {
+            self.uncount_idle(writer.client);
         }
         self.parked.retain(|part| part.write.connection != id);
         if planted!(HungUpWritesStay) {
@@ -153,9 +153,9 @@ impl ClientWrites {
     }
 
     /// A writer that has gone may have been started again on another host. Only a new count closes that successor, so
-    /// the connections that have yet to write lose their share in earlier counts, and in one that is on its way.
-    fn uncount_idle(&mut self) {
-        for (id, connection) in self.connections.iter_mut().filter(|(_, connection)| !connection.has_written) {
+    /// its client's connections that have yet to write lose their share in earlier counts, and in one that is on its way.
+    fn uncount_idle(&mut self, client: ClientId) {
+        for (id, connection) in self.connections.iter_mut().filter(|(_, it)| it.client == client && !it.has_written) {
             connection.counted = false;
             if let Some((_, ids)) = &mut self.counting {
                 ids.retain(|counted| counted != id);
