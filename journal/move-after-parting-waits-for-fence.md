@@ -11,7 +11,6 @@ Found by a tester of that fix.
 
 **Fix.** The record names the epoch that set the flag without the fences (`Record::flagged_in`), and has 0 after a reopen, after the fences, and if an older version wrote it. A takeover waits only for the owners from that epoch on.
 A later owner sets the flag anew before it writes under it. Otherwise it could fence the first owner without a swap and go on in that one's ring, which its own successor would take for contested and follow only to the mark.
-The flag is also [set later](last-hosts-flag-stops-disk.md), for the note and not for the batch.
 
 **Cost.** A new field in the record, and so in the messages that carry one. One more swap for an owner that finds such a flag and has to log before step 5.
 

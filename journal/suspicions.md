@@ -6,6 +6,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 |---|---|
 | `commands/array.rs`, `commands/create.rs`, `commands/restore_saved.rs` | If every manifest is lost, `array init --take-over` lets unmerged files be tidied away, and an adoption doesn't count them. `image import` takes the volume of a disk that `recover` has left out as any copy. A restore from a copy without `.blockpool` may apply an earlier cluster's late file |
 | `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
+| `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 
 ## Seen, but not looked into

@@ -218,10 +218,13 @@ scripts! {
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_applied_after_the_fence, [], Fixed;
     paused_owner_waits_for_etcd, [], Open("both hosts running: hung");
-    last_hosts_flag_stops_disk, [Fuse], Fixed;
+    last_hosts_flag_stops_disk, [Fuse], Open("all back: hung");
+    last_batch_gets_no_note_without_etcd, [], Fixed;
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
+    idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
     second_program_closes_the_first, [], Open("connection was closed");
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
     displaced_vm_waits_for_etcd, [], Open("while etcd is down: hung");

@@ -28,10 +28,6 @@ impl Rings {
         self
     }
 
-    pub fn lists(self, ring: &Ring) -> bool {
-        self.0[ring.id()] == Some(ring.generation())
-    }
-
     pub fn in_use(self) -> impl Iterator<Item = RingId> {
         (0..RINGS).filter(move |id| self.0[*id].is_some())
     }
