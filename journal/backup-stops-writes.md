@@ -11,7 +11,7 @@ and a host without the array can't take the disk back.
 A write still takes the disk at once, and so does a read once the owner has no client. `InUse` counts for nothing from an owner that etcd has dropped.
 
 **Cost.** A new reply between hosts. The backup's uncached reads wait for as long as the owner's do. A VM that has moved away from a host without the array, and only reads, waits up to 30 s and not 10
-if its source stays connected.
+if its source stays connected. And a migration's destination [may not start](destination-never-starts.md) while the guest is active on such a host.
 
 **Tests.** `known_issues/backup-stops-writes` has both faults. `corners/backups.rs` has the active guest, and the VM that has moved.
 

@@ -10,4 +10,6 @@ With the exchange in a box too, the daemon reaches 109 or 110.
 
 **Cost.** A caller whose hellos and certificates come to over 8 KiB has 3 s for the rest, and during a flood of long handshakes waits for its turn, or gives way. A post-quantum hello is about 2 KiB, and blockpool's certificates are under 1.
 
+**What is left.** A tester of the fix sent 1,010 valid hellos, each followed by half a certificate. The daemon peaked at 113 to 121 MiB. That is within the 64 MiB that the guide says to leave, but over P55's 48.
+
 **Tests.** `known_issues/long-hellos-outgrow-memory`. `a_crowd_whose_handshakes_are_long_is_let_in`, in `crates/cluster/tests/links.rs`, has honest callers with hellos of 20 KiB.

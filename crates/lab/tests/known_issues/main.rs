@@ -158,6 +158,7 @@ scripts! {
     first_writes_queue_without_end, [], Fixed;
     crowd_closes_slow_reader, [], Fixed;
     backup_stops_writes, [Fuse], Fixed;
+    retried_backup_stops_writes, [Fuse], Fixed;
     forwarded_read_starves, [Fuse], Fixed;
     first_write_before_a_close_is_lost, [Namespaces], Fixed;
     moved_write_before_a_close_is_lost, [Namespaces], Open("that are missing: [1-9]");
@@ -223,6 +224,8 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    destination_never_starts, [Fuse, Qemu], Open("still not started");
+    paused_backup_stops_writes, [Fuse], Open("has woken");
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
     idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
     second_program_closes_the_first, [], Open("connection was closed");
