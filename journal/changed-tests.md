@@ -7,13 +7,14 @@ Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `lo
 
 | Where | What changed | What it can hide | What would restore it |
 |---|---|---|---|
-| `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also [switches off the checks of R34](rollback-in-place.md) (`redo/witness.rs:41`) | The same. Witnesses are a sample, so those four guards are still needed | For each, a scene that spares the witnesses, with the checks on |
+| `MapTrustedAfterRemount` | It also [switches off the checks of R34](rollback-in-place.md) (`are_checks_off` in `redo/witness.rs`) | The loss of one of its three guards: that a bookmark doesn't fit a note that has gone back (`redo/bookmark.rs`). No corner test is known to notice that | A scene that spares the witnesses, with the checks on |
 | `sim/src/cluster/array.rs:474` | After a fence, any flush covers that host's writes. That is right for [seed 21841324](simulator-seeds.md). But a stray's fence of its own old session counts too, even for its writes in a later one | A flush that misses the writes of a stray which no other host has fenced | Only if the holder is not out of reach at that moment |
 
 ## Weaker at 1d6aa58, and restored since
 
 | Where | How it was weaker | Now |
 |---|---|---|
+| `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also switches off the checks of R34. Witnesses are a sample, so their guards are still needed | In `corners/rollbacks.rs`, with the checks on, `a_new_mount_that_spares_the_witnesses_…` fails without the first's guard, and without either of the second's two that compare mounts. `a_slow_read_does_not_bring_back_…` fails without the third's. The fourth is planted in the simulator's array. Its real guard is in `array`, where no check of R34 runs, and `nothing_is_done_on_a_bare_mount_point_…` tests it |
 | `sim/src/cluster/indexes.rs` | Every index was wholly repaired after 0, 2, 10 or 30 s, so a host that failed to rebuild a block only waited | No 0. Where the image is sound, a block stays damaged for good if all that it lists are sound. A host that accepts no rebuilt block fails `sim/tests/indexes.rs`. Failing and hanging reads still end with the repair |
 | The mount's fault `fail` | It gives writes `EREMOTEIO`, [rightly](eio-write-lands-late.md). So no test drained a disk after a write's `EIO` | The script `local-eio-needs-no-fence` does, on plain files, on that host and the next. No write may be held to "still land". With `ETIMEDOUT` that check fails it, though the drains succeed. No test does this on a device |
 | The planted bug `RedoLogNotFlushed` | It also leaves out two notes, so nothing found the loss of the takeover's flush alone | `a_takeover_flushes_the_note_that_a_dead_owner_has_left_in_a_cache`, in `corners/redo_log.rs`. It fails with only that flush left out |

@@ -3,7 +3,7 @@
 use crate::redo_log::{ask, kill, read_back, reopen_after_power_cut, scatter};
 use crate::rig::{DISK_BYTES, Rig};
 use crate::{MEMORY, write};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Block, BlockAddr, DiskId, Map, VolumeId};
+use blockpool_block::{ArrayOp, ArrayReply, BLOCK_BYTES, Block, BlockAddr, DiskId, Map, VolumeId};
 use blockpool_log::redo::{Damage, Layout, NOTES, read_chain};
 use blockpool_log::{ConnectionId, Reply, Request};
 use std::collections::BTreeMap;
@@ -416,4 +416,47 @@ fn the_right_redo_log_can_be_put_back_after_a_reopen_has_met_an_old_one() {
     rig.logs[2].handle_remount();
     rig.run(20);
     assert!(matches!(&rig.replies[..], [Reply::Blocks(blocks)] if blocks[0][0] == 2));
+}
+
+/// The new mount lacks a block that is applied, and is no witness. The chain has it, so it is applied again. Only the host
+/// that owns the disk afterwards need see that mount, or only the one that has applied the block.
+#[test]
+fn a_new_mount_that_spares_the_witnesses_gets_the_chain_applied_again() {
+    for (remounted, owner) in [(0, 0), (0, 1), (1, 1)] {
+        let mut scene = Scene::unwritten();
+        scene.rig.volumes_hang = true;
+        scatter(&mut scene.rig, 0, scene.client, 2000);
+        scene.rig.volumes_hang = false;
+        while scene.rig.logs[0].stats().dirty_bytes > 1500 * 4096 {
+            scene.rig.run_millis(10);
+        }
+        scene.rig.stored.get_mut(&scene.volume).unwrap().remove(&100).unwrap();
+        scene.rig.logs[remounted].handle_remount();
+        let client = scene.rig.connect(owner, scene.disk);
+        scene.rig.request(owner, client, write(1));
+        scene.rig.run(120);
+        assert_eq!(scene.rig.stored[&scene.volume].len(), 2001, "host {remounted} remounts, and host {owner} goes on");
+    }
+}
+
+/// The owner remembers no fingerprints of so long a trim, so no check shows that the read is out of date (R16).
+#[test]
+fn a_slow_read_does_not_bring_back_a_block_that_was_trimmed_meanwhile() {
+    let mut scene = Scene::new().cut_power();
+    assert!(scene.is_answered(0, scene.client, 9900));
+    let old = scene.rig.stored[&scene.volume].clone();
+    scene.rig.request(0, scene.client, read(500));
+    scene.rig.run_millis(10);
+    let is_slow = |(.., op): &mut (_, _, _, ArrayOp)| matches!(op, ArrayOp::Read { range, .. } if range.contains(&500));
+    let Some((_, tag, _, ArrayOp::Read { range, .. })) = scene.rig.array_queue.extract_if(.., is_slow).next() else {
+        panic!("the volume is not read")
+    };
+    ask(&mut scene.rig, 0, scene.client, Request::Zero { offset: 0, length: 9000 * BLOCK_BYTES as u32 });
+    scene.rig.run(60);
+    assert!(!scene.rig.stored[&scene.volume].contains_key(&500));
+    let blocks = range.map(|addr| old.get(&addr).cloned().unwrap_or(Block::ZERO)).collect();
+    scene.rig.logs[0].handle_array(tag, Ok(ArrayReply::Blocks(blocks)));
+    scene.rig.run(1);
+    assert!(scene.is_answered(0, scene.client, 500));
+    assert!(matches!(&scene.rig.replies[..], [Reply::Blocks(blocks)] if blocks[0].is_zero()));
 }
