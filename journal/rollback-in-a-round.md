@@ -20,3 +20,15 @@ On the volume the owner then takes the disk over from itself, and on the redo lo
 The third form adds no read, and its fairness is within what other seeds give without it. It also failed seed 402653196 of `going_back.rs`, with `NotDrained`, which has not been explained.
 
 One case [has been fixed](rollback-takes-early-note.md).
+
+**A second attempt** tried forms that spare a slowed writer the read. The tests were stopped at the first failures.
+
+| Form | Fairness, seeds 5 and 8 | What failed |
+|---|---|---|
+| The volume is read back in the place of the later read | 0.892 with seed 5 | That, and `hosts_on_long_and_noisy_paths_keep_up` |
+| That, and the earliest write of a round on the redo log | 0.889 with seed 5 | Both, and the tenfold burst |
+| The volume is read back only while its writer isn't slowed, which leaves the bug under load | 0.908 and 0.905 | On the long and noisy paths the oldest write is 72.8 s old. The bound is 70 s, and it was 67.8 s |
+| No note passes a round of applying until the next round's check has read its first witness. Only the last round asks for a check | 0.891 with the first seed that failed | That, and `a_successor_that_lacks_the_newest_note_waits_for_the_fence` |
+
+The last form adds no read while rounds follow each other, and passed `going_back.rs`. Any change to the requests of that burst draws its fairness anew, and the bound lies within the spread of its seeds.
+So a fix for applying or for batches probably has to wait until the pacer is fairer there.
