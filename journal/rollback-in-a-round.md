@@ -5,9 +5,13 @@ The simulator found its twin in the redo log while a fix was being tried: a roll
 
 **Cause.** A round's checks read only what earlier rounds have written. Its own first block is read by a later check, when it is too late to write it again.
 
-**Tests.** `a_rollback_in_the_middle_of_a_round_loses_nothing`, and the two that follow it, for direct writes and for a batch. All three are expected to fail.
+**Tests.** `a_rollback_in_the_middle_of_a_round_loses_nothing`, and the two that follow it, for direct writes and for a batch. The one for direct writes passes, and the other two are expected to fail.
 
-**What was tried.** The round's earliest write is read back beside its flush, and the round counts only if that is there. A miss counts only once the flush has succeeded, since an array that restarts may drop what is not flushed.
+**Fix for direct writes** (R34, `destage/read_back.rs`). A block of the first of them to end is read beside their flush. If that succeeds and the block is missing, the round doesn't count, and the volume is
+treated as for a missing witness that the chain has: the owner takes the disk over from itself and writes them again, or waits if earlier rounds are gone too or no witness of them is left.
+It costs one read for each pass with several direct writes. It is a sample: it misses a rollback to a copy that has that block, and one whose read fails.
+
+**What was tried for the rest.** The round's earliest write is read back beside its flush, and the round counts only if that is there. A miss counts only once the flush has succeeded, since an array that restarts may drop what is not flushed.
 On the volume the owner then takes the disk over from itself, and on the redo log it repeats the round. Each form passed the tests for what it reads back, and failed one of `crates/sim/tests/pacing.rs`:
 
 | What is read back | Fairness in `a_killed_hosts_logs_do_not_stop_…`, seeds 5 and 8 (bound 0.9) | Longest write in a tenfold burst of 20 s (bound 0.05 s) |

@@ -289,7 +289,6 @@ fn a_rollback_in_the_middle_of_a_round_loses_nothing() {
 
 /// The same for direct writes, which no chain could bring back once their batch has counted.
 #[test]
-#[should_panic(expected = "an acknowledged write is lost")]
 fn nor_does_one_in_the_middle_of_direct_writes() {
     let mut rig = Rig::new(3, MEMORY);
     let disk = rig.create_blank("desktop");

@@ -73,6 +73,13 @@ impl VolumeCheck {
         self.unseen.push(witness);
     }
 
+    /// A round that has not counted lacks this block, so the volume has gone back. Earlier rounds may be missing too.
+    pub fn round_lacks(&mut self, witness: Witness) {
+        if self.is_sound() {
+            self.state = State::Behind(witness);
+        }
+    }
+
     pub fn allows_drains(&self) -> bool {
         self.has_passed(self.gate) && self.unseen.is_empty()
     }

@@ -46,7 +46,7 @@ pub(crate) fn are_checks_off() -> bool {
 }
 
 impl Witness {
-    fn new(addr: BlockAddr, fingerprint: Fingerprint) -> Witness {
+    pub(crate) fn new(addr: BlockAddr, fingerprint: Fingerprint) -> Witness {
         Witness { addr, key: fingerprint.key().to_le_bytes() }
     }
 
