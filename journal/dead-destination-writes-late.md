@@ -45,5 +45,16 @@ make of a client, so until it hangs up, such a relay sends exactly what it would
 the source can then write only by a later count, which closes the destination. That cured `relayed-destination-writes-late`. But it fails the first write of every client over TCP that doesn't reconnect, such as qemu-img, whenever the disk
 was last written elsewhere, and `first-writes-over-tcp` failed. It was undone. For a relay at the Unix socket it would have to close every client after every move.
 
-**The fix to try.** Close the connection only if the disk has been written since its handshake, as in a migration, where QEMU reconnects. The handshake would have to learn the owner's latest version, and the takeover compare it.
+**A second attempt, as a prototype.** A TCP connection was closed at the answer to its empty write, but only if the disk had been written since its handshake. A file that all of a lab's daemons shared
+stood in for the owner's latest version. That cured `relayed-destination-writes-late`, and the 13 other scripts that were run, all over TCP, ended as they do without it, `first-writes-over-tcp` among them. It was not kept, since real hosts share no such file.
+
+**The fix to try** is the same without the file. Each live migration over TCP would then cost a reconnect. It takes three things:
+
+- A message by which the handshake asks the owner for its latest version. The answer must come before the handshake ends, since the client may write and die at any time after that.
+- A takeover that knows the version of a guest's last write, whether it finds that in a sealed log, a saved one or the chain.
+- A limit on the wait for a silent owner, after which the disk counts as written. A client that can't reconnect would then fail its first write after a failover.
+
+**At the Unix socket no fix spares a live client.** In `only_a_write_moves_a_disk_that_is_in_use`, a destination connects, the source writes, and the destination's first write must succeed on that connection. A relay
+that holds a dead destination's write sends the same bytes, in the same order with the source's. The host can only close both or serve both, so a fix there would fail every client that is migrated and doesn't reconnect.
+
 `relayed-destination-writes-late` is expected to fail.
