@@ -10,4 +10,4 @@ the reads that have not begun, and the owner holds the data of the others for th
 
 **Test.** `known_issues/forwarded-reads-outgrow-memory`.
 
-**Cost.** While 16 MiB of forwarded reads hang, other forwarded reads of that disk wait too, even for cached blocks. Clients with more than that in flight [take turns](forwarded-read-starves.md). The limit is for each disk, and not for the host.
+**Cost.** While 16 MiB of forwarded reads hang, other forwarded reads of that disk wait too, even for cached blocks. Clients with more than that in flight [take turns](forwarded-read-starves.md). At first the limit was [for each disk, and not for the host](forwarded-reads-add-up.md).

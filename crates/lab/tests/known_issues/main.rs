@@ -140,6 +140,7 @@ scripts! {
     paused_relay_overwrites, [], Fixed;
     shared_relay_overwrites, [], Open("has overwritten: [1-9]");
     forwarded_reads_outgrow_memory, [Fuse], Fixed;
+    forwarded_reads_add_up, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_image_requests_add_up, [Fuse], Open("have gone: (9[7-9]|[0-9]{3})");
