@@ -30,7 +30,9 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     }
     match (array.read_marker().await?, ours) {
         (Some(other), _) if other != cluster => {
-            ensure_no_manifests(&Array::new(&config.array, Some(other))).await?;
+            let theirs = Array::new(&config.array, Some(other));
+            ensure_no_manifests(&theirs).await?;
+            ensure_no_unmerged_files(&theirs, other).await?;
             ensure!(take_over, "the array is empty, but belongs to another cluster; if that is gone, add --take-over");
             take_array(&config.array, Succession { old: other, new: cluster }).await?;
         }
@@ -98,6 +100,17 @@ async fn ensure_no_manifests(array: &Array) -> Result<()> {
         manifests::list(array).await?.is_empty(),
         "the array has another cluster's images or disks; if that cluster's etcd is lost, run `blockpool recover` \
          with an empty etcd, as docs/recovery.md says"
+    );
+    Ok(())
+}
+
+/// The next cluster would tidy them away, and they may have the last writes of a disk that has lost its manifest.
+async fn ensure_no_unmerged_files(array: &Array, cluster: ClusterId) -> Result<()> {
+    let is_unmerged = |file: &SavedFile| file.cluster == cluster && !matches!(file.kind, Kind::Disk { .. });
+    ensure!(
+        !SavedFile::list(array).await?.iter().any(is_unmerged),
+        "the array has writes that another cluster's daemons have saved; if that cluster's etcd is lost, run \
+         `blockpool recover` with an empty etcd, as docs/recovery.md says"
     );
     Ok(())
 }

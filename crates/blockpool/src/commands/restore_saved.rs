@@ -4,7 +4,7 @@
 use crate::saved_files::{Index, Kind, SavedFile, UNKNOWN};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::DiskManifest;
-use blockpool_array::{Array, cluster_of_copy};
+use blockpool_array::{Array, has_successor_in};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, Volume};
 use blockpool_cluster::etcd::may_have_name;
 use blockpool_log::Version;
@@ -22,7 +22,7 @@ const TO_DO_WITHOUT: &str = "to do without those writes, restore from a folder t
 
 /// The saved writes that the disk's chain lacks. Fails if there may be some that can't be used.
 pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result<Vec<(BlockRange, Block)>> {
-    let (mut own, mut unmerged, marked) = (Vec::new(), Vec::new(), cluster_of_copy(folder));
+    let (mut own, mut unmerged) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(folder)? {
         let Some(file) = SavedFile::parse(&entry?.file_name().to_string_lossy()) else { continue };
         match (file.last_of(disk.id, disk.redo_log.id), file.kind) {
@@ -41,7 +41,7 @@ pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result
             }
             (None, Kind::Parting { .. }) => unmerged.push(file),
             // Once the marker has passed on, such a file has been merged or never counts.
-            (None, Kind::Host { .. }) if marked.is_none_or(|cluster| cluster == file.cluster) => unmerged.push(file),
+            (None, Kind::Host { .. }) if !has_successor_in(folder, file.cluster) => unmerged.push(file),
             (None, _) => {}
         }
     }

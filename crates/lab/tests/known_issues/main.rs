@@ -226,6 +226,10 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    import_takes_left_out_volume, [], Fixed;
+    recovered_backup_hides_daemons_files, [], Fixed;
+    take_over_drops_saved_writes, [], Fixed;
+    restore_applies_earlier_clusters_file, [], Fixed;
     destination_never_starts, [Fuse, Qemu], Open("still not started");
     paused_backup_stops_writes, [Fuse], Open("has woken");
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
