@@ -7,7 +7,7 @@ The restore succeeds without a word, and the disk lacks acknowledged writes that
 
 **Cause.** `restore_saved::pending` reads a disk's files and parting logs, and ignores `Kind::Host`.
 
-**Fix.** Those files are merged with the parting logs (`merge_daemons_logs`), unless the folder's marker is another cluster's: then they have been merged, or never count. A copy need not have the notices that say which
+**Fix.** Those files are merged with the parting logs (`merge_daemons_logs`), unless the folder shows that their cluster's marker [has been replaced](recovered-backup-hides-daemons-files.md): then they have been merged, or never count. A copy need not have the notices that say which
 request was ended, so an owner's log in such a file is passed over if another log of its epoch has a later write.
 
 **Cost.** A damaged file of that kind now stops a restore too, until the folder lacks it.
