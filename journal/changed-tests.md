@@ -8,7 +8,26 @@ Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `lo
 | Where | What changed | What it can hide | What would restore it |
 |---|---|---|---|
 | `MapTrustedAfterRemount` | It also [switches off the checks of R34](rollback-in-place.md) (`are_checks_off` in `redo/witness.rs`) | The loss of one of its three guards: that a bookmark doesn't fit a note that has gone back (`redo/bookmark.rs`). No corner test is known to notice that | A scene that spares the witnesses, with the checks on |
-| `sim/src/cluster/array.rs:474` | After a fence, any flush covers that host's writes. That is right for [seed 21841324](simulator-seeds.md). But a stray's fence of its own old session counts too, even for its writes in a later one | A flush that misses the writes of a stray which no other host has fenced | Only if the holder is not out of reach at that moment |
+
+## Changed after 9614435
+
+Each was read by a tester who had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `sim/src/cluster/array.rs` | A stray's fence of its own session no longer makes others' flushes cover its writes | Stricter |
+| `interrupted_commands/state.rs` | Hosts must refuse an image without an index | Stricter, though any error counts |
+| `interrupted_commands/inventory.rs` | It doesn't count the spare room or the posted marks | Only new items. Nothing bounds the marks that dead daemons leave |
+| `corners/damage.rs`, `e2e/redo_logs/damage.rs` | A lone lost header must cost nothing. The old expectations hold with its data damaged too | As strict, or stricter |
+| The linked clone without its map, and the unknown marker | Drained zeros must stay. The unknown version is 3 | Stricter, and as strict |
+| `goodbye-beside-a-writer` | **It failed under [one writer at a time](paused-relay-overwrites.md),** and its other writer now reconnects for each turn | As strict |
+| `first-write-after-a-close-waits` | Its connections are one process's | It still shows its bug |
+| `a_first_write_waits_only_…` | It demanded what allowed [an overwrite](relay-overwrites-earlier-connection.md), and is reversed | Justified. It also guarded against [long waits](many-connections-wait-minutes.md), which are back |
+| `a_resumed_writer_…` | It no longer demands that the source stays open | Stricter on data, weaker on availability |
+| `held_writes_outlive_…`, and five tests of TCP | They begin after a move, and the old goodbye has a test of its own | Acceptable |
+| `logged_without_etcd_after` | A write must be answered exactly if it is logged | Stricter on data, weaker on availability |
+| `a_host_that_comes_while_…`, `a_leaving_host_that_crashes_…` | More moments | As strict, and stricter |
+| `unused-disk-comes-to-need-a-reopen` | A line of the log also shows that the hosts have looked | As strict |
 
 ## Weaker at 1d6aa58, and restored since
 

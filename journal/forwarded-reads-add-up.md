@@ -1,6 +1,6 @@
 # Each disk's forwarded reads could take 16 MiB beyond the memory
 
-**How it showed.** The redo logs of six disks hung, and clients on another host than their owner hung up on 48 reads of 512 KiB of each. The owner, a daemon of 32 MiB, grew to 124 (P55, R30). It was found in the search for
+**How it showed.** The redo logs of six disks hung, and clients on another host than their owner hung up on 48 reads of 512 KiB of each. The owner, a daemon of 32 MiB, grew to 124 (P55, R30). A developer found it in the search for
 [a peak that had been seen](suspicions.md).
 
 **Cause.** [The limit on forwarded reads](forwarded-reads-outgrow-memory.md) was for each disk, and the cache didn't make way for them.

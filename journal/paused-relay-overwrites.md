@@ -1,7 +1,7 @@
 # A paused relay put a killed VM's write on its restart's
 
 **How it showed.** A VM reached the Unix socket through a relay of its own, which was paused while it held a write. The VM was killed and started again on that host. When the relay woke, the old write replaced
-the new VM's acknowledged and flushed one (P16, P4). It was what [the first fix for relays](relayed-ghost-overwrites.md) had left.
+the new VM's acknowledged and flushed one (P16, P4). It was what [the first fix for relays](relayed-ghost-overwrites.md) had left, as its author noted.
 
 **Cause.** All connections at the Unix socket could write side by side until they hung up, and a relay can hold a hang-up back for any time. No wait covers that.
 
