@@ -10,4 +10,4 @@
 **Test.** `known_issues/forwarded-reads-add-up`, which now peaks at 55 MiB.
 
 **Cost.** While the 16 MiB are taken, another disk's large forwarded reads go one at a time. Eight or more further disks with such reads can take the 8 MiB too, whether they hang or are only busy.
-The rest then wait, with no turns among disks, and after 10 s their readers' hosts take them over.
+The rest then have [one read at a time](hung-disks-stop-forwarded-reads.md).
