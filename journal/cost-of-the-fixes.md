@@ -2,12 +2,17 @@
 
 Each bug's page has its own costs in availability, formats and protocol. This is the scoreboard with all of them together. None of these figures is from real processes.
 
-## Since c113989
+## Since 9614435
+
+Two figures moved by more than the scoreboard allows for chance, both of `burst`: its p99 of writes rose from 844 to 1,163 ms, and its p99 wait fell from 2.43 to 1.33 s.
+The model leaves out [the read-back on LUNs](lun-loses-its-cache.md), [the marks in etcd](unawaited-batch-lost-silently.md) and [the waits of first writes](many-connections-wait-minutes.md). The protocol is 14.
+
+## From c113989 to 9614435
 
 These fixes add [a second note for each batch](batch-and-note-lost-silently.md), and notes for busy disks outside a peak. Of the figures that moved by more than the scoreboard allows for chance, 23 got worse and 4 better.
 These are the largest losses. Which fix costs what was not worked out.
 
-| Row | Figure | c113989 | Now |
+| Row | Figure | c113989 | 9614435 |
 |---|---|---:|---:|
 | `morning-few-ops` | Median wait, s | 2.85 | 11.6 |
 | `morning-few-ops` | p99 wait, s | 17.6 | 20.0 |

@@ -9,7 +9,7 @@ The simulator found its twin in the redo log while a fix was being tried: a roll
 
 **Fix for direct writes** (R34, `destage/read_back.rs`). A block of the first of them to end is read beside their flush. If that succeeds and the block is missing, the round doesn't count, and the volume is
 treated as for a missing witness that the chain has: the owner takes the disk over from itself and writes them again, or waits if earlier rounds are gone too or no witness of them is left.
-It costs one read for each pass with several direct writes. It is a sample: it misses a rollback to a copy that has that block, and one whose read fails.
+It costs one read for each pass with several direct writes. It is a sample: it misses a rollback to a copy that has that block, and one whose read fails. If only zeros had been applied before, no earlier witness is left, and the disk waits for the operator.
 
 **What was tried for the rest.** The round's earliest write is read back beside its flush, and the round counts only if that is there. A miss counts only once the flush has succeeded, since an array that restarts may drop what is not flushed.
 On the volume the owner then takes the disk over from itself, and on the redo log it repeats the round. Each form passed the tests for what it reads back, and failed one of `crates/sim/tests/pacing.rs`:
