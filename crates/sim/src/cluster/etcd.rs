@@ -140,7 +140,10 @@ impl Cluster {
     pub(super) fn apply_etcd(&mut self, call: Call) {
         let Some(op) = self.etcd.pending.remove(&call.number) else { return };
         let revision = self.etcd.revision;
-        let before = if let EtcdOp::Swap { record, .. } = &op { Some(self.etcd.get(record.id).record) } else { None };
+        let swapped = if let EtcdOp::Swap { record, .. } = &op { Some(record.id) } else { None };
+        // A message that has been tampered with may name a disk that there isn't.
+        let swapped = swapped.filter(|disk| self.tamperer.is_none() || self.etcd.records.contains_key(disk));
+        let before = swapped.map(|disk| self.etcd.get(disk).record);
         let reply = self.etcd.apply(op, &self.members);
         if self.etcd.revision != revision {
             self.note(format_args!("etcd has {reply:?}"));
