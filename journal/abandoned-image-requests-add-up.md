@@ -8,4 +8,4 @@ takes over 1 KiB until it is answered. Only the image's size bounds their number
 
 **The fix to try.** Limit each image's requests at the array, keep the rest in the queue, and take them off it when their last waiter goes. The limit must not be for the host, or one image that hangs would stop the others. It has not been tried.
 
-**Test.** `known_issues/abandoned-image-requests-add-up` is expected to fail. It has 5 GiB, hangs up only once the daemon has taken the reads, and goes on until the limit is passed: on a busy machine the first form once stayed at 96 MiB.
+**Test.** `known_issues/abandoned-image-requests-add-up` is expected to fail. It has 5 GiB, hangs up only once the daemon has taken the reads, waits 20 ms and not 5, and makes up to two passes: on a busy machine the first form once stayed at 96 MiB.

@@ -20,7 +20,7 @@ Each was read by a tester who had not written it.
 | `interrupted_commands/inventory.rs` | It doesn't count the spare room or the posted marks | Only new items. Nothing bounds the marks that dead daemons leave |
 | `corners/damage.rs`, `e2e/redo_logs/damage.rs` | A lone lost header must cost nothing. The old expectations hold with its data damaged too | As strict, or stricter |
 | The linked clone without its map, and the unknown marker | Drained zeros must stay. The unknown version is 3 | Stricter, and as strict |
-| `goodbye-beside-a-writer` | **It failed under [one writer at a time](paused-relay-overwrites.md),** and its other writer now reconnects for each turn | As strict |
+| `goodbye-loses-its-writes`, as `goodbye-beside-a-writer` | **It failed under [one writer at a time](paused-relay-overwrites.md),** and its other writer now reconnects for each turn | As strict |
 | `first-write-after-a-close-waits` | Its connections are one process's | It still shows its bug |
 | `a_first_write_waits_only_…` | It demanded what allowed [an overwrite](relay-overwrites-earlier-connection.md), and is reversed | Justified. It also guarded against [long waits](many-connections-wait-minutes.md), which are back |
 | `a_resumed_writer_…` | It no longer demands that the source stays open | Stricter on data, weaker on availability |
@@ -28,6 +28,11 @@ Each was read by a tester who had not written it.
 | `logged_without_etcd_after` | A write must be answered exactly if it is logged | Stricter on data, weaker on availability |
 | `a_host_that_comes_while_…`, `a_leaving_host_that_crashes_…` | More moments | As strict, and stricter |
 | `unused-disk-comes-to-need-a-reopen` | A line of the log also shows that the hosts have looked | As strict |
+| `a_lost_header_beside_a_lost_note_…` | That case passes. The expected failure is now `a_lost_part_beside_…`, with its data damaged too | As strict |
+| `blocking-client-waits-for-ever` | Its new variants accept one hang-up and a retry | The first scene is as strict |
+| `last-hosts-flag-stops-disk`, `a_last_host_that_hangs_in_its_batch_…` | They passed with a fix that was undone, and are expected to fail again | The second stops at its first failing case |
+| `sim/src/cluster/etcd.rs` | **`host_messages` failed,** [in the simulator itself](simulated-etcd-panics.md) | The harness was wrong. As strict |
+| `abandoned-image-requests-add-up` | **This expected failure once passed,** and has a larger and slower load | As strict. It could still pass by chance |
 
 ## Weaker at 1d6aa58, and restored since
 
