@@ -226,6 +226,7 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    open_connection_needs_reopen, [], Open("waits for a reopen");
     hung_disks_stop_forwarded_reads, [Fuse], Fixed;
     import_takes_left_out_volume, [], Fixed;
     recovered_backup_hides_daemons_files, [], Fixed;
