@@ -18,13 +18,13 @@ Each was read by a tester who had not written it.
 | `sim/src/cluster/array.rs` | A stray's fence of its own session no longer makes others' flushes cover its writes | Stricter |
 | `interrupted_commands/state.rs` | Hosts must refuse an image without an index | Stricter, though any error counts |
 | `interrupted_commands/inventory.rs` | It doesn't count the spare room or the posted marks | Only new items. Nothing bounds the marks that dead daemons leave |
-| `corners/damage.rs`, `e2e/redo_logs/damage.rs` | A lone lost header must cost nothing. The old expectations hold with its data damaged too | As strict, or stricter |
+| `corners/damage.rs`, `e2e/redo_logs/damage.rs` | A lone lost header must cost nothing. In `corners`, but not end to end, the old expectations hold with its data damaged too | As strict, or stricter |
 | The linked clone without its map, and the unknown marker | Drained zeros must stay. The unknown version is 3 | Stricter, and as strict |
-| `goodbye-loses-its-writes`, as `goodbye-beside-a-writer` | **It failed under [one writer at a time](paused-relay-overwrites.md),** and its other writer now reconnects for each turn | As strict |
+| `goodbye-loses-its-writes`, as `goodbye-beside-a-writer` | **It failed under [one writer at a time](paused-relay-overwrites.md),** and its other writer now reconnects for each turn | As strict on data. Weaker on availability: that writer's connection need not survive |
 | `first-write-after-a-close-waits` | Its connections are one process's | It still shows its bug |
 | `a_first_write_waits_only_…` | It demanded what allowed [an overwrite](relay-overwrites-earlier-connection.md), and is reversed | Justified. It also guarded against [long waits](many-connections-wait-minutes.md), which are back |
 | `a_resumed_writer_…` | It no longer demands that the source stays open | Stricter on data, weaker on availability |
-| `held_writes_outlive_…`, and five tests of TCP | They begin after a move, and the old goodbye has a test of its own | Acceptable |
+| `held_writes_outlive_…`, and five tests of TCP | They begin after a move, and the old goodbye has a test of its own | Weaker: a goodbye that is not yet counted now expects no writes, not 128, and the new test has only a disk that has not moved |
 | `logged_without_etcd_after` | A write must be answered exactly if it is logged | Stricter on data, weaker on availability |
 | `a_host_that_comes_while_…`, `a_leaving_host_that_crashes_…` | More moments | As strict, and stricter |
 | `unused-disk-comes-to-need-a-reopen` | A line of the log also shows that the hosts have looked | As strict |
