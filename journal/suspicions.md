@@ -7,6 +7,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
 | `commands/array.rs`, `commands/adopt.rs`, `commands/restore_saved.rs` | If an interrupted `recover` has withdrawn its stop and the marker is then lost, each command may still ask for the other. An adoption ignores daemons' files that are not merged. A restore takes the parting logs of any cluster |
 | `array/src/map_copy.rs` | The copy is written through the page cache. With pages of 64 KiB, an NFS client might write stale last blocks of the disk back with it |
+| `commands/reopen.rs`, `commands/index.rs` | A reopen's new redo log and an image's index are not [reserved](overtaken-command-leaves-a-pin.md). A command that is paused until the disk or image is deleted, and then killed, may leave that file |
 | `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 

@@ -141,6 +141,11 @@ impl StandIn {
     }
 
     /// The stand-in gives the name at once.
+    /// The stand-in has no reservations.
+    pub async fn reserve(&self, _name: &str, _id: VolumeId) -> Result<(), Error> {
+        Ok(())
+    }
+
     pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
         let Some(from) = from else { return self.create(volume).await };
         self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)

@@ -96,9 +96,17 @@ impl Claims<'_> {
         }
     }
 
+    /// Comes before the claim's volume or redo log gets its identity. Whoever takes the claim later ends that for good,
+    /// so nothing depends on this command's living to clear up.
+    pub async fn reserve(&self, claimed: &Claimed, id: VolumeId) -> Result<()> {
+        self.array.reserve(&claimed.name, id).await?;
+        self.ensure_held(claimed).await
+    }
+
     /// Makes the claim's volume, which reads as zeros.
     pub async fn make_volume(&self, claimed: &Claimed, size_bytes: u64) -> Result<Volume> {
         let volume = claimed.volume(size_bytes);
+        self.reserve(claimed, volume.id).await?;
         self.array.create_unnamed(&volume, None).await?;
         self.give_name(claimed, &volume).await.map(|()| volume)
     }
@@ -106,6 +114,7 @@ impl Claims<'_> {
     /// Makes the claim's volume as a clone, which is linked if the storage can't clone (R24).
     pub async fn make_clone(&self, claimed: &Claimed, image: &Image) -> Result<(Volume, CloneOrigin)> {
         let volume = claimed.volume(image.volume.size_bytes);
+        self.reserve(claimed, volume.id).await?;
         let linked = self.array.create_clone(&volume, image).await?;
         self.give_name(claimed, &volume).await.map(|()| (volume, CloneOrigin { image: image.clone(), linked }))
     }
@@ -113,6 +122,7 @@ impl Claims<'_> {
     /// Makes the claim's volume as a thin copy of another new clone's, and so on storage that can clone.
     pub async fn copy_clone(&self, claimed: &Claimed, first: &Volume) -> Result<Volume> {
         let volume = claimed.volume(first.size_bytes);
+        self.reserve(claimed, volume.id).await?;
         self.array.create_unnamed(&volume, Some(first)).await?;
         self.give_name(claimed, &volume).await.map(|()| volume)
     }
@@ -133,6 +143,7 @@ impl Claims<'_> {
         image: Option<&Image>,
     ) -> Result<(Volume, Option<CloneOrigin>)> {
         let volume = claimed.volume(size_bytes);
+        self.reserve(claimed, volume.id).await?;
         let origin = match image {
             Some(image) => {
                 Some(CloneOrigin { image: image.clone(), linked: self.array.create_clone(&volume, image).await? })

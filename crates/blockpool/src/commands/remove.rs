@@ -154,7 +154,12 @@ impl Operator {
         let earlier = self.etcd.drafts_of(volume.id).await?;
         let Some(disk) = self.etcd.begin_draft(&disk, draft).await? else { return Ok(None) };
         self.claims().delete_drafts(volume.id, earlier.iter().copied()).await?;
+        let is_current = async || {
+            anyhow::Ok(self.etcd.record(disk.record.id).await?.is_some_and(|now| now.revision == disk.revision))
+        };
         let fill = async {
+            self.array.reserve(&volume.name, draft).await?;
+            ensure!(is_current().await?, "disk {volume} has changed");
             let filled =
                 fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
             let cannot_fill = || format!("can't fill {volume} in, so it stays a disk");
@@ -170,7 +175,7 @@ impl Operator {
         };
         let filled = fill.await;
         // Whoever changes the record after this check finds the draft on the array. One that came earlier may not have.
-        let is_current = self.etcd.record(disk.record.id).await?.is_some_and(|now| now.revision == disk.revision);
+        let is_current = is_current().await?;
         match filled {
             Ok(fate) if is_current => self.retire(&disk, fate, &members).await,
             _ => {

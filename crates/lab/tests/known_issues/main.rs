@@ -116,6 +116,7 @@ scripts! {
     drain_passes_lost_volume, [], Fixed;
     late_upgrade_takes_new_image, [], Fixed;
     two_releases_never_end, [Fuse], Fixed;
+    overtaken_command_leaves_a_pin, [], Fixed;
     killed_adopt_makes_image_original, [], Fixed;
     damaged_memory_makes_image_original, [], Fixed;
     killed_reuse_forgets_name, [], Fixed;
