@@ -10,6 +10,6 @@
 
 **Cost.** Twice the reads, and the image takes no client during the second search.
 
-**What is left.** By reading, a delete that is killed after its claim is finished without that search.
+A delete that was killed after its claim [was finished without that search](killed-delete-misses-overlay.md).
 
 **Test.** `known_issues/image-delete-misses-new-overlay`.

@@ -10,7 +10,7 @@ works already. A guest writes and flushes durably, and the disk is restored from
 
 **Fix.** `recover` removes those files before it finishes, and so before any guest writes.
 
-**What is left.** By reading, a file that it fails to remove, or that a host makes later, does the same until the next reopen, drain or delete.
+A file that it failed to remove [did the same](unremoved-file-spoils-restore.md).
 
 **Cost.** None.
 

@@ -5,9 +5,10 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Where | Suspicion |
 |---|---|
 | `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
-| `commands/array.rs`, `commands/adopt.rs`, `commands/restore_saved.rs` | If an interrupted `recover` has withdrawn its stop and the marker is then lost, each command may still ask for the other. An adoption ignores daemons' files that are not merged. A restore takes the parting logs of any cluster |
+| `commands/adopt.rs`, `commands/restore_saved.rs` | An adoption ignores daemons' files that are not merged. A restore takes the parting logs of any cluster |
 | `array/src/map_copy.rs` | The copy is written through the page cache. With pages of 64 KiB, an NFS client might write stale last blocks of the disk back with it |
 | `commands/reopen.rs`, `commands/index.rs` | A reopen's new redo log and an image's index are not [reserved](overtaken-command-leaves-a-pin.md). A command that is paused until the disk or image is deleted, and then killed, may leave that file |
+| `commands/remove.rs`, `saved_files.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged. On a copy of the array without hard links, `disk reopen` may advise removing a sound saved file |
 | `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 
@@ -18,7 +19,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
 | A daemon of 64 MiB peaked at 113 to 121 MiB, where P55 allows 112 | Under [a flood of half certificates](long-hellos-outgrow-memory.md) on both ports, in the debug profile |
 | An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The search for its cause found two ways past the limit: [forwarded reads of several disks](forwarded-reads-add-up.md), which is fixed, and [reads of a large image](abandoned-image-requests-add-up.md). Neither is known to be the one that was seen. One clone under 18,000 such hang-ups reached 89 MiB before that fix, and 78 after it |
-| `recover` once advised removing a sound saved file | On a copy of the array without hard links. `disk restore` could probably have used it |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
 | `recover` once called a saved file damaged that no daemon had written | Beside drained daemons of f928403. Nothing was lost |
 | The lab's `mount-power-cut` doesn't sever a mount that was detached (`cut_power` in `lab/src/array/mount/mod.rs`) | A flush through that mount vouches for writes that the cut has undone, and the disk waits. Seen twice. It is a defect of the lab, and the check's `restless_array` no longer detaches |
@@ -28,6 +28,8 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Suspicion | Outcome |
 |---|---|
 | A command goes on unchecked if it can't list the notices, or fails after it has taken effect | [Fixed](failed-command-leaves-no-notice.md) |
+| After a withdrawn stop and a lost marker, each command asks for the other | [Reproduced and fixed](withdrawn-stop-hides-marker.md) |
+| `recover` advises removing a sound saved file | [Reproduced and fixed](recover-advises-removing-sound-file.md) |
 | A LUN that loses its cache without failing a request | [Reproduced, worse than suspected, and fixed](lun-loses-its-cache.md) |
 | Of two disks on one LUN, only one may learn of a failed flush | No disk on a device relies on a later flush any more, since [each write and discard is durable when it returns](lun-loses-its-cache.md). Files were not tried |
 | A writer may be killed between `write_tail`'s buffered write and its sync | [True of a LUN, and fixed](lun-tail-stays-in-page-cache.md) |

@@ -33,6 +33,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
             let theirs = Array::new(&config.array, Some(other));
             ensure_no_manifests(&theirs).await?;
             ensure_no_unmerged_files(&theirs, other).await?;
+            ensure_no_writes_in_memory(&theirs, other).await?;
             ensure!(take_over, "the array is empty, but belongs to another cluster; if that is gone, add --take-over");
             take_array(&config.array, Succession { old: other, new: cluster }).await?;
         }
@@ -89,7 +90,7 @@ async fn put_marker_back_amid(Succession { old, new }: Succession, array: &Array
         return Ok(());
     } else if array.has_successor(old).await? {
         array.write_marker(new, None).await?;
-    } else if !Notices::new(array.clone(), old).requests().await?.is_empty() {
+    } else if Notices::clusters_with_requests(array).await?.contains(&old) {
         array.write_marker(old, None).await?;
     }
     Ok(())
@@ -111,6 +112,16 @@ async fn ensure_no_unmerged_files(array: &Array, cluster: ClusterId) -> Result<(
         !SavedFile::list(array).await?.iter().any(is_unmerged),
         "the array has writes that another cluster's daemons have saved; if that cluster's etcd is lost, run \
          `blockpool recover` with an empty etcd, as docs/recovery.md says"
+    );
+    Ok(())
+}
+
+/// A redo log shows a disk that has lost its manifest. A take-over would end the daemons that hold its last writes.
+async fn ensure_no_writes_in_memory(array: &Array, cluster: ClusterId) -> Result<()> {
+    ensure!(
+        array.list_redo_logs().await?.is_empty() || Notices::new(array.clone(), cluster).signed_in().await?.is_empty(),
+        "the array has redo logs of another cluster, whose daemons may still hold writes; if that cluster's etcd is \
+         lost, run `blockpool recover` with an empty etcd, as docs/recovery.md says"
     );
     Ok(())
 }

@@ -2,12 +2,15 @@
 
 use super::claims::busy;
 use super::filling::fill_draft;
-use super::{Operator, Overlays, notice};
+use super::{Operator, Overlays, notice, overlays};
 use anyhow::{Context, Result, bail, ensure};
-use blockpool_array::Mishap;
+use blockpool_array::manifests::{self, Manifest, Newest};
+use blockpool_array::{Mishap, label};
 use blockpool_block::{DiskId, Image, VolumeId};
 use blockpool_cluster::etcd::{Claimed, Fate, Name, Named};
 use blockpool_log::Revised;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
@@ -100,7 +103,13 @@ impl Operator {
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
                     self.ensure_no_clients(if left.removes_image() { Kind::Image } else { kind }, name).await?;
-                    self.etcd.reclaim(&found, left).await?
+                    let claimed = self.etcd.reclaim(&found, left).await?;
+                    if let Some(claimed) =
+                        claimed.as_ref().filter(|_| left.removes_image() && overlays == Overlays::Protect)
+                    {
+                        self.give_back_if_overlaid(claimed).await?;
+                    }
+                    claimed
                 }
             };
             if let Some(claimed) = claimed {
@@ -192,6 +201,24 @@ impl Operator {
         }
     }
 
+    /// A linked clone that `blockpool recover` has left out has no record, but its label still names the image (R24).
+    async fn ensure_no_left_out_clone(&self, image: &Image) -> Result<()> {
+        let origin_of = |file: File| {
+            let mut tail = vec![0; label::LABEL_BYTES];
+            file.read_exact_at(&mut tail, label::offset_in(file.metadata().ok()?.len())?).ok()?;
+            label::decode(&tail)
+        };
+        for (disk, file) in self.left_out_volumes().await? {
+            ensure!(
+                origin_of(file).is_none_or(|origin| origin.image != image.id),
+                "{disk} on the array is a linked clone of {} that this cluster doesn't know; restore it as \
+                 docs/recovery.md says, or remove that file if it is not wanted",
+                image.volume
+            );
+        }
+        Ok(())
+    }
+
     /// Hosts count a client before they look its export up, so the second check sees every one that found the image.
     async fn claim_image(
         &self,
@@ -206,6 +233,7 @@ impl Operator {
         }
         if delete_volume {
             self.ensure_in_sight(&name.name).await?;
+            self.ensure_no_left_out_clone(image).await?;
         }
         self.ensure_no_clients(Kind::Image, &name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume).await? else { return Ok(None) };
@@ -219,6 +247,18 @@ impl Operator {
             return Err(in_use);
         }
         Ok(Some(claimed))
+    }
+
+    /// An interrupted removal may not have finished its second search. The image is whole until its manifest is retired.
+    async fn give_back_if_overlaid(&self, claimed: &Claimed) -> Result<()> {
+        let newest = manifests::newest(&self.array, claimed.claim.volume).await?;
+        let Some(Newest { content: Ok(Manifest::Image(image)), .. }) = newest else { return Ok(()) };
+        // A search that fails keeps the claim, since the first run may be only paused, and past its own.
+        let verdict = overlays::ensure_none(&image, &self.overlays_on(&image).await?);
+        if verdict.is_err() {
+            self.etcd.publish_image(claimed, image).await?;
+        }
+        verdict
     }
 
     /// A tombstone's age proves nothing, since clocks may be wrong and a host may be cut off for any time (R22).

@@ -227,6 +227,15 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    incomplete_copy_has_other_path, [LoopDevices], Fixed;
+    unremoved_file_spoils_restore, [], Fixed;
+    recover_advises_removing_sound_file, [], Fixed;
+    withdrawn_stop_hides_marker, [], Fixed;
+    take_over_ends_daemons_with_writes, [], Fixed;
+    upgrade_trusts_left_out_clone, [], Fixed;
+    image_delete_misses_left_out_clone, [], Fixed;
+    image_delete_misses_left_out_overlay, [], Fixed;
+    killed_delete_misses_overlay, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
     hung_disks_stop_forwarded_reads, [Fuse], Fixed;
     import_takes_left_out_volume, [], Fixed;

@@ -4,10 +4,10 @@ use super::inventory::read_manifests;
 use crate::commands::Operator;
 use crate::parting_logs;
 use crate::saved_files::{Kind, SavedFile, UNKNOWN};
-use anyhow::{Context, Result, bail};
-use blockpool_array::Array;
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{DiskManifest, Manifest};
 use blockpool_array::notices::{Notices, Request};
+use blockpool_array::{Array, Mishap};
 use blockpool_block::{BlockAddr, ClusterId, DiskId, Incarnation};
 use blockpool_cluster::etcd::Rebuild;
 use blockpool_log::Record;
@@ -63,6 +63,7 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
             Kind::Host { stop } if !ended.contains(&stop) => {}
             Kind::Parting { .. } if parted.iter().all(|posted| posted.volume != file.volume) => {}
             Kind::Host { .. } | Kind::Parting { .. } => {
+                ensure_is_no_copy(array, file).await?;
                 let Some(index) = file.index(array).await.with_context(|| file.unreadable())? else {
                     merged.has_damage |= file.is_finished(array).await?;
                     continue;
@@ -99,6 +100,18 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
     Ok(Merged { sound_files: sound.into_values().collect(), problems: problems.concat(), ..merged })
 }
 
+/// In a copy of the array without hard links, a sound file can't be read by its identity. `disk restore` goes by its name.
+async fn ensure_is_no_copy(array: &Array, file: &SavedFile) -> Result<()> {
+    let is_displaced = matches!(array.mishap(&file.volume).await, Ok(Some(Mishap::Displaced)));
+    ensure!(
+        !(is_displaced && array.has(&file.volume.name).await?),
+        "{} holds writes that were saved without etcd, and has lost its hidden name, as in a copy without hard links; \
+         keep it, and see \"A whole array from a snapshot or a backup\" in docs/power-cuts.md",
+        file.volume
+    );
+    Ok(())
+}
+
 impl Offers<'_> {
     /// Makes the disk's file, in the place of any that an earlier run has left and may not have flushed. Gives what the
     /// operator must know.
@@ -116,6 +129,7 @@ impl Offers<'_> {
         }
         let mut finished = Vec::new();
         for file in &self.earlier {
+            ensure_is_no_copy(array, file).await?;
             match file.is_finished(array).await.with_context(|| file.unreadable())? {
                 true => finished.push(file),
                 false => file.delete(array).await?,
