@@ -386,7 +386,8 @@ pub enum DiskCommand {
     /// For a disk that waits for that reason, it moves the redo log aside and starts a new one, or goes back to the old copy.
     /// The disk may then hold a mix of older and newer blocks.
     /// Unless a drain or a reopen has told of that very damage, the command only tells of it, and must be run again.
-    /// A linked clone needs --volume-only if its redo log has lost the list of the blocks that its guest has written.
+    /// A linked clone needs --volume-only if its redo log has lost the list of the blocks that its guest has written,
+    /// or if its volume is old and lacks some of them.
     Reopen {
         /// Which disks
         #[arg(value_name = "NAME", required_unless_present = "all")]

@@ -247,7 +247,8 @@ scripts! {
     image_delete_misses_new_overlay, [], Fixed;
     slow_copy_restores_zeros, [], Open("never had: [1-9]");
     old_clone_volume_reads_zeros, [], Fixed;
-    old_clone_volume_keeps_new_map, [], Open("never had: [1-9]");
+    old_clone_volume_keeps_new_map, [], Fixed;
+    repeated_reopen_keeps_new_map, [], Fixed;
     older_drain_replaces_map_copy, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
