@@ -3,8 +3,8 @@
 //! The volume has a hole where the guest has written zeros, just as where it has written nothing, and only the map tells
 //! the two apart. Since the copy is in the same file, it goes back, is backed up and is deleted with the blocks it lists.
 //!
-//! The block of the label is followed by two slots with the same content, and then by the label again, since that must
-//! end the file. A slot has a 32-bit length, a BLAKE3 hash and the map. The slots are flushed one after the other.
+//! The block of the label is followed by two slots, and then by the label again, since that must end the file. A slot has
+//! a 32-bit length, a BLAKE3 hash and a map. The slots are written one at a time, so either may have the newer map.
 
 use crate::label::{self, LABEL_BYTES};
 use blockpool_block::BLOCK_BYTES;
@@ -19,7 +19,7 @@ const HEAD_BYTES: usize = size_of::<u32>() + blake3::OUT_LEN;
 const CHUNK_BLOCKS: u64 = 1 << 16;
 const MOST_CHUNK_BYTES: u64 = CHUNK_BLOCKS / 8 + 16;
 
-/// The maps of the slots that are sound, the newest first. A slot that can't be read is an error only if none is sound.
+/// The maps of the slots that are sound. A slot that can't be read is an error only if none is sound.
 pub fn read(file: &File, disk_bytes: u64) -> io::Result<Vec<Vec<u8>>> {
     let (mut maps, mut failure) = (Vec::new(), None);
     for slot in 0..SLOTS {
@@ -33,7 +33,7 @@ pub fn read(file: &File, disk_bytes: u64) -> io::Result<Vec<Vec<u8>>> {
 }
 
 /// Needs no fence. It changes no block of the disk, and no file without a label, such as one that a release has filled.
-pub(crate) fn write(file: &File, disk_bytes: u64, map: &[u8]) -> io::Result<()> {
+pub(crate) fn write(file: &File, disk_bytes: u64, slot: u64, map: &[u8]) -> io::Result<()> {
     let mut label = [0; LABEL_BYTES];
     file.read_exact_at(&mut label, disk_bytes.next_multiple_of(BLOCK))?;
     if !label::has_title(&label) {
@@ -46,7 +46,7 @@ pub(crate) fn write(file: &File, disk_bytes: u64, map: &[u8]) -> io::Result<()> 
     let write =
         |bytes: &[u8], slot| file.write_all_at(bytes, start_of(disk_bytes, slot)).and_then(|()| file.sync_data());
     write(&label, SLOTS)?;
-    (0..SLOTS).try_for_each(|slot| write(&content, slot))
+    write(&content, slot)
 }
 
 fn read_slot(file: &File, disk_bytes: u64, slot: u64) -> io::Result<Option<Vec<u8>>> {
@@ -85,13 +85,14 @@ mod tests {
         let (file, label) = (tempfile::tempfile().unwrap(), label::encode(origin, VolumeId(2)));
         file.write_all_at(&label, 2 * BLOCK).unwrap();
         assert!(read(&file, DISK_BYTES).unwrap().is_empty());
-        write(&file, DISK_BYTES, b"a longer map").unwrap();
-        write(&file, DISK_BYTES, b"map").unwrap();
+        let write_both = |map: &[u8]| (0..SLOTS).for_each(|slot| write(&file, DISK_BYTES, slot, map).unwrap());
+        write_both(b"a longer map");
+        write_both(b"map");
         let mut end = [0; LABEL_BYTES];
         file.read_exact_at(&mut end, label::offset_in(file.metadata().unwrap().len()).unwrap()).unwrap();
         assert_eq!(end[..], label);
         for offset in [0, 3, HEAD_BYTES as u64] {
-            write(&file, DISK_BYTES, b"map").unwrap();
+            write_both(b"map");
             file.write_all_at(&[0xff], start_of(DISK_BYTES, 0) + offset).unwrap();
             assert_eq!(read(&file, DISK_BYTES).unwrap(), [b"map"]);
         }
@@ -102,7 +103,7 @@ mod tests {
         for bytes in [DISK_BYTES, 1 << 20] {
             let file = tempfile::tempfile().unwrap();
             file.set_len(bytes).unwrap();
-            assert!(write(&file, DISK_BYTES, b"map").is_err());
+            assert!(write(&file, DISK_BYTES, 0, b"map").is_err());
             assert_eq!(file.metadata().unwrap().len(), bytes);
         }
     }

@@ -155,7 +155,7 @@ impl StandIn {
         Ok(Vec::new())
     }
 
-    pub async fn write_map_copy(&self, volume: &Volume, _: Vec<u8>) -> Result<(), Error> {
+    pub async fn write_map_copy(&self, volume: &Volume, _: u64, _: Vec<u8>) -> Result<(), Error> {
         Err(Error::Failed(format!("{volume} has no label")))
     }
 

@@ -57,29 +57,33 @@ pub(super) async fn unlist_leftovers(array: &Array, disk: &Record, listed: &Bloc
     let copies = array.read_map_copy(&disk.volume).await?;
     let mut maps = copies.iter().filter_map(|copy| BlockMap::from_bytes(copy, disk.blocks()));
     if maps.any(|map| map.runs().any(|run| !listed.contains_all(&run))) {
-        array.write_map_copy(&disk.volume, listed.to_bytes()).await?;
+        for slot in 0..map_copy::SLOTS {
+            array.write_map_copy(&disk.volume, slot, listed.to_bytes()).await?;
+        }
     }
     Ok(())
 }
 
-/// Adds what the newest of these copies lists.
+/// Adds what any of these copies lists, since nothing says which is the newest.
 pub(super) fn list_copied_blocks(listed: &mut BlockMap, copies: &[Vec<u8>], disk_blocks: u64) {
-    if let Some(copied) = copies.iter().find_map(|copy| BlockMap::from_bytes(copy, disk_blocks)) {
+    for copied in copies.iter().filter_map(|copy| BlockMap::from_bytes(copy, disk_blocks)) {
         copied.runs().for_each(|run| listed.insert(run));
     }
 }
 
 /// True if the map has changed in every round, so that the copy may be out of date.
+///
+/// The map is read anew for each slot. A command that is held up and then killed therefore leaves an old map in only one,
+/// and a later drain's in the other.
 async fn copy_block_map(array: &Array, disk: &Record) -> Result<bool> {
-    let mut copies = array.read_map_copy(&disk.volume).await.unwrap_or_default();
-    for _ in 0..MOST_ROUNDS {
+    for slot in (0..MOST_ROUNDS).flat_map(|_| 0..map_copy::SLOTS) {
+        let copies = array.read_map_copy(&disk.volume).await.unwrap_or_default();
         let listed = read_map(array, disk).await?;
-        let wanted = vec![listed.to_bytes(); map_copy::SLOTS as usize];
-        if copies == wanted || copies.is_empty() && listed.runs().next().is_none() {
+        let wanted = listed.to_bytes();
+        if copies == [&wanted[..]; map_copy::SLOTS as usize] || copies.is_empty() && listed.runs().next().is_none() {
             return Ok(false);
         }
-        array.write_map_copy(&disk.volume, wanted[0].clone()).await?;
-        copies = wanted;
+        array.write_map_copy(&disk.volume, slot, wanted).await?;
     }
     Ok(true)
 }
