@@ -29,13 +29,13 @@ For a blank disk or a linked clone it reads only what the volume has in unlisted
 **No later reopen can mend it.** A guest writes blocks 1 and 2 directly. In one history the first write is logged and drained, and the power cut loses the second. In another it is the other way round. The volumes have the same
 bytes, the marks are equal, and `recover` makes the same record. Only the redo logs differ. Once those are gone, a reopen must keep block 1 and drop block 2 for one disk, and do the reverse for the other. It keeps both, since the other error loses drained data.
 
-A fix must therefore act before the redo log is lost. The last of these was tried, and the others were only weighed:
+A fix must therefore act before the redo log is lost. The last of these was tried, and so were parts of the first and the third:
 
 | Option | Why not |
 |---|---|
 | Serve a disk only once it has been searched | After a power cut every VM would wait while all whole clones are read through. The lost writes would still be back if the redo log went first, although no guest would have seen them gone |
 | Keep a copy of the map from the moment of the loss | Guests go on writing, and the copy can't tell their later blocks from leftovers |
-| The owner keeps every note and its map in a second file | That would do, unless both files are lost. It doubles the writes of notes, and changes the destager and the takeover. Not tried |
+| The owner keeps every note and its map in a second file | That would do, unless both files are lost. It doubles the writes of notes, and changes the destager and the takeover. See below |
 | Each drain copies the map outside the redo log | It trades lost writes that come back for flushed writes that are lost. See below |
 
 **The attempt.** Linked clones have [such a copy](clone-without-map-has-no-way-out.md) now. In a trial, a reopen that found leftovers flagged and no map listed only the copy's blocks. The scene was that of the known issue, on a linked clone,
@@ -47,3 +47,12 @@ with 1 MiB that reached the volume between the last `blockpool drain` and the po
 | Only the copy's blocks | 0 | 1,048,576 |
 
 The copy is as old as the last drain, and any block that it lacks may be either. Losing what was flushed is worse, so the change was not kept.
+
+**A search in `recover`.** In a second trial, `recover --accept-data-loss` searched blank disks and linked clones, and named what it found in their records. Owners then removed it unasked, and the known issue's script passed.
+But `recover` can't tell that a redo log is an old copy. Beside one, 1 MiB of drained writes was erased as soon as a guest had read the disk. Now they stay on the volume until the operator's drain, so there is time to put the right file back.
+A power cut that is followed by a reopen gained nothing. The change was not kept.
+
+**A second copy of the notes.** A third trial built only the reading half. A script copied the redo log at the instant of a second power cut and destroyed the original's notes, and the reopen took its map from the copy.
+A guest with durable flush had written 2 MiB and 64 KiB since the first cut. None of the lost write came back, and nothing flushed was gone. So this is the fix to build.
+What it still needs is the half that writes: a file that the owner's session fences, that is whole before the disk is served, and that every removal, recovery and restore knows. A copy that is older than the notes must also be told from a current one, since it would unlist a guest's blocks.
+Even a current one drops the blocks that have reached the volume since the last note, which a reopen now keeps.
