@@ -9,3 +9,5 @@ and two absences with three lost hosts in all. About one run in six, (14/15)^27,
 The guest has its usual habits back once the host is gone. No assertion, limit or seed has changed.
 
 **Test.** The same one.
+
+**Cost.** None. Only the torture has changed.

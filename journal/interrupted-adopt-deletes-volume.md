@@ -8,4 +8,6 @@
 
 **Test.** `guide::running_vms::an_adoption_that_is_given_up_keeps_its_volume_even_if_it_had_finished`, which reads the command from the page.
 
+**Cost.** None. Only the guide has changed.
+
 **What is left.** `disk delete` of an adopted disk deletes its volume, as it is meant to.

@@ -8,3 +8,5 @@ that is read there can be served. Nor can anything be logged through a session t
 The owner could go on acknowledging writes into memory. That was not done: the guest would still hang at its first read that misses the cache, and a power cut would lose all those writes, however old.
 
 **What was changed.** While etcd doesn't answer, `status` says that such guests wait, and so do the documents. `new-mount-waits-for-etcd` is still expected to fail.
+
+**Cost.** None. Only what `status` says has changed.

@@ -8,4 +8,6 @@
 
 **Test.** The series `image index NAME (Paused)`.
 
+**Cost.** If the index's volume can't be made, the command tries a second time before it fails.
+
 **What is left.** Uncached reads wait while the late run writes. If that is killed too, they wait until `image index` is run again, and `status` says so.

@@ -7,3 +7,5 @@
 **Fix.** The loop waits only for recovering disks that have a holder which has not confirmed its log. Only those can turn out to be waiting.
 
 **Test.** `guide::each_setting_keeps_what_it_promises` now has such a disk at its first cut.
+
+**Cost.** None. Only the guide has changed.

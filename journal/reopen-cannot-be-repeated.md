@@ -9,3 +9,5 @@ This is reopen's part of `failed-commands-take-effect`.
 **Fix** (R28). The record shows that until a guest next writes. Until then a repeated reopen, also with `--all`, drains the disk and succeeds. The first run says "is reopened, but waiting".
 
 **Test.** `reopening::a_reopen_that_had_to_wait_for_a_fence_succeeds_when_it_is_run_again`. The guide's test of a late fence now repeats the reopen, as the guide says.
+
+**Cost.** Until a guest writes, a needless reopen of that disk drains it and succeeds, where it failed.

@@ -7,3 +7,5 @@
 **Fix.** It waits for up to 40 s.
 
 **Test.** `guide::etcd_is_lost_with_one_host` showed it that once. No test forces that order.
+
+**Cost.** Beside a daemon that keeps restarting, the command refuses after 40 s, and not 20.

@@ -7,3 +7,5 @@
 A slice now always has room for one. No daemon accepts so little memory, so nothing changes for real hosts.
 
 **Test.** `seeds_that_once_failed_keep_the_promises`. Other changes have reshuffled these seeds: 89671005 and 95983505 still failed just before the fix, and the other two didn't.
+
+**Cost.** None.

@@ -7,3 +7,5 @@
 **Fix.** It asks `status` for images, disks and claimed names.
 
 **Test.** `guide::running_vms::blockpool_is_not_taken_out_beside_a_disk_that_is_half_released`, which reads the check from the page.
+
+**Cost.** None. Only the guide has changed.

@@ -16,4 +16,6 @@ But one that waits for what it lacks has up to 90 s more to meet it, as for the 
 
 **Test.** The same ones.
 
+**Cost.** None to the product. An unlucky torture takes longer, by the waits and the extra episodes above.
+
 **What is left.** That a racing command is killed, that one is paused, and that each half of the faults has direct writes are still left to chance, with dozens of tries each.
