@@ -5,11 +5,11 @@ The daemon grew to 168 MiB, where P55 allows 112, or 128 with its slack. All fig
 
 **Cause.** The acceptor bounded the number of handshakes, but not their size. rustls gathers up to 64 KiB of a handshake message before it looks at it. Each task also had room for its exchange, up to 16 KiB, more than once.
 
-**Fix.** A handshake may read 8 KiB. To read more it waits for one of 32 places, which it may keep for 3 s (`tls/accept.rs`). No length is refused that was accepted before. That alone gave 123 to 129 MiB.
+**Fix.** A handshake may read 8 KiB, and [now 4](half-certificates-outgrow-memory.md). To read more it waits for one of 32 places, which it may keep for 3 s (`tls/accept.rs`). No length is refused that was accepted before. That alone gave 123 to 129 MiB.
 With the exchange in a box too, the daemon reaches 109 or 110.
 
 **Cost.** A caller whose hellos and certificates come to over 8 KiB has 3 s for the rest, and during a flood of long handshakes waits for its turn, or gives way. A post-quantum hello is about 2 KiB, and blockpool's certificates are under 1.
 
-**What is left.** A tester of the fix sent 1,010 valid hellos, each followed by half a certificate. The daemon peaked at 113 to 121 MiB. That is within the 64 MiB that the guide says to leave, but over P55's 48.
+**What was left.** [Half certificates](half-certificates-outgrow-memory.md) still took the daemon over P55's 48 MiB.
 
 **Tests.** `known_issues/long-hellos-outgrow-memory`. `a_crowd_whose_handshakes_are_long_is_let_in`, in `crates/cluster/tests/links.rs`, has honest callers with hellos of 20 KiB.

@@ -15,7 +15,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | What | How it showed |
 |---|---|
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
-| A daemon of 64 MiB peaked at 113 to 121 MiB, where P55 allows 112 | Under [a flood of half certificates](long-hellos-outgrow-memory.md) on both ports, in the debug profile |
 | An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The search for its cause found two ways past the limit: [forwarded reads of several disks](forwarded-reads-add-up.md), which is fixed, and [reads of a large image](abandoned-image-requests-add-up.md). Neither is known to be the one that was seen. One clone under 18,000 such hang-ups reached 89 MiB before that fix, and 78 after it |
 | `recover` once advised removing a sound saved file | On a copy of the array without hard links. `disk restore` could probably have used it |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
@@ -47,6 +46,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `recover` trusts a saved watermark that rests on a first note which is not yet copied | Refuted. An owner saves no log until it has copied that note, so the logs that it has sealed count: `no_saved_log_rests_on_a_note_…` in `corners/lost_etcd.rs` |
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
 | The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and fixed](dirty-owner-reads-beside-second-etcd.md) |
+| A daemon of 64 MiB peaked at 113 to 121 MiB under a flood of half certificates | [Reproduced and fixed](half-certificates-outgrow-memory.md) |
 
 ## Earlier suspicions, of f928403
 

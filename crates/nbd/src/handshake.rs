@@ -102,10 +102,11 @@ impl Handshake {
             stream.read_exact(&mut data).await?;
 
             self.code = code;
-            let outcome = self.answer_option(&data, exports, tls).await;
+            // Without the boxes, every client that stalls would hold room for the work of `exports`.
+            let outcome = Box::pin(self.answer_option(&data, exports, tls)).await;
             while let Some(last) = self.listed.take() {
                 stream.write_all(&std::mem::take(&mut self.answer)).await?;
-                self.list(exports.list_after(&last).await);
+                self.list(Box::pin(exports.list_after(&last)).await);
             }
             let answer = std::mem::take(&mut self.answer);
             let sent = stream.write_all(&answer).await.and(stream.flush().await);

@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-/// Enough for a post-quantum hello, a second hello, and a few certificates.
-const SHORT_BYTES: usize = 8 << 10;
+/// Enough for a post-quantum hello and two certificates. rustls keeps several times as much, for each of 1,024 callers.
+const SHORT_BYTES: usize = 4 << 10;
 /// Places for the handshakes that need more, on all listeners together.
 static LONG_HANDSHAKES: Semaphore = Semaphore::const_new(32);
 /// How long a handshake may keep such a place. All of a listener's 512 callers get their turn within NBD's minute.

@@ -206,6 +206,7 @@ scripts! {
     twin_takes_live_name, [], Fixed;
     device_read_from_page_cache, [LoopDevices], Fixed;
     long_hellos_outgrow_memory, [Namespaces], Fixed;
+    half_certificates_outgrow_memory, [Namespaces], Fixed;
     listings_outgrow_memory, [], Fixed;
     unset_clock_prunes_tombstone, [Namespaces], Fixed;
     failed_commands_take_effect, [], Fixed;

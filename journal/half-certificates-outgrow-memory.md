@@ -1,0 +1,19 @@
+# Strangers' half certificates took the daemon past its memory
+
+**How it showed.** A host of 64 MiB had a full cache, and took 89. On its port and on NBD's, 1,010 callers each sent a valid hello and half a long certificate. The daemon peaked at 113 to 121 MiB, where P55 allows 112.
+A tester of [the fix for long hellos](long-hellos-outgrow-memory.md) found it. All figures are of the debug profile.
+
+**Cause.** Each caller took about 26 KiB. rustls keeps its hello and what has come of its certificate, in buffers that grow by doubling. And each NBD handshake had 16 KiB of room for opening an export, even if its client never asked.
+
+**Fix** (R30). That room is taken only while an option is being answered (`Handshake::negotiate`). A TLS handshake needs one of the 32 places after 4 KiB, and not 8.
+
+| | Peak in the test |
+|---|---|
+| Before | 115 MiB |
+| With the first change | 110 |
+| With both | 104 to 106, in three runs |
+
+**Cost.** An allocation for each NBD option. A caller whose hellos and certificates come to 4 to 8 KiB now has 3 s for the rest, and waits for its turn during a flood of long handshakes. A post-quantum hello is about 2 KiB,
+and blockpool's certificates are under 1.
+
+**Test.** `known_issues/half-certificates-outgrow-memory`.
