@@ -1680,7 +1680,7 @@ def _without_rest(rig, kinds, seconds=50, **habits):
             fault.enter_context(_delays(rig, 1, [host]))
             faults.append((time.monotonic() + draw.choice([0, 0.5, 1.5, 4]), fault))
         elif kind == "mount" and lab.backend == "mount" and len(faults) < 2:
-            how = draw.choice(["fail", "full", "vanish", "hang", "late-writes"])  # A detached mount would outlive a crash, and flush what that has lost.
+            how = draw.choice(["fail", "full", "vanish", "hang", "late-writes"])
             disk = draw.choice(rig.disks)
             volume = draw.choice([None, disk, rig.redo_logs[disk]]) if how in ("fail", "hang", "late-writes") else None
             rig.record.add("fault", what=f"mount: {how} {volume}", nodes=[host])

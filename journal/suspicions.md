@@ -19,7 +19,6 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `recover` once advised removing a sound saved file | On a copy of the array without hard links. `disk restore` could probably have used it |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
 | `recover` once called a saved file damaged that no daemon had written | Beside drained daemons of f928403. Nothing was lost |
-| The lab's `mount-power-cut` doesn't sever a mount that was detached (`cut_power` in `lab/src/array/mount/mod.rs`) | A flush through that mount vouches for writes that the cut has undone, and the disk waits. Seen twice. It is a defect of the lab, and the check's `restless_array` no longer detaches |
 
 ## Those that have been tried since
 
@@ -47,6 +46,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `recover` can't see a holder that was lost before etcd | True. After a power cut and then the loss of etcd, it said only that every daemon had logged all its writes. Those writes were gone before it ran, and only etcd knew which disks had had any. The disks wait for `--accept-data-loss` as ever, and the command now says what it can't see: `daemons_that_have_started_since_a_power_cut_…` in `recovery::findings` |
 | The owner of a dirty disk may serve older data beside a second etcd | [Reproduced, and fixed](dirty-owner-reads-beside-second-etcd.md) |
 | A daemon of 64 MiB peaked at 113 to 121 MiB under a flood of half certificates | [Reproduced and fixed](half-certificates-outgrow-memory.md) |
+| The lab's `mount-power-cut` doesn't sever a mount that was detached | [Fixed](detached-mount-outlives-power-cut.md) |
 
 ## Earlier suspicions, of f928403
 

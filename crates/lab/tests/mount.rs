@@ -305,6 +305,20 @@ fn a_power_cut_keeps_what_was_flushed_and_can_spare_other_mounts() {
 }
 
 #[test]
+fn no_flush_through_a_detached_mount_vouches_for_what_a_power_cut_has_undone() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let Mounted { lab, first, second, .. } = &volatile_with(&["written"]);
+    let [bare, mounted_again] = [first, second].map(|mount| open_direct(&mount.join("test/written")));
+    lab.break_mount(MountFault::Detach, Scope::default()).unwrap();
+    lab.heal_mounts(Some("host-1")).unwrap();
+    [&bare, &mounted_again].iter().for_each(|file| file.write_all_at(&[2; 4096], 0).unwrap());
+    lab.cut_mounts_power(Loss::default()).unwrap();
+    assert_eq!([bare, mounted_again].map(|file| errno(file.sync_all())), [Some(libc::ESTALE); 2]);
+}
+
+#[test]
 fn flushing_a_redo_log_flushes_the_name_that_its_maker_left_unflushed() {
     if !Ability::Fuse.is_here_or_skip() {
         return;

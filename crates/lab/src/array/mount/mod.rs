@@ -33,7 +33,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, Mutex, RwLock, Weak};
 use unflushed::Unflushed;
 
 /// The exported folder and its mounts.
@@ -65,6 +65,8 @@ struct MountPoint {
     path: PathBuf,
     /// Absent while the mount point is bare.
     client: Option<Arc<Client>>,
+    /// Earlier mounts that live on for as long as a file is open through them.
+    detached: Vec<Weak<Client>>,
 }
 
 impl Mounts {
@@ -76,7 +78,7 @@ impl Mounts {
         let server = Server { folder, budget, meter, faults, generated, unflushed, power, supervisors, runtime };
         let point = |path: &PathBuf| {
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            MountPoint { name, path: path.clone(), client: None }
+            MountPoint { name, path: path.clone(), client: None, detached: Vec::new() }
         };
         Ok(Mounts { server: Arc::new(server), points: Mutex::new(options.mount_points.iter().map(point).collect()) })
     }
@@ -105,8 +107,9 @@ impl Mounts {
             (MountFault::Vanish | MountFault::Detach, None) => {
                 for point in points.iter_mut().filter(|point| is_meant(point)) {
                     unmount(&point.path);
-                    if let Some(client) = point.client.take().filter(|_| fault == MountFault::Vanish) {
-                        client.sever();
+                    match point.client.take() {
+                        Some(client) if fault == MountFault::Vanish => client.sever(),
+                        client => point.detached.extend(client.as_ref().map(Arc::downgrade)),
                     }
                 }
             }
@@ -129,7 +132,7 @@ impl Mounts {
         }
         let lost = {
             let _no_requests = self.server.power.write().expect("not poisoned");
-            points.iter().filter(|point| is_meant(&point.name)).flat_map(|it| &it.client).for_each(|it| it.sever());
+            points.iter_mut().filter(|point| is_meant(&point.name)).for_each(MountPoint::sever);
             unflushed.lock().expect("not poisoned").lose(loss)?
         };
         for point in points.iter_mut().filter(|point| is_meant(&point.name) && point.client.is_some()) {
@@ -156,6 +159,11 @@ impl Mounts {
 }
 
 impl MountPoint {
+    fn sever(&mut self) {
+        let detached = self.detached.drain(..).filter_map(|client| client.upgrade());
+        detached.chain(self.client.clone()).for_each(|client| client.sever());
+    }
+
     /// Mounts a new client, in the place of any that is there.
     fn attach(&mut self, server: &Arc<Server>) -> io::Result<()> {
         let client = Arc::new(Client::new(&self.name, server.clone())?);
