@@ -254,6 +254,7 @@ scripts! {
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;
+    restore_blames_a_witness, [], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
     repeated_upgrade_trusts_old_bitmap, [], Fixed;
     repair_blesses_changed_image, [], Fixed;
