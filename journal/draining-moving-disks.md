@@ -87,3 +87,16 @@ stalled for 2.0 s in `corners/moves.rs`, whose test had never looked at stalls. 
 A larger part would let a disk that keeps moving grow faster.
 
 The test of that log checks once a second again, as it did before the redo log. It still looks at `unlogged_bytes`, which is what `dirty_bytes` meant then.
+
+## On a starved machine
+
+At a load average of 300, the torture's drains after an absence took about four minutes in all. What follows is from reading. It has not been reproduced, and nothing has been changed.
+
+- Nothing is applied during an absence, so each guest's disk has a backlog. The drains come one after another, while the guests still move every 4 s, and are restarted elsewhere after any stall of 2 s.
+  Those times don't grow with the load, but a takeover's does. So less and less of a stay is left for applying.
+- A drain is not handed on. The command asks each new owner, which reads the record first. Until then that owner has no drain's window, and on a starved machine its pacer is at the floor.
+- Each owner's first passes have 4, 8 and 16 extents, with a flush each, and one that a move cuts short is lost. So a short stay applies a few dozen extents, or none.
+- No owner is likely to finish all that it has acknowledged, so the command ends only by a note that starts in a later epoch. No owner knows of that goal, or hurries that note.
+
+A drain thus has no bound if a disk moves about as fast as it can be taken over. Nothing is lost, and it ends once the disk stays. A fix to try: hand the drain on with the bookmark, with its first goal. That changes a message, and needs a rule
+for a takeover that is no handover.
