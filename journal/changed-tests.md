@@ -3,12 +3,6 @@
 Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
 Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
 
-## Weaker
-
-| Where | What changed | What it can hide | What would restore it |
-|---|---|---|---|
-| `MapTrustedAfterRemount` | It also [switches off the checks of R34](rollback-in-place.md) (`are_checks_off` in `redo/witness.rs`) | The loss of one of its three guards: that a bookmark doesn't fit a note that has gone back (`redo/bookmark.rs`). No corner test is known to notice that | A scene that spares the witnesses, with the checks on |
-
 ## Changed after 9614435
 
 Each was read by a tester who had not written it.
@@ -24,7 +18,7 @@ Each was read by a tester who had not written it.
 | `first-write-after-a-close-waits` | Its connections are one process's | It still shows its bug |
 | `a_first_write_waits_only_…` | It demanded what allowed [an overwrite](relay-overwrites-earlier-connection.md), and is reversed | Justified. It also guarded against [long waits](many-connections-wait-minutes.md), which are back |
 | `a_resumed_writer_…` | It no longer demands that the source stays open | Stricter on data, weaker on availability |
-| `held_writes_outlive_…`, and five tests of TCP | They begin after a move, and the old goodbye has a test of its own | Weaker: a goodbye that is not yet counted now expects no writes, not 128, and the new test has only a disk that has not moved |
+| `held_writes_outlive_…`, and five tests of TCP | They begin after a move, and the old goodbye has a test of its own | After a move, a goodbye that is not yet counted expects no writes, not 128, if its client has ended: [they could overwrite newer ones](goodbye-write-lands-late.md). `held_writes_before_an_uncounted_goodbye_…` demands all of them if it waits, and the other new test if the disk has not moved |
 | `logged_without_etcd_after` | A write must be answered exactly if it is logged | Stricter on data, weaker on availability |
 | `a_host_that_comes_while_…`, `a_leaving_host_that_crashes_…` | More moments | As strict, and stricter |
 | `unused-disk-comes-to-need-a-reopen` | A line of the log also shows that the hosts have looked | As strict |
@@ -38,8 +32,8 @@ Each was read by a tester who had not written it.
 
 | Where | How it was weaker | Now |
 |---|---|---|
-| `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also switches off the checks of R34. Witnesses are a sample, so their guards are still needed | In `corners/rollbacks.rs`, with the checks on, `a_new_mount_that_spares_the_witnesses_…` fails without the first's guard, and without either of the second's two that compare mounts. `a_slow_read_does_not_bring_back_…` fails without the third's. The fourth is planted in the simulator's array. Its real guard is in `array`, where no check of R34 runs, and `nothing_is_done_on_a_bare_mount_point_…` tests it |
-| `sim/src/cluster/indexes.rs` | Every index was wholly repaired after 0, 2, 10 or 30 s, so a host that failed to rebuild a block only waited | No 0. Where the image is sound, a block stays damaged for good if all that it lists are sound. A host that accepts no rebuilt block fails `sim/tests/indexes.rs`. Failing and hanging reads still end with the repair |
+| `RemountIgnored`, `MapTrustedAfterRemount`, `StaleReadEntersMap`, `BareMountIsArray` | Each also switches off the checks of R34. Witnesses are a sample, so their guards are still needed | In `corners/rollbacks.rs`, with the checks on, `a_new_mount_that_spares_the_witnesses_…` fails without the first's guard, and without either of the second's two that compare mounts. `a_bookmark_is_not_believed_beside_a_note_…` fails without its third, in `Bookmark::fits`. `a_slow_read_does_not_bring_back_…` fails without the third's. The fourth is planted in the simulator's array. Its real guard is in `array`, where no check of R34 runs, and `nothing_is_done_on_a_bare_mount_point_…` tests it |
+| `sim/src/cluster/indexes.rs` | Every index was wholly repaired after 0, 2, 10 or 30 s, so a host that failed to rebuild a block only waited | No 0. Where the image is sound, a block stays damaged for good if all that it lists are sound. A host that accepts no rebuilt block fails `sim/tests/indexes.rs`. Reads fail and hang for good again. Damage on two levels is still repaired, since a host must now wait for that (R13) |
 | The mount's fault `fail` | It gives writes `EREMOTEIO`, [rightly](eio-write-lands-late.md). So no test drained a disk after a write's `EIO` | The script `local-eio-needs-no-fence` does, on plain files, on that host and the next. No write may be held to "still land". With `ETIMEDOUT` that check fails it, though the drains succeed. No test does this on a device |
 | The planted bug `RedoLogNotFlushed` | It also leaves out two notes, so nothing found the loss of the takeover's flush alone | `a_takeover_flushes_the_note_that_a_dead_owner_has_left_in_a_cache`, in `corners/redo_log.rs`. It fails with only that flush left out |
 | `corners/lost_etcd.rs`, `a_takeover_goes_on_if_the_recovery_does_not` | It read only from the running hosts | It also reads from new hosts that have only the array |

@@ -438,6 +438,32 @@ fn a_new_mount_that_spares_the_witnesses_gets_the_chain_applied_again() {
     }
 }
 
+/// Both files go back during a handover, and the volume lacks no witness. Only the older note shows what to apply again.
+#[test]
+fn a_bookmark_is_not_believed_beside_a_note_that_has_gone_back() {
+    let mut scene = Scene::unwritten();
+    scene.rig.volumes_hang = true;
+    scatter(&mut scene.rig, 0, scene.client, 2000);
+    let redo_log = scene.rig.records[&scene.disk].record.redo_log.as_ref().unwrap().id;
+    let old = scene.rig.stored[&redo_log].clone();
+    scene.rig.volumes_hang = false;
+    let has_old_notes = |rig: &Rig| rig.stored[&redo_log].range(NOTES).eq(old.range(NOTES));
+    while scene.rig.logs[0].stats().dirty_bytes > 1500 * 4096 || has_old_notes(&scene.rig) {
+        scene.rig.run_millis(10);
+    }
+    // Until the owner has seen the newer note flushed.
+    scene.rig.run_millis(100);
+    let client = scene.rig.connect(1, scene.disk);
+    scene.rig.request(1, client, write(1));
+    while scene.rig.records[&scene.disk].record.owner.is_none_or(|owner| owner.host.0 != 1) {
+        scene.rig.run_millis(10);
+    }
+    scene.rig.stored.insert(redo_log, old);
+    scene.rig.stored.get_mut(&scene.volume).unwrap().remove(&100).unwrap();
+    scene.rig.run(120);
+    assert_eq!(scene.rig.stored[&scene.volume].len(), 2001);
+}
+
 /// The owner remembers no fingerprints of so long a trim, so no check shows that the read is out of date (R16).
 #[test]
 fn a_slow_read_does_not_bring_back_a_block_that_was_trimmed_meanwhile() {

@@ -388,6 +388,19 @@ fn held_writes_outlive_their_client_only_after_a_goodbye() {
 }
 
 #[test]
+fn held_writes_before_an_uncounted_goodbye_are_all_carried_out_if_their_client_waits() {
+    let mut bench = Bench::after_move();
+    let mut guest = bench.connect_with(1, false);
+    (0..140).for_each(|_| ask(&mut guest, Command::Trim, 0, 4096));
+    ask(&mut guest, Command::Disconnect, 0, 0);
+    guest.shutdown(std::net::Shutdown::Write).unwrap();
+    let open = bench.admit(&mut guest);
+    assert_eq!(open.len(), 128);
+    open.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
+    assert_eq!(bench.requests().len(), 12);
+}
+
+#[test]
 fn writes_over_tcp_that_nobody_can_overtake_are_not_held_and_outlive_their_client_only_after_a_goodbye() {
     for says_goodbye in [false, true] {
         let mut bench = Bench::new();
