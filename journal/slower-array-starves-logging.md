@@ -31,3 +31,24 @@ In `burst --seconds 20`, writes that had not waited at all took 3.4 s, and the p
 
 **What is left.** With much jitter the hurry begins only then. The oldest write reaches 10.6 s at 10 or 30 ms on 16 hosts, and 10.9 s at 40 or 60 ms on 100, and that test is expected to fail. An array whose usual answer takes over
 2.1 times as long as its quickest gets no hurry at all. Comparing with the lowest mean was tried: it stalled the burst's writers for 0.4 s, and still reached 50 s.
+
+## An attempt on jitter
+
+Wide jitter is worse than was known: 42 s at 10 or 50 ms on 48 hosts, and 54 s at 20 or 60 ms on 100. `so_does_one_that_jitters_widely` is expected to fail too.
+
+A standing queue delays every answer, and jitter spares some. So the hurry went on while one of the last eight answers was within 15% of the lowest. That cured the idle array, but a busy one's queue also empties now and then.
+Hosts then took it from guests' reads. Every variant failed a test of `sim/tests/pacing.rs`, and none was kept.
+
+| That rule holds | Oldest write at 10 or 30 ms, 40 or 60, 10 or 50, and 20 or 60 | `burst --seconds 20`: longest write, and p99 of reads (limits 0.05 s, 15 ms) | p99 of reads on 120 hosts (limit 25 ms) |
+|---|---|---|---|
+| Never, as now | 10.6, 10.8, 41.5, 53.7 s | Passes | Passes |
+| Throughout the hurry | 6.6, 9.0, 7.3, 8.4 | 2.2 s, 41 ms | 29 |
+| With four answers, and 2% | 6.6, 9.0, 7.4, 9.9 | 1.3 s, 31 ms | Not run |
+| Up to a window of 4 | 8.4, 9.2, 8.6, 9.8 | 2.6 s, 33 ms | Not run |
+| From 1.3 intervals | 7.4, 9.8, 8.0, 9.5 | 1.6 s, 44 ms | Not run |
+| From 1.5 | 8.3, 10.8, 8.6, 11.5 | 0.0002 s, 11 ms | 35 |
+| From 2 | 10.5, 10.8, 11.6, 13.4 | Not run | 27 |
+
+Allowing 2.1 times the lowest from 1.3 intervals, and not 1.5, gave 11.8, 9.8, 33.4 and 48.5 s.
+
+**A fix to try.** One host's latencies don't tell the two arrays apart. Heartbeats could carry how many ops each host sends, so that the rule holds only while the whole site sends few.

@@ -177,6 +177,14 @@ fn an_idle_array_that_becomes_a_little_slower_and_jitters_still_gets_every_write
     assert!(oldest.iter().all(|oldest| oldest.as_secs() < 10), "{oldest:?} with jitter");
 }
 
+/// The same issue at its worst: the usual answer takes over 2.1 times as long as the quickest, so there is no hurry at all.
+#[test]
+#[should_panic(expected = "with wide jitter")]
+fn so_does_one_that_jitters_widely() {
+    let oldest = oldest_before_and_after_slowdown(48, [10, 50])[1];
+    assert!(oldest.as_secs() < 10, "{oldest:?} with wide jitter");
+}
+
 /// The floor of a window is low among many hosts.
 #[test]
 fn a_first_batch_is_logged_within_ten_seconds_among_many_hosts() {
