@@ -10,4 +10,4 @@
 
 **Cost.** Such a takeover may set the flag *fence first*, and begin its copy again, although the next host would have had room.
 
-**Test.** `a_host_whose_peers_have_no_room_…` in `corners/shutdown.rs`.
+**Test.** `a_host_whose_peers_have_no_room_…` in `corners/shutdown.rs`. It fails without the fix.

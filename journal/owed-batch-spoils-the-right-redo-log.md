@@ -12,4 +12,4 @@ The next owner found it, and recorded its version as the mark.
 
 **Cost.** That batch comes one read later, and not while the volume's reads hang and the guest writes nothing.
 
-**Test.** `the_right_redo_log_can_be_put_back_…` in `corners/rollbacks.rs`.
+**Test.** `the_right_redo_log_can_be_put_back_…` in `corners/rollbacks.rs`. It fails without the fix.

@@ -12,4 +12,4 @@ So the peer went on giving leases.
 
 **Cost.** Until etcd is back, such a disk's ring isn't freed, and it gets at most one more note. It has no client, and its file has all that is not logged.
 
-**Test.** `an_owner_that_has_posted_its_log_frees_nothing_…` in `corners/shutdown.rs`.
+**Test.** `an_owner_that_has_posted_its_log_frees_nothing_…` in `corners/shutdown.rs`. It fails if a closed owner trusts its lease.
