@@ -11,9 +11,11 @@ A tester of [the fix for long hellos](long-hellos-outgrow-memory.md) found it. A
 |---|---|
 | Before | 115 MiB |
 | With the first change | 110 |
-| With both | 104 to 106, in three runs |
+| With both | 104 to 107 in 16 runs of 18, and 109 and 111 |
 
 **Cost.** An allocation for each NBD option. A caller whose hellos and certificates come to 4 to 8 KiB now has 3 s for the rest, and waits for its turn during a flood of long handshakes. A post-quantum hello is about 2 KiB,
 and blockpool's certificates are under 1.
 
-**Test.** `known_issues/half-certificates-outgrow-memory`.
+**Test.** `known_issues/half-certificates-outgrow-memory`. The flood may add 23 MiB to the peak. It added 26 to 28, and now adds 16 to 19.
+
+**What is left.** The slack is usually 6 MiB. But the peak before the flood varies, from 87 to 94, so the worst of both would be 1 MiB over. Only fewer handshakes at once would save much more, and honest callers would then give way sooner.
