@@ -207,6 +207,7 @@ scripts! {
     twin_takes_live_name, [], Fixed;
     device_read_from_page_cache, [LoopDevices], Fixed;
     long_hellos_outgrow_memory, [Namespaces], Fixed;
+    half_certificates_outgrow_memory, [Namespaces], Fixed;
     listings_outgrow_memory, [], Fixed;
     unset_clock_prunes_tombstone, [Namespaces], Fixed;
     failed_commands_take_effect, [], Fixed;
@@ -266,6 +267,7 @@ scripts! {
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
     restore_misses_change_on_nfs, [Qemu], Fixed;
+    restore_blames_a_witness, [], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
     repeated_upgrade_trusts_old_bitmap, [], Fixed;
     repair_blesses_changed_image, [], Fixed;
