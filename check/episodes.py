@@ -2281,3 +2281,72 @@ def _power_cut_at_once(rig):
         rig.waiting_disks()
         _reopen_all(rig)
         rig.reopen(rig.disks, since)
+
+
+# Two at once
+
+
+@episode(ANY)
+def two_programs(rig):
+    """Two programs write to each disk, on one host or on two, and reconnect when they are closed. Hosts are delayed and crash."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(settings=['redo.interval="1s"'])
+    rig.image("gold", Shape.whole(4))
+    for name, origin, switch, moves in [("clone", "gold", None, 0), ("blank", Shape.whole(4), None, 0.5), ("durable", "gold", "durable-flush", 0.2)]:
+        rig.disk(name, origin, switch, moves=moves, crashes=0.2, pause=0.05, patience=3)
+        rig.second_program(name, moves=moves, crashes=0.2, pause=draw.choice([0.05, 0.5]), patience=3)
+    rig.boot()
+    rig.put_on_trial(P.PARTS, P.ONLY_TIME)
+    for turn in range(4):
+        victims = draw.sample(rig.holders(draw.choice(rig.disks)), rig.replicas) if turn % 2 else []
+        with _delays(rig, draw.randint(1, 2), [host for host in lab.hosts if host not in victims]):
+            _crash(rig, victims)
+            time.sleep(draw.uniform(1, 5))
+        lab.start(*victims)
+        rig.settle()
+        rig.must_drain([P.DRAINED], [draw.choice(rig.disks)])
+    rig.finish()
+
+
+def _kill_soon(rig, *words):
+    due = time.monotonic() + rig.draw.choice([0.1, 0.3, 1]) * rig.draw.uniform(0.5, 1.5)
+    rig.lab.kill_when(lambda: time.monotonic() > due, *words)
+
+
+@episode(ANY)
+def killed_commands(rig):
+    """Drains and switches are killed, or suspended while disks move and hosts crash. The switches are run again, and the power is cut."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(iops=2000)
+    rig.usual_disks(moves=0.4, flushes=0.1)
+    rig.boot(1)
+    for _ in range(2):
+        rig.put_on_trial(P.INTERRUPTED, P.ONLY_TIME)
+        switches = {disk: draw.choice(["durable-flush", "write-through"]) for disk in ["clone", "blank", "tiny"]}
+        for disk, switch in switches.items():
+            rig.switch(disk, switch, False)
+            number = rig.record.add("drain", disks=rig.disks)
+            victims = draw.sample(rig.holders(disk), draw.randint(0, rig.replicas))
+            with lab.suspended(draw.uniform(0.05, 0.6), "drain") as drain:
+                _kill_soon(rig, "disk", switch, disk, "on")
+                _crash(rig, victims)
+                _kill_soon(rig, "drain")
+                _kill_soon(rig, "disk", switch, disk, draw.choice(["on", "off"]))
+                lab.start(*victims)
+                _kill_soon(rig, "drain", disk)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                if drain.wait(60) == 0:
+                    rig.record.add("drained", of=number)
+                    rig.look(disk)
+            drain.kill()
+            rig.settle([P.RECOVERS, P.INTERRUPTED])
+        for disk, switch in switches.items():
+            rig.insist([P.INTERRUPTED], f"`disk {switch} {disk} on`", lambda: not rig.switch(disk, switch, True) and disk)
+        rig.await_guests([P.RECOVERS, P.INTERRUPTED])
+        _kill_soon(rig, "drain")
+        _power_cut_at_once(rig)
+        for disk, switch in switches.items():
+            rig.observe([P.INTERRUPTED], rig.row(disk)[switch.replace("-", "_")], f"{switch} of {disk} is not on")
+            rig.switch(disk, switch, False)
+        rig.start_guests()
+    rig.finish()

@@ -46,6 +46,11 @@ class Guest:
         self._link, self._former_host, self._ghosts, self._tasks, self._writing = None, None, [], [], {}
         self._lately_written = collections.deque(maxlen=300)
         self._cursor, self._heard, self._waiting, self._is_held = 0, time.monotonic(), 0, False
+        self._program = None
+
+    def share_disk_with(self, other):
+        """To the hosts it is another program. The two never have writes to one cell open at once either."""
+        self._program, self._writing, self._lately_written = wire.Program(), other._writing, other._lately_written
 
     @property
     def is_running(self):
@@ -126,7 +131,7 @@ class Guest:
         link = Link(self.host, [], self._former_host is not None)
         try:
             for _ in range(self._draw.choice([1, 1, 2, 3])):
-                opening = wire.Connection.open(self._sockets[link.host], self.disk, self._draw.random() < 0.7)
+                opening = wire.Connection.open(self._sockets[link.host], self.disk, self._draw.random() < 0.7, self._program)
                 link.connections.append(await asyncio.wait_for(opening, self.habits.patience or 10))
             self._link, self._heard = link, time.monotonic()
             self._record.add("connected", disk=self.disk, host=link.host, connections=len(link.connections))
@@ -147,7 +152,7 @@ class Guest:
                 continue
             old = [connection for link in self._ghosts if link.host == host for connection in link.connections if not connection.is_closed]
             try:
-                connection = old[0] if old else await asyncio.wait_for(wire.Connection.open(self._sockets[host], self.disk), 2)
+                connection = old[0] if old else await asyncio.wait_for(wire.Connection.open(self._sockets[host], self.disk, program=self._program), 2)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.5)
                 continue

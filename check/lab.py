@@ -71,6 +71,20 @@ class Lab:
             self._record.add("fault", what=f"`{' '.join(words)}` is killed", nodes=["operator"])
         return has_ended
 
+    @contextlib.contextmanager
+    def suspended(self, seconds, *words):
+        """Runs a command for that long and stops it. It goes on when the block ends. Gives its process."""
+        environment = os.environ | {"BLOCKPOOL_CONFIG": str(self.folder / "blockpool.toml")}
+        command = subprocess.Popen([self.programs / "blockpool", *words], env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        time.sleep(seconds)
+        if command.poll() is None:
+            command.send_signal(signal.SIGSTOP)
+            self._record.add("fault", what=f"`{' '.join(words)}` is suspended", nodes=["operator"])
+        try:
+            yield command
+        finally:
+            command.send_signal(signal.SIGCONT)
+
     def operate(self, *words):
         succeeded, output = self.attempt(*words)
         if not succeeded:

@@ -90,6 +90,12 @@ class Rig:
         host = host or self.lab.hosts[len(self.guests) % len(self.lab.hosts)]
         self.guests[name] = Guest(name, self.shapes[name], Habits(**habits), host, self.lab.sockets, self.record, random.Random(self.draw.random()))
 
+    def second_program(self, disk, **habits):
+        first = self.guests[disk]
+        second = Guest(disk, first.shape, Habits(**habits), first.host, self.lab.sockets, self.record, random.Random(self.draw.random()))
+        second.share_disk_with(first)
+        self.guests[f"{disk}, second program"] = second
+
     def usual_disks(self, **habits):
         self.image("gold", Shape.whole(16))
         self.disk("clone", "gold", **habits)
