@@ -1,4 +1,4 @@
-# A killed migration destination's write landed on the resumed source's (open behind a relay)
+# A killed migration destination's write landed on the resumed source's (open behind a relay at the Unix socket)
 
 **How it showed.** A destination's first write, of 8 MiB, waited for etcd. It was killed, and the source was resumed, wrote and flushed. Once etcd answered, the destination's host took the disk over for
 its dead client, and wrote over that. A tester of the clients found it.
@@ -38,7 +38,9 @@ but a middlebox that clears the flag would put it there.
 **Cost.** One round trip to the client for a TCP connection's first write. The two bytes go in two segments, since Linux delays the acknowledgement of one. A client that doesn't read them meanwhile may still take a delayed
 acknowledgement's 40 to 200 ms. With structured replies, the reply that they begin is a structured one, even for a write.
 
-**What is left.** A relay's kernel acknowledges for a dead client. The host drops the writes if the relay's hang-up has arrived by then, but that too can be stuck behind data. NBD has no request that a server can
+## Behind a relay
+
+**Cause.** A relay's kernel acknowledges for a dead client. The host drops the writes if the relay's hang-up has arrived by then, but that too can be stuck behind data. NBD has no request that a server can
 make of a client, so until it hangs up, such a relay sends exactly what it would for a live client. So the host must treat a live destination behind a relay, or one that may be, as it treats the dead one.
 
 **An attempt.** The one thing that a relay can't do for a dead client is to reconnect and send the write again. So a TCP connection whose handshake named another host was closed once it had been counted. Its next handshake follows that count, so
@@ -48,13 +50,32 @@ was last written elsewhere, and `first-writes-over-tcp` failed. It was undone. F
 **A second attempt, as a prototype.** A TCP connection was closed at the answer to its empty write, but only if the disk had been written since its handshake. A file that all of a lab's daemons shared
 stood in for the owner's latest version. That cured `relayed-destination-writes-late`, and the 13 other scripts that were run, all over TCP, ended as they do without it, `first-writes-over-tcp` among them. It was not kept, since real hosts share no such file.
 
-**The fix to try** is the same without the file. Each live migration over TCP would then cost a reconnect. It takes three things:
+**Fix** (R10). The same without the file. Only the host that the record names as last counted can take writes without a new count. It keeps a tally of its clients' writes to each disk, and `AskWriteCount` asks for that:
+once before a TCP handshake ends, since the client may write and die at any time after that, and again when the empty write has been answered. Unless the two outcomes are equal, the connection is closed.
 
-- A message by which the handshake asks the owner for its latest version. The answer must come before the handshake ends, since the client may write and die at any time after that.
-- A takeover that knows the version of a guest's last write, whether it finds that in a sealed log, a saved one or the chain.
-- A limit on the wait for a silent owner, after which the disk counts as written. A client that can't reconnect would then fail its first write after a failover.
+| At the handshake | After the empty write | The connection |
+|---|---|---|
+| A tally | The same | Goes on |
+| A tally | Another, or silence | Is closed |
+| Silence | A tally | Is closed: the host was paused or cut off, and may have served the source since |
+| Silence | Silence | Goes on, as after a failover |
+
+A tally was chosen over the owner's latest version, which a takeover would have had to find in a sealed log, a saved one or the chain. Asking only afterwards, for the age of the last write, was rejected: a slow answer
+would close a client that connects just after another has ended.
+
+**Test.** `relayed-destination-writes-late`, `live-tcp-destination-goes-on`, and `a_first_write_over_tcp_goes_on_only_if_…` in `daemon/clients/tests.rs`.
+
+**Cost.** Two new messages between hosts. A live migration over TCP costs a reconnect, and a client that can't reconnect fails its first write if another host has taken a write or ended since its handshake.
+A TCP handshake, and the first write, each wait for a round trip to the last writer's host: up to 10 s if that is silent, and 0.6 s if it is known to be dead. Other first writes to that disk on the host wait for the handshake. A host keeps a number for each disk that it has written since its start.
+
+## What is left
+
+Over TCP, a source's host that goes on serving it, and that the destination's host can't hear at either time, passes for a dead one. To close the connection then too would fail the first write after every failover
+for a client that doesn't reconnect. The source's host is also not asked if, at the handshake, another host has been counted and has yet to seal it. Neither has a test.
 
 **At the Unix socket no fix spares a live client.** In `only_a_write_moves_a_disk_that_is_in_use`, a destination connects, the source writes, and the destination's first write must succeed on that connection. A relay
 that holds a dead destination's write sends the same bytes, in the same order with the source's. The host can only close both or serve both, so a fix there would fail every client that is migrated and doesn't reconnect.
 
-`relayed-destination-writes-late` is expected to fail.
+A part could be cured, and that has not been tried: ask for the tally when the first write arrives. That would cover a write that waits for etcd, but not one that is still in the relay.
+
+`unix-relayed-destination-writes-late` is expected to fail.

@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
+use blockpool_block::{ArrayOp, ArrayResult, CellMembers, DiskId, Image, Incarnation};
 use blockpool_log::{
     ClientId, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
@@ -65,6 +65,12 @@ pub enum Input {
         tag: u64,
         disk: Box<Revised>,
     },
+    /// How many writes to this disk have that host's clients sent (R10)? No tag may be used twice.
+    AskWriteCount {
+        tag: u64,
+        host: Incarnation,
+        disk: DiskId,
+    },
     /// Load the image's boot trace into the pool of this host's cell.
     Warm(Image),
     /// The operator has found that the image's volume matches its index, and has written that again (R13).
@@ -113,6 +119,11 @@ pub enum Output {
     Quiesced {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
+    },
+    /// None if the host that was asked has not answered, or is a run of this one.
+    WriteCount {
+        tag: u64,
+        count: Option<u64>,
     },
     /// After `Leave`: nothing depends on this host any more.
     Left,

@@ -4,7 +4,7 @@
 //! caller reaches the background thread, on which guests' reads of the array depend, only with a certificate (R30).
 
 use super::acceptor::{Heard, accept_forever};
-use super::catalog::Catalog;
+use super::catalog::{Catalog, LastWriter, Opened};
 use super::mailbox::{Event, Mailbox};
 use super::plain_names::Process;
 use super::reported_damage::ReportedDamage;
@@ -12,7 +12,8 @@ use blockpool_array::Array;
 use blockpool_block::Incarnation;
 use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
-use blockpool_nbd::{Handshake, Outcome, Tls};
+use blockpool_host::Export;
+use blockpool_nbd::{ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
 use std::sync::Arc;
@@ -150,7 +151,7 @@ impl Handshakes {
         let Some(tls) = tls else { return self.greet_client(socket, heard).await };
         let mut handshake = Handshake::greet(&mut socket).await?;
         heard.note();
-        match handshake.negotiate(&mut socket, &mut self.catalog.clone(), Tls::Required).await? {
+        match handshake.negotiate(&mut socket, &mut self.clone(), Tls::Required).await? {
             Outcome::StartTls => {
                 let stream = TlsStream::from(blockpool_cluster::tls::accept(tls, socket).await?);
                 // The set ends its task if this exchange is ended.
@@ -169,10 +170,34 @@ impl Handshakes {
     }
 
     async fn negotiate(mut self, mut handshake: Handshake, mut stream: impl ClientStream, tls: Tls) -> io::Result<()> {
-        if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self.catalog, tls).await? {
+        if let Outcome::Transmit(client) = handshake.negotiate(&mut stream, &mut self, tls).await? {
             self.mailbox.post(Event::Client(stream.try_into()?, Box::new(client)));
         }
         Ok(())
+    }
+}
+
+impl Exports for Handshakes {
+    type Export = Opened;
+
+    async fn list(&mut self) -> Result<Vec<String>, String> {
+        self.catalog.list().await
+    }
+
+    async fn list_after(&mut self, last: &str) -> Result<Vec<String>, String> {
+        self.catalog.list_after(last).await
+    }
+
+    /// The last writer is asked before the handshake ends, since the client may write and die at any time after that (R10).
+    async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
+        let (info, mut opened) = self.catalog.open(name).await?;
+        if let Export::Disk(disk) = &opened.export
+            && let Some(host) = disk.record.first_writes.last_host.filter(|_| !self.catalog.is_local)
+        {
+            let write_count = self.mailbox.ask(|asker| Event::WriteCount(host, disk.record.id, asker)).await.flatten();
+            opened.last_writer = Some(LastWriter { host, write_count });
+        }
+        Ok((info, opened))
     }
 }
 

@@ -133,7 +133,9 @@ scripts! {
     dead_tcp_destination_writes_late, [], Fixed;
     dead_tcp_destination_sends_no_fin, [], Fixed;
     first_writes_over_tcp, [Namespaces], Fixed;
-    relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
+    relayed_destination_writes_late, [], Fixed;
+    unix_relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
+    live_tcp_destination_goes_on, [], Fixed;
     goodbye_write_lands_late, [], Fixed;
     tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Fixed;

@@ -53,6 +53,11 @@ pub enum Output {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
     },
+    /// None if the host that was asked has not answered, or is a run of this one.
+    WriteCount {
+        tag: u64,
+        count: Option<u64>,
+    },
     /// Write these to a new file on the array, in the place of any earlier one, and call `handle_logs_saved` (R29).
     SaveLogs(Box<Holdings>),
     /// Write these to a file of their own, and post that it counts. They can no longer change, and the host stays (R29).

@@ -2,11 +2,12 @@
 
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
+use crate::daemon::catalog::LastWriter;
 use crate::daemon::clock;
 use crate::daemon::plain_names::{Binding, Process, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
-use blockpool_host::Export;
+use blockpool_host::{Export, Input};
 use blockpool_log::{ClientId, ConnectionId};
 use std::io;
 use std::time::Duration;
@@ -68,6 +69,9 @@ pub struct Connection {
     pub is_beside_writer: bool,
     /// At its handshake, another host owned its disk or had been the last to be counted (R10).
     follows_another_host: bool,
+    /// Until that host has said that it has had no write since the handshake.
+    pub last_writer: Option<LastWriter>,
+    has_asked_last_writer: bool,
     pub has_begun_writing: bool,
     /// It may write, and has yet to displace the other clients at the Unix socket.
     pub is_displacing: bool,
@@ -126,6 +130,8 @@ impl Connection {
             has_rival: false,
             is_beside_writer: false,
             follows_another_host: writing_hosts.any(|host| host != me),
+            last_writer: None,
+            has_asked_last_writer: false,
             has_begun_writing: false,
             is_displacing: false,
             probe: None,
@@ -317,6 +323,12 @@ impl Connection {
         let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
             return Ok(());
         };
+        if let Some((LastWriter { host, .. }, disk)) = self.last_writer.zip(self.disk) {
+            if !std::mem::replace(&mut self.has_asked_last_writer, true) {
+                shared.inputs.push_back(Input::AskWriteCount { tag: self.transmission.id.0, host, disk });
+            }
+            return Ok(());
+        }
         let (sent_bytes, lacks_room) = (socket.sent_bytes(), self.lacks_room_to_write());
         let probe = self.probe.get_or_insert_with(|| Probe { began: clock::now(), sent_bytes, is_answered: false });
         probe.is_answered = socket.acknowledged_bytes() > probe.sent_bytes;
@@ -339,6 +351,18 @@ impl Connection {
                 self.transmission.begin_reply_early();
                 self.send(shared);
             }
+        }
+        Ok(())
+    }
+
+    /// A relay's kernel shows life for a dead client too, so that is not enough if a source may have been resumed. Only a
+    /// live client can reconnect. This one has been counted, so its next connection is not closed for the same reason (R10).
+    pub fn compare_write_count(&mut self, count: Option<u64>) -> io::Result<()> {
+        if self.last_writer.take().is_some_and(|last| last.write_count != count) {
+            self.transmission.drop_held_writes();
+            return Err(io::Error::other(
+                "its disk may have been written through another host since it connected, so it has to reconnect",
+            ));
         }
         Ok(())
     }

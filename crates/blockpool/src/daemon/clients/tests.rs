@@ -20,13 +20,14 @@ struct Bench {
     owner: Option<Incarnation>,
     /// Those of the next client.
     processes: Vec<Process>,
+    last_writer: Option<LastWriter>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let clients = Clients::new(ME, poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
-        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new() }
+        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new(), last_writer: None }
     }
 
     /// Another host owns the disks, so first writes over TCP need a sign of life.
@@ -68,7 +69,14 @@ impl Bench {
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
         self.clients
-            .add(ours, Negotiated { export, info, style }, None, self.processes.clone(), &mut self.buffers)
+            .add(
+                ours,
+                Negotiated { export, info, style },
+                None,
+                self.processes.clone(),
+                self.last_writer,
+                &mut self.buffers,
+            )
             .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
     }
@@ -302,6 +310,28 @@ fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
             bench.inputs()[..],
             [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]
         ));
+    }
+}
+
+#[test]
+fn a_first_write_over_tcp_goes_on_only_if_the_last_writer_says_what_it_said_at_the_handshake() {
+    let counts = [None, Some(3), Some(4)];
+    for (write_count, later) in counts.into_iter().flat_map(|first| counts.map(|later| (first, later))) {
+        let last_writer = Some(LastWriter { host: Incarnation::LOST, write_count });
+        let mut bench = Bench { last_writer, ..Bench::after_move() };
+        let mut guest = bench.connect_with(1, false);
+        ask(&mut guest, Command::Write, 0, 4096);
+        let [(id, log::Request::EmptyWrite)] = bench.requests()[..] else { panic!("a first write is not held") };
+        bench.clients.handle_reply(id, Reply::Written);
+        let [Input::AskWriteCount { tag, .. }] = bench.inputs()[..] else { panic!("the last writer is not asked") };
+        bench.clients.handle_write_count(tag, later);
+        if later == write_count {
+            assert!(bench.inputs().is_empty());
+            guest.read_exact(&mut [0; 2]).unwrap();
+            assert!(matches!(bench.requests()[..], [(_, log::Request::WriteBlocks { .. })]));
+        } else {
+            assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+        }
     }
 }
 

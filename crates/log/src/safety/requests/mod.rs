@@ -1,4 +1,5 @@
 //! The reads and writes that clients have sent, until they are answered.
 
 pub mod read;
+pub mod write_counts;
 pub mod writes;
