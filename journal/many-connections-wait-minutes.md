@@ -5,6 +5,6 @@
 
 **Cause.** Each first write waits until the one before it has written 16 MiB, and that one shares the array with all that are ahead of it. So the wait grows with the square of their number.
 
-**A fix to try.** None is known that keeps a shared relay's writes out.
+**A fix to try.** None is known that keeps a shared relay's writes out. Programs that are [known to be no relays](second-program-closes-the-first.md) no longer wait.
 
 **Test.** `known_issues/many-connections-wait-minutes`.

@@ -19,12 +19,18 @@ use tokio::sync::Mutex;
 const PRUNE_EVERY: Duration = Duration::from_secs(60);
 /// `PF_FORKNOEXEC` among a process's flags.
 const IS_FORK: u64 = 0x40;
+/// Programs whose writes are their own, so that none outlives its sender unseen. Any other may be a relay, as `qemu-nbd` is.
+const END_CLIENTS: [&str; 6] = ["qemu-kvm", "kvm", "qemu-io", "qemu-img", "nbdcopy", "fio"];
+/// An emulator's name goes on with its architecture.
+const EMULATOR_PREFIX: &str = "qemu-system-";
 
 /// A client's process. Its start tells it from a later one with the same number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Process {
     pid: i32,
     start_ticks: u64,
+    /// Its program is known not to be a relay (R10).
+    pub is_end_client: bool,
 }
 
 /// What proc_pid_stat(5) says of a process.
@@ -49,7 +55,11 @@ impl Process {
 #[cfg(test)]
 impl Process {
     pub fn numbered(pid: i32) -> Process {
-        Process { pid, start_ticks: 0 }
+        Process { pid, start_ticks: 0, is_end_client: false }
+    }
+
+    pub fn end_client(pid: i32) -> Process {
+        Process { is_end_client: true, ..Process::numbered(pid) }
     }
 }
 
@@ -60,7 +70,8 @@ impl Stat {
         let stat = String::from_utf8_lossy(&stat);
         let (program, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
         let field = |number: usize| rest.split_whitespace().nth(number - 3)?.parse::<u64>().ok();
-        let (process, parent) = (Process { pid, start_ticks: field(22)? }, field(4)?.try_into().ok()?);
+        let is_end_client = END_CLIENTS.contains(&program) || program.starts_with(EMULATOR_PREFIX);
+        let (process, parent) = (Process { pid, start_ticks: field(22)?, is_end_client }, field(4)?.try_into().ok()?);
         Some(Stat { process, program: program.into(), parent, is_fork: field(9)? & IS_FORK != 0 })
     }
 }

@@ -238,9 +238,12 @@ scripts! {
     paused_backup_stops_writes, [Fuse], Open("has woken");
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
     idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
-    second_program_closes_the_first, [], Open("connection was closed");
+    second_program_closes_the_first, [], Fixed;
+    parallel_programs_fail, [], Fixed;
+    unknown_program_is_closed, [], Open("connection was closed");
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
-    displaced_vm_waits_for_etcd, [], Open("while etcd is down: hung");
+    displaced_vm_waits_for_etcd, [], Fixed;
+    unknown_vm_waits_for_etcd, [], Open("while etcd is down: hung");
     newcomer_stops_second_connection, [], Fixed;
     held_back_lun_claims_a_loss, [], Fixed;
     restore_reuses_image_name, [], Fixed;

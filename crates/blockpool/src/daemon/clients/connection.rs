@@ -72,7 +72,8 @@ pub struct Connection {
     /// Until that host has said that it has had no write since the handshake.
     pub last_writer: Option<LastWriter>,
     has_asked_last_writer: bool,
-    pub has_begun_writing: bool,
+    /// It has begun to write, and no other client has displaced it since.
+    pub is_writer: bool,
     /// It may write, and has yet to displace the other clients at the Unix socket.
     pub is_displacing: bool,
     probe: Option<Probe>,
@@ -132,7 +133,7 @@ impl Connection {
             follows_another_host: writing_hosts.any(|host| host != me),
             last_writer: None,
             has_asked_last_writer: false,
-            has_begun_writing: false,
+            is_writer: false,
             is_displacing: false,
             probe: None,
             is_superseded: false,
@@ -156,8 +157,13 @@ impl Connection {
         are_related && self.transmission.shows_hang_ups() && other.transmission.shows_hang_ups()
     }
 
+    /// Whether its client may have died unseen. If not, it is never closed for another's sake (R10).
+    pub fn may_hide_a_death(&self) -> bool {
+        !self.processes.first().is_some_and(|process| process.is_end_client)
+    }
+
     pub fn is_local_writer(&self) -> bool {
-        self.has_begun_writing && !self.is_superseded && self.transmission.shows_hang_ups()
+        self.is_writer && self.transmission.shows_hang_ups()
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -168,6 +174,7 @@ impl Connection {
     pub fn is_behind(&self, now: Time, place: u64) -> bool {
         let is_queued_earlier = self.first_write.as_ref().is_some_and(|write| write.place < place);
         self.transmission.shows_hang_ups()
+            && self.may_hide_a_death()
             && (is_queued_earlier || self.lacks_room_to_write() || now < self.behind_until)
     }
 
@@ -184,7 +191,7 @@ impl Connection {
             self.transmission.hold_writes();
         }
         self.first_write = None;
-        self.has_begun_writing = true;
+        self.is_writer = true;
         self.transmission.allow_writes();
     }
 

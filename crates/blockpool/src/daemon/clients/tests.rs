@@ -44,6 +44,22 @@ impl Bench {
         self.connect(1)
     }
 
+    fn connect_end_client(&mut self, pid: i32) -> UnixStream {
+        self.processes = vec![Process::end_client(pid)];
+        self.connect(1)
+    }
+
+    /// Sends a write, and answers it.
+    fn write(&mut self, guest: &mut UnixStream) {
+        ask(guest, Command::Write, 0, 4096);
+        self.answer_write();
+    }
+
+    fn answer_write(&mut self) {
+        let [(id, log::Request::WriteBlocks { .. })] = self.requests()[..] else { panic!("a write waits") };
+        self.clients.handle_reply(id, Reply::Written);
+    }
+
     fn end_turns(&mut self) {
         self.clients.connections.values_mut().for_each(|connection| connection.turn_ends = Time::default());
     }
@@ -360,6 +376,55 @@ fn a_writer_goes_on_until_another_process_is_counted_and_then_only_reads() {
         ask(guest, Command::Write, 0, 4096);
         assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
     }
+}
+
+#[test]
+fn programs_that_are_no_relays_write_side_by_side() {
+    let mut bench = Bench::new();
+    let (mut first, mut second) = (bench.connect_end_client(10), bench.connect_end_client(20));
+    bench.write(&mut first);
+    ask(&mut second, Command::Write, 0, 4096);
+    let [(count, log::Request::EmptyWrite)] = bench.requests()[..] else { panic!("a first write has not waited") };
+    bench.write(&mut first);
+    bench.clients.handle_reply(count, Reply::Written);
+    bench.answer_write();
+    ask(&mut first, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    // Beyond its budget. Neither that nor its open writes hold the other up.
+    (0..140).for_each(|_| ask(&mut second, Command::Trim, 0, 4096));
+    assert_eq!(bench.requests().len(), 128);
+    bench.write(&mut first);
+}
+
+#[test]
+fn a_resumed_program_drops_the_open_writes_of_one_that_has_died_although_its_hang_up_is_unread() {
+    let mut bench = Bench::new();
+    let (mut source, mut target) = (bench.connect_end_client(10), bench.connect_end_client(20));
+    bench.write(&mut source);
+    ask(&mut target, Command::Write, 0, 512);
+    bench.count_newcomer();
+    assert_eq!(bench.requests().len(), 1);
+    drop(target);
+    ask(&mut source, Command::Write, 0, 4096);
+    bench.clients.handle_ready(0, Interest::READ, &mut bench.buffers);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+}
+
+#[test]
+fn a_program_that_is_no_relay_outlasts_one_that_may_be_and_displaces_it_in_turn() {
+    let mut bench = Bench::new();
+    let mut source = bench.connect_end_client(10);
+    bench.write(&mut source);
+    let mut relayed = bench.connect_from(&[20]);
+    ask(&mut relayed, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    ask(&mut source, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    ask(&mut relayed, Command::Write, 0, 4096);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }]));
 }
 
 #[test]
