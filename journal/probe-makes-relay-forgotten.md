@@ -1,4 +1,4 @@
-# Another client of a relay made the host forget the VM behind it (partly open)
+# Another client of a relay made the host forget the VM behind it
 
 **How it shows.** A VM behind a relay is idle while its disk waits. `nbdinfo` asks for the disk's size through the same relay. After the reopen the old VM writes on the older disk.
 
@@ -12,4 +12,12 @@
 
 **Cost.** Such a relay is remembered until it ends, even if its VM has come back and been shut down. Its file grows by a `+` for each connection that it loses.
 
-**What is left.** A relay that is a single process looks like a VM that reconnects and then hangs up. `probe-passes-for-the-vm` shows that. The same rule for every process would close it, and would refuse any long-lived program that has ever lost a connection. That has not been tried by itself. [Refusing the plain name to everyone](relayed-vm-outlives-reopen.md) closed it, and was undone.
+## A relay that is a single process
+
+**Cause.** It looks like a VM that reconnects and then hangs up.
+
+**Fix** (R28). The rule for a parent now holds for every process that is not [known to be no relay](second-program-closes-the-first.md). [Refusing the plain name to everyone](relayed-vm-outlives-reopen.md) had closed it too, and was undone.
+
+**Test.** `probe-passes-for-the-vm`.
+
+**Cost.** Any other long-lived program that has ever lost a connection to a disk needs the pinned name, or a restart, once that disk has been reopened or replaced.

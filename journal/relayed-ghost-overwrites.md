@@ -27,3 +27,6 @@ No fix can keep both P16 and P17 there. Take one process with connections A and 
 
 The host gets the same bytes from the same process at the same times. A server can't ask an NBD client anything, and the relay reads whatever it is sent. So the host does the same in both cases.
 It could close A in both, as over TCP. But a guest that spreads its writes over its connections would then lose one at each turn, which ends multi-conn for disks. A relay's forks look like the jobs of fio in the same way.
+
+The proof takes the host to know nothing of the process. It now [knows some programs to be no relays](second-program-closes-the-first.md), so there is a fix to try: offer multi-conn only to those, and treat each connection
+of any other as a client, as over TCP. That would end multi-conn for libnbd's other users, the kernel's client and every process that the daemon can't see. It has not been built.

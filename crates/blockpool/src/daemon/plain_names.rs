@@ -160,7 +160,7 @@ impl PlainNames {
 }
 
 impl Files {
-    /// A parent's forks may serve any number of clients, so a new connection says nothing of one that it has lost.
+    /// A relay, or a parent's forks, may serve any number of clients, so a new connection says nothing of one that it has lost.
     fn bind(
         &mut self,
         process: Process,
@@ -180,7 +180,8 @@ impl Files {
         }
         let Some(pinned) = pinned else { return Ok(None) };
         let open = self.connections.get(&file).copied().unwrap_or(0);
-        let replaces_lost = had.is_some() && !is_parent && open <= written.matches('+').count();
+        let replaces_lost =
+            had.is_some() && process.is_end_client && !is_parent && open <= written.matches('+').count();
         if had.is_none() {
             self.prune();
             fs::create_dir_all(own_folder)?;
@@ -237,7 +238,7 @@ mod tests {
         for (restarts, reconnects) in [(false, false), (true, false), (false, true), (true, true)] {
             let folder = tempfile::tempdir().unwrap();
             let daemon = || Files { folder: folder.path().into(), connections: HashMap::new(), pruned: None };
-            let process = Stat::of(std::process::id().cast_signed()).unwrap().process;
+            let process = Process::end_client(std::process::id().cast_signed());
             let bind = |files: &mut Files, pinned: &str| files.bind(process, false, "vm", Some(pinned.into()));
             let mut files = daemon();
             let [lost, kept] = [(); 2].map(|()| bind(&mut files, "vm@1").unwrap().unwrap());

@@ -75,7 +75,7 @@ scripts! {
     forked_relay_outlives_reopen, [], Fixed;
     probe_makes_relay_forgotten, [], Fixed;
     listing_taints_relay, [], Fixed;
-    probe_passes_for_the_vm, [], Open("lacks its earlier write: [1-9]");
+    probe_passes_for_the_vm, [], Fixed;
     relayed_vm_outlives_reopen, [], Open("lacks its earlier write: [1-9]");
     reopen_drops_cut_off_log, [Namespaces], Fixed;
     reopen_believes_firewall, [Namespaces], Fixed;
