@@ -19,12 +19,18 @@ use tokio::sync::Mutex;
 const PRUNE_EVERY: Duration = Duration::from_secs(60);
 /// `PF_FORKNOEXEC` among a process's flags.
 const IS_FORK: u64 = 0x40;
+/// Programs whose writes are their own, so that none outlives its sender unseen. Any other may be a relay, as `qemu-nbd` is.
+const END_CLIENTS: [&str; 6] = ["qemu-kvm", "kvm", "qemu-io", "qemu-img", "nbdcopy", "fio"];
+/// An emulator's name goes on with its architecture.
+const EMULATOR_PREFIX: &str = "qemu-system-";
 
 /// A client's process. Its start tells it from a later one with the same number.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Process {
     pid: i32,
     start_ticks: u64,
+    /// Its program is known not to be a relay (R10).
+    pub is_end_client: bool,
 }
 
 /// What proc_pid_stat(5) says of a process.
@@ -49,7 +55,11 @@ impl Process {
 #[cfg(test)]
 impl Process {
     pub fn numbered(pid: i32) -> Process {
-        Process { pid, start_ticks: 0 }
+        Process { pid, start_ticks: 0, is_end_client: false }
+    }
+
+    pub fn end_client(pid: i32) -> Process {
+        Process { is_end_client: true, ..Process::numbered(pid) }
     }
 }
 
@@ -60,7 +70,8 @@ impl Stat {
         let stat = String::from_utf8_lossy(&stat);
         let (program, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
         let field = |number: usize| rest.split_whitespace().nth(number - 3)?.parse::<u64>().ok();
-        let (process, parent) = (Process { pid, start_ticks: field(22)? }, field(4)?.try_into().ok()?);
+        let is_end_client = END_CLIENTS.contains(&program) || program.starts_with(EMULATOR_PREFIX);
+        let (process, parent) = (Process { pid, start_ticks: field(22)?, is_end_client }, field(4)?.try_into().ok()?);
         Some(Stat { process, program: program.into(), parent, is_fork: field(9)? & IS_FORK != 0 })
     }
 }
@@ -149,7 +160,7 @@ impl PlainNames {
 }
 
 impl Files {
-    /// A parent's forks may serve any number of clients, so a new connection says nothing of one that it has lost.
+    /// A relay, or a parent's forks, may serve any number of clients, so a new connection says nothing of one that it has lost.
     fn bind(
         &mut self,
         process: Process,
@@ -169,7 +180,8 @@ impl Files {
         }
         let Some(pinned) = pinned else { return Ok(None) };
         let open = self.connections.get(&file).copied().unwrap_or(0);
-        let replaces_lost = had.is_some() && !is_parent && open <= written.matches('+').count();
+        let replaces_lost =
+            had.is_some() && process.is_end_client && !is_parent && open <= written.matches('+').count();
         if had.is_none() {
             self.prune();
             fs::create_dir_all(own_folder)?;
@@ -226,7 +238,7 @@ mod tests {
         for (restarts, reconnects) in [(false, false), (true, false), (false, true), (true, true)] {
             let folder = tempfile::tempdir().unwrap();
             let daemon = || Files { folder: folder.path().into(), connections: HashMap::new(), pruned: None };
-            let process = Stat::of(std::process::id().cast_signed()).unwrap().process;
+            let process = Process::end_client(std::process::id().cast_signed());
             let bind = |files: &mut Files, pinned: &str| files.bind(process, false, "vm", Some(pinned.into()));
             let mut files = daemon();
             let [lost, kept] = [(); 2].map(|()| bind(&mut files, "vm@1").unwrap().unwrap());

@@ -75,7 +75,7 @@ scripts! {
     forked_relay_outlives_reopen, [], Fixed;
     probe_makes_relay_forgotten, [], Fixed;
     listing_taints_relay, [], Fixed;
-    probe_passes_for_the_vm, [], Open("lacks its earlier write: [1-9]");
+    probe_passes_for_the_vm, [], Fixed;
     relayed_vm_outlives_reopen, [], Open("lacks its earlier write: [1-9]");
     reopen_drops_cut_off_log, [Namespaces], Fixed;
     reopen_believes_firewall, [Namespaces], Fixed;
@@ -134,7 +134,9 @@ scripts! {
     dead_tcp_destination_writes_late, [], Fixed;
     dead_tcp_destination_sends_no_fin, [], Fixed;
     first_writes_over_tcp, [Namespaces], Fixed;
-    relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
+    relayed_destination_writes_late, [], Fixed;
+    unix_relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
+    live_tcp_destination_goes_on, [], Fixed;
     goodbye_write_lands_late, [], Fixed;
     tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Fixed;
@@ -247,9 +249,12 @@ scripts! {
     paused_backup_stops_writes, [Fuse], Open("has woken");
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
     idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
-    second_program_closes_the_first, [], Open("connection was closed");
+    second_program_closes_the_first, [], Fixed;
+    parallel_programs_fail, [], Fixed;
+    unknown_program_is_closed, [], Open("connection was closed");
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
-    displaced_vm_waits_for_etcd, [], Open("while etcd is down: hung");
+    displaced_vm_waits_for_etcd, [], Fixed;
+    unknown_vm_waits_for_etcd, [], Open("while etcd is down: hung");
     newcomer_stops_second_connection, [], Fixed;
     held_back_lun_claims_a_loss, [], Fixed;
     restore_reuses_image_name, [], Fixed;

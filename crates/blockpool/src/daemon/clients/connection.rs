@@ -2,11 +2,12 @@
 
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
+use crate::daemon::catalog::LastWriter;
 use crate::daemon::clock;
 use crate::daemon::plain_names::{Binding, Process, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
-use blockpool_host::Export;
+use blockpool_host::{Export, Input};
 use blockpool_log::{ClientId, ConnectionId};
 use std::io;
 use std::time::Duration;
@@ -68,7 +69,11 @@ pub struct Connection {
     pub is_beside_writer: bool,
     /// At its handshake, another host owned its disk or had been the last to be counted (R10).
     follows_another_host: bool,
-    pub has_begun_writing: bool,
+    /// Until that host has said that it has had no write since the handshake.
+    pub last_writer: Option<LastWriter>,
+    has_asked_last_writer: bool,
+    /// It has begun to write, and no other client has displaced it since.
+    pub is_writer: bool,
     /// It may write, and has yet to displace the other clients at the Unix socket.
     pub is_displacing: bool,
     probe: Option<Probe>,
@@ -126,7 +131,9 @@ impl Connection {
             has_rival: false,
             is_beside_writer: false,
             follows_another_host: writing_hosts.any(|host| host != me),
-            has_begun_writing: false,
+            last_writer: None,
+            has_asked_last_writer: false,
+            is_writer: false,
             is_displacing: false,
             probe: None,
             is_superseded: false,
@@ -150,8 +157,13 @@ impl Connection {
         are_related && self.transmission.shows_hang_ups() && other.transmission.shows_hang_ups()
     }
 
+    /// Whether its client may have died unseen. If not, it is never closed for another's sake (R10).
+    pub fn may_hide_a_death(&self) -> bool {
+        !self.processes.first().is_some_and(|process| process.is_end_client)
+    }
+
     pub fn is_local_writer(&self) -> bool {
-        self.has_begun_writing && !self.is_superseded && self.transmission.shows_hang_ups()
+        self.is_writer && self.transmission.shows_hang_ups()
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -162,6 +174,7 @@ impl Connection {
     pub fn is_behind(&self, now: Time, place: u64) -> bool {
         let is_queued_earlier = self.first_write.as_ref().is_some_and(|write| write.place < place);
         self.transmission.shows_hang_ups()
+            && self.may_hide_a_death()
             && (is_queued_earlier || self.lacks_room_to_write() || now < self.behind_until)
     }
 
@@ -178,7 +191,7 @@ impl Connection {
             self.transmission.hold_writes();
         }
         self.first_write = None;
-        self.has_begun_writing = true;
+        self.is_writer = true;
         self.transmission.allow_writes();
     }
 
@@ -317,6 +330,12 @@ impl Connection {
         let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
             return Ok(());
         };
+        if let Some((LastWriter { host, .. }, disk)) = self.last_writer.zip(self.disk) {
+            if !std::mem::replace(&mut self.has_asked_last_writer, true) {
+                shared.inputs.push_back(Input::AskWriteCount { tag: self.transmission.id.0, host, disk });
+            }
+            return Ok(());
+        }
         let (sent_bytes, lacks_room) = (socket.sent_bytes(), self.lacks_room_to_write());
         let probe = self.probe.get_or_insert_with(|| Probe { began: clock::now(), sent_bytes, is_answered: false });
         probe.is_answered = socket.acknowledged_bytes() > probe.sent_bytes;
@@ -339,6 +358,18 @@ impl Connection {
                 self.transmission.begin_reply_early();
                 self.send(shared);
             }
+        }
+        Ok(())
+    }
+
+    /// A relay's kernel shows life for a dead client too, so that is not enough if a source may have been resumed. Only a
+    /// live client can reconnect. This one has been counted, so its next connection is not closed for the same reason (R10).
+    pub fn compare_write_count(&mut self, count: Option<u64>) -> io::Result<()> {
+        if self.last_writer.take().is_some_and(|last| last.write_count != count) {
+            self.transmission.drop_held_writes();
+            return Err(io::Error::other(
+                "its disk may have been written through another host since it connected, so it has to reconnect",
+            ));
         }
         Ok(())
     }

@@ -20,13 +20,14 @@ struct Bench {
     owner: Option<Incarnation>,
     /// Those of the next client.
     processes: Vec<Process>,
+    last_writer: Option<LastWriter>,
 }
 
 impl Bench {
     fn new() -> Bench {
         let poller = Poller::new().unwrap();
         let clients = Clients::new(ME, poller.clone(), 0.., BUFFER_BYTES, Arrivals::default());
-        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new() }
+        Bench { clients, poller, buffers: Buffers::default(), owner: None, processes: Vec::new(), last_writer: None }
     }
 
     /// Another host owns the disks, so first writes over TCP need a sign of life.
@@ -41,6 +42,22 @@ impl Bench {
     fn connect_from(&mut self, pids: &[i32]) -> UnixStream {
         self.processes = pids.iter().copied().map(Process::numbered).collect();
         self.connect(1)
+    }
+
+    fn connect_end_client(&mut self, pid: i32) -> UnixStream {
+        self.processes = vec![Process::end_client(pid)];
+        self.connect(1)
+    }
+
+    /// Sends a write, and answers it.
+    fn write(&mut self, guest: &mut UnixStream) {
+        ask(guest, Command::Write, 0, 4096);
+        self.answer_write();
+    }
+
+    fn answer_write(&mut self) {
+        let [(id, log::Request::WriteBlocks { .. })] = self.requests()[..] else { panic!("a write waits") };
+        self.clients.handle_reply(id, Reply::Written);
     }
 
     fn end_turns(&mut self) {
@@ -68,7 +85,14 @@ impl Bench {
         let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn };
         self.clients
-            .add(ours, Negotiated { export, info, style }, None, self.processes.clone(), &mut self.buffers)
+            .add(
+                ours,
+                Negotiated { export, info, style },
+                None,
+                self.processes.clone(),
+                self.last_writer,
+                &mut self.buffers,
+            )
             .unwrap();
         assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
     }
@@ -306,6 +330,28 @@ fn a_resumed_writer_drops_the_writes_of_a_tcp_client_that_came_between() {
 }
 
 #[test]
+fn a_first_write_over_tcp_goes_on_only_if_the_last_writer_says_what_it_said_at_the_handshake() {
+    let counts = [None, Some(3), Some(4)];
+    for (write_count, later) in counts.into_iter().flat_map(|first| counts.map(|later| (first, later))) {
+        let last_writer = Some(LastWriter { host: Incarnation::LOST, write_count });
+        let mut bench = Bench { last_writer, ..Bench::after_move() };
+        let mut guest = bench.connect_with(1, false);
+        ask(&mut guest, Command::Write, 0, 4096);
+        let [(id, log::Request::EmptyWrite)] = bench.requests()[..] else { panic!("a first write is not held") };
+        bench.clients.handle_reply(id, Reply::Written);
+        let [Input::AskWriteCount { tag, .. }] = bench.inputs()[..] else { panic!("the last writer is not asked") };
+        bench.clients.handle_write_count(tag, later);
+        if later == write_count {
+            assert!(bench.inputs().is_empty());
+            guest.read_exact(&mut [0; 2]).unwrap();
+            assert!(matches!(bench.requests()[..], [(_, log::Request::WriteBlocks { .. })]));
+        } else {
+            assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+        }
+    }
+}
+
+#[test]
 fn a_writer_goes_on_until_another_process_is_counted_and_then_only_reads() {
     let mut bench = Bench::new();
     let (mut old, mut idle) = (bench.connect_from(&[10]), bench.connect_from(&[10]));
@@ -330,6 +376,55 @@ fn a_writer_goes_on_until_another_process_is_counted_and_then_only_reads() {
         ask(guest, Command::Write, 0, 4096);
         assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
     }
+}
+
+#[test]
+fn programs_that_are_no_relays_write_side_by_side() {
+    let mut bench = Bench::new();
+    let (mut first, mut second) = (bench.connect_end_client(10), bench.connect_end_client(20));
+    bench.write(&mut first);
+    ask(&mut second, Command::Write, 0, 4096);
+    let [(count, log::Request::EmptyWrite)] = bench.requests()[..] else { panic!("a first write has not waited") };
+    bench.write(&mut first);
+    bench.clients.handle_reply(count, Reply::Written);
+    bench.answer_write();
+    ask(&mut first, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    // Beyond its budget. Neither that nor its open writes hold the other up.
+    (0..140).for_each(|_| ask(&mut second, Command::Trim, 0, 4096));
+    assert_eq!(bench.requests().len(), 128);
+    bench.write(&mut first);
+}
+
+#[test]
+fn a_resumed_program_drops_the_open_writes_of_one_that_has_died_although_its_hang_up_is_unread() {
+    let mut bench = Bench::new();
+    let (mut source, mut target) = (bench.connect_end_client(10), bench.connect_end_client(20));
+    bench.write(&mut source);
+    ask(&mut target, Command::Write, 0, 512);
+    bench.count_newcomer();
+    assert_eq!(bench.requests().len(), 1);
+    drop(target);
+    ask(&mut source, Command::Write, 0, 4096);
+    bench.clients.handle_ready(0, Interest::READ, &mut bench.buffers);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }, Input::Request { .. }]));
+}
+
+#[test]
+fn a_program_that_is_no_relay_outlasts_one_that_may_be_and_displaces_it_in_turn() {
+    let mut bench = Bench::new();
+    let mut source = bench.connect_end_client(10);
+    bench.write(&mut source);
+    let mut relayed = bench.connect_from(&[20]);
+    ask(&mut relayed, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    ask(&mut source, Command::Write, 0, 4096);
+    bench.count_newcomer();
+    bench.answer_write();
+    ask(&mut relayed, Command::Write, 0, 4096);
+    assert!(matches!(bench.inputs()[..], [Input::Disconnect { connection: ConnectionId(1) }]));
 }
 
 #[test]
