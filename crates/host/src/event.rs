@@ -1,7 +1,7 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation};
+use blockpool_block::{ArrayOp, ArrayResult, CellMembers, Image, Incarnation, SessionId};
 use blockpool_log::{
     ClientId, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
@@ -43,6 +43,8 @@ pub enum Input {
     Members(CellMembers),
     /// The array has been mounted anew. This comes before any result from the new mount.
     Remounted,
+    /// Nothing more can be written through this session. A hint, which may be repeated. Otherwise only a write shows that.
+    SessionEnded(SessionId),
     Array {
         tag: u64,
         result: ArrayResult,

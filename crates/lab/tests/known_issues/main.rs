@@ -235,7 +235,7 @@ scripts! {
     destination_never_starts, [Fuse, Qemu], Open("still not started");
     paused_backup_stops_writes, [Fuse], Open("has woken");
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
-    idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
+    idle_writer_death_waits_for_etcd, [], Fixed;
     second_program_closes_the_first, [], Open("connection was closed");
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
     displaced_vm_waits_for_etcd, [], Open("while etcd is down: hung");

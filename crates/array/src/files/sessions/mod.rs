@@ -176,6 +176,12 @@ impl Sessions {
         block_on(fencing::report_off(&self.root_of(directory)?.marks(writer), number))
     }
 
+    pub fn session_of_dead_writer(&self) -> Option<SessionId> {
+        let state = self.state();
+        let own = state.writers.last().filter(|own| own.writer.has_died())?;
+        Some(own.writer.id().session(own.next_session - 1))
+    }
+
     pub fn volumes_awaiting_reboot(&self) -> Vec<VolumeName> {
         self.state().writers.iter().flat_map(|own| own.writer.volumes_awaiting_reboot()).collect()
     }

@@ -41,6 +41,7 @@ pub struct Writer {
     writes: Writes,
     /// The volumes of the writes that the process never answered.
     lost: Mutex<BTreeSet<VolumeName>>,
+    has_died: AtomicBool,
     is_over: AtomicBool,
 }
 
@@ -62,9 +63,9 @@ impl Writer {
         let child = command.spawn().map_err(|error| io::Error::other(format!("can't start a writer: {error}")))?;
 
         let stand_in = StandIn::new(holder.clone(), root.marks(holder.writer));
-        let (writes, lost, is_over) = Default::default();
-        let writer =
-            Arc::new(Writer { holder, host: host.clone(), channels: Channels::new(control), writes, lost, is_over });
+        let (writes, lost, has_died, is_over) = Default::default();
+        let (host, channels) = (host.clone(), Channels::new(control));
+        let writer = Arc::new(Writer { holder, host, channels, writes, lost, has_died, is_over });
         let watched = Arc::downgrade(&writer);
         thread::Builder::new().name("writer-watch".into()).spawn(move || watch(&watched, child, stand_in))?;
         Ok(writer)
@@ -76,6 +77,11 @@ impl Writer {
 
     pub fn writes(&self) -> &Writes {
         &self.writes
+    }
+
+    /// Whether the process was killed or has failed.
+    pub fn has_died(&self) -> bool {
+        self.has_died.load(Ordering::Acquire)
     }
 
     /// Whether it has ended, and the mount says that all its sessions are fenced.
@@ -151,6 +157,8 @@ fn watch(writer: &Weak<Writer>, mut child: Child, mut stand_in: StandIn<MarkFile
         tracing::warn!("the writer process has ended; another takes its place");
         writer.finish();
         writer.channels.break_all();
+        let has_finished = matches!(child.try_wait(), Ok(Some(status)) if status.success());
+        writer.has_died.store(!has_finished, Ordering::Release);
     }
     while let Some(writer) = writer.upgrade() {
         if matches!(block_on(stand_in.for_own(&writer.host, &SystemClock, &writer.writes)), Ok(true)) {

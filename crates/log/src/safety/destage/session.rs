@@ -61,6 +61,8 @@ pub(crate) struct Session {
     unknown: Map<(DiskId, VolumeId), Doubt>,
     /// A write has failed since the last renewal, and is over.
     has_failed_write: bool,
+    /// The present session is known to have ended, although no write has shown that.
+    has_ended: bool,
     probe: Probe,
     /// A change of session is due or under way, and etcd has failed the last call for it.
     lacks_etcd: bool,
@@ -92,6 +94,7 @@ impl Session {
             in_flight,
             unknown,
             has_failed_write: false,
+            has_ended: false,
             probe: Probe::None,
             lacks_etcd: false,
             written,
@@ -206,6 +209,18 @@ impl Session {
         self.has_failed_write = true;
     }
 
+    /// A session that has ended with no write in doubt is exchanged like a spoiled one, as soon as etcd answers.
+    pub fn handle_end(&mut self, session: SessionId) {
+        self.has_ended |= self.usable() == Some(session);
+        if !self.unknown.is_empty() {
+            self.give_up(session);
+        }
+    }
+
+    fn is_spoiled(&self) -> bool {
+        self.has_ended || !self.unknown.is_empty()
+    }
+
     /// Whether to call [`Session::renew`] once the passes have ended.
     ///
     /// The next session is of no use until etcd has recorded it, so a spoiled one is kept for the other volumes until etcd
@@ -213,7 +228,7 @@ impl Session {
     pub fn wants_renewal(&mut self, io: &mut Io, is_owned: impl Fn(DiskId) -> bool) -> bool {
         if self.usable().is_none() {
             return false;
-        } else if self.unknown.is_empty() {
+        } else if !self.is_spoiled() {
             return self.has_failed_write;
         } else if self.probe == Probe::Answered || self.unknown.keys().any(|(disk, _)| !is_owned(*disk)) {
             return true;
@@ -227,7 +242,7 @@ impl Session {
 
     /// True if the session can be renewed now.
     pub fn handle_probe(&mut self, reply: &EtcdReply) -> bool {
-        let is_wanted = self.usable().is_some() && !self.unknown.is_empty();
+        let is_wanted = self.usable().is_some() && self.is_spoiled();
         if is_wanted {
             self.lacks_etcd = !matches!(reply, EtcdReply::Sessions(_));
         }
@@ -235,10 +250,10 @@ impl Session {
         self.probe == Probe::Answered
     }
 
-    /// Makes every owner check the array again. The session is exchanged only if a disk is waiting for its fence.
+    /// Makes every owner check the array again. The session is exchanged only if it has ended, or a disk is waiting for its fence.
     pub fn renew(&mut self) {
         self.has_failed_write = false;
-        match self.usable().filter(|_| !self.unknown.is_empty()) {
+        match self.usable().filter(|_| self.is_spoiled()) {
             Some(session) => self.give_up(session),
             None => self.attachment.sessions += 1,
         }
@@ -247,7 +262,7 @@ impl Session {
     /// Fences the session, if it is still the present one, and then opens another.
     pub fn give_up(&mut self, session: SessionId) {
         if self.state == State::Usable(session) {
-            self.state = State::Fencing(session);
+            (self.state, self.has_ended) = (State::Fencing(session), false);
             if self.probe == Probe::Answered {
                 self.probe = Probe::None;
             }
