@@ -21,7 +21,9 @@ until etcd was back, while writes were acknowledged as ever.
 **Cost.** A change of session takes one more request to etcd, and one for each disk that has a client. While etcd is down, a host repeats that request. In the cases below guests used to go on, and now their writes wait
 until etcd is back, also if the array is down too. So P44 gives way to P35.
 
-**What is left.** While etcd is down:
+## The writes from before the wait
+
+While etcd is down, some disks still can't be logged:
 
 | The array | Not logged until etcd is back |
 |---|---|
@@ -29,10 +31,25 @@ until etcd is back, also if the array is down too. So P44 gives way to P35.
 | Fails a write that may still land, as with `EIO` on NFS. Or the writer process dies | Every disk of the host, since the session ends with the writer |
 
 The same holds for every disk of the host if etcd is full, and so answers without recording, or if it stops in the middle of a change of session.
-A power cut then loses what was acknowledged before etcd's call had failed: about one `redo.interval` of writes and the time of that call, however long ago that was.
+A power cut then lost what had been acknowledged before etcd's call failed: about one `redo.interval` of writes and the time of that call, however long ago that was.
 
-**Options for the rest,** worked out on paper and not built. A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the first retry uses it up
-if the array still fails. On NFS it also needs a spare writer process, and each takeover would have two to fence. The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later.
-That changes the protocol of fencing.
+**Second fix** (R12, R29). Those writes need not go through a session. Once their batch is 3 s late, the owner closes and posts its log in a new file, as a host does that is shut down without etcd (`Disk::close_if_stranded`).
+After a power cut the file stands in for the host, so nothing is lost and the disk needs no reopen. Once etcd is back, the host takes the disk over from itself.
 
-**Tests.** `failed-write-stops-logging-without-etcd`, `failed-flush-stops-logging-without-etcd`, and `without_etcd_…` and `no_write_is_acknowledged_and_left_unlogged_…` in `corners/failing_volumes.rs`. One of those shows what is left, and is expected to fail.
+**Cost.** Such a disk's reads now wait for etcd too, since a takeover from the file would seal no peer, and so end no lease (R9). It is then served one takeover later, and one batch later if its record names the file.
+The file stays until a command tidies it away, when no record that is not clean depends on its host. No format or message has changed.
+
+## What is left
+
+- The guests wait until etcd is back.
+- The log is not posted if the host lacks the array or the array takes no new file, or if one of the disk's own writes may land until a reboot. A power cut then loses those writes.
+  In those cases the array doesn't keep up, and etcd would not get them logged on this host either.
+
+**Options for the wait,** worked out on paper and not built. To go on logging, a host needs a session that every later takeover will fence, and a takeover learns of sessions only from etcd.
+
+- A spare session that is recorded in advance is safe if each disk's ownership has been read since. But it covers one failure, and the first retry uses it up if the array still fails. It also needs a spare writer process, and each takeover would have two to fence.
+- To record the new session on the disk's peers fails with a reopen, which hears from none of them and would leave that session unfenced.
+- The whole fix is to record a *host* in etcd and its sessions on the array, so that one fence closes all of them, also those of writers that start later. That changes the protocol of fencing.
+
+**Tests.** `failed-write-stops-logging-without-etcd`, `failed-flush-stops-logging-without-etcd` and `dead-writer-loses-old-writes` in `known_issues`, and those that name etcd in `corners/failing_volumes.rs`.
+One of those shows the wait, and is expected to fail.

@@ -39,7 +39,7 @@ impl Parting {
         let has_writes = holdings.logs.iter().any(|(head, _)| head.last.is_some());
         let written = timeout(if has_writes { Duration::MAX } else { EMPTY_WITHIN }, self.write(holdings)).await;
         if let Ok(Err(error)) = &written {
-            tracing::warn!(%error, "can't save this host's logs in order to leave without etcd");
+            tracing::warn!(%error, "can't save this host's logs without etcd");
             sleep(RETRY).await;
         }
         matches!(written, Ok(Ok(())))
@@ -73,7 +73,7 @@ impl Parting {
             tracing::warn!(%error, "can't post that this host's logs are saved");
             sleep(RETRY).await;
         }
-        tracing::warn!(file = %file.volume, "leaving without etcd: logs of this host are saved on the array");
+        tracing::warn!(file = %file.volume, "without etcd, logs of this host are saved on the array");
     }
 
     /// Has the records name each file that a daemon leaves, and drains the disks that have writes in one.

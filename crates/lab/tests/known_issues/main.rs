@@ -184,6 +184,7 @@ scripts! {
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
+    dead_writer_loses_old_writes, [], Fixed;
     failed_flush_stops_logging_without_etcd, [], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;

@@ -4,6 +4,7 @@
 //! say directly which logs they have finished with, and a host that has only those ends even if it can't save them.
 //!
 //! A host that some guest keeps can't end, but the power may go at any moment. It closes and saves the logs that serve nobody.
+//! Any host does the same with a log that it can't take to the redo log without etcd.
 
 use super::disks::Disks;
 use crate::interface::etcd::{EtcdOp, EtcdReply};
@@ -79,6 +80,17 @@ fn post_idle_logs(shared: &mut Shared, disks: &mut Disks, replicas: &mut Replica
     let mut holdings = Holdings::default();
     disks.iter_mut().for_each(|disk| disk.close_if_idle(shared, &mut holdings));
     replicas.close_idle(shared.io.now(), PATIENCE, &mut holdings);
+    post(shared, replicas, holdings);
+}
+
+/// The file needs no session, and so no etcd. Without it a power cut would lose these writes, however old they were.
+fn post_stranded_logs(shared: &mut Shared, disks: &mut Disks, replicas: &Replicas) {
+    let mut holdings = Holdings::default();
+    disks.iter_mut().for_each(|disk| disk.close_if_stranded(shared, &mut holdings));
+    post(shared, replicas, holdings);
+}
+
+fn post(shared: &mut Shared, replicas: &Replicas, mut holdings: Holdings) {
     if !holdings.logs.is_empty() {
         replicas.save_seen(&mut holdings);
         shared.io.output(Output::PostLogs(Box::new(holdings)));
@@ -99,6 +111,10 @@ impl Departure {
         let now = shared.io.now();
         self.leaving_since = shared.hosts.this_host_is_leaving.then(|| self.leaving_since.unwrap_or(now));
         self.at_rest_since = is_at_rest(shared, disks, replicas).then(|| self.at_rest_since.unwrap_or(now));
+        // A host at rest saves all its logs anyway, and so does one that `blockpool recover` has suspended.
+        if self.at_rest_since.is_none() && !shared.array.must_log_now {
+            post_stranded_logs(shared, disks, replicas);
+        }
         if !ticks.is_multiple_of(EVERY_TICKS) || now.since(self.etcd_answered_at) < SILENCE {
             return;
         }

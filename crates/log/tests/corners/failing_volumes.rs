@@ -1,10 +1,10 @@
 //! Volumes whose writes keep failing, beside a sound one on the same host.
 
 use crate::rig::Rig;
-use crate::shutdown::array_has;
+use crate::shutdown::{array_has, reopen_if_it_waits};
 use crate::{MEMORY, write};
 use blockpool_block::{ArrayError, DiskId};
-use blockpool_log::{Record, Throttled};
+use blockpool_log::{ConnectionId, Record, Throttled};
 use std::time::Duration;
 
 const FAILING_DISKS: u64 = 30;
@@ -153,6 +153,93 @@ fn no_write_is_acknowledged_and_left_unlogged_wherever_in_a_change_of_session_et
         assert_eq!(status.unlogged_bytes, 0, "with etcd lost at call {calls}");
         assert_eq!(status.throttled == Some(Throttled::NoEtcd), rig.answered[&clients[1]] == 1);
         assert!(calls < 1000 || status.throttled.is_none(), "it waits although etcd had outlasted the change");
+    }
+}
+
+/// The guest's second write is acknowledged while etcd is down, and its batch fails. The array then works again.
+fn strand_a_write(error: ArrayError) -> (Rig, DiskId, ConnectionId) {
+    let mut rig = Rig::new(2, MEMORY);
+    let disk = rig.create("failing");
+    let guest = rig.connect(0, disk);
+    rig.request(0, guest, write(0));
+    rig.run(20);
+    rig.etcd_calls_left = Some(0);
+    failing_with(error)(&mut rig);
+    rig.request(0, guest, write(1));
+    rig.run(7);
+    rig.failing_volumes = None;
+    rig.run(3);
+    assert_eq!(rig.answered[&guest], 2);
+    assert_ne!(rig.logs[0].stats().unlogged_bytes, 0, "no batch has failed");
+    (rig, disk, guest)
+}
+
+fn outlives_power_cut(rig: &Rig, disk: DiskId, writes: usize) -> bool {
+    array_has(rig, disk, writes as u64, reopen_if_it_waits)
+}
+
+#[test]
+fn a_write_that_cannot_be_logged_without_etcd_outlives_a_power_cut_after_ten_seconds() {
+    for error in [ArrayError::Fenced, ArrayError::Failed("timed out".into())] {
+        let (rig, disk, _) = strand_a_write(error.clone());
+        assert!(outlives_power_cut(&rig, disk, 2), "a write is lost after {error}");
+    }
+}
+
+#[test]
+fn a_stranded_log_is_posted_although_a_later_write_waits_for_its_peer() {
+    for guest_stays in [false, true] {
+        let mut rig = Rig::new(2, MEMORY);
+        let disk = rig.create("failing");
+        let guest = rig.connect(0, disk);
+        rig.request(0, guest, write(0));
+        rig.run(20);
+        rig.etcd_calls_left = Some(0);
+        failing_with(ArrayError::Fenced)(&mut rig);
+        rig.request(0, guest, write(1));
+        rig.run_millis(100);
+        rig.cut_off.push(1);
+        rig.request(0, guest, write(2));
+        rig.run(10);
+        assert!(outlives_power_cut(&rig, disk, 2), "a write is lost");
+        (rig.failing_volumes, rig.cut_off) = (None, Vec::new());
+        rig.run(10);
+        assert_eq!(rig.answered[&guest], 2, "a write is acknowledged that the file lacks");
+
+        if !guest_stays {
+            rig.logs[0].handle_disconnect(guest);
+        }
+        rig.store(rig.with_parting_logs(disk));
+        rig.etcd_calls_left = None;
+        rig.run(120);
+        assert!(if guest_stays { rig.answered[&guest] == 3 } else { rig.records[&disk].record.is_clean() });
+        assert!(outlives_power_cut(&rig, disk, 2 + usize::from(guest_stays)));
+    }
+}
+
+/// The file stands in for its host, so it must not be trusted beyond a write that is acknowledged later.
+#[test]
+fn a_disk_whose_stranded_log_is_posted_goes_on_once_etcd_is_back() {
+    for (is_named, guest_returns) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut rig, disk, mut guest) = strand_a_write(ArrayError::Fenced);
+        assert_eq!(rig.logs[0].disks()[0].throttled, Some(Throttled::NoEtcd));
+        if is_named {
+            rig.store(rig.with_parting_logs(disk));
+        }
+        if guest_returns {
+            rig.logs[0].handle_disconnect(guest);
+            rig.etcd_calls_left = None;
+            rig.run(120);
+            assert!(rig.records[&disk].record.is_clean());
+            guest = rig.connect(0, disk);
+        }
+        rig.request(0, guest, write(2));
+        rig.etcd_calls_left = None;
+        rig.run(2);
+        assert_eq!((rig.replies.len(), rig.posted.len()), (3, 1));
+        assert!(!rig.with_parting_logs(disk).waits_for(|_| false).is_empty(), "the file still stands in");
+        rig.run(8);
+        assert!(outlives_power_cut(&rig, disk, 3));
     }
 }
 

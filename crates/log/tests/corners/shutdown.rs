@@ -308,7 +308,7 @@ fn shut_down_under_a_moving_guest(rig: &mut Rig, calls: usize) -> (DiskId, Conne
 }
 
 /// As `disk reopen`, which leaves a disk alone that doesn't wait.
-fn reopen_if_it_waits(record: &mut Record) {
+pub fn reopen_if_it_waits(record: &mut Record) {
     if !record.waits_for(|_| false).is_empty() {
         record.accept_data_loss();
     }
