@@ -234,7 +234,7 @@ scripts! {
     take_over_drops_saved_writes, [], Fixed;
     restore_applies_earlier_clusters_file, [], Fixed;
     destination_never_starts, [Fuse, Qemu], Open("still not started");
-    paused_backup_stops_writes, [Fuse], Open("has woken");
+    paused_backup_stops_writes, [Fuse], Fixed;
     failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
     idle_writer_death_waits_for_etcd, [], Fixed;
     second_program_closes_the_first, [], Open("connection was closed");

@@ -4,6 +4,7 @@ use crate::rig::Rig;
 use crate::{MEMORY, READ, write};
 use blockpool_block::DiskId;
 use blockpool_log::ConnectionId;
+use std::time::Duration;
 
 /// A guest has written on host 0, which then loses the array. A read on host 1 waits for it.
 fn read_from_owner_without_array() -> (Rig, DiskId, ConnectionId, ConnectionId) {
@@ -33,6 +34,16 @@ fn a_backup_leaves_the_disk_with_an_active_guest() {
     rig.logs[0].handle_array_reachable(true);
     rig.run(1);
     assert_eq!(rig.answered.get(&backup), Some(&1));
+}
+
+#[test]
+fn a_backups_host_that_wakes_from_a_pause_leaves_the_disk_with_an_active_guest() {
+    let (mut rig, disk, ..) = read_from_owner_without_array();
+    let epoch = rig.records[&disk].record.epoch;
+    rig.run(1);
+    rig.now = rig.now + Duration::from_secs(12);
+    rig.run(3);
+    assert_eq!(rig.records[&disk].record.epoch, epoch);
 }
 
 #[test]

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const RESEND: Duration = Duration::from_millis(500);
+/// A read that has not been repeated for this long shows that this host was paused.
+const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Forwards(BTreeMap<u64, Forward>);
@@ -36,6 +38,12 @@ impl Forwards {
     /// `blocks` are those that have arrived so far.
     fn ask_for_rest(&mut self, io: &mut Io, read: Read, blocks: Vec<Block>) {
         self.0.insert(io.serial(), Forward { read, blocks, began: io.now(), sent: None });
+    }
+
+    /// The owner couldn't answer what it wasn't asked, so after a pause of this host the wait begins again.
+    pub fn restart_waits_after_pause(&mut self, now: Time) {
+        let was_paused = |forward: &&mut Forward| forward.sent.is_some_and(|(_, at)| now.since(at) >= PAUSE);
+        self.0.values_mut().filter(was_paused).for_each(|forward| forward.began = now);
     }
 
     pub fn longest_wait(&self, now: Time) -> Option<Duration> {
