@@ -1,13 +1,15 @@
-# While etcd is down, one failed flush of a volume stops a write-through disk (open)
+# While etcd was down, one failed flush of a volume stopped a write-through disk
 
-**How it shows.** etcd is down, and one flush of a disk's volume fails. A write-through disk's writes then wait until etcd is back. Nothing is lost. By reading, any other disk is no longer applied, and its writes wait once its ring is full.
+**How it showed.** etcd was down, and one flush of a disk's volume failed. A write-through disk's writes then waited until etcd was back. Nothing was lost. By reading, any other disk was no longer applied, and its writes waited once its ring was full.
 
 **Found by** a tester of [the fix for failed flushes](failed-write-stops-logging-without-etcd.md). The bug is older than that fix.
 
 **Promise.** P44: while etcd is down, disks in use go on.
 
-**Cause.** `Owner::forget_failed_flush` covers only the redo log. The volume stays in doubt until the next session, which etcd must record.
+**Cause.** `Owner::forget_failed_flush` covered only the redo log. The volume stayed in doubt until the next session, which etcd must record.
 
-**The fix to try.** Forget it for the volume too, while there is neither a pass that applies nor a round with direct writes. That needs every write to the volume since its last good flush to be made again.
+**Fix** (R31). It covers the volume too, while there is neither a round that applies nor a pass of direct writes. A write counts only after its own pass's flush, so later rounds make again all that the failure may have dropped, as they would in a new session.
+
+**Cost.** None is known.
 
 **Test.** `known_issues/failed-volume-flush-waits-for-etcd`.

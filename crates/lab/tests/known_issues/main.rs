@@ -235,7 +235,7 @@ scripts! {
     restore_applies_earlier_clusters_file, [], Fixed;
     destination_never_starts, [Fuse, Qemu], Open("still not started");
     paused_backup_stops_writes, [Fuse], Fixed;
-    failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
+    failed_volume_flush_waits_for_etcd, [], Fixed;
     idle_writer_death_waits_for_etcd, [], Fixed;
     second_program_closes_the_first, [], Open("connection was closed");
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
