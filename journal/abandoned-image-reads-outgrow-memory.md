@@ -9,4 +9,4 @@ suspected, and a tester of the clients reproduced it. It takes a long hang and a
 
 **Test.** `known_issues/abandoned-image-reads-outgrow-memory`.
 
-**Cost.** A pass over the waiting reads at each such hang-up. The requests to the array stay until it answers, but each block is asked for only once, so they are bounded by the image's size. For a large image that is [not enough](abandoned-image-requests-add-up.md).
+**Cost.** A pass over the waiting reads at each such hang-up. The requests to the array stay until it answers, but each block is asked for only once, so they are bounded by the image's size. For a large image that was [not enough](abandoned-image-requests-add-up.md).

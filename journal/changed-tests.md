@@ -32,7 +32,7 @@ Each was read by a tester who had not written it.
 | `blocking-client-waits-for-ever` | Its new variants accept one hang-up and a retry | The first scene is as strict |
 | `last-hosts-flag-stops-disk`, `a_last_host_that_hangs_in_its_batch_…` | They passed with a fix that was undone, and are expected to fail again | The second stops at its first failing case |
 | `sim/src/cluster/etcd.rs` | **`host_messages` failed,** [in the simulator itself](simulated-etcd-panics.md) | The harness was wrong. As strict |
-| `abandoned-image-requests-add-up` | **This expected failure once passed,** and has a larger and slower load | As strict. It could still pass by chance |
+| `abandoned-image-requests-add-up` | **This expected failure once passed,** and has a larger and slower load | As strict. The bug has been fixed since |
 
 ## Weaker at 1d6aa58, and restored since
 

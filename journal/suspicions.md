@@ -16,7 +16,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 |---|---|
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture |
 | A daemon of 64 MiB peaked at 113 to 121 MiB, where P55 allows 112 | Under [a flood of half certificates](long-hellos-outgrow-memory.md) on both ports, in the debug profile |
-| An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The search for its cause found two ways past the limit: [forwarded reads of several disks](forwarded-reads-add-up.md), which is fixed, and [reads of a large image](abandoned-image-requests-add-up.md). Neither is known to be the one that was seen. One clone under 18,000 such hang-ups reached 89 MiB before that fix, and 78 after it |
+| An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The search for its cause found two ways past the limit: [forwarded reads of several disks](forwarded-reads-add-up.md) and [reads of a large image](abandoned-image-requests-add-up.md), which are both fixed. Neither is known to be the one that was seen. One clone under 18,000 such hang-ups reached 89 MiB before that fix, and 78 after it |
 | `recover` once advised removing a sound saved file | On a copy of the array without hard links. `disk restore` could probably have used it |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |
 | `recover` once called a saved file damaged that no daemon had written | Beside drained daemons of f928403. Nothing was lost |

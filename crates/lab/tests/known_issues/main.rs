@@ -143,7 +143,7 @@ scripts! {
     forwarded_reads_add_up, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
-    abandoned_image_requests_add_up, [Fuse], Open("have gone: (9[7-9]|[0-9]{3})");
+    abandoned_image_requests_add_up, [Fuse], Fixed;
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Fixed;

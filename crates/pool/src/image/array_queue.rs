@@ -2,11 +2,12 @@
 
 use super::array_reads::ArrayReads;
 use super::map::Origin;
+use super::open_page::OpenPage;
 use super::pages::Pages;
 use crate::io::Io;
 use crate::page::{Mask, PageId, by_window, hull, indices, runs, span, windows};
-use blockpool_block::Block;
-use std::collections::VecDeque;
+use blockpool_block::{Block, ImageId, Set};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub struct ArrayQueue {
     reads: ArrayReads,
     /// Pages with prefetches that wait for the array to have room, the oldest first.
     backlog: VecDeque<PageId>,
+    /// Pages with hurried blocks whose image has too many reads at the array, the oldest first.
+    held: BTreeMap<ImageId, VecDeque<PageId>>,
 }
 
 impl ArrayQueue {
@@ -38,10 +41,42 @@ impl ArrayQueue {
         if open.queued() != hurried && !was_in_backlog {
             self.backlog.push_back(page);
         }
+        if hurried != 0 && self.reads.is_full(page.image) {
+            return self.held.entry(page.image).or_default().push_back(page);
+        }
         runs(hurried).for_each(|run| self.start(io, pages, page, run));
     }
 
+    /// Gives up what is queued of the held pages that nobody waits for any more, and lists each other page once.
+    pub fn drop_abandoned(&mut self, io: &mut Io, pages: &mut Pages) {
+        let mut listed = Set::default();
+        for held in self.held.values_mut() {
+            held.retain(|&page| {
+                let Some(open) = pages.get_mut(page) else { return false };
+                if !open.waiters().is_empty() {
+                    return listed.insert(page);
+                }
+                let queued = open.queued();
+                open.dequeue(queued);
+                open.end_loading(queued);
+                pages.settle(io, page);
+                false
+            });
+        }
+    }
+
+    /// Prefetches that were queued behind a held read are in no backlog, and so go along with it.
+    fn release_held(&mut self, io: &mut Io, pages: &mut Pages) {
+        for (image, mut held) in std::mem::take(&mut self.held) {
+            while let Some(page) = held.pop_front_if(|_| !self.reads.is_full(image)) {
+                runs(pages.get(page).map_or(0, OpenPage::queued)).for_each(|run| self.start(io, pages, page, run));
+            }
+            self.held.extend((!held.is_empty()).then_some((image, held)));
+        }
+    }
+
     pub fn work_off_backlog(&mut self, io: &mut Io, pages: &mut Pages) {
+        self.release_held(io, pages);
         while let Some(&page) = self.backlog.front().filter(|_| self.reads.has_room()) {
             match pages.get(page).and_then(|open| runs(open.queued()).next()) {
                 Some(run) => self.start(io, pages, page, run),

@@ -86,3 +86,25 @@ fn unused_guesses_push_out_no_blocks_that_were_read() {
     // The pieces of the guessed pages may push one page out of a map.
     assert!(cluster.array_blocks(|cluster| cluster.read(1, 0, 0..16_384)) <= 128);
 }
+
+#[test]
+fn reads_of_an_image_that_hangs_wait_off_the_array_and_only_those_still_wanted_are_made() {
+    const READS: u64 = 3000;
+    let mut cluster = Cluster::new(1, 8192);
+    cluster.bed.array.image_delay = 10 * SECOND;
+    (0..READS).for_each(|read| cluster.start_read(0, &image(0), read * 16..read * 16 + 1));
+    cluster.bed.run_for(SECOND);
+    let sent = cluster.image_ops();
+    assert!(sent < READS - 500, "{sent} requests are at the array");
+    cluster.start_read(0, &image(2), 0..1);
+    assert!(cluster.image_ops() > sent, "another image waits too");
+
+    let kept = READS - 100;
+    cluster.bed.call(0, |pool, _| pool.cancel_reads(&(1..=kept).collect()));
+    for _ in kept..=READS {
+        let (tag, blocks) = cluster.next_found();
+        assert_eq!(blocks, [if tag > READS { content(2, 0) } else { content(0, (tag - 1) * 16) }]);
+    }
+    cluster.bed.run_for(30 * SECOND);
+    assert!(cluster.image_ops() < sent + 200, "abandoned reads have been made");
+}
