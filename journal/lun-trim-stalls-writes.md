@@ -8,6 +8,7 @@ With 64 GiB it was answered after 96 s. Before [the read-back](lun-loses-its-cac
 **Cause.** `settle_zeros` reads every trimmed byte, so a trim is applied only as fast as the LUN reads. By reading, the ring isn't freed past a batch until all of that is applied.
 
 **Fixes to try.** Count the zeros that are yet to be applied to such a LUN as backlog, and answer trims only as fast as they are applied. Or log what is left of them again, so that the ring can be freed.
-To read back only samples would bring the silent loss back. Neither has been tried.
+Neither has been tried. The first only moves the wait to the trim, which would still take as long as the read-back.
+To read back only samples, or to discard twice and read nothing, would bring the silent loss back, if more rarely.
 
 **Test.** `known_issues/lun-trim-stalls-writes`, which is expected to fail. It takes two minutes.
