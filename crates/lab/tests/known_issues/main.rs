@@ -146,7 +146,7 @@ scripts! {
     forwarded_reads_add_up, [Fuse], Fixed;
     abandoned_merges_outgrow_memory, [Fuse], Fixed;
     abandoned_image_reads_outgrow_memory, [Fuse], Fixed;
-    abandoned_image_requests_add_up, [Fuse], Open("have gone: (9[7-9]|[0-9]{3})");
+    abandoned_image_requests_add_up, [Fuse], Fixed;
     flush_misses_the_switch, [], Fixed;
     abandoned_reads_outgrow_memory, [Fuse], Fixed;
     abandoned_reads_stop_flushes, [Fuse], Fixed;
@@ -187,6 +187,7 @@ scripts! {
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
+    dead_writer_loses_old_writes, [], Fixed;
     failed_flush_stops_logging_without_etcd, [], Fixed;
     eio_write_lands_late, [Fuse], Fixed;
     unreachable_write_lands_late, [Fuse], Fixed;
@@ -246,12 +247,12 @@ scripts! {
     take_over_drops_saved_writes, [], Fixed;
     restore_applies_earlier_clusters_file, [], Fixed;
     destination_never_starts, [Fuse, Qemu], Open("still not started");
-    paused_backup_stops_writes, [Fuse], Open("has woken");
-    failed_volume_flush_waits_for_etcd, [], Open("etcd down: hung");
-    idle_writer_death_waits_for_etcd, [], Open("outage of etcd: hung");
     second_program_closes_the_first, [], Fixed;
     parallel_programs_fail, [], Fixed;
     unknown_program_is_closed, [], Open("connection was closed");
+    paused_backup_stops_writes, [Fuse], Fixed;
+    failed_volume_flush_waits_for_etcd, [], Fixed;
+    idle_writer_death_waits_for_etcd, [], Fixed;
     many_connections_wait_minutes, [], Open("after 30 s: [1-9]");
     displaced_vm_waits_for_etcd, [], Fixed;
     unknown_vm_waits_for_etcd, [], Open("while etcd is down: hung");
