@@ -216,6 +216,7 @@ scripts! {
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Fixed;
+    handed_bookmark_outgrows_memory, [Fuse], Fixed;
     drained_disk_stays_dirty, [], Fixed;
     last_host_never_logs, [], Fixed;
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
