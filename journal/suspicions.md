@@ -5,6 +5,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | Where | Suspicion |
 |---|---|
 | `dispatch/scheduler.rs` | A failed write stops new passes on its host until the running ones end, which may hold a neighbour's durable flush beyond 1.5 s (P46) |
+| `policy/takeover_trigger.rs` | A new owner that has no room for the log, and is [no smaller than the peers](small-host-waits-for-fence.md), leaves the writes unlogged until there is room or a fence (P35) |
 | `commands/array.rs`, `commands/adopt.rs`, `commands/restore_saved.rs` | If an interrupted `recover` has withdrawn its stop and the marker is then lost, each command may still ask for the other. An adoption ignores daemons' files that are not merged. A restore takes the parting logs of any cluster |
 | `array/src/map_copy.rs` | The copy is written through the page cache. With pages of 64 KiB, an NFS client might write stale last blocks of the disk back with it |
 | `commands/reopen.rs`, `commands/index.rs` | A reopen's new redo log and an image's index are not [reserved](overtaken-command-leaves-a-pin.md). A command that is paused until the disk or image is deleted, and then killed, may leave that file |

@@ -87,6 +87,10 @@ impl Membership {
         }
     }
 
+    pub fn listed(&self, host: Incarnation) -> Option<&Member> {
+        self.listed.get(&host)
+    }
+
     /// The hosts of this cell that are not gone, in order of id.
     pub fn members(&self) -> Vec<Member> {
         let lapses = self.lapses.values().filter(|lapse| lapse.liveness() != Liveness::Dead);
