@@ -220,6 +220,7 @@ scripts! {
     drained_disk_stays_dirty, [], Fixed;
     last_host_never_logs, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
+    small_host_applies_before_serving, [Fuse], Open("within 30 s: hung");
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_applied_after_the_fence, [], Fixed;
