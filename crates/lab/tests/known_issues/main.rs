@@ -232,6 +232,7 @@ scripts! {
     short_pause_waits_for_etcd, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
     hung_disks_stop_forwarded_reads, [Fuse], Fixed;
+    hung_disks_outgrow_memory, [Fuse], Open("160 disks: (9[7-9]|[0-9]{3})");
     import_takes_left_out_volume, [], Fixed;
     recovered_backup_hides_daemons_files, [], Fixed;
     take_over_drops_saved_writes, [], Fixed;
