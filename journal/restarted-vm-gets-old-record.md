@@ -16,6 +16,6 @@ and the plain name binds the new process to the old pinned name.
 
 **Cost.** A reopen asks every host one more question. While etcd is down, an outdated pinned name is refused only after 30 s.
 
-**Limit.** By reading: a host that is cut off during the reopen keeps its reading. A VM that starts there by the plain name before the host reaches etcd again must be started once more.
+**Limit.** A host that is cut off or paused during the reopen [keeps its reading](cut-off-host-refuses-new-vm.md). A VM that starts there by the plain name before the host reaches etcd again must be started once more.
 
 **Test.** `known_issues/restarted-vm-gets-old-record`.

@@ -258,6 +258,8 @@ scripts! {
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
+    cut_off_host_refuses_new_vm, [Namespaces], Open("after the reopen: .* failed: Input/output error");
+    paused_host_keeps_old_record, [], Open("plain name: write failed: Input/output error");
     restore_misses_change_on_nfs, [Qemu], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
     repeated_upgrade_trusts_old_bitmap, [], Fixed;
