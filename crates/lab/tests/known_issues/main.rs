@@ -220,8 +220,12 @@ scripts! {
     new_mount_waits_for_etcd, [Fuse], Open("no answer for 15 s");
 
     handed_map_outgrows_memory, [], Fixed;
+    handed_bookmark_outgrows_memory, [Fuse], Fixed;
     drained_disk_stays_dirty, [], Fixed;
+    drain_passes_departed_client, [], Open("left the disk dirty, .* it is waiting");
     last_host_never_logs, [], Fixed;
+    small_host_waits_for_fence, [Fuse], Fixed;
+    small_host_applies_before_serving, [Fuse], Open("within 30 s: hung");
     idle_disk_needs_reopen, [], Open("had no VM: waiting");
     unused_disk_comes_to_need_a_reopen, [], Fixed;
     unused_disk_is_applied_after_the_fence, [], Fixed;
@@ -242,6 +246,7 @@ scripts! {
     killed_delete_misses_overlay, [], Fixed;
     open_connection_needs_reopen, [], Open("waits for a reopen");
     hung_disks_stop_forwarded_reads, [Fuse], Fixed;
+    hung_disks_outgrow_memory, [Fuse], Open("160 disks: (9[7-9]|[0-9]{3})");
     import_takes_left_out_volume, [], Fixed;
     recovered_backup_hides_daemons_files, [], Fixed;
     take_over_drops_saved_writes, [], Fixed;
@@ -272,6 +277,8 @@ scripts! {
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
+    cut_off_host_refuses_new_vm, [Namespaces], Open("after the reopen: .* failed: Input/output error");
+    paused_host_keeps_old_record, [], Open("plain name: write failed: Input/output error");
     restore_misses_change_on_nfs, [Qemu], Fixed;
     restore_blames_a_witness, [], Fixed;
     late_reopen_drops_paused_log, [], Fixed;
