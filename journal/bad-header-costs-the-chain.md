@@ -37,11 +37,13 @@ was lost with that note, and the sound writes are taken over. That costs nothing
 **Beside a lost note.** A header can now be [rebuilt from the next one](salvage-undoes-unnoted-writes.md). If that makes the chain whole up to both marks, its writes are taken over whichever note is lost,
 just as an owner would apply them from the older note. `a_lost_header_beside_a_lost_note_costs_nothing` shows it, and was expected to fail.
 
-**Left.** The first two hold only for a header that can't be rebuilt.
+The same holds for [the last header, and one that is lost with its data](salvage-undoes-unnoted-writes.md#a-header-that-is-the-last-or-is-lost-with-some-of-its-data).
+
+**Left.** The first two hold only for a header whose outline is lost too, or that has none.
 
 - A lost header takes the addresses of its blocks with it. Such a block gets its last version from before, even if the lost one [had just been applied](salvage-undoes-unnoted-writes.md) and no note said so yet.
 - Nothing is taken over if the newest note is lost too, or is damaged and no such repeat, and nothing from before a lost batch that the record's mark covers and the note's doesn't. Either [could undo a drain](carried-writes-undo-a-drain.md),
-  and only a full second copy of the headers would tell. `a_lost_part_beside_a_lost_note_costs_only_its_own_blocks` is expected to fail.
+  and only a full second copy of the headers would tell. `two_lost_headers_beside_a_lost_note_…` is expected to fail.
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - If [write-through](switch-costs-sound-writes.md) has just been switched off, reopen may put an older version over a lost header's block, as above.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses the zeros since its last drain](clone-without-map-has-no-way-out.md).

@@ -52,7 +52,8 @@ scripts! {
     busy_disk_loses_batches_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
     salvage_undoes_unnoted_writes, [Fuse], Fixed;
-    lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    lost_part_undoes_unnoted_writes, [Fuse], Fixed;
+    lost_headers_undo_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
     recovered_switch_costs_sound_writes, [Fuse], Fixed;

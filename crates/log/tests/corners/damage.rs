@@ -562,7 +562,9 @@ fn lost_by_reopening(rig: Rig, disk: DiskId, writes: u64, damage: Damage) -> Vec
     };
     let (layout, listed) = (redo::Layout::for_disk(DISK_BYTES), redo::BlockMap::whole(record.blocks()));
     let mut new = BTreeMap::from_iter(redo::first_blocks(layout, redo::Key([2; 32]), &listed));
-    if let Some(remains) = at_once(redo::salvage(layout, record.blocks(), record.logged, &read)).remains {
+    let volume = rig.stored.get(&record.volume.id);
+    let read_volume = async |addr| Some(volume.and_then(|it| it.get(&addr).cloned()).unwrap_or(Block::ZERO));
+    if let Some(remains) = at_once(redo::salvage(layout, record.blocks(), record.logged, &read, read_volume)).remains {
         let (runs, _) = at_once(remains.carry_over((layout, redo::Key([2; 32]), &listed), &read));
         new = runs.into_iter().flat_map(|(start, blocks)| (start..).zip(blocks)).collect();
     }
@@ -582,11 +584,11 @@ fn lose_part(rig: &mut Rig, disk: DiskId, n: u64) {
 }
 
 #[test]
-fn a_lost_header_costs_nothing_unless_it_is_the_last() {
-    for (n, lost) in [(0, vec![]), (10, vec![]), (47, vec![]), (48, vec![]), (59, vec![59])] {
+fn a_lost_header_costs_nothing() {
+    for n in [0, 10, 47, 48, 59] {
         let (mut rig, disk, _) = logged_singly(60);
         rig.unreadable_block = Some(place_of(&mut rig, disk, n) - 1);
-        assert_eq!(lost_by_reopening(rig, disk, 60, Damage::Unreadable), lost);
+        assert_eq!(lost_by_reopening(rig, disk, 60, Damage::Unreadable), []);
     }
 }
 
@@ -876,6 +878,26 @@ fn a_lost_header_beside_a_lost_note_costs_nothing() {
 }
 
 #[test]
+fn nor_does_the_last_header() {
+    for slot in [0, 8] {
+        let (mut rig, disk, _) = logged_singly(20);
+        redo_log(&mut rig, disk).remove(&slot);
+        rig.unreadable_block = Some(place_of(&mut rig, disk, 19) - 1);
+        assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable).is_empty(), "sound writes are given up");
+    }
+}
+
+#[test]
+fn a_lost_part_beside_a_lost_note_costs_only_its_own_blocks() {
+    for slot in [0, 8] {
+        let (mut rig, disk, _) = logged_singly(20);
+        redo_log(&mut rig, disk).remove(&slot);
+        lose_part(&mut rig, disk, 10);
+        assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
+    }
+}
+
+#[test]
 fn over_a_thousand_bad_blocks_cost_a_host_that_is_short_of_memory_no_other() {
     assert!(lost_by_small_heir(0..1100, 10_000).len() == 1100, "a reopen would lose a sound write");
 }
@@ -919,11 +941,9 @@ fn damage_to_all_the_last_batches_of_a_disk_that_fills_its_hosts_buffers_is_repo
 
 #[test]
 #[should_panic(expected = "sound writes are given up")]
-fn a_lost_part_beside_a_lost_note_costs_only_its_own_blocks() {
-    for slot in [0, 8] {
-        let (mut rig, disk, _) = logged_singly(20);
-        redo_log(&mut rig, disk).remove(&slot);
-        lose_part(&mut rig, disk, 10);
-        assert!(lost_by_reopening(rig, disk, 20, Damage::Unreadable) == [10], "sound writes are given up");
-    }
+fn two_lost_headers_beside_a_lost_note_cost_only_their_own_blocks() {
+    let (mut rig, disk, _) = logged_singly(20);
+    let headers = [10, 11].map(|n| place_of(&mut rig, disk, n) - 1);
+    redo_log(&mut rig, disk).retain(|addr, _| *addr != 0 && !headers.contains(addr));
+    assert!(lost_by_reopening(rig, disk, 20, Damage::Broken) == [10, 11], "sound writes are given up");
 }

@@ -1,16 +1,17 @@
-//! What each header repeats of the one before it, so that a reopen can do without that one (R18).
+//! What each header repeats of the one before it, and each note of the last, so that a reopen can do without that one (R18).
 //!
 //! There is room for the addresses, but not for the fingerprints. Those are computed from the data blocks again, and one
 //! digest confirms them all.
 
 use super::{Place, Position};
 use crate::Version;
-use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint};
+use blockpool_block::{BlockAddr, BlockRange, Fingerprint};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 type Digest = [u8; 16];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Outline {
     pub after: Version,
     pub through: Version,
@@ -44,25 +45,40 @@ impl Outline {
         self.steps.len() as u64
     }
 
-    /// The header's entries. None unless it was at this position, followed that hash, and had exactly this data.
+    /// Of its data blocks, in order.
+    pub fn addresses(&self) -> impl Iterator<Item = BlockAddr> {
+        self.steps.iter().scan(0, |addr: &mut BlockAddr, step| {
+            *addr = addr.wrapping_add(*step);
+            Some(*addr)
+        })
+    }
+
+    /// The header's fingerprints, if it was at this position and followed that hash. They are those found in the ring,
+    /// except for one run of damaged blocks, which the volume must have.
+    pub fn confirm(
+        &self,
+        (position, previous): (Position, &[u8; blake3::OUT_LEN]),
+        in_ring: &[Fingerprint],
+        on_volume: &[Fingerprint],
+    ) -> Option<Vec<Fingerprint>> {
+        let runs = (0..on_volume.len()).flat_map(|start| (start..on_volume.len()).map(move |last| start..last + 1));
+        let mixed = |run: Range<usize>| [&in_ring[..run.start], &on_volume[run.clone()], &in_ring[run.end..]].concat();
+        std::iter::once(0..0).chain(runs).map(mixed).find(|it| digest(position, previous, it) == self.digest)
+    }
+
+    /// The entries of the header at this position, without the data blocks that are given no fingerprint.
     pub fn entries(
         &self,
         position: Position,
-        previous: &[u8; blake3::OUT_LEN],
-        data: &[Block],
-    ) -> Option<Vec<(BlockRange, Place)>> {
-        let fingerprints = Vec::from_iter(data.iter().map(Block::fingerprint));
-        if digest(position, previous, &fingerprints) != self.digest {
-            return None;
-        }
+        fingerprints: impl Iterator<Item = Option<Fingerprint>>,
+    ) -> Vec<(BlockRange, Place)> {
         let zeros = Place { position, fingerprint: Fingerprint::ZERO };
         let mut entries = Vec::from_iter(self.zeros.iter().map(|run| (run.clone(), zeros)));
-        let mut addr: BlockAddr = 0;
-        for ((step, fingerprint), position) in self.steps.iter().zip(fingerprints).zip(position + 1..) {
-            addr = addr.wrapping_add(*step);
-            entries.push((addr..addr.saturating_add(1), Place { position, fingerprint }));
+        for ((addr, fingerprint), position) in self.addresses().zip(fingerprints).zip(position + 1..) {
+            entries
+                .extend(fingerprint.map(|fingerprint| (addr..addr.saturating_add(1), Place { position, fingerprint })));
         }
-        Some(entries)
+        entries
     }
 }
 

@@ -8,7 +8,7 @@ use super::careful_read::read_carefully;
 use super::outline::Outline;
 use super::{BlockMap, Damage, Layout, NOTES, Note, Place, Point, Position, Remains, Unapplied};
 use crate::Version;
-use blockpool_block::{Block, BlockRange};
+use blockpool_block::{Block, BlockAddr, BlockRange, Fingerprint};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -37,16 +37,20 @@ struct Part {
     through: Version,
     ends_batch: bool,
     entries: Vec<(BlockRange, Place)>,
+    /// The blocks that a lost header had, and whose content nothing confirms. Their fingerprints match no data.
+    unconfirmed: Vec<(BlockRange, Place)>,
     /// Of the header before.
     outline: Option<Outline>,
 }
 
 /// `logged` is the record's mark. It goes round bad sectors, and fails if the redo log can't be read at all.
+/// `read_volume` gives a block of the disk's volume, if it can.
 pub async fn salvage<E>(
     layout: Layout,
     disk_blocks: u64,
     logged: Version,
     read: impl AsyncFn(BlockRange) -> Result<Vec<Block>, E>,
+    read_volume: impl AsyncFn(BlockAddr) -> Option<Block>,
 ) -> Result<Salvaged, E> {
     let notes = read_carefully(NOTES, &read).await?;
     let Ok((note, _)) = Note::newest(&notes) else { return Ok(Salvaged::default()) };
@@ -75,27 +79,39 @@ pub async fn salvage<E>(
             position = stripe_end;
         }
         // The first header of a batch that never counted is erased on purpose (R17). Such a batch is left out first.
-        let mut tip = (start.position, start.hash);
+        let mut tip = start;
         for part in of_this_chain(parts, start, [logged, note.logged]) {
-            if part.previous != tip.1 {
-                let rebuilt = part.rebuild_previous(layout, tip, &read).await?;
+            if part.previous != tip.hash {
+                let outlined = part.outline.as_ref().map(|outline| (outline, part.positions.start, part.previous));
+                let rebuilt = Part::rebuild((layout, disk_blocks), tip, outlined, &read, &read_volume).await?;
                 has_rebuilt |= rebuilt.is_some();
                 has_gap |= rebuilt.is_none();
                 chain.extend(rebuilt);
             }
-            tip = (part.positions.end, part.hash);
+            tip = Point { position: part.positions.end, hash: part.hash, version: part.whole_up_to() };
             chain.push(part);
         }
-        has_gap |= note.stretches.iter().any(|stretch| stretch.start == start && stretch.end.hash != tip.1);
-    }
-    for part in &mut chain {
-        part.entries.retain(|(run, _)| !run.is_empty() && run.end <= disk_blocks);
-        part.entries.iter().filter(|(_, place)| place.is_zeros()).for_each(|(run, _)| listed.insert(run.clone()));
+        if start == note.start {
+            let outlined = note.outline.as_ref().map(|(outline, end)| (outline, end.position, end.hash));
+            let rebuilt = Part::rebuild((layout, disk_blocks), tip, outlined, &read, &read_volume).await?;
+            has_rebuilt |= rebuilt.is_some();
+            chain.extend(rebuilt);
+        }
+        has_gap |= note.stretches.iter().any(|stretch| stretch.start == start && stretch.end.hash != tip.hash);
     }
     // A later note may have had the applied mark of a drain.
     let slots = layout.at(note.start.position).note_slots().map(|slot| &notes[slot as usize]);
     let may_lack_note = slots.iter().any(|it| note.may_have_been_followed_by(it, logged) && !note.is_repeated_by(it));
-    // That mark isn't needed if the damage has cost no header, since an owner would follow such a chain from this note too.
+    for part in &mut chain {
+        // An earlier version is better than none, but must not replace one that may have been drained.
+        if may_lack_note || part.after < logged && part.through > note.logged {
+            part.entries.append(&mut part.unconfirmed);
+        }
+        part.entries.retain(|(run, _)| !run.is_empty() && run.end <= disk_blocks);
+        part.entries.iter().filter(|(_, place)| place.is_zeros()).for_each(|(run, _)| listed.insert(run.clone()));
+    }
+    // A lost note's applied mark isn't needed if every header's addresses are known, since an owner would follow such a
+    // chain from this note too.
     let reaches_marks = chain.last().is_some_and(|last| last.whole_up_to() >= logged.max(note.logged));
     let is_safe = !may_lack_note || has_rebuilt && !has_gap && reaches_marks;
     let remains = remains_of(&note, layout, logged, past_old_copy(&note, logged, &chain)).filter(|_| is_safe);
@@ -155,29 +171,52 @@ impl Part {
         let (header, hash) = Header::decode(&note.key, layout, position, block)?;
         let Header { previous, after, through, ends_batch, .. } = header;
         let (positions, entries) = (position..header.end(), header.entries().collect());
-        Some(Part { positions, previous, hash, after, through, ends_batch, entries, outline: header.outline })
+        let (unconfirmed, outline) = (Vec::new(), header.outline);
+        Some(Part { positions, previous, hash, after, through, ends_batch, entries, unconfirmed, outline })
     }
 
     fn whole_up_to(&self) -> Version {
         if self.ends_batch { self.through } else { self.after }
     }
 
-    /// The part before this one, if that alone is missing since the position and the hash given, and its data is sound.
-    async fn rebuild_previous<E>(
-        &self,
-        layout: Layout,
-        (position, previous): (Position, [u8; blake3::OUT_LEN]),
+    /// The part that has this outline, end and hash, if that alone is missing after `tip`.
+    async fn rebuild<E>(
+        (layout, disk_blocks): (Layout, u64),
+        tip: Point,
+        outlined: Option<(&Outline, Position, [u8; blake3::OUT_LEN])>,
         read: &impl AsyncFn(BlockRange) -> Result<Vec<Block>, E>,
+        read_volume: &impl AsyncFn(BlockAddr) -> Option<Block>,
     ) -> Result<Option<Part>, E> {
-        let (positions, mut data) = (position..self.positions.start, Vec::new());
-        let fills_gap = |outline: &&Outline| position + 1 + outline.data_blocks() == positions.end;
-        let Some(outline) = self.outline.as_ref().filter(fills_gap) else { return Ok(None) };
-        for range in layout.addresses(position + 1..positions.end) {
-            data.extend(read_carefully(range, read).await?);
+        let Point { position, hash: previous, .. } = tip;
+        let Some((outline, end, hash)) = outlined.filter(|(it, end, _)| position + 1 + it.data_blocks() == *end) else {
+            return Ok(None);
+        };
+        let (&Outline { after, through, ends_batch, .. }, positions) = (outline, position..end);
+        let (entries, unconfirmed) = Default::default();
+        let part = Part { positions, previous, hash, after, through, ends_batch, entries, unconfirmed, outline: None };
+        let (mut in_ring, mut on_volume) = (Vec::new(), Vec::new());
+        for range in layout.addresses(position + 1..end) {
+            in_ring.extend(read_carefully(range, read).await?.iter().map(Block::fingerprint));
         }
-        let (&Outline { after, through, ends_batch, .. }, hash) = (outline, self.previous);
-        let part = |entries| Part { positions, previous, hash, after, through, ends_batch, entries, outline: None };
-        Ok(outline.entries(position, &previous, &data).map(part))
+        let lost = Fingerprint::of(b"a block whose fingerprint is lost");
+        let mut confirmed = outline.confirm((position, &previous), &in_ring, &[]);
+        if confirmed.is_none() {
+            for addr in outline.addresses() {
+                let block = if addr < disk_blocks { read_volume(addr).await } else { None };
+                on_volume.push(block.map_or(lost, |block| block.fingerprint()));
+            }
+            confirmed = outline.confirm((position, &previous), &in_ring, &on_volume);
+        }
+        if let Some(fingerprints) = confirmed {
+            return Ok(Some(Part { entries: outline.entries(position, fingerprints.into_iter().map(Some)), ..part }));
+        }
+        // The volume keeps a block that it has in common with the ring, or that it can't show. No data block is zeros.
+        let kept = in_ring.iter().zip(on_volume).map(|(in_ring, on_volume)| {
+            (on_volume == lost || on_volume == *in_ring && on_volume != Fingerprint::ZERO).then_some(on_volume)
+        });
+        let entries = outline.entries(position, kept.clone());
+        let unconfirmed = outline.entries(position, kept.map(|kept| kept.is_none().then_some(lost)));
+        Ok((after == tip.version).then_some(Part { entries, unconfirmed, ..part }))
     }
 }
 
