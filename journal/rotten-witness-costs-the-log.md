@@ -11,7 +11,29 @@ the witness over [until a note is without it](waiver-outlives-its-block.md). The
 
 **Cost.** The record has a new field.
 
-**What is left.** With two bad witnesses, or no other, reopen takes the volume for old, as before. And the whole disk still waits until the operator has spoken (`a_bad_bit_in_a_witness_holds_up_only_that_block`, which is expected to fail).
+## Two bad witnesses, or no other
+
+**How it showed.** Reopen took such a volume for old, and gave up the 1 MiB that its guest had written meanwhile.
+
+**Cause.** It judged only by how many witnesses were right.
+
+**Fix** (R34). Reopen tries each bit of a wrong witness against its hash. If one bit explains each, that is rot, and it gives up only the block for which the disk waits. Another run gives up the next.
+
+**Test.** `known_issues/bad-bits-cost-the-log`.
+
+**Cost.** Up to 32,768 hashes for each wrong witness, in the command, until one isn't explained. A rollback that changes only one bit of each witness that shows it now passes for rot. The reopen's line says that the volume may be an old copy.
+
+## What is left
+
+If such a witness has more than one bad bit, reopen gives up all that is not on the volume (`rotten-sectors-cost-the-log`, which is expected to fail). It can't simply keep the chain instead. Take a power cut, witnesses A and B, and a chain that has a write to C.
+
+1. In one history A and B have rotted, and the chain has the newest version of C.
+2. In another the guest went on to write that very content to A and B, and to write C again. All that was applied, and then the redo log went back to a copy that is no older than the record's mark.
+
+The array and etcd are the same in both. To apply the chain saves C in the first, and destroys it in the second. So every rule loses data in one of them, and reopen takes the likelier. It keeps the redo log aside.
+Writes that the hosts took while the disk waited are newer in both histories. Nothing has been built that would keep those and give up the chain.
+
+The whole disk also still waits until the operator has spoken (`a_bad_bit_in_a_witness_holds_up_only_that_block`, which is expected to fail).
 
 No owner can end that wait by itself. Take a round whose last writes are to the blocks A and B, of which only B is a witness, and where the guest has changed one bit of B, as a file system does in a bitmap.
 

@@ -42,6 +42,8 @@ scripts! {
     old_volume_passes, [], Fixed;
     bytes_past_the_end_stop_disk, [], Fixed;
     rotten_witness_costs_the_log, [], Fixed;
+    bad_bits_cost_the_log, [], Fixed;
+    rotten_sectors_cost_the_log, [], Open("that are lost: [1-9]");
     read_error_costs_the_log, [], Fixed;
     rollback_taken_for_rot, [], Fixed;
     waiver_outlives_its_block, [], Fixed;
