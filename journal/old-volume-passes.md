@@ -23,7 +23,7 @@ A block that rots on the volume, or that another program writes there, can make 
 
 **What is left.** Witnesses are a sample. A rollback passes if it spares the newest, or if no witness is left of what it takes: the guest has written them all again, or they were direct writes whose owner
 crashed before its next note.
-Only a stored hash for every block would close that, which is another format and a write for each round.
+Only a stored hash for every block would close that, and [an attempt at that failed](#tried-a-stored-hash-of-each-block).
 `a_rollback_that_spares_the_witnesses_is_noticed` is expected to fail.
 
 The simulator's checker has one exception for this, `SparedWitnesses`: the volume has gone back and the chain hasn't, and of the note's witnesses that the guest has not written again,
@@ -40,5 +40,28 @@ except hashes of whole batches, which can't be computed again. A host must serve
 
 The same holds for a rollback that is undone: if X gives *a* whenever it is read, and the witnesses are right whenever they are, every answer is that of the first history. To read X again after the check would only demand a second rollback.
 
-So no fix is possible that keeps less than a hash of every written block. One that keeps them is possible, and has not been built: it needs a new file beside each volume, a tree whose root is in the note so that the file can't go back too,
-a read of it for each read of the volume, and a write for each round.
+So no fix is possible that keeps less than a hash of every written block.
+
+## Tried: a stored hash of each block
+
+It was built in its smallest form, in about 120 lines, and is not in this repository. A table in the redo log's file had eight bytes for each block of the disk. Once a round of applying was flushed, it read its pages of that table, changed them and flushed them,
+up to sixteen pages in a request. Only then did the round count, so a crash left no wrong hash. Each read of the volume read its pages beside it, and a block that differed became a witness. An owner kept nothing of the table, so it cost no memory between rounds.
+
+`a_rollback_that_spares_the_witnesses_is_noticed` and `a_rollback_that_is_undone_…` both passed. But the attempt failed in three ways.
+
+**It didn't remove the class.** When both files went back and were put right before the check, the old table agreed with the old block, which was served. That takes a tree whose root is in the note, and so more requests still. Direct writes had no hashes yet either.
+
+**Scattered writes cost up to three requests to apply, and not one.** Six of the twelve tests in `crates/sim/tests/pacing.rs` failed, one of them a fault test:
+
+| Under a burst | Limit | With the table |
+|---|--:|--:|
+| Longest write, while the backlog should have room | 0.05 s | 2.4 s |
+| p99 of reads there | 15 ms | 32 ms |
+| Oldest dirty block on long paths | 70 s | 98 s |
+| Least share of a writer, on 120 hosts | 1.85 | 1.56 |
+| Fairness of writes after a host is killed | 0.9 | 0.887 |
+
+**Eleven of the corner tests failed.** The worst was `disks_that_only_overwrite_get_by_on_a_nearly_full_array`: a new page takes room, so a full array no longer took overwrites. A write-through disk that keeps moving didn't get through its backlog, and short trims took 32 MiB and not 8.
+The others were not looked into one by one. Five bound a redo log's space or requests, and two give up a rotten block, whose hash stayed in the table.
+
+Not tried: to append the hashes to a record beside each note, as the block map does. That takes few requests, but an owner must then hold all of them, which is 2 MiB or more for each GiB that has been written.

@@ -34,7 +34,7 @@ The readers there have disks that were never written, and so need no check thems
 
 **What is left.**
 
-- A rollback that is undone between a read and its check, for a block whose fingerprint the owner doesn't remember. Both reads then look as they would without it, so [only a stored hash for each block could tell](old-volume-passes.md#what-cant-be-told-apart).
+- A rollback that is undone between a read and its check, for a block whose fingerprint the owner doesn't remember. Both reads then look as they would without it, so [only a stored hash for each block could tell](old-volume-passes.md#what-cant-be-told-apart). [An attempt at that failed](old-volume-passes.md#tried-a-stored-hash-of-each-block).
   `a_rollback_that_is_undone_between_a_read_and_its_check_is_noticed` is expected to fail.
 - An owner that crashes before it has erased such a note leaves only the witnesses to show the gap.
 - While a disk waits, its guest's writes are acknowledged from memory and not logged.

@@ -41,4 +41,4 @@ No owner can end that wait by itself. Take a round whose last writes are to the 
 2. In another the volume goes back to a copy from just before those two writes.
 
 The notes, the record, B and every other witness are the same in both. Only A differs, and nothing says what A should hold. An owner that serves A in the first history serves it in the second, where it is old.
-So it doesn't help to read more witnesses, or to find the flipped bit by trying each. Only [a stored hash of every block](old-volume-passes.md#what-cant-be-told-apart) would.
+So it doesn't help to read more witnesses, or to find the flipped bit by trying each. Only [a stored hash of every block](old-volume-passes.md#what-cant-be-told-apart) would, and [an attempt at that failed](old-volume-passes.md#tried-a-stored-hash-of-each-block).
