@@ -47,3 +47,17 @@ The same holds for [the last header, and one that is lost with its data](salvage
 - Nor is what doesn't fit the first ring taken over, or what follows 48 MiB without a header.
 - If [write-through](switch-costs-sound-writes.md) has just been switched off, reopen may put an older version over a lost header's block, as above.
 - `disk restore` takes nothing from such a redo log. A linked clone with a bad block map [still loses the zeros since its last drain](clone-without-map-has-no-way-out.md).
+
+## Tried: a distant copy of each header
+
+It was built for the first ring, and is not in this repository. Each batch wrote its headers again at the same places of the last ring, discards covered both, and reopen took a copy where a header was missing.
+Two lost headers beside a lost note then cost nothing. But each header took a request of its own, which doubles those of a small batch. Five of the twelve tests in `crates/sim/tests/pacing.rs` failed:
+
+| Under a burst | Limit | With the copies |
+|---|--:|--:|
+| Longest write, while the backlog should have room | 0.05 s | 5.5 s |
+| p99 of reads there | 15 ms | 31 ms |
+| Oldest dirty block on long paths | 70 s | 78 s |
+| Least share of a writer, on 120 hosts | 1.85 | 1.10 |
+
+So did five in `corners/space.rs`, three of them on a full array, where the copies had no reserve. A reserve for them, and one request for all the copies of a large batch, were not tried. Neither saves a small batch its second request.

@@ -61,7 +61,7 @@ up to sixteen pages in a request. Only then did the round count, so a crash left
 | Least share of a writer, on 120 hosts | 1.85 | 1.56 |
 | Fairness of writes after a host is killed | 0.9 | 0.887 |
 
-**Eleven of the corner tests failed.** The worst was `disks_that_only_overwrite_get_by_on_a_nearly_full_array`: a new page takes room, so a full array no longer took overwrites. A write-through disk that keeps moving didn't get through its backlog, and short trims took 32 MiB and not 8.
+**Eleven of the corner tests failed.** The worst was `disks_that_only_overwrite_get_by_on_a_nearly_full_array`, probably since a new page takes room. A write-through disk that keeps moving didn't get through its backlog, and short trims took 32 MiB and not 8.
 The others were not looked into one by one. Five bound a redo log's space or requests, and two give up a rotten block, whose hash stayed in the table.
 
 Not tried: to append the hashes to a record beside each note, as the block map does. That takes few requests, but an owner must then hold all of them, which is 2 MiB or more for each GiB that has been written.
