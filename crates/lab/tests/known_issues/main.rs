@@ -42,6 +42,8 @@ scripts! {
     old_volume_passes, [], Fixed;
     bytes_past_the_end_stop_disk, [], Fixed;
     rotten_witness_costs_the_log, [], Fixed;
+    bad_bits_cost_the_log, [], Fixed;
+    rotten_sectors_cost_the_log, [], Open("that are lost: [1-9]");
     read_error_costs_the_log, [], Fixed;
     rollback_taken_for_rot, [], Fixed;
     waiver_outlives_its_block, [], Fixed;
@@ -52,7 +54,8 @@ scripts! {
     busy_disk_loses_batches_silently, [], Fixed;
     salvage_undoes_applied_writes, [], Fixed;
     salvage_undoes_unnoted_writes, [Fuse], Fixed;
-    lost_part_undoes_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
+    lost_part_undoes_unnoted_writes, [Fuse], Fixed;
+    lost_headers_undo_unnoted_writes, [Fuse], Open("with older ones: [1-9]");
     lookalike_hides_no_write, [Fuse], Fixed;
     switch_costs_sound_writes, [Fuse], Fixed;
     recovered_switch_costs_sound_writes, [Fuse], Fixed;
