@@ -319,6 +319,6 @@ pub(super) fn unfilled(name: &str, id: VolumeId) -> String {
     )
 }
 
-fn taken_over(claimed: &Claimed) -> anyhow::Error {
+pub(super) fn taken_over(claimed: &Claimed) -> anyhow::Error {
     anyhow!("another command has taken the name {} over before this one had finished", claimed.name)
 }

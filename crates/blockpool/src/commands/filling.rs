@@ -29,11 +29,12 @@ pub(super) struct Filled {
 }
 
 /// Makes and flushes a draft that holds the whole of a drained disk. It makes none if the volume holds that already, as
-/// most do that only may have leftovers.
+/// most do that only may have leftovers. `is_current` tells whether the record is unchanged.
 pub(super) async fn fill_draft(
     array: &Array,
     disk: &Record,
     id: VolumeId,
+    is_current: impl Future<Output = Result<bool>>,
     bar: &ProgressBar,
 ) -> Result<Option<Filled>> {
     let chain = inspect(array, disk).await??;
@@ -52,6 +53,8 @@ pub(super) async fn fill_draft(
         return Ok(None);
     }
     let draft = Draft { of: volume.id, id }.volume(volume.size_bytes);
+    array.reserve(&draft.name, id).await?;
+    ensure!(is_current.await?, "it has changed");
     array.create_unnamed(&draft, Some(volume)).await?;
     array.give_name(&draft).await?;
     let write = async |(offset, bytes): (u64, Bytes)| match is_zeros(&bytes) {

@@ -39,15 +39,20 @@ impl Operator {
         stream::iter(copies).buffer_unordered(COPIES_IN_FLIGHT).collect().await
     }
 
-    /// A later drain moves the record's mark, and this one may have written over its copy.
+    /// A later drain moves the record's mark, and a reopen may replace its redo log. This one may have written over their copy.
     async fn copy_latest_block_map(&self, id: DiskId) -> Result<()> {
-        let mut copied = None;
+        let (mut copied, mut outcome) = (None, Ok(()));
         while let Some(Revised { record, .. }) = self.etcd.record(id).await?
             && !record.deleted
-            && copied.replace(record.logged) != Some(record.logged)
-            && copy_block_map(&self.array, &record).await?
-        {}
-        Ok(())
+            && let source = (record.logged, record.redo_log.as_ref().map(|redo_log| redo_log.id))
+            && copied.replace(source) != Some(source)
+        {
+            outcome = match copy_block_map(&self.array, &record).await {
+                Ok(false) => return Ok(()),
+                unsure => unsure.map(drop),
+            };
+        }
+        outcome
     }
 }
 

@@ -1,6 +1,6 @@
 //! Removing an image, and releasing a disk: take the name away first, then clear up on the array, then free the name.
 
-use super::claims::busy;
+use super::claims::{busy, taken_over};
 use super::filling::fill_draft;
 use super::{Operator, Overlays, notice, overlays};
 use anyhow::{Context, Result, bail, ensure};
@@ -105,14 +105,17 @@ impl Operator {
                     self.ensure_no_clients(if left.removes_image() { Kind::Image } else { kind }, name).await?;
                     let claimed = self.etcd.reclaim(&found, left).await?;
                     if let Some(claimed) =
-                        claimed.as_ref().filter(|_| left.removes_image() && overlays == Overlays::Protect)
+                        claimed.as_ref().filter(|_| left.is_revocable && overlays == Overlays::Protect)
                     {
                         self.give_back_if_overlaid(claimed).await?;
                     }
                     claimed
                 }
             };
-            if let Some(claimed) = claimed {
+            if let Some(mut claimed) = claimed {
+                if claimed.claim.is_revocable {
+                    claimed = self.etcd.make_irrevocable(&claimed).await?.ok_or_else(|| taken_over(&claimed))?;
+                }
                 self.claims().clear(&claimed).await?;
                 if delete_volume && !claimed.claim.delete_volume {
                     notice(&volume_is_kept(name));
@@ -167,10 +170,14 @@ impl Operator {
             anyhow::Ok(self.etcd.record(disk.record.id).await?.is_some_and(|now| now.revision == disk.revision))
         };
         let fill = async {
-            self.array.reserve(&volume.name, draft).await?;
-            ensure!(is_current().await?, "disk {volume} has changed");
-            let filled =
-                fill_draft(&self.array, &disk.record, draft, &self.byte_bar("filling", volume.size_bytes)).await;
+            let filled = fill_draft(
+                &self.array,
+                &disk.record,
+                draft,
+                is_current(),
+                &self.byte_bar("filling", volume.size_bytes),
+            )
+            .await;
             let cannot_fill = || format!("can't fill {volume} in, so it stays a disk");
             let filled = filled.with_context(cannot_fill)?;
             // The block map goes with the release, and then nothing says which blocks came from a changed image.
@@ -249,11 +256,11 @@ impl Operator {
         Ok(Some(claimed))
     }
 
-    /// An interrupted removal may not have finished its second search. The image is whole until its manifest is retired.
+    /// An interrupted removal may not have finished its second search. The claim must be revocable.
     async fn give_back_if_overlaid(&self, claimed: &Claimed) -> Result<()> {
         let newest = manifests::newest(&self.array, claimed.claim.volume).await?;
         let Some(Newest { content: Ok(Manifest::Image(image)), .. }) = newest else { return Ok(()) };
-        // A search that fails keeps the claim, since the first run may be only paused, and past its own.
+        // A search that fails keeps the claim, for the next run to search again.
         let verdict = overlays::ensure_none(&image, &self.overlays_on(&image).await?);
         if verdict.is_err() {
             self.etcd.publish_image(claimed, image).await?;

@@ -44,6 +44,9 @@ pub struct Claim {
     pub image: Option<ImageId>,
     /// The draft that holds the whole disk. Whoever clears the claim puts it in the volume's place.
     pub filled_draft: Option<VolumeId>,
+    /// No command has begun to remove the image, so whoever holds the claim may still give it its name back.
+    #[serde(default)]
+    pub is_revocable: bool,
 }
 
 impl Claim {
@@ -56,7 +59,8 @@ impl Claim {
     pub fn to_adopt(command: String) -> Claim {
         let (token, volume, redo_log) = (rand::random(), VolumeId(rand::random()), Some(VolumeId(rand::random())));
         let (published_bytes, image, filled_draft) = (None, None, None);
-        Claim { token, command, published_bytes, volume, delete_volume: false, redo_log, image, filled_draft }
+        let (delete_volume, is_revocable) = (false, false);
+        Claim { token, command, published_bytes, volume, delete_volume, redo_log, image, filled_draft, is_revocable }
     }
 
     pub fn command_line(&self, name: &str) -> String {
@@ -234,9 +238,15 @@ impl Etcd {
     /// Takes an image's name. Gives `None` if that has changed since it was read, or the image has a clone.
     pub async fn claim_image(&self, name: &Name, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
         let Named::Image(image) = &name.named else { return Ok(None) };
-        let claim = Claim::to_remove("image", &image.volume, delete_volume);
+        let claim = Claim { is_revocable: true, ..Claim::to_remove("image", &image.volume, delete_volume) };
         let has_no_clone = unchanged(&keys::clones_of(image.id), 0).with_prefix();
         self.claim_when(&name.name, claim, vec![name.is_unchanged(), has_no_clone], vec![]).await
+    }
+
+    /// Comes before anything of an image is removed. Gives `None` if another command has taken the claim.
+    pub async fn make_irrevocable(&self, claimed: &Claimed) -> Result<Option<Claimed>, EtcdError> {
+        let claim = Claim { is_revocable: false, ..claimed.claim.clone() };
+        self.claim_when(&claimed.name, claim, vec![claimed.is_held()], vec![]).await
     }
 
     /// Takes another command's claim. Gives `None` if it has changed since it was read.

@@ -238,6 +238,10 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    stale_saved_file_beats_mirror, [Root], Fixed;
+    held_drain_lists_given_up_blocks, [], Fixed;
+    late_redo_log_keeps_its_name, [], Fixed;
+    refused_delete_revives_lost_image, [], Fixed;
     incomplete_copy_has_other_path, [LoopDevices], Fixed;
     unremoved_file_spoils_restore, [], Fixed;
     recover_advises_removing_sound_file, [], Fixed;

@@ -118,12 +118,29 @@ impl Content {
 /// Takes the newest whole log, and the mirrors that follow it without a gap. Both arguments are of one disk.
 ///
 /// An older log adds no acknowledged write. But it may have an unanswered one, which a read has since shown to be gone.
+///
+/// An owner may have gone on after it saved its log. If its mirrors reach further, they count as they would after its crash.
 pub fn choose(seen: &[Seen], heads: &[Head]) -> Choice {
+    let choice = choose_among(seen, heads, |_| true);
+    let Some(own) = choice.logs.first().map(|number| heads[*number]).filter(|head| head.mirror.is_none()) else {
+        return choice;
+    };
+    let mirrors = choose_among(seen, heads, |head| head.mirror.is_some() && head.epoch == own.epoch);
+    let end = own.last.max(Some(own.watermark));
+    let goes_further = |number: &usize| heads[*number].last.filter(|last| last.epoch == own.epoch) > end;
+    if mirrors.logs.iter().any(goes_further) {
+        Choice { has_gap: choice.has_gap || mirrors.has_gap, ..mirrors }
+    } else {
+        choice
+    }
+}
+
+fn choose_among(seen: &[Seen], heads: &[Head], is_offered: impl Fn(&Head) -> bool) -> Choice {
     let oldest_epoch = seen.iter().map(|seen| seen.oldest_epoch).max().unwrap_or_default();
     let clean_at = seen.iter().map(|seen| seen.clean_at).max().unwrap_or_default();
     let counts = |head: &Head| head.epoch >= oldest_epoch && head.mirror.is_none_or(|it| it.stamp >= clean_at);
     let place = |head: &Head| (head.epoch, head.mirror.map_or(u32::MAX, |mirror| mirror.index));
-    let mut heads = Vec::from_iter(heads.iter().enumerate().filter(|(_, head)| counts(head)));
+    let mut heads = Vec::from_iter(heads.iter().enumerate().filter(|(_, head)| counts(head) && is_offered(head)));
     heads.sort_by_key(|(_, head)| place(head));
 
     let Some(base) = heads
@@ -161,6 +178,16 @@ mod tests {
     fn a_deposed_writers_log_counts_only_until_a_later_mirror_is_whole() {
         assert_eq!(choose(&[], &[head(1, None), head(2, Some((1, None, false)))]).logs, [0]);
         assert_eq!(choose(&[], &[head(1, None), head(2, Some((1, None, true)))]).logs, [1]);
+    }
+
+    #[test]
+    fn an_owners_log_counts_unless_whole_mirrors_reach_further() {
+        let further = |mirror| Head { last: Some(Version { epoch: Epoch(1), sequence: 10 }), ..head(1, Some(mirror)) };
+        let (own, whole) = (head(1, None), head(1, Some((1, None, true))));
+        assert_eq!(choose(&[], &[own, whole]).logs, [0]);
+        assert_eq!(choose(&[], &[own, further((1, None, true))]).logs, [1]);
+        assert_eq!(choose(&[], &[own, whole, further((2, Some(1), false))]).logs, [1, 2]);
+        assert_eq!(choose(&[], &[own, further((2, Some(1), false))]).logs, [0]);
     }
 
     #[test]
