@@ -36,7 +36,8 @@ A power cut then lost what had been acknowledged before etcd's call failed: abou
 **Second fix** (R12, R29). Those writes need not go through a session. Once their batch is 3 s late, the owner closes and posts its log in a new file, as a host does that is shut down without etcd (`Disk::close_if_stranded`).
 After a power cut the file stands in for the host, so nothing is lost and the disk needs no reopen. Once etcd is back, the host takes the disk over from itself.
 
-**Cost.** Such a disk's reads now wait for etcd too, since a takeover from the file would seal no peer, and so end no lease (R9). It is then served one takeover later, and one batch later if its record names the file.
+**Cost.** Such a disk's reads now wait for etcd too, since a takeover from the file would seal no peer, and so end no lease (R9). It is then served one takeover later, and one batch later if its record names the file, so it [waits if its redo log fails](posted-disk-waits-for-redo-log.md).
+If etcd is silent, the file is posted only when the call has timed out: 9.1 to 9.3 s after the write, of the 10 that a power cut may lose.
 The file stays until a command tidies it away, when no record that is not clean depends on its host. No format or message has changed.
 
 ## What is left
