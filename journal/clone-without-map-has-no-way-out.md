@@ -37,4 +37,4 @@ A reopen that goes back to an old redo log makes the map smaller, so the search 
 A drain reads each linked clone's map and copy, and if they differ makes three flushed writes, or six for a busy disk. That was not timed. The command's machine must be able to write the volume.
 
 **Limits.** Zeros since the last `blockpool drain` can still be lost, with the operator's consent. Hosts make no copy when they drain by themselves. A drain that can't write the copy, as on a full array, warns and succeeds.
-The command can't be fenced, so [two that are paused and then killed](older-drain-replaces-map-copy.md#what-is-left) can leave an older copy until the next drain. A file whose blocks go back while its end does not reads zeros in the blocks that were written in between.
+The command can't be fenced, so it [claims its slots](older-drain-replaces-map-copy.md#if-two-slow-drains-are-killed). A file whose blocks go back while its end does not reads zeros in the blocks that were written in between.

@@ -3,13 +3,15 @@
 //! The volume has a hole where the guest has written zeros, just as where it has written nothing, and only the map tells
 //! the two apart. Since the copy is in the same file, it goes back, is backed up and is deleted with the blocks it lists.
 //!
-//! The block of the label is followed by two slots, and then by the label again, since that must end the file. A slot has
-//! a 32-bit length, a BLAKE3 hash and a map. The slots are written one at a time, so either may have the newer map.
+//! The block of the label is followed by pairs of slots, and each pair by the label again, since that must end the file. A
+//! slot has a 32-bit length, a BLAKE3 hash and a map. The slots are written one at a time, so either may have the newer map.
+//! Only the last pair with a sound slot counts. A command begins a new pair if another may still write to the last one.
 
 use crate::label::{self, LABEL_BYTES};
 use blockpool_block::BLOCK_BYTES;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -19,10 +21,60 @@ const HEAD_BYTES: usize = size_of::<u32>() + blake3::OUT_LEN;
 const CHUNK_BLOCKS: u64 = 1 << 16;
 const MOST_CHUNK_BYTES: u64 = CHUNK_BLOCKS / 8 + 16;
 
-/// The maps of the slots that are sound. A slot that can't be read is an error only if none is sound.
-pub fn read(file: &File, disk_bytes: u64) -> io::Result<Vec<Vec<u8>>> {
+/// What a file has of the copy.
+#[derive(Default)]
+pub struct MapCopy {
+    /// How many the file has room for.
+    pub pairs: u64,
+    /// Those of the sound slots in the last pair that has any.
+    pub maps: Vec<Vec<u8>>,
+    /// Whether that pair ends the file.
+    pub is_last: bool,
+}
+
+/// A slot that can't be read is an error only if the other of its pair is not sound.
+pub fn read(file: &File, disk_bytes: u64) -> io::Result<MapCopy> {
+    let pairs = count_pairs(file, disk_bytes)?;
+    for pair in (0..pairs).rev() {
+        let maps = read_pair(file, disk_bytes, pair)?;
+        if !maps.is_empty() {
+            return Ok(MapCopy { pairs, maps, is_last: pair + 1 == pairs });
+        }
+    }
+    Ok(MapCopy { pairs, ..MapCopy::default() })
+}
+
+pub fn slots_of(pair: u64) -> Range<u64> {
+    pair * SLOTS..(pair + 1) * SLOTS
+}
+
+pub(crate) fn count_pairs(file: &File, disk_bytes: u64) -> io::Result<u64> {
+    Ok(file.metadata()?.len().saturating_sub(start_of(disk_bytes, 0)).div_ceil(pair_bytes(disk_bytes)))
+}
+
+/// Writes the label that follows this pair. It changes no file without a label, such as one that a release has filled.
+pub(crate) fn make_room(file: &File, disk_bytes: u64, pair: u64) -> io::Result<()> {
+    let mut label = [0; LABEL_BYTES];
+    file.read_exact_at(&mut label, disk_bytes.next_multiple_of(BLOCK))?;
+    if !label::has_title(&label) {
+        return Err(io::Error::other("it has no label"));
+    }
+    file.write_all_at(&label, start_of(disk_bytes, slots_of(pair).end) - BLOCK).and_then(|()| file.sync_data())
+}
+
+/// Needs no fence, since it changes no block of the disk.
+pub(crate) fn write(file: &File, disk_bytes: u64, slot: u64, map: &[u8]) -> io::Result<()> {
+    let content = [&(map.len() as u32).to_le_bytes()[..], blake3::hash(map).as_bytes(), map].concat();
+    if content.len() as u64 > slot_bytes(disk_bytes) {
+        return Err(io::Error::other("its block map is too large"));
+    }
+    make_room(file, disk_bytes, slot / SLOTS)?;
+    file.write_all_at(&content, start_of(disk_bytes, slot)).and_then(|()| file.sync_data())
+}
+
+fn read_pair(file: &File, disk_bytes: u64, pair: u64) -> io::Result<Vec<Vec<u8>>> {
     let (mut maps, mut failure) = (Vec::new(), None);
-    for slot in 0..SLOTS {
+    for slot in slots_of(pair) {
         match read_slot(file, disk_bytes, slot) {
             Ok(map) => maps.extend(map),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
@@ -30,23 +82,6 @@ pub fn read(file: &File, disk_bytes: u64) -> io::Result<Vec<Vec<u8>>> {
         }
     }
     failure.filter(|_| maps.is_empty()).map_or(Ok(maps), Err)
-}
-
-/// Needs no fence. It changes no block of the disk, and no file without a label, such as one that a release has filled.
-pub(crate) fn write(file: &File, disk_bytes: u64, slot: u64, map: &[u8]) -> io::Result<()> {
-    let mut label = [0; LABEL_BYTES];
-    file.read_exact_at(&mut label, disk_bytes.next_multiple_of(BLOCK))?;
-    if !label::has_title(&label) {
-        return Err(io::Error::other("it has no label"));
-    }
-    let content = [&(map.len() as u32).to_le_bytes()[..], blake3::hash(map).as_bytes(), map].concat();
-    if content.len() as u64 > slot_bytes(disk_bytes) {
-        return Err(io::Error::other("its block map is too large"));
-    }
-    let write =
-        |bytes: &[u8], slot| file.write_all_at(bytes, start_of(disk_bytes, slot)).and_then(|()| file.sync_data());
-    write(&label, SLOTS)?;
-    write(&content, slot)
 }
 
 fn read_slot(file: &File, disk_bytes: u64, slot: u64) -> io::Result<Option<Vec<u8>>> {
@@ -67,8 +102,14 @@ fn slot_bytes(disk_bytes: u64) -> u64 {
     (HEAD_BYTES as u64 + (chunks + 1) * MOST_CHUNK_BYTES).next_multiple_of(BLOCK)
 }
 
+/// With the block of the label that follows it.
+fn pair_bytes(disk_bytes: u64) -> u64 {
+    SLOTS * slot_bytes(disk_bytes) + BLOCK
+}
+
 fn start_of(disk_bytes: u64, slot: u64) -> u64 {
-    disk_bytes.next_multiple_of(BLOCK) + BLOCK + slot * slot_bytes(disk_bytes)
+    let first = disk_bytes.next_multiple_of(BLOCK) + BLOCK;
+    first + slot / SLOTS * pair_bytes(disk_bytes) + slot % SLOTS * slot_bytes(disk_bytes)
 }
 
 #[cfg(test)]
@@ -79,12 +120,31 @@ mod tests {
 
     const DISK_BYTES: u64 = BLOCK + 512;
 
-    #[test]
-    fn the_file_still_ends_in_its_label_and_a_damaged_slot_costs_nothing() {
+    fn labelled_file() -> (File, Vec<u8>) {
         let origin = Origin { image: ImageId(1), volume: Volume::new("image", VolumeId(1), DISK_BYTES), linked: true };
         let (file, label) = (tempfile::tempfile().unwrap(), label::encode(origin, VolumeId(2)));
         file.write_all_at(&label, 2 * BLOCK).unwrap();
-        assert!(read(&file, DISK_BYTES).unwrap().is_empty());
+        (file, label)
+    }
+
+    #[test]
+    fn a_late_write_to_an_earlier_pair_changes_nothing() {
+        let (file, _) = labelled_file();
+        let found = || read(&file, DISK_BYTES).map(|copy| (copy.pairs, copy.maps.concat(), copy.is_last)).unwrap();
+        assert_eq!(found(), (0, Vec::new(), false));
+        write(&file, DISK_BYTES, 0, b"first").unwrap();
+        make_room(&file, DISK_BYTES, 2).unwrap();
+        assert_eq!(found(), (3, b"first".to_vec(), false));
+        write(&file, DISK_BYTES, slots_of(2).start, b"newest").unwrap();
+        (0..slots_of(2).start).for_each(|slot| write(&file, DISK_BYTES, slot, b"older").unwrap());
+        assert_eq!(found(), (3, b"newest".to_vec(), true));
+        assert!(label::offset_in(file.metadata().unwrap().len()).is_some());
+    }
+
+    #[test]
+    fn the_file_still_ends_in_its_label_and_a_damaged_slot_costs_nothing() {
+        let (file, label) = labelled_file();
+        assert!(read(&file, DISK_BYTES).unwrap().maps.is_empty());
         let write_both = |map: &[u8]| (0..SLOTS).for_each(|slot| write(&file, DISK_BYTES, slot, map).unwrap());
         write_both(b"a longer map");
         write_both(b"map");
@@ -94,7 +154,7 @@ mod tests {
         for offset in [0, 3, HEAD_BYTES as u64] {
             write_both(b"map");
             file.write_all_at(&[0xff], start_of(DISK_BYTES, 0) + offset).unwrap();
-            assert_eq!(read(&file, DISK_BYTES).unwrap(), [b"map"]);
+            assert_eq!(read(&file, DISK_BYTES).unwrap().maps, [b"map"]);
         }
     }
 

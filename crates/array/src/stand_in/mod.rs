@@ -4,6 +4,7 @@ pub mod command;
 mod connections;
 
 use crate::manifests::ManifestName;
+use crate::map_copy::MapCopy;
 use crate::{Access, Adoption, Change, Draft, Error, Mishap, RedoLogName, marker, until_reachable, within};
 use blockpool_block::{ClusterId, Image, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
@@ -156,8 +157,16 @@ impl StandIn {
     }
 
     /// The stand-in has no linked clones.
-    pub async fn read_map_copy(&self, _: &Volume) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(Vec::new())
+    pub async fn read_map_copy(&self, _: &Volume) -> Result<MapCopy, Error> {
+        Ok(MapCopy::default())
+    }
+
+    pub async fn count_map_pairs(&self, _: &Volume) -> Result<u64, Error> {
+        Ok(0)
+    }
+
+    pub async fn make_room_for_map_pair(&self, volume: &Volume, _: u64) -> Result<(), Error> {
+        Err(Error::Failed(format!("{volume} has no label")))
     }
 
     pub async fn write_map_copy(&self, volume: &Volume, _: u64, _: Vec<u8>) -> Result<(), Error> {

@@ -3,7 +3,8 @@
 use super::Operator;
 use super::redo_logs::noted_block_map;
 use anyhow::{Context, Result};
-use blockpool_array::{Array, map_copy};
+use blockpool_array::Array;
+use blockpool_array::map_copy::{self, MapCopy};
 use blockpool_block::DiskId;
 use blockpool_log::redo::BlockMap;
 use blockpool_log::{Record, Revised};
@@ -13,8 +14,6 @@ use tokio::time::timeout;
 
 const COPIES_IN_FLIGHT: usize = 64;
 const COPY_WITHIN: Duration = Duration::from_secs(30);
-/// The map is read again after it has been copied, since another command may have copied a later one just before.
-const MOST_ROUNDS: usize = 2;
 /// An owner that is at work can make a reading of the map fail.
 const MOST_READINGS: usize = 3;
 
@@ -39,58 +38,65 @@ impl Operator {
         stream::iter(copies).buffer_unordered(COPIES_IN_FLIGHT).collect().await
     }
 
-    /// A later drain moves the record's mark, and a reopen may replace its redo log. This one may have written over their copy.
+    /// A reopen may take the disk back meanwhile. The copy would then list blocks that the disk has given up.
     async fn copy_latest_block_map(&self, id: DiskId) -> Result<()> {
-        let (mut copied, mut outcome) = (None, Ok(()));
+        let (mut reopen_token, mut outcome) = (None, Ok(()));
         while let Some(Revised { record, .. }) = self.etcd.record(id).await?
             && !record.deleted
-            && let source = (record.logged, record.redo_log.as_ref().map(|redo_log| redo_log.id))
-            && copied.replace(source) != Some(source)
+            && reopen_token.replace(record.reopen_token) != Some(record.reopen_token)
         {
-            outcome = match copy_block_map(&self.array, &record).await {
-                Ok(false) => return Ok(()),
-                unsure => unsure.map(drop),
-            };
+            outcome = self.copy_block_map_unless_current(&record).await;
         }
         outcome
     }
-}
 
-/// Call before leftovers are taken off a linked clone's volume. If the disk has gone back, its copy may still list them,
-/// and would make zeros of the image's blocks.
-pub(super) async fn unlist_leftovers(array: &Array, disk: &Record, listed: &BlockMap) -> Result<()> {
-    let copies = array.read_map_copy(&disk.volume).await?;
-    let mut maps = copies.iter().filter_map(|copy| BlockMap::from_bytes(copy, disk.blocks()));
-    if maps.any(|map| map.runs().any(|run| !listed.contains_all(&run))) {
-        for slot in 0..map_copy::SLOTS {
-            array.write_map_copy(&disk.volume, slot, listed.to_bytes()).await?;
-        }
+    async fn copy_block_map_unless_current(&self, disk: &Record) -> Result<()> {
+        let listed = read_map(&self.array, disk).await?;
+        let wanted = listed.to_bytes();
+        // A pair that follows the copy may yet get an older map.
+        let is_current = self.array.read_map_copy(&disk.volume).await.is_ok_and(|copy| {
+            copy.is_last && copy.maps == [&wanted[..]; map_copy::SLOTS as usize]
+                || copy.pairs == 0 && listed.runs().next().is_none()
+        });
+        if is_current { Ok(()) } else { self.copy_block_map(disk).await }
     }
-    Ok(())
+
+    /// Call before leftovers are taken off a linked clone's volume. If the disk has gone back, its copy may still list them,
+    /// and would make zeros of the image's blocks.
+    pub(super) async fn unlist_leftovers(&self, disk: &Record, listed: &BlockMap) -> Result<()> {
+        let mut copied = BlockMap::default();
+        list_copied_blocks(&mut copied, &self.array.read_map_copy(&disk.volume).await?, disk.blocks());
+        if copied.runs().all(|run| listed.contains_all(&run)) { Ok(()) } else { self.copy_block_map(disk).await }
+    }
+
+    /// The map is read once the pair is claimed and the file has room for it. So it covers every drain that has used that
+    /// pair or an earlier one, however long this command is held up.
+    async fn copy_block_map(&self, disk: &Record) -> Result<()> {
+        let (array, volume) = (&self.array, &disk.volume);
+        let pairs = array.count_map_pairs(volume).await?;
+        let Some(claimed) = self.etcd.claim_map_pair(disk.id, pairs).await? else { return Ok(()) };
+        let prepared = async {
+            array.make_room_for_map_pair(volume, claimed.pair).await?;
+            read_map(array, &claimed.record).await
+        };
+        let prepared = prepared.await;
+        if let Ok(listed) = &prepared {
+            for slot in map_copy::slots_of(claimed.pair) {
+                // A write that fails may still land, so its pair stays claimed.
+                array.write_map_copy(volume, slot, listed.to_bytes()).await?;
+            }
+        }
+        // A pair that is not given back costs only room.
+        _ = self.etcd.give_back_map_pair(claimed).await;
+        prepared.map(drop)
+    }
 }
 
-/// Adds what any of these copies lists, since nothing says which is the newest.
-pub(super) fn list_copied_blocks(listed: &mut BlockMap, copies: &[Vec<u8>], disk_blocks: u64) {
-    for copied in copies.iter().filter_map(|copy| BlockMap::from_bytes(copy, disk_blocks)) {
+/// Adds what either slot lists, since nothing says which is the newer.
+pub(super) fn list_copied_blocks(listed: &mut BlockMap, copy: &MapCopy, disk_blocks: u64) {
+    for copied in copy.maps.iter().filter_map(|map| BlockMap::from_bytes(map, disk_blocks)) {
         copied.runs().for_each(|run| listed.insert(run));
     }
-}
-
-/// True if the map has changed in every round, so that the copy may be out of date.
-///
-/// The map is read anew for each slot. A command that is held up and then killed therefore leaves an old map in only one,
-/// and a later drain's in the other.
-async fn copy_block_map(array: &Array, disk: &Record) -> Result<bool> {
-    for slot in (0..MOST_ROUNDS).flat_map(|_| 0..map_copy::SLOTS) {
-        let copies = array.read_map_copy(&disk.volume).await.unwrap_or_default();
-        let listed = read_map(array, disk).await?;
-        let wanted = listed.to_bytes();
-        if copies == [&wanted[..]; map_copy::SLOTS as usize] || copies.is_empty() && listed.runs().next().is_none() {
-            return Ok(false);
-        }
-        array.write_map_copy(&disk.volume, slot, wanted).await?;
-    }
-    Ok(true)
 }
 
 async fn read_map(array: &Array, disk: &Record) -> Result<BlockMap> {

@@ -274,7 +274,8 @@ impl Etcd {
         let former = FormerDisk { was_released: fate != Fate::Deleted, hosts_were_steady };
         let memory = put(&keys::former_disk(&disk.record.volume.name), encode(&former));
         let report = delete(&keys::reported_damage(disk.record.id));
-        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date, memory, report]).await
+        let pair = delete(&keys::map_pair(disk.record.id));
+        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date, memory, report, pair]).await
     }
 
     /// Notes that the operator is being told of this damage. Gives whether that is news since the disk's last reopen or

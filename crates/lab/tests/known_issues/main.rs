@@ -280,7 +280,8 @@ scripts! {
     repeated_reopen_keeps_new_map, [], Fixed;
     older_drain_replaces_map_copy, [], Fixed;
     killed_drain_leaves_older_map_copy, [], Fixed;
-    killed_drains_leave_older_map_copies, [], Open("image's again: [1-9]");
+    killed_drains_leave_older_map_copies, [], Fixed;
+    map_copy_grows_only_when_claimed, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
     restarted_vm_gets_old_record, [], Fixed;
