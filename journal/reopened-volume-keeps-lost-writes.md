@@ -29,13 +29,13 @@ For a blank disk or a linked clone it reads only what the volume has in unlisted
 **No later reopen can mend it.** A guest writes blocks 1 and 2 directly. In one history the first write is logged and drained, and the power cut loses the second. In another it is the other way round. The volumes have the same
 bytes, the marks are equal, and `recover` makes the same record. Only the redo logs differ. Once those are gone, a reopen must keep block 1 and drop block 2 for one disk, and do the reverse for the other. It keeps both, since the other error loses drained data.
 
-A fix must therefore act before the redo log is lost. The last of these was tried, and so were parts of the first and the third:
+A fix must therefore act before the redo log is lost. The last two of these were tried, and so was a part of the first:
 
 | Option | Why not |
 |---|---|
 | Serve a disk only once it has been searched | After a power cut every VM would wait while all whole clones are read through. The lost writes would still be back if the redo log went first, although no guest would have seen them gone |
 | Keep a copy of the map from the moment of the loss | Guests go on writing, and the copy can't tell their later blocks from leftovers |
-| The owner keeps every note and its map in a second file | That would do, unless both files are lost. It doubles the writes of notes, and changes the destager and the takeover. See below |
+| The owner keeps every note and its map in a second file | It loses the flushed writes that no note lists yet. See below |
 | Each drain copies the map outside the redo log | It trades lost writes that come back for flushed writes that are lost. See below |
 
 **The attempt.** Linked clones have [such a copy](clone-without-map-has-no-way-out.md) now. In a trial, a reopen that found leftovers flagged and no map listed only the copy's blocks. The scene was that of the known issue, on a linked clone,
@@ -53,6 +53,16 @@ But `recover` can't tell that a redo log is an old copy. Beside one, 1 MiB of dr
 A power cut that is followed by a reopen gained nothing. The change was not kept.
 
 **A second copy of the notes.** A third trial built only the reading half. A script copied the redo log at the instant of a second power cut and destroyed the original's notes, and the reopen took its map from the copy.
-A guest with durable flush had written 2 MiB and 64 KiB since the first cut. None of the lost write came back, and nothing flushed was gone. So this is the fix to build.
-What it still needs is the half that writes: a file that the owner's session fences, that is whole before the disk is served, and that every removal, recovery and restore knows. A copy that is older than the notes must also be told from a current one, since it would unlist a guest's blocks.
-Even a current one drops the blocks that have reached the volume since the last note, which a reopen now keeps.
+A guest with durable flush had written 2 MiB and 64 KiB since the first cut. None of the lost write came back, and nothing flushed was gone.
+
+A fourth trial added the writing half, for maps that fit in a note. The owner wrote and flushed each note in a second file first, through its session, and a reopen took its map from there. The known issue's script passed.
+But a block reaches the volume before a note lists it. In this scene a durable flush of 64 KiB was confirmed and applied, notes were held up, the power was cut, and the redo log's notes were destroyed.
+
+| Reopen lists | Bytes of the lost write that are back | Bytes of the flushed write that are gone |
+|---|---|---|
+| Every block, as now | 1,048,576 | 0 |
+| What the second file's notes do | 0 | 65,536, which the search then erased from the volume |
+| The same, with time for the next note | 0 | 0 |
+
+So even a current copy of the notes destroys the last copy of a confirmed write, and the change was not kept. No copy of the notes alone can do better, since a block that they don't list may be either.
+The second file would have to list each block before its flush is confirmed, which only the batches' headers do. That makes it a second redo log without the data, with a flush for every batch, and it was not tried.
