@@ -60,6 +60,11 @@ fn assert_released(cluster: &Cluster, content: &[u8]) {
     assert_eq!(drafts(cluster), [""; 0]);
 }
 
+/// Holds a release whose draft is filled. An earlier rename has pinned the draft.
+fn release_at_a_rename(cluster: &Cluster, renames_done: usize) -> Held {
+    Held::at(cluster, "disk release vm", "rename ", 1 + renames_done)
+}
+
 /// Holds a release at its second write, when its draft is partly filled.
 fn release_at_a_write(cluster: &Cluster) -> Held {
     Held::at(cluster, "disk release vm", "write ", 1)
@@ -327,7 +332,7 @@ fn a_release_that_wakes_after_a_recovery_replaces_nothing() {
     // The draft takes first the volume's name, and then its identity.
     for renames_done in 0..2 {
         let Some((cluster, mut content)) = with_linked_clone(Backend::Mount) else { return };
-        let release = Held::at(&cluster, "disk release vm", "rename ", renames_done);
+        let release = release_at_a_rename(&cluster, renames_done);
         cluster.kill_all_hosts().unwrap();
         cluster.lose_etcd();
         on_host(&cluster, "recover --abandon-hosts --accept-data-loss");
@@ -366,7 +371,7 @@ fn a_release_does_not_fill_a_clone_in_from_an_image_that_has_changed() {
 #[test]
 fn a_release_whose_draft_has_been_removed_keeps_all_that_the_disk_is_restored_from() {
     let Some((cluster, content)) = with_linked_clone(Backend::Mount) else { return };
-    assert!(!Held::at(&cluster, "disk release vm", "rename ", 0).refuse().finish().status.success());
+    assert!(!release_at_a_rename(&cluster, 0).refuse().finish().status.success());
     let draft = drafts(&cluster).remove(0);
     for name in [format!(".blockpool/volumes/{}", draft.rsplit('-').next().unwrap()), draft] {
         fs::remove_file(cluster.mount_point(None).join(name)).unwrap();
