@@ -44,3 +44,6 @@ A late write therefore lands in a pair that no later drain uses. A new etcd know
 
 **Cost.** etcd has one more key for each linked clone. A drain that changes the copy makes two changes in etcd, each with its notice (R35), and five flushed writes. That was not timed. While etcd is full, it warns and makes no copy.
 The format has changed: the file grows by another pair, mostly a hole, whenever a copy is interrupted, fails or overlaps another, and after a recovery. It never shrinks, and a full array has no room for a new pair. A file with one pair is as before.
+
+**If the disk goes back meanwhile.** A drain that was held up past a reopen, and then killed, left a map with blocks that the disk had given up, and `--volume-only` made zeros of those. A reopen that finds the last pair claimed now makes a new one,
+unless the array is full. `known_issues/killed-drain-lists-given-up-blocks` shows it.

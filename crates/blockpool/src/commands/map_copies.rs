@@ -66,7 +66,14 @@ impl Operator {
     pub(super) async fn unlist_leftovers(&self, disk: &Record, listed: &BlockMap) -> Result<()> {
         let mut copied = BlockMap::default();
         list_copied_blocks(&mut copied, &self.array.read_map_copy(&disk.volume).await?, disk.blocks());
-        if copied.runs().all(|run| listed.contains_all(&run)) { Ok(()) } else { self.copy_block_map(disk).await }
+        if copied.runs().any(|run| !listed.contains_all(&run)) {
+            return self.copy_block_map(disk).await;
+        }
+        // A drain that is held up may yet write such a map. A full array has no room for the pair that would hide it.
+        if self.etcd.is_map_pair_claimed(disk.id).await? {
+            _ = self.copy_block_map(disk).await;
+        }
+        Ok(())
     }
 
     /// The map is read once the pair is claimed and the file has room for it. So it covers every drain that has used that

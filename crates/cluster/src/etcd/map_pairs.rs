@@ -46,6 +46,11 @@ impl Etcd {
         Ok(None)
     }
 
+    pub async fn is_map_pair_claimed(&self, disk: DiskId) -> Result<bool, EtcdError> {
+        let found = self.read(vec![get(&keys::map_pair(disk))]).await?;
+        Ok(found.first(0).map(decode::<LastPair>).transpose()?.is_some_and(|last| last.is_claimed))
+    }
+
     /// Call only if no write to the pair can still land.
     pub async fn give_back_map_pair(
         &self,

@@ -281,6 +281,7 @@ scripts! {
     older_drain_replaces_map_copy, [], Fixed;
     killed_drain_leaves_older_map_copy, [], Fixed;
     killed_drains_leave_older_map_copies, [], Fixed;
+    killed_drain_lists_given_up_blocks, [], Fixed;
     map_copy_grows_only_when_claimed, [], Fixed;
     lun_trim_stalls_writes, [LoopDevices], Open("a write has waited for");
     blind_reopen_drops_posted_mark, [Fuse], Fixed;
