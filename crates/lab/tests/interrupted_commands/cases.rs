@@ -239,7 +239,8 @@ fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
     (batch.start..).zip(&batch.blocks).try_for_each(|(position, block)| write(layout.address(position), &block[..]))?;
     let Chain { ring, listed, .. } = read_chain(layout, disk_blocks, read)?;
     write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
-    write(layout.address(batch.start), &[0; BLOCK_BYTES])?;
+    // A header that is lost alone would be rebuilt.
+    (batch.start..batch.end.position).try_for_each(|position| write(layout.address(position), &[0; BLOCK_BYTES]))?;
     bring_damage_to_light(site, name, &half_written(name)[..BLOCK_BYTES])
 }
 
