@@ -27,3 +27,6 @@ The daemon closes the connections that have hung up before it passes a first wri
 
 **What is left.** Guests that share a relay pass for one client. The host then sees exactly what it sees of one guest with two connections, whose second must write without etcd (P44). Only etcd can warn the ghost's host, so
 no fix keeps both promises. A count for every first write would keep P16, and bring back [the wait for etcd](first-write-waits-for-etcd.md). `no_ghost_write_lands_while_the_first_writer_…` is expected to fail.
+
+**What was tried.** [Each connection of a possible relay was made a client of its own](relayed-ghost-overwrites.md#what-was-tried). The log then gets the case of `no_ghost_write_lands_on_another_client_…`, which passes, though this scene was not
+played through the daemon. But with etcd down, a guest with two connections got an error in `first-write-waits-for-etcd` (P44), so it was taken out again. The narrower fix there can't help, since both guests connect before either writes.

@@ -28,5 +28,30 @@ No fix can keep both P16 and P17 there. Take one process with connections A and 
 The host gets the same bytes from the same process at the same times. A server can't ask an NBD client anything, and the relay reads whatever it is sent. So the host does the same in both cases.
 It could close A in both, as over TCP. But a guest that spreads its writes over its connections would then lose one at each turn, which ends multi-conn for disks. A relay's forks look like the jobs of fio in the same way.
 
-The proof takes the host to know nothing of the process. It now [knows some programs to be no relays](second-program-closes-the-first.md), so there is a fix to try: offer multi-conn only to those, and treat each connection
-of any other as a client, as over TCP. That would end multi-conn for libnbd's other users, the kernel's client and every process that the daemon can't see. It has not been built.
+The proof takes the host to know nothing of the process. It now [knows some programs to be no relays](second-program-closes-the-first.md), but the proof still holds for all others.
+
+## What was tried
+
+Two fixes were built, and taken out again. With each, `shared-relay-overwrites` passed. Both changed which connections `Clients::add` takes for one client's.
+
+**Multi-conn only for known programs.** No other process was offered it, and each of its connections was a client of its own. That also stopped a held write that was the dead VM's first.
+But a program such as libnbd's Python shell then loses a connection as soon as it writes through two:
+
+| Test | How it failed | Promise |
+|---|---|---|
+| `nbd_features::many_requests_in_flight_on_several_connections_…` | A connection was closed amid its writes | P17, P18 |
+| `nbd_features::every_host_lists_every_export_with_its_features` | `nbdinfo` was not offered multi-conn | P17 |
+| `first-write-waits-for-etcd`, `newcomer-stops-second-connection` | With etcd down, a write of a guest with two connections got ENOTCONN | P18, P44 |
+| `first-write-cuts-off-shutdown` | 160 KiB that were sent before `nbd_shutdown` were missing | R10 |
+| `relay-overwrites-earlier-connection`, `twice-restarted-relay-overwrites`, `relay-behind-goodbye-overwrites` | A connection was closed, so they couldn't set their scenes | |
+
+Those clients don't look at the flag, and one that does would keep to one connection. So this fix is sound, but only by withdrawing P17's several connections from all but a few programs.
+The tests of `nbdcopy` and `fio`, and the scripts of programs that write side by side, still passed.
+
+**A client of its own only for a connection that comes after a write.** Multi-conn stayed on offer, and connections that were opened before their process's first write stayed one client. The first five tests of the table passed,
+and so did `relay-overwrites-earlier-connection`. The last two failed as before. It is worse than the first fix in two ways:
+
+- It cures only the script. Without the old VM's first `pwrite`, so that the relay holds its first write, all 4,096 bytes were overwritten again.
+- It closes a client that keeps to the flags. One that wrote, opened a second connection, wrote there and then wrote through the first got ECONNRESET (P17, P18).
+
+No fix is left to try that keeps both promises. What remains is the choice between them, and the first fix is the way to choose P16.
