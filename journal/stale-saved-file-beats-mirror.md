@@ -8,8 +8,10 @@ A review suspected it, and a tester of the recovery reproduced it.
 
 **Cause.** `Saver::run` ignores a failed removal and never repeats it, and the file still counts, since its stop is the one that is ended. `saved::choose` puts an owner's log after all mirrors of its epoch, whatever their `last`.
 
-**Fix** (R27). If the mirrors of the owner's epoch, from a whole one on, reach beyond its log, they are chosen, as they would be after its crash.
+**Fix** (R27). A daemon answers that it has etcd before it takes clients again. While that answer stands, the mirrors that reach beyond its saved log are merged with it.
 
-**Cost.** A write that the owner had sent to its peers and not yet answered is now kept by `recover`, as it is by a failover.
+**A first form** chose such mirrors in the place of any owner's log. That [lost an acknowledged write](holed-mirror-beats-owner.md), and failed seeds 2489, 6916 and 7276 of the simulator.
 
-**Test.** `known_issues/stale-saved-file-beats-mirror`, and `an_owners_log_counts_unless_…` in `log/src/safety/saved`.
+**Cost.** One more listing in `recover`.
+
+**Test.** `known_issues/stale-saved-file-beats-mirror`, and `an_outdated_owners_log_counts_…` in `log/src/safety/saved`.

@@ -5,11 +5,11 @@ use crate::saved_files::{Index, Kind, SavedFile, UNKNOWN};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::DiskManifest;
 use blockpool_array::{Array, has_successor_in};
-use blockpool_block::{BLOCK_BYTES, Block, BlockRange, Volume};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Volume};
 use blockpool_cluster::etcd::may_have_name;
 use blockpool_log::Version;
 use blockpool_log::redo::BlockMap;
-use blockpool_log::saved::{Content, Head, choose, pages};
+use blockpool_log::saved::{Choice, Content, Head, Seen, choose_beyond, pages};
 use futures::{TryStreamExt, stream};
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -65,6 +65,12 @@ pub fn pending(folder: &Path, disk: &DiskManifest, chain_end: Version) -> Result
     Ok(unlogged.map(|(range, _, block)| (range, block)).collect())
 }
 
+/// A folder doesn't show whether a daemon that had saved its logs for `blockpool recover` has gone on.
+fn choose_from(seen: &[Seen], offers: &[((Head, Option<BlockAddr>), &SavedFile)]) -> Choice {
+    let heads = Vec::from_iter(offers.iter().map(|((head, _), _)| *head));
+    choose_beyond(seen, &heads, |number| matches!(offers[number].1.kind, Kind::Host { .. }))
+}
+
 /// The disk's log as `blockpool recover` would choose it, and one of its files, if it has a write after `known`. A file
 /// without its notice will do here, since it has a state that the disk once had.
 fn merge_daemons_logs<'a>(
@@ -90,16 +96,17 @@ fn merge_daemons_logs<'a>(
     ensure!(disk.id.0 != 0, "{}, and only a manifest can show that it is this one; {TO_DO_WITHOUT}", what(newest));
     offers.retain(|(_, file)| file.cluster == newest.cluster);
     let seen = Vec::from_iter(seen.into_iter().filter(|(cluster, _)| *cluster == newest.cluster).map(|it| it.1));
-    // An owner may have gone back to work since it saved its log, which would then be chosen over newer mirrors.
+    // An owner may have gone back to work since it saved its log, which must not hide a gap before newer mirrors.
     let heads = Vec::from_iter(offers.iter().map(|((head, _), _)| *head));
+    let has_whole_mirrors = choose_from(&seen, &offers).logs.len() > 1;
     offers.retain(|((head, _), file)| {
         let is_newer = |other: &Head| other.epoch == head.epoch && other.last > head.last.max(Some(head.watermark));
-        !(matches!(file.kind, Kind::Host { .. }) && head.mirror.is_none() && heads.iter().any(is_newer))
+        let is_old = matches!(file.kind, Kind::Host { .. }) && head.mirror.is_none() && heads.iter().any(is_newer);
+        has_whole_mirrors || !is_old
     });
     let mut damaged = Vec::new();
     'choice: loop {
-        let (choice, mut logs) =
-            (choose(&seen, &Vec::from_iter(offers.iter().map(|((head, _), _)| *head))), Vec::new());
+        let (choice, mut logs) = (choose_from(&seen, &offers), Vec::new());
         for number in choice.logs {
             let ((_, Some(start)), SavedFile { volume, .. }) = offers[number] else { continue };
             let Some(log) = read(folder, volume, pages::Reader::new(volume, start)) else {

@@ -238,6 +238,7 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    holed_mirror_beats_owner, [Namespaces], Fixed;
     posted_disk_waits_for_redo_log, [Fuse], Open("only the redo log failing: hung");
     stale_saved_file_beats_mirror, [Root], Fixed;
     held_drain_lists_given_up_blocks, [], Fixed;

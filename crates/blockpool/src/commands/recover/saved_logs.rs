@@ -6,12 +6,12 @@ use crate::parting_logs;
 use crate::saved_files::{Kind, SavedFile, UNKNOWN};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{DiskManifest, Manifest};
-use blockpool_array::notices::{Notices, Request};
+use blockpool_array::notices::{Answer, Notices, Request};
 use blockpool_array::{Array, Mishap};
-use blockpool_block::{BlockAddr, ClusterId, DiskId, Incarnation};
+use blockpool_block::{BlockAddr, ClusterId, DiskId, Incarnation, VolumeId};
 use blockpool_cluster::etcd::Rebuild;
 use blockpool_log::Record;
-use blockpool_log::saved::{Content, Head, Seen, choose};
+use blockpool_log::saved::{Content, Head, Seen, choose_beyond};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,6 +39,8 @@ struct Offers<'a> {
     seen: Vec<Seen>,
     heads: Vec<Head>,
     places: Vec<(&'a SavedFile, Option<BlockAddr>)>,
+    /// The files of daemons that have gone back to work since, and have not saved their logs again.
+    outdated: Vec<VolumeId>,
     /// What earlier runs have made of the same files.
     earlier: Vec<&'a SavedFile>,
     /// The daemons' files in which this disk's log is damaged.
@@ -56,6 +58,11 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
     // So none of those files is a later run's.
     rebuild.confirm().await?;
 
+    let mut went_on = BTreeSet::new();
+    for &stop in &ended {
+        let answers = notices.answers(Request::Stop(stop)).await?.into_iter();
+        went_on.extend(answers.filter(|(_, answer)| *answer == Answer::HasEtcd).map(|(host, _)| (stop, host)));
+    }
     let (mut by_disk, mut sound, mut merged) = (BTreeMap::<DiskId, Offers>::new(), BTreeMap::new(), Merged::default());
     for file in &files {
         match file.kind {
@@ -68,7 +75,9 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
                     merged.has_damage |= file.is_finished(array).await?;
                     continue;
                 };
+                let mut is_outdated = false;
                 if let Kind::Host { stop } = file.kind {
+                    is_outdated = went_on.contains(&(stop, index.host.clone()));
                     sound.insert(file.volume.id, (stop, index.host));
                 }
                 merged.replicas = Some(index.replicas.min(merged.replicas.unwrap_or(usize::MAX)));
@@ -79,6 +88,7 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
                     let place = offers.heads.partition_point(|other| other.last <= head.last);
                     offers.heads.insert(place, head);
                     offers.places.insert(place, (file, start));
+                    offers.outdated.extend(is_outdated.then_some(file.volume.id));
                 }
             }
         }
@@ -163,7 +173,8 @@ impl Offers<'_> {
     /// A damaged log counts as that of a host that is gone.
     async fn merge(&mut self, array: &Array) -> Result<Content> {
         'choice: loop {
-            let (choice, mut logs) = (choose(&self.seen, &self.heads), Vec::new());
+            let is_outdated = |number: usize| self.outdated.contains(&self.places[number].0.volume.id);
+            let (choice, mut logs) = (choose_beyond(&self.seen, &self.heads, is_outdated), Vec::new());
             for &number in &choice.logs {
                 let (file, Some(start)) = self.places[number] else { continue };
                 let Some(log) = file.log_at(array, start).await.with_context(|| file.unreadable())? else {

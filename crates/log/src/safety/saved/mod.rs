@@ -118,18 +118,23 @@ impl Content {
 /// Takes the newest whole log, and the mirrors that follow it without a gap. Both arguments are of one disk.
 ///
 /// An older log adds no acknowledged write. But it may have an unanswered one, which a read has since shown to be gone.
-///
-/// An owner may have gone on after it saved its log. If its mirrors reach further, they count as they would after its crash.
 pub fn choose(seen: &[Seen], heads: &[Head]) -> Choice {
-    let choice = choose_among(seen, heads, |_| true);
-    let Some(own) = choice.logs.first().map(|number| heads[*number]).filter(|head| head.mirror.is_none()) else {
-        return choice;
-    };
+    choose_among(seen, heads, |_| true)
+}
+
+/// The same where `may_be_outdated` says, by its place, that an owner may have gone on after it saved that log.
+///
+/// Mirrors that reach further then count too. They never replace it, since a mirror that is no longer used may have a later
+/// write and lack one that has been acknowledged since. Otherwise they would add only writes that were never answered.
+pub fn choose_beyond(seen: &[Seen], heads: &[Head], may_be_outdated: impl Fn(usize) -> bool) -> Choice {
+    let choice = choose(seen, heads);
+    let outdated = choice.logs.first().filter(|number| may_be_outdated(**number));
+    let Some(own) = outdated.map(|number| heads[*number]).filter(|head| head.mirror.is_none()) else { return choice };
     let mirrors = choose_among(seen, heads, |head| head.mirror.is_some() && head.epoch == own.epoch);
     let end = own.last.max(Some(own.watermark));
     let goes_further = |number: &usize| heads[*number].last.filter(|last| last.epoch == own.epoch) > end;
     if mirrors.logs.iter().any(goes_further) {
-        Choice { has_gap: choice.has_gap || mirrors.has_gap, ..mirrors }
+        Choice { logs: [choice.logs, mirrors.logs].concat(), has_gap: choice.has_gap || mirrors.has_gap }
     } else {
         choice
     }
@@ -181,13 +186,15 @@ mod tests {
     }
 
     #[test]
-    fn an_owners_log_counts_unless_whole_mirrors_reach_further() {
+    fn an_outdated_owners_log_counts_with_whole_mirrors_that_reach_further() {
         let further = |mirror| Head { last: Some(Version { epoch: Epoch(1), sequence: 10 }), ..head(1, Some(mirror)) };
         let (own, whole) = (head(1, None), head(1, Some((1, None, true))));
-        assert_eq!(choose(&[], &[own, whole]).logs, [0]);
-        assert_eq!(choose(&[], &[own, further((1, None, true))]).logs, [1]);
-        assert_eq!(choose(&[], &[own, whole, further((2, Some(1), false))]).logs, [1, 2]);
-        assert_eq!(choose(&[], &[own, further((2, Some(1), false))]).logs, [0]);
+        let beyond = |heads: &[Head]| choose_beyond(&[], heads, |_| true).logs;
+        assert_eq!(beyond(&[own, whole]), [0]);
+        assert_eq!(beyond(&[own, further((1, None, true))]), [0, 1]);
+        assert_eq!(beyond(&[own, whole, further((2, Some(1), false))]), [0, 1, 2]);
+        assert_eq!(beyond(&[own, further((2, Some(1), false))]), [0]);
+        assert_eq!(choose_beyond(&[], &[own, further((1, None, true))], |_| false).logs, [0]);
     }
 
     #[test]
