@@ -91,3 +91,6 @@ The lease ends 2.3 to 2.9 s after the death. Up to a second of each figure is th
 
 A test without namespaces printed a line that the test runner hides, and passed. `Ability` now writes past the runner,
 and fails with `CI=true`. `torture` asks it too, and its tests check that the report says `cuts`.
+
+**Three runs of seed 253942969 on NFS 4.2, at fef1b8e,** on a busy machine, showed no wrong byte. With the debug profile and 4 cores, etcd starved for three minutes, and `Recovers` broke.
+With `--slowdown 100` the guests' patience outgrew the checker's. With the release profile, 6 cores and `--slowdown 25 --seconds 30` it passed to its end, with 8 faults, the loss of etcd and four power cuts.

@@ -17,15 +17,12 @@ the witness over [until a note is without it](waiver-outlives-its-block.md). The
 
 **Cause.** It judged only by how many witnesses were right.
 
-**Fix** (R34). Reopen tries each bit of a wrong witness against its hash. If one bit explains each, that is rot, and it gives up only the block for which the disk waits. Another run gives up the next.
-
-**Test.** `known_issues/bad-bits-cost-the-log`.
-
-**Cost.** Up to 32,768 hashes for each wrong witness, in the command, until one isn't explained. A rollback that changes only one bit of each witness that shows it now passes for rot. The reopen's line says that the volume may be an old copy.
+**Tried, and undone.** Reopen tried each bit of a wrong witness against its hash, and took the volume for rotten if one bit explained each. That cured the script. But a guest's bitmap changes in the same way,
+so [an old redo log was applied over durably flushed writes](bitmap-passes-old-redo-log.md), while reopen said that they were kept.
 
 ## What is left
 
-If such a witness has more than one bad bit, reopen gives up all that is not on the volume (`rotten-sectors-cost-the-log`, which is expected to fail). It can't simply keep the chain instead. Take a power cut, witnesses A and B, and a chain that has a write to C.
+Reopen then gives up all that is not on the volume (`bad-bits-cost-the-log`, which is expected to fail). It can't simply keep the chain instead. Take a power cut, witnesses A and B, and a chain that has a write to C.
 
 1. In one history A and B have rotted, and the chain has the newest version of C.
 2. In another the guest went on to write that very content to A and B, and to write C again. All that was applied, and then the redo log went back to a copy that is no older than the record's mark.

@@ -18,6 +18,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | What | How it showed |
 |---|---|
 | A drain of a disk that keeps moving took minutes on a starved machine | In `torture --seconds 30 --faults 8 --seed 5 --backend files`, at a load average of 300, the drains after an absence took about four minutes in all, in two runs of two. One drain of over about two minutes fails the torture. [The likely cause](draining-moving-disks.md#on-a-starved-machine) is from reading |
+| A reopen's first line misleads for a LUN that was only held back | It says that the redo log ends before writes that are known to have been logged. The second reopen, by name, loses nothing |
 | A daemon of 64 MiB may still reach 113 MiB under [a flood of half certificates](half-certificates-outgrow-memory.md) | The highest of 18 runs was 111, but another test had a higher peak before its flood |
 | An owner of 32 MiB peaked at 103 to 109 MiB, where P55 allows 96 | Beside about 6,000 hang-ups amid reads and partial writes, while the image, the volume and the redo log hung in turn. Before [the limits on abandoned reads](forwarded-reads-outgrow-memory.md) it was 278. The search for its cause found two ways past the limit: [forwarded reads of several disks](forwarded-reads-add-up.md) and [reads of a large image](abandoned-image-requests-add-up.md), which are both fixed. Neither is known to be the one that was seen. One clone under 18,000 such hang-ups reached 89 MiB before that fix, and 78 after it |
 | `recover` once refused with "can't log or save" on a sound array | Probably a leaving daemon ended between its two questions. A second run lost nothing |

@@ -42,8 +42,7 @@ scripts! {
     old_volume_passes, [], Fixed;
     bytes_past_the_end_stop_disk, [], Fixed;
     rotten_witness_costs_the_log, [], Fixed;
-    bad_bits_cost_the_log, [], Fixed;
-    rotten_sectors_cost_the_log, [], Open("that are lost: [1-9]");
+    bad_bits_cost_the_log, [], Open("that are lost: [1-9]");
     read_error_costs_the_log, [], Fixed;
     rollback_taken_for_rot, [], Fixed;
     waiver_outlives_its_block, [], Fixed;
@@ -238,6 +237,7 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    bitmap_passes_old_redo_log, [], Fixed;
     holed_mirror_beats_owner, [Namespaces], Fixed;
     posted_disk_waits_for_redo_log, [Fuse], Open("only the redo log failing: hung");
     stale_saved_file_beats_mirror, [Root], Fixed;

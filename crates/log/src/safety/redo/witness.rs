@@ -54,17 +54,6 @@ impl Witness {
         *self == Witness::new(self.addr, block.fingerprint()) || are_checks_off() || planted!(WitnessIgnored)
     }
 
-    /// Whether the block is the witness with one bad bit. That takes up to a hash for each bit.
-    pub fn is_one_bit_from(&self, block: &Block) -> bool {
-        let mut bytes = **block;
-        (0..8 * bytes.len()).any(|bit| {
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            let mended = Witness::new(self.addr, Fingerprint::of(&bytes));
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            mended == *self
-        })
-    }
-
     /// An old volume is likely to have zeros too, so such a witness says little.
     pub fn is_zeros(&self) -> bool {
         *self == Witness::new(self.addr, Fingerprint::ZERO)
