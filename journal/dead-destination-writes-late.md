@@ -43,14 +43,14 @@ acknowledgement's 40 to 200 ms. With structured replies, the reply that they beg
 **Cause.** A relay's kernel acknowledges for a dead client. The host drops the writes if the relay's hang-up has arrived by then, but that too can be stuck behind data. NBD has no request that a server can
 make of a client, so until it hangs up, such a relay sends exactly what it would for a live client. So the host must treat a live destination behind a relay, or one that may be, as it treats the dead one.
 
-**An attempt.** The one thing that a relay can't do for a dead client is to reconnect and send the write again. So a TCP connection whose handshake named another host was closed once it had been counted. Its next handshake follows that count, so
+**An attempt.** A relay that only passes bytes on can't reconnect for a dead client and send the write again, though [`qemu-nbd` can](reconnecting-relay-overwrites.md). So a TCP connection whose handshake named another host was closed once it had been counted. Its next handshake follows that count, so
 the source can then write only by a later count, which closes the destination. That cured `relayed-destination-writes-late`. But it fails the first write of every client over TCP that doesn't reconnect, such as qemu-img, whenever the disk
 was last written elsewhere, and `first-writes-over-tcp` failed. It was undone. For a relay at the Unix socket it would have to close every client after every move.
 
 **A second attempt, as a prototype.** A TCP connection was closed at the answer to its empty write, but only if the disk had been written since its handshake. A file that all of a lab's daemons shared
 stood in for the owner's latest version. That cured `relayed-destination-writes-late`, and the 13 other scripts that were run, all over TCP, ended as they do without it, `first-writes-over-tcp` among them. It was not kept, since real hosts share no such file.
 
-**Fix** (R10). The same without the file. Only the host that the record names as last counted can take writes without a new count. It keeps a tally of its clients' writes to each disk, and `AskWriteCount` asks for that:
+**Fix** (R10). The same without the file. [Outside a takeover](handshake-amid-takeover.md), only the host that the record names as last counted can take writes without a new count. It keeps a tally of its clients' writes to each disk, and `AskWriteCount` asks for that:
 once before a TCP handshake ends, since the client may write and die at any time after that, and again when the empty write has been answered. Unless the two outcomes are equal, the connection is closed.
 
 | At the handshake | After the empty write | The connection |
@@ -71,7 +71,7 @@ A TCP handshake, and the first write, each wait for a round trip to the last wri
 ## What is left
 
 Over TCP, a source's host that goes on serving it, and that the destination's host can't hear at either time, passes for a dead one. To close the connection then too would fail the first write after every failover
-for a client that doesn't reconnect. The source's host is also not asked if, at the handshake, another host has been counted and has yet to seal it. Neither has a test.
+for a client that doesn't reconnect. That has [its own page](silent-source-is-overwritten.md), and so have [a relay that reconnects](reconnecting-relay-overwrites.md) and [a source on the same host](relayed-destination-on-one-host.md).
 
 **At the Unix socket no fix spares a live client.** In `only_a_write_moves_a_disk_that_is_in_use`, a destination connects, the source writes, and the destination's first write must succeed on that connection. A relay
 that holds a dead destination's write sends the same bytes, in the same order with the source's. The host can only close both or serve both, so a fix there would fail every client that is migrated and doesn't reconnect.

@@ -16,7 +16,7 @@
 
 **Cause.** It looks like a VM that reconnects and then hangs up.
 
-**Fix** (R28). The rule for a parent now holds for every process that is not [known to be no relay](second-program-closes-the-first.md). [Refusing the plain name to everyone](relayed-vm-outlives-reopen.md) had closed it too, and was undone.
+**Fix** (R28). The rule for a parent now holds for every process that is neither an emulator nor [known to be no relay](second-program-closes-the-first.md). [Refusing the plain name to everyone](relayed-vm-outlives-reopen.md) had closed it too, and was undone.
 
 **Test.** `probe-passes-for-the-vm`.
 

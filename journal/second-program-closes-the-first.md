@@ -8,7 +8,7 @@
 
 **Why that fix stays.** The bug that it ends overwrote acknowledged writes.
 
-**Fix** (R10). Some programs are known to send only their own writes: QEMU's emulators, `qemu-io`, `qemu-img`, `nbdcopy` and `fio`. The daemon tells them by the name of the process at the Unix socket. Their death shows
+**Fix** (R10). Some programs are known to send only their own writes: `qemu-io`, `qemu-img`, `nbdcopy` and `fio`. The daemon tells them by the name of the process at the Unix socket. Their death shows
 at once, so another writer no longer closes them. It only suspends them: their next write goes the way of a first one, which closes the connections that have hung up and displaces those that may be relays.
 Between two such programs there are no turns, and nobody waits for one that is behind.
 
@@ -16,7 +16,7 @@ Letting them write side by side without that step was rejected. A dead one's wri
 
 **Test.** `known_issues/second-program-closes-the-first` and `parallel-programs-fail`. In `daemon/clients/tests.rs`, `programs_that_are_no_relays_…`, `a_resumed_program_drops_…` and `a_program_that_is_no_relay_…`.
 
-**Cost.** Each change of writer takes a few passes over the host's connections, which was not timed. A relay that runs under one of those names is trusted, and so is an emulator that exports its own disk, as the target of a storage migration does.
+**Cost.** Each change of writer takes a few passes over the host's connections, which was not timed. A relay that runs under one of those names is trusted. Emulators were on the list at first, but [they can be relays](exporting-emulator-overwrites.md).
 
 ## What is left
 

@@ -188,14 +188,19 @@ impl Exports for Handshakes {
         self.catalog.list_after(last).await
     }
 
-    /// The last writer is asked before the handshake ends, since the client may write and die at any time after that (R10).
+    /// The last writers are asked before the handshake ends, since the client may write and die at any time after that (R10).
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
         let (info, mut opened) = self.catalog.open(name).await?;
         if let Export::Disk(disk) = &opened.export
-            && let Some(host) = disk.record.first_writes.last_host.filter(|_| !self.catalog.is_local)
+            && !self.catalog.is_local
         {
-            let write_count = self.mailbox.ask(|asker| Event::WriteCount(host, disk.record.id, asker)).await.flatten();
-            opened.last_writer = Some(LastWriter { host, write_count });
+            let (record, counted) = (&disk.record, disk.record.first_writes.last_host);
+            // A former owner goes on committing until the takeover has sealed it.
+            let unsealed = record.writer.map(|it| it.host).filter(|it| record.is_recovering() && Some(*it) != counted);
+            for host in counted.into_iter().chain(unsealed) {
+                let write_count = self.mailbox.ask(|asker| Event::WriteCount(host, record.id, asker)).await.flatten();
+                opened.last_writers.push(LastWriter { host, write_count });
+            }
         }
         Ok((info, opened))
     }

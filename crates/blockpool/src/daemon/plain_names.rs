@@ -20,8 +20,10 @@ const PRUNE_EVERY: Duration = Duration::from_secs(60);
 /// `PF_FORKNOEXEC` among a process's flags.
 const IS_FORK: u64 = 0x40;
 /// Programs whose writes are their own, so that none outlives its sender unseen. Any other may be a relay, as `qemu-nbd` is.
-const END_CLIENTS: [&str; 6] = ["qemu-kvm", "kvm", "qemu-io", "qemu-img", "nbdcopy", "fio"];
-/// An emulator's name goes on with its architecture.
+const END_CLIENTS: [&str; 4] = ["qemu-io", "qemu-img", "nbdcopy", "fio"];
+/// An emulator may export its disk, so it may be a relay. Its clients get no connections of their own, though.
+const EMULATORS: [&str; 2] = ["qemu-kvm", "kvm"];
+/// The other emulators' names go on with their architectures.
 const EMULATOR_PREFIX: &str = "qemu-system-";
 
 /// A client's process. Its start tells it from a later one with the same number.
@@ -31,6 +33,8 @@ pub struct Process {
     start_ticks: u64,
     /// Its program is known not to be a relay (R10).
     pub is_end_client: bool,
+    /// Its program is known to connect only for itself, so a new connection takes the place of a lost one (R28).
+    connects_for_itself: bool,
 }
 
 /// What proc_pid_stat(5) says of a process.
@@ -55,11 +59,11 @@ impl Process {
 #[cfg(test)]
 impl Process {
     pub fn numbered(pid: i32) -> Process {
-        Process { pid, start_ticks: 0, is_end_client: false }
+        Process { pid, start_ticks: 0, is_end_client: false, connects_for_itself: false }
     }
 
     pub fn end_client(pid: i32) -> Process {
-        Process { is_end_client: true, ..Process::numbered(pid) }
+        Process { is_end_client: true, connects_for_itself: true, ..Process::numbered(pid) }
     }
 }
 
@@ -70,8 +74,10 @@ impl Stat {
         let stat = String::from_utf8_lossy(&stat);
         let (program, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
         let field = |number: usize| rest.split_whitespace().nth(number - 3)?.parse::<u64>().ok();
-        let is_end_client = END_CLIENTS.contains(&program) || program.starts_with(EMULATOR_PREFIX);
-        let (process, parent) = (Process { pid, start_ticks: field(22)?, is_end_client }, field(4)?.try_into().ok()?);
+        let is_end_client = END_CLIENTS.contains(&program);
+        let connects_for_itself = is_end_client || EMULATORS.contains(&program) || program.starts_with(EMULATOR_PREFIX);
+        let process = Process { pid, start_ticks: field(22)?, is_end_client, connects_for_itself };
+        let parent = field(4)?.try_into().ok()?;
         Some(Stat { process, program: program.into(), parent, is_fork: field(9)? & IS_FORK != 0 })
     }
 }
@@ -181,7 +187,7 @@ impl Files {
         let Some(pinned) = pinned else { return Ok(None) };
         let open = self.connections.get(&file).copied().unwrap_or(0);
         let replaces_lost =
-            had.is_some() && process.is_end_client && !is_parent && open <= written.matches('+').count();
+            had.is_some() && process.connects_for_itself && !is_parent && open <= written.matches('+').count();
         if had.is_none() {
             self.prune();
             fs::create_dir_all(own_folder)?;

@@ -140,6 +140,13 @@ scripts! {
     relayed_destination_writes_late, [], Fixed;
     unix_relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
     live_tcp_destination_goes_on, [], Fixed;
+    relayed_destination_on_one_host, [], Fixed;
+    tcp_source_on_one_host, [], Open("has overwritten: [1-9]");
+    handshake_amid_takeover, [], Fixed;
+    silent_source_is_overwritten, [], Open("has overwritten: [1-9]");
+    reconnecting_relay_overwrites, [], Open("has overwritten: [1-9]");
+    exporting_emulator_overwrites, [Qemu], Fixed;
+    newcomer_stops_displaced_vm, [], Fixed;
     goodbye_write_lands_late, [], Fixed;
     tcp_goodbye_write_lands_late, [], Fixed;
     relayed_ghost_overwrites, [], Fixed;

@@ -69,10 +69,10 @@ pub struct Connection {
     pub is_beside_writer: bool,
     /// At its handshake, another host owned its disk or had been the last to be counted (R10).
     follows_another_host: bool,
-    /// Until that host has said that it has had no write since the handshake.
-    pub last_writer: Option<LastWriter>,
+    /// Those that have yet to say that they have had no write since the handshake. The last is asked first.
+    pub last_writers: Vec<LastWriter>,
     has_asked_last_writer: bool,
-    /// It has begun to write, and no other client has displaced it since.
+    /// It has begun to write, and has not been superseded.
     pub is_writer: bool,
     /// It may write, and has yet to displace the other clients at the Unix socket.
     pub is_displacing: bool,
@@ -131,7 +131,7 @@ impl Connection {
             has_rival: false,
             is_beside_writer: false,
             follows_another_host: writing_hosts.any(|host| host != me),
-            last_writer: None,
+            last_writers: Vec::new(),
             has_asked_last_writer: false,
             is_writer: false,
             is_displacing: false,
@@ -330,7 +330,7 @@ impl Connection {
         let Some(socket) = self.socket.as_ref().filter(|_| self.transmission.needs_sign_of_life()) else {
             return Ok(());
         };
-        if let Some((LastWriter { host, .. }, disk)) = self.last_writer.zip(self.disk) {
+        if let Some((LastWriter { host, .. }, disk)) = self.last_writers.last().copied().zip(self.disk) {
             if !std::mem::replace(&mut self.has_asked_last_writer, true) {
                 shared.inputs.push_back(Input::AskWriteCount { tag: self.transmission.id.0, host, disk });
             }
@@ -362,10 +362,12 @@ impl Connection {
         Ok(())
     }
 
-    /// A relay's kernel shows life for a dead client too, so that is not enough if a source may have been resumed. Only a
-    /// live client can reconnect. This one has been counted, so its next connection is not closed for the same reason (R10).
+    /// A relay's kernel shows life for a dead client too, so that is not enough if a source may have been resumed. This
+    /// client has been counted, so its next connection is not closed for the same reason (R10). A relay must therefore not
+    /// reconnect by itself (journal/reconnecting-relay-overwrites.md).
     pub fn compare_write_count(&mut self, count: Option<u64>) -> io::Result<()> {
-        if self.last_writer.take().is_some_and(|last| last.write_count != count) {
+        self.has_asked_last_writer = false;
+        if self.last_writers.pop().is_some_and(|last| last.write_count != count) {
             self.transmission.drop_held_writes();
             return Err(io::Error::other(
                 "its disk may have been written through another host since it connected, so it has to reconnect",

@@ -90,7 +90,7 @@ impl Bench {
                 Negotiated { export, info, style },
                 None,
                 self.processes.clone(),
-                self.last_writer,
+                self.last_writer.into_iter().collect(),
                 &mut self.buffers,
             )
             .unwrap();
