@@ -74,6 +74,8 @@ pub struct Connection {
     has_asked_last_writer: bool,
     /// It has begun to write, and has not been superseded.
     pub is_writer: bool,
+    /// Another client has begun to write since its own last write.
+    pub is_displaced: bool,
     /// It may write, and has yet to displace the other clients at the Unix socket.
     pub is_displacing: bool,
     probe: Option<Probe>,
@@ -134,6 +136,7 @@ impl Connection {
             last_writers: Vec::new(),
             has_asked_last_writer: false,
             is_writer: false,
+            is_displaced: false,
             is_displacing: false,
             probe: None,
             is_superseded: false,
@@ -191,7 +194,7 @@ impl Connection {
             self.transmission.hold_writes();
         }
         self.first_write = None;
-        self.is_writer = true;
+        (self.is_writer, self.is_displaced) = (true, false);
         self.transmission.allow_writes();
     }
 
