@@ -76,6 +76,8 @@ for a client that doesn't reconnect. That has [its own page](silent-source-is-ov
 **At the Unix socket no fix spares a live client.** In `only_a_write_moves_a_disk_that_is_in_use`, a destination connects, the source writes, and the destination's first write must succeed on that connection. A relay
 that holds a dead destination's write sends the same bytes, in the same order with the source's. The host can only close both or serve both, so a fix there would fail every client that is migrated and doesn't reconnect.
 
-A part could be cured, and that has not been tried: ask for the tally when the first write arrives. That would cover a write that waits for etcd, but not one that is still in the relay.
+**An attempt at a part, as a prototype.** At the Unix socket, the first write of a client that may be a relay was held if another host had been counted last. That host was asked for its tally when the write arrived, and again after the count.
+This cured `unix-relayed-destination-writes-late`, whose write waits for etcd. It can't cover a write that is still in the relay. It was not kept, since it changes every VM's first write after a move or a failover, and the fault tests had not been run with it.
+That write would wait twice for the old host, for up to 10 s each if it is silent, and would close the connection if the old host took a write meanwhile. To finish it, give each question its own tag, since a repeated answer to the first could pass for the second's.
 
 `unix-relayed-destination-writes-late` is expected to fail.
