@@ -28,6 +28,8 @@ pub struct MapCopy {
     pub pairs: u64,
     /// Those of the sound slots in the last pair that has any.
     pub maps: Vec<Vec<u8>>,
+    /// That pair, or the first if there is none.
+    pub pair: u64,
     /// Whether that pair ends the file.
     pub is_last: bool,
 }
@@ -38,7 +40,7 @@ pub fn read(file: &File, disk_bytes: u64) -> io::Result<MapCopy> {
     for pair in (0..pairs).rev() {
         let maps = read_pair(file, disk_bytes, pair)?;
         if !maps.is_empty() {
-            return Ok(MapCopy { pairs, maps, is_last: pair + 1 == pairs });
+            return Ok(MapCopy { pairs, maps, pair, is_last: pair + 1 == pairs });
         }
     }
     Ok(MapCopy { pairs, ..MapCopy::default() })

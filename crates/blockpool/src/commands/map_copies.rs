@@ -58,19 +58,32 @@ impl Operator {
             copy.is_last && copy.maps == [&wanted[..]; map_copy::SLOTS as usize]
                 || copy.pairs == 0 && listed.runs().next().is_none()
         });
-        if is_current { Ok(()) } else { self.copy_block_map(disk).await }
+        let outcome = if is_current { Ok(()) } else { self.copy_block_map(disk).await };
+        if outcome.is_err() {
+            _ = self.copy_block_map_unclaimed(disk).await;
+        }
+        outcome
+    }
+
+    /// A full etcd takes no claim, and a full array has no room for a new pair. This writes one slot of the pair that counts,
+    /// so a later drain's map stays in the other however late the write lands.
+    async fn copy_block_map_unclaimed(&self, disk: &Record) -> Result<()> {
+        let pair = self.array.read_map_copy(&disk.volume).await?.pair;
+        let listed = read_map(&self.array, disk).await?;
+        Ok(self.array.write_map_copy(&disk.volume, map_copy::slots_of(pair).start, listed.to_bytes()).await?)
     }
 
     /// Call before leftovers are taken off a linked clone's volume. If the disk has gone back, its copy may still list them,
     /// and would make zeros of the image's blocks.
     pub(super) async fn unlist_leftovers(&self, disk: &Record, listed: &BlockMap) -> Result<()> {
-        let mut copied = BlockMap::default();
-        list_copied_blocks(&mut copied, &self.array.read_map_copy(&disk.volume).await?, disk.blocks());
+        let (mut copied, copy) = (BlockMap::default(), self.array.read_map_copy(&disk.volume).await?);
+        list_copied_blocks(&mut copied, &copy, disk.blocks());
         if copied.runs().any(|run| !listed.contains_all(&run)) {
             return self.copy_block_map(disk).await;
         }
-        // A drain that is held up may yet write such a map. A full array has no room for the pair that would hide it.
-        if self.etcd.is_map_pair_claimed(disk.id).await? {
+        // A drain that is held up may yet write such a map, also to a pair that etcd has forgotten or that is the last again.
+        // A full array has no room for the pair that would hide it.
+        if copy.pairs > 0 || self.etcd.is_map_pair_claimed(disk.id).await? {
             _ = self.copy_block_map(disk).await;
         }
         Ok(())

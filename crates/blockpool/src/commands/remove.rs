@@ -212,12 +212,13 @@ impl Operator {
     async fn ensure_no_left_out_clone(&self, image: &Image) -> Result<()> {
         let origin_of = |file: File| {
             let mut tail = vec![0; label::LABEL_BYTES];
-            file.read_exact_at(&mut tail, label::offset_in(file.metadata().ok()?.len())?).ok()?;
-            label::decode(&tail)
+            let Some(offset) = label::offset_in(file.metadata()?.len()) else { return Ok(None) };
+            file.read_exact_at(&mut tail, offset).map(|()| label::decode(&tail))
         };
         for (disk, file) in self.left_out_volumes().await? {
+            let origin = origin_of(file).with_context(|| overlays::unreadable(&disk))?;
             ensure!(
-                origin_of(file).is_none_or(|origin| origin.image != image.id),
+                origin.is_none_or(|origin| origin.image != image.id),
                 "{disk} on the array is a linked clone of {} that this cluster doesn't know; restore it as \
                  docs/recovery.md says, or remove that file if it is not wanted",
                 image.volume
@@ -240,8 +241,9 @@ impl Operator {
         }
         if delete_volume {
             self.ensure_in_sight(&name.name).await?;
-            self.ensure_no_left_out_clone(image).await?;
         }
+        // An image that is released and adopted again has another identity than the label names.
+        self.ensure_no_left_out_clone(image).await?;
         self.ensure_no_clients(Kind::Image, &name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume).await? else { return Ok(None) };
         let check_again = async {

@@ -244,6 +244,11 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    recovery_forgets_held_drain, [], Fixed;
+    full_array_skips_map_copy, [LoopDevices], Fixed;
+    full_array_keeps_given_up_blocks, [LoopDevices], Open("never had: [1-9]");
+    overtaken_drain_lists_given_up_blocks, [], Fixed;
+    full_etcd_skips_map_copy, [], Fixed;
     bitmap_passes_old_redo_log, [], Fixed;
     holed_mirror_beats_owner, [Namespaces], Fixed;
     posted_disk_waits_for_redo_log, [Fuse], Open("only the redo log failing: hung");

@@ -72,7 +72,7 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
     let Some(cluster) = on_mount() else { return };
     let image = random_bytes(1, MIB);
     cluster.import("golden", &image);
-    let held = Held::at(&cluster, "disk clone vm --from golden", "create .blockpool/volumes/", 0);
+    let held = Held::at(&cluster, "disk clone vm --from golden", "create .blockpool/bins/", 0);
     assert!(!keys(&cluster, "/blockpool/names/vm").is_empty());
     held.run.signal(Signal::STOP);
     let mut clone = held.resume();
