@@ -5,7 +5,7 @@ use super::filling::fill_draft;
 use super::{Operator, Overlays, notice, overlays};
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
-use blockpool_array::{Mishap, label};
+use blockpool_array::{Mishap, RedoLogName, label};
 use blockpool_block::{DiskId, Image, VolumeId};
 use blockpool_cluster::etcd::{Claimed, Fate, Name, Named};
 use blockpool_log::Revised;
@@ -215,7 +215,7 @@ impl Operator {
             let Some(offset) = label::offset_in(file.metadata()?.len()) else { return Ok(None) };
             file.read_exact_at(&mut tail, offset).map(|()| label::decode(&tail))
         };
-        for (disk, file) in self.left_out_volumes().await? {
+        for (RedoLogName { disk, .. }, file) in self.left_out_volumes().await? {
             let origin = origin_of(file).with_context(|| overlays::unreadable(&disk))?;
             ensure!(
                 origin.is_none_or(|origin| origin.image != image.id),

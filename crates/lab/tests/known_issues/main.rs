@@ -244,6 +244,9 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    import_waits_for_hung_link, [Fuse], Fixed;
+    image_delete_misses_unreadable_clone, [Fuse], Fixed;
+    image_delete_misses_undrained_overlay, [], Fixed;
     recovery_forgets_held_drain, [], Fixed;
     full_array_skips_map_copy, [LoopDevices], Fixed;
     full_array_keeps_given_up_blocks, [LoopDevices], Open("never had: [1-9]");
@@ -251,6 +254,7 @@ scripts! {
     full_etcd_skips_map_copy, [], Fixed;
     bitmap_passes_old_redo_log, [], Fixed;
     holed_mirror_beats_owner, [Namespaces], Fixed;
+    restore_takes_holed_mirror, [Namespaces], Fixed;
     posted_disk_waits_for_redo_log, [Fuse], Open("only the redo log failing: hung");
     stale_saved_file_beats_mirror, [Root], Fixed;
     held_drain_lists_given_up_blocks, [], Fixed;
