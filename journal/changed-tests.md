@@ -3,6 +3,27 @@
 Someone who had made none of the changes read every removed or changed assertion, limit, seed, timing and workload from f928403 to 1d6aa58. Nothing was run for this.
 Paths are under `crates/`. `e2e` is `lab/tests/end_to_end`, and `corners` is `log/tests/corners`.
 
+## Changed after 26d3484
+
+Each was read by a tester who had not written it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two releases in `e2e/linked_clones.rs` | **They failed** at [the rename that now pins a draft](overtaken-command-leaves-a-pin.md), and pass over it | As strict |
+| `a_clone_that_was_paused_across_a_recovery_…` | **It failed** for the same fix, and is held where the file is now made | The same assertions |
+| `a_clone_that_has_lost_its_name_…` | **It failed** for the same fix. It waits for the lease to be broken and the image to be open, and not for the bin | The pause is more exact. It proves nothing if the command starves for a second |
+| `interrupted_commands`, a clone with a damaged chain | **It failed,** since a lone lost header is now rebuilt. The batch's data is lost too | As strict |
+| `a_lost_header_costs_nothing`, `beside_a_lost_note_…` | The last header, and one with its data, must now be rebuilt | Stricter, and as strict |
+| `old-clone-volume-keeps-new-map` | It accepts a refusal that asks for `--volume-only`, and adds rot | As strict on data |
+| The two scripts of killed drains | They no longer reached their kill, and now demand it | Stricter |
+| `a_process_is_forgotten_only_…` | Its process is a known program | The old one pinned the bug |
+| `sim/src/cluster/indexes.rs` | Reads of an index fail and hang for good again | Stricter |
+| `map_copy`, `salvage`, `Bench` and three scripts of clients | New signatures and options | As strict |
+| `small-host-waits-for-fence`, which is new | Its finder's 35 s had become 120 | Weaker, and restored |
+| `half-certificates-outgrow-memory`, which is new | It limits what the flood adds, where its first form limited the peak | **Weaker:** it doesn't check P55's 112 MiB |
+| `handshake-amid-takeover`, which is new | It waits for the swap, and up to 60 s for the takeover | It proves nothing if the source is stopped first |
+| `drain-passes-departed-client`, which is new and expected to fail | The drain has 120 s, and not its finder's 30 | As strict |
+
 ## Changed after 9614435
 
 Each was read by a tester who had not written it.

@@ -2,7 +2,12 @@
 
 Each bug's page has its own costs in availability, formats and protocol. This is the scoreboard with all of them together. None of these figures is from real processes.
 
-## Since 9614435
+## Since 26d3484
+
+No figure of the scoreboard has moved. The model leaves out the commands, TCP handshakes and TLS, where these fixes cost something: see their pages. Hosts have two more messages, a note outlines the last header,
+and a linked clone's file may have several pairs of slots.
+
+## From 9614435 to 26d3484
 
 Two figures moved by more than the scoreboard allows for chance, both of `burst`: its p99 of writes rose from 844 to 1,163 ms, and its p99 wait fell from 2.43 to 1.33 s.
 The model leaves out [the read-back on LUNs](lun-loses-its-cache.md), [the marks in etcd](unawaited-batch-lost-silently.md) and [the waits of first writes](many-connections-wait-minutes.md). The protocol is 14.

@@ -9,6 +9,9 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `policy/takeover_trigger.rs` | A new owner that has no room for the log, and is [no smaller than the peers](small-host-waits-for-fence.md), leaves the writes unlogged until there is room or a fence (P35) |
 | `array/src/map_copy.rs` | The copy is written through the page cache. With pages of 64 KiB, an NFS client might write stale last blocks of the disk back with it |
 | `commands/reopen.rs`, `commands/index.rs` | A reopen's new redo log and an image's index are not [reserved](overtaken-command-leaves-a-pin.md). A command that is paused until the disk or image is deleted, and then killed, may leave that file |
+| `commands/map_copies.rs` | A held drain's map may still count if etcd goes back unnoticed, or is lost while the file goes back too. Two rotten slots bring an older pair back |
+| `daemon/handshakes.rs` | A source's write between a TCP handshake's last reply and `Clients::add` goes unnoticed |
+| `redo/salvage.rs` | If the newest note is lost after the ring was freed, the older one's outline might bring old trims back |
 | `commands/remove.rs`, `saved_files.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged. On a copy of the array without hard links, `disk reopen` may advise removing a sound saved file |
 | `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |

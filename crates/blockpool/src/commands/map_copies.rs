@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use blockpool_array::Array;
 use blockpool_array::map_copy::{self, MapCopy};
 use blockpool_block::DiskId;
+use blockpool_cluster::etcd::WhichPair;
 use blockpool_log::redo::BlockMap;
 use blockpool_log::{Record, Revised};
 use futures::{StreamExt, stream};
@@ -58,7 +59,7 @@ impl Operator {
             copy.is_last && copy.maps == [&wanted[..]; map_copy::SLOTS as usize]
                 || copy.pairs == 0 && listed.runs().next().is_none()
         });
-        let outcome = if is_current { Ok(()) } else { self.copy_block_map(disk).await };
+        let outcome = if is_current { Ok(()) } else { self.copy_block_map(disk, WhichPair::LastIfFree).await };
         if outcome.is_err() {
             _ = self.copy_block_map_unclaimed(disk).await;
         }
@@ -79,22 +80,22 @@ impl Operator {
         let (mut copied, copy) = (BlockMap::default(), self.array.read_map_copy(&disk.volume).await?);
         list_copied_blocks(&mut copied, &copy, disk.blocks());
         if copied.runs().any(|run| !listed.contains_all(&run)) {
-            return self.copy_block_map(disk).await;
+            self.copy_block_map(disk, WhichPair::LastIfFree).await?;
         }
-        // A drain that is held up may yet write such a map, also to a pair that etcd has forgotten or that is the last again.
+        // A drain that is held up may yet write such a map, with or without a claim that etcd still shows.
         // A full array has no room for the pair that would hide it.
         if copy.pairs > 0 || self.etcd.is_map_pair_claimed(disk.id).await? {
-            _ = self.copy_block_map(disk).await;
+            _ = self.copy_block_map(disk, WhichPair::New).await;
         }
         Ok(())
     }
 
     /// The map is read once the pair is claimed and the file has room for it. So it covers every drain that has used that
     /// pair or an earlier one, however long this command is held up.
-    async fn copy_block_map(&self, disk: &Record) -> Result<()> {
+    async fn copy_block_map(&self, disk: &Record, which: WhichPair) -> Result<()> {
         let (array, volume) = (&self.array, &disk.volume);
         let pairs = array.count_map_pairs(volume).await?;
-        let Some(claimed) = self.etcd.claim_map_pair(disk.id, pairs).await? else { return Ok(()) };
+        let Some(claimed) = self.etcd.claim_map_pair(disk.id, pairs, which).await? else { return Ok(()) };
         let prepared = async {
             array.make_room_for_map_pair(volume, claimed.pair).await?;
             read_map(array, &claimed.record).await

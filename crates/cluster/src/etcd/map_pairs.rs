@@ -15,6 +15,13 @@ struct LastPair {
     is_claimed: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WhichPair {
+    LastIfFree,
+    /// One that hides even a write that was made without a claim.
+    New,
+}
+
 pub struct ClaimedPair {
     pub pair: u64,
     /// As it was at the claim.
@@ -24,13 +31,22 @@ pub struct ClaimedPair {
 
 impl Etcd {
     /// None if the disk has been removed. An etcd that is new knows nothing of the claims to the `pairs_in_file`.
-    pub async fn claim_map_pair(&self, disk: DiskId, pairs_in_file: u64) -> Result<Option<ClaimedPair>, EtcdError> {
+    pub async fn claim_map_pair(
+        &self,
+        disk: DiskId,
+        pairs_in_file: u64,
+        which: WhichPair,
+    ) -> Result<Option<ClaimedPair>, EtcdError> {
         let key = keys::map_pair(disk);
         while let Some(now) = self.record(disk).await?.filter(|now| !now.record.deleted) {
             let found = self.read(vec![get(&key)]).await?;
             let last: Option<LastPair> = found.first(0).map(decode).transpose()?;
             let pair = match last {
-                Some(LastPair { pair, is_claimed: false }) if pairs_in_file <= pair + 1 => pair,
+                Some(LastPair { pair, is_claimed: false })
+                    if which == WhichPair::LastIfFree && pairs_in_file <= pair + 1 =>
+                {
+                    pair
+                }
                 Some(LastPair { pair, .. }) => pairs_in_file.max(pair + 1),
                 None => pairs_in_file,
             };

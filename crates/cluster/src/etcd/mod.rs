@@ -19,7 +19,7 @@ pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use keys::may_have_name;
-pub use map_pairs::ClaimedPair;
+pub use map_pairs::{ClaimedPair, WhichPair};
 pub use membership::{LiveHost, Membership, Roster};
 pub use progress::Progress;
 pub use rebuild::{Rebuild, Succession, Vacancy};

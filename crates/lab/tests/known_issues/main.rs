@@ -244,6 +244,8 @@ scripts! {
     first_write_after_a_close_waits, [], Open("that is writing: hung");
     kill_after_parting_waits_for_fence, [], Fixed;
     short_pause_waits_for_etcd, [], Fixed;
+    tcp_reader_closes_destination, [], Open("first write: error");
+    unclaimed_copy_lists_given_up_blocks, [], Fixed;
     import_waits_for_hung_link, [Fuse], Fixed;
     image_delete_misses_unreadable_clone, [Fuse], Fixed;
     image_delete_misses_undrained_overlay, [], Fixed;
