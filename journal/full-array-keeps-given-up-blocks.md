@@ -1,4 +1,4 @@
-# A reopen on a full array leaves a held drain's pair in force
+# A reopen on a full array leaves a held drain's pair in force (open)
 
 **How it showed.** A drain is held up before a slot of the map's copy. The volume goes back, and the array fills after the reopen has made its redo log. The reopen succeeds, and says nothing of the copy. The drain writes its slot and is killed.
 The new redo log's notes go bad before the next drain, and `--volume-only` gives zeros that the disk never had. The fix's author foresaw it, and a tester of that fix wrote the script.
