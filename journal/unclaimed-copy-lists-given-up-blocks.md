@@ -10,6 +10,8 @@ Any other failure before a claim should do as well as a full etcd.
 
 **Fix.** A reopen always takes a new pair, unless [the array is full](full-array-keeps-given-up-blocks.md) or the file has none yet.
 
+Its first form passed over every failure of that copy. `interrupted_commands` showed that, as a reopen that succeeded and left a block unflushed. Any failure but a lack of room now fails the command.
+
 **Cost.** Each reopen of such a clone makes its file longer by a sparse pair.
 
 **Test.** `known_issues/unclaimed-copy-lists-given-up-blocks`.

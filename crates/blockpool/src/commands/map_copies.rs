@@ -3,8 +3,8 @@
 use super::Operator;
 use super::redo_logs::noted_block_map;
 use anyhow::{Context, Result};
-use blockpool_array::Array;
 use blockpool_array::map_copy::{self, MapCopy};
+use blockpool_array::{Array, Error};
 use blockpool_block::DiskId;
 use blockpool_cluster::etcd::WhichPair;
 use blockpool_log::redo::BlockMap;
@@ -83,11 +83,14 @@ impl Operator {
             self.copy_block_map(disk, WhichPair::LastIfFree).await?;
         }
         // A drain that is held up may yet write such a map, with or without a claim that etcd still shows.
-        // A full array has no room for the pair that would hide it.
-        if copy.pairs > 0 || self.etcd.is_map_pair_claimed(disk.id).await? {
-            _ = self.copy_block_map(disk, WhichPair::New).await;
+        if copy.pairs == 0 && !self.etcd.is_map_pair_claimed(disk.id).await? {
+            return Ok(());
         }
-        Ok(())
+        match self.copy_block_map(disk, WhichPair::New).await {
+            // A full array has no room for the pair that would hide it.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// The map is read once the pair is claimed and the file has room for it. So it covers every drain that has used that
