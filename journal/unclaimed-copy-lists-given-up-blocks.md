@@ -10,7 +10,8 @@ Any other failure before a claim should do as well as a full etcd.
 
 **Fix.** A reopen always takes a new pair, unless [the array is full](full-array-keeps-given-up-blocks.md) or the file has none yet.
 
-Its first form passed over every failure of that copy. `interrupted_commands` showed that, as a reopen that succeeded and left a block unflushed. Any failure but a lack of room now fails the command.
+Its first form passed over every failure of that copy. `interrupted_commands` showed that, as a reopen that succeeded and left a block unflushed. The second form ended the search, but a reopen only warns of a search that fails,
+so the same series still failed. Now a reopen fails if a write of the copy does, unless the new pair lacks room, and says to run `drain`. The disk is served all the same.
 
 **Cost.** Each reopen of such a clone makes its file longer by a sparse pair.
 

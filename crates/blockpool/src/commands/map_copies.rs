@@ -18,6 +18,11 @@ const COPY_WITHIN: Duration = Duration::from_secs(30);
 /// An owner that is at work can make a reading of the map fail.
 const MOST_READINGS: usize = 3;
 
+/// A write of the copy has failed, and may yet land.
+#[derive(Debug, thiserror::Error)]
+#[error("can't write the copy of its block map")]
+pub(super) struct UnfinishedCopy;
+
 impl Operator {
     /// Call after these disks have been drained. It only warns if it fails, as on a full array, since they are drained.
     pub(super) async fn copy_block_maps(&self, disks: &[Revised]) {
@@ -107,7 +112,7 @@ impl Operator {
         if let Ok(listed) = &prepared {
             for slot in map_copy::slots_of(claimed.pair) {
                 // A write that fails may still land, so its pair stays claimed.
-                array.write_map_copy(volume, slot, listed.to_bytes()).await?;
+                array.write_map_copy(volume, slot, listed.to_bytes()).await.context(UnfinishedCopy)?;
             }
         }
         // A pair that is not given back costs only room.
