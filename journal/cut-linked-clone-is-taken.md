@@ -10,12 +10,22 @@
 
 **Cost.** Adopting a file that ends in a hole takes up to about 40 seeks, and reads 1,000 bytes more. One test that counts those bytes has the new figure.
 
+**Fix, for a copy that was grown by zeros** (`Search` in `commands/formats.rs`). The file is read backwards, skipping holes, to its last block that is not all zeros, and the label is looked for there too. An adoption, an import
+and a restore without a manifest all do so. A guest can write a label there, and that gets it no more than before: a refusal that `--as-is` overrides. A restore follows only a label with the volume's own identity.
+
+**Test.** `linked_clones::nor_is_a_copy_that_has_been_grown_by_zeros_once_its_image_is_gone`, and those of `formats.rs`.
+
+**Cost.** A file that ends in data costs one more block, so the test that counts an adoption's bytes has 9,192 for 5,096. Otherwise all the zeros at its end are read, 4 MiB at a time: all of a blank LUN, or of a blank file
+where holes don't show, as on NFS before 4.2. A blank loop device of 8 GiB took 9 and 14 s on a busy machine, and terabytes take hours. A terminal shows the progress, and after 5 s an adoption or an import says that `--as-is` skips the search.
+It would override whatever that finds, since the label of an image in use is found by the image's size. So `upgrade` doesn't search, and `lun-trim-stalls-writes` now adopts its blank LUN of 768 GiB with that option.
+
 **What is left.**
 
 - *A cut copy* (`known_issues/cut-linked-clone-is-taken`, which is expected to fail). No check of the file can tell: the script makes a blank disk with the same write, and shows that its volume has the same bytes.
   One of the two must be taken and the other refused. Only another format would help, with marks in the blocks that the guest has not written. Those would have to move as it writes,
   and would do nothing for the volumes that exist.
-- *A grown copy without holes,* once its image is gone. Finding its label would mean reading the file backwards through all its zeros, at every adoption.
+- *A copy with other bytes than zeros after it,* as on a used LUN, once its image is gone (`known_issues/linked-clone-on-used-lun`, which is expected to fail). Finding its label would mean reading every volume whole at its adoption.
+  That has not been tried.
 
 **Why marks would not close it.** The guest may write any block. A mark at a few fixed places is gone once it has written those, and the cut copy is then a blank disk's volume again. A mark that moves is found only by reading
 the whole file at every adoption. A mark in every unwritten block takes the space of a whole clone. And a reopen without the map, which takes every block that is not zeros for the guest's, would have to tell marks from data.

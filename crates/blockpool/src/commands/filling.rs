@@ -168,6 +168,6 @@ async fn read(array: &Array, volume: Option<&Volume>, chunk: &Range<u64>) -> Res
     }
 }
 
-fn is_zeros(bytes: &[u8]) -> bool {
+pub(super) fn is_zeros(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| *byte == 0)
 }

@@ -45,12 +45,12 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     let written = array_bytes(&cluster, "write");
     cluster.ok("disk adopt old");
     cluster.ok("image adopt golden --no-index");
-    // Each volume's first block is read, to see that it is raw, and so is the place of a label. The disk's redo log gets its two
-    // slots for notes, and the image's name is remembered with a fingerprint and a mark.
+    // Each volume's first block is read, to see that it is raw, and so are its last and the place of a label. The disk's redo log
+    // gets its two slots for notes, and the image's name is remembered with a fingerprint and a mark.
     let remembered = 33 + "golden".len();
     assert_eq!(
         (array_bytes(&cluster, "read"), array_bytes(&cluster, "write")),
-        (2 * (4096 + 1000), written + 2 * 4096 + remembered)
+        (2 * (2 * 4096 + 1000), written + 2 * 4096 + remembered)
     );
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 

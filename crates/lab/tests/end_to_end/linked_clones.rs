@@ -167,6 +167,38 @@ fn nor_is_a_copy_that_has_been_grown_by_a_hole_once_its_image_is_gone() {
 }
 
 #[test]
+fn nor_is_a_copy_that_has_been_grown_by_zeros_once_its_image_is_gone() {
+    let Some((cluster, content)) = with_linked_clone(Backend::Files) else { return };
+    let (snapshot, redo_log) = (snapshot(&cluster), cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned());
+    let (grown, holed) = (file_of(&cluster, "grown"), file_of(&cluster, "holed"));
+    let mut bytes = cluster.volume("vm");
+    bytes.resize(24 * MIB, 0);
+    for path in [&grown, &holed, &format!("{snapshot}/vm").into()] {
+        fs::write(path, &bytes).unwrap();
+    }
+    File::options().write(true).open(&holed).unwrap().write_all_at(&[0; 512], 1 << 30).unwrap();
+    cluster.ok("disk delete vm");
+    cluster.ok("image delete golden");
+    for copy in ["grown", "holed"] {
+        let import = format!("image import other {}", file_of(&cluster, copy).display());
+        for command in [format!("disk adopt {copy}"), format!("image adopt {copy}"), import] {
+            let refusal = cluster.fails(&command);
+            assert!(refusal.contains("linked clone") && refusal.contains("--as-is"), "{command}: {refusal}");
+        }
+    }
+    // A plain disk's guest could have written the same bytes.
+    cluster.ok("disk adopt grown --as-is");
+    cluster.assert_holds(1, "grown", &bytes);
+
+    cluster.ok("disk delete grown");
+    let is_manifest = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("_manifest.");
+    let files = fs::read_dir(&snapshot).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(is_manifest).for_each(|path| fs::remove_file(path).unwrap());
+    cluster.ok(&format!("disk restore vm --from {snapshot} --as back --redo-log {redo_log} --trust-files"));
+    cluster.assert_holds(1, "back", &content);
+}
+
+#[test]
 fn a_guest_cannot_give_its_disk_a_label_that_counts() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let size = MIB + 1000;

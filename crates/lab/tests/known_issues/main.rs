@@ -193,6 +193,7 @@ scripts! {
     tcp_client_outlives_its_disk, [], Fixed;
     unseen_client_outlives_its_disk, [], Fixed;
     cut_linked_clone_is_taken, [Fuse], Open("the copy lacks: [1-9]");
+    linked_clone_on_used_lun, [Fuse], Open("the copy lacks: [1-9]");
     silenced_agent_means_off, [Fuse], Fixed;
     agent_with_arguments_reboots, [], Fixed;
     failed_write_stops_logging_without_etcd, [Fuse], Fixed;
