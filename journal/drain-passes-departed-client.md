@@ -1,4 +1,4 @@
-# A drain succeeds and leaves a disk dirty whose client has ended (open)
+# A drain succeeded and left a disk dirty whose client has ended
 
 **How it showed.** Of two hosts, the peer dies while a write waits for it. The client says goodbye without waiting for the answer, and ends. `drain` succeeds at once, and the disk stays `dirty`. After a restart of the hosts it
 waits for `disk reopen --accept-data-loss`. If the peer comes back instead, the ended client's write changes the volume after that drain. The same two things (dirty, and a later change) happen if a client over TCP is killed amid a
@@ -8,7 +8,17 @@ write of 16 MiB. `disk list` shows one client meanwhile. Nothing acknowledged is
 
 **Cause.** `Drain::result` waits for a clean record only with no client. A connection that has said goodbye is owed its writes, and stays until they are done. One over TCP isn't read while its writes lack room, so its hang-up doesn't show.
 
-**A fix to try.** None has been built. A drain could give up the connections whose clients have gone, as `Clients::close_departed` does for a leaving host, but that drops writes that a goodbye is owed, and wouldn't find the one over TCP.
-Better, it could wait for them, which needs the log to know that a client has gone. Until then, check that `disk list` shows the disk as `clean` before the hosts are switched off.
+**Fix** (`commands/backlogs.rs`, `Connection::backlog`). A host's status lists its *backlogs*: the connections with requests that wait, and whose clients have gone or may have. `blockpool drain` drains as before, and then
+asks every member, since such a connection need not be on the owner. It waits for the backlogs that it finds then, says which after 2 s, and drains their disks again. It also drains again each disk that is dirty with no client,
+since a backlog may have ended just before it asked. The log is unchanged, and no write is given up.
 
-**Test.** `known_issues/drain-passes-departed-client`.
+A connection over TCP counts while it has writes and isn't being read. It stops counting once its client has acknowledged a later reply, so a busy guest doesn't hold a drain up.
+
+**Tests.** `known_issues/drain-passes-departed-client`, and `drain-awaits-departed-clients`, in which the peer comes back. That also has a first write, killed clients, and guests that still run.
+
+**Cost.** Each drain asks all members for their status, which takes 2 s if one is silent, and reads the records of unused disks again. The status has a new field, and a daemon that lacks it isn't waited for.
+A drain waits for as long as those writes do, which without a peer is until one comes or the daemon is stopped. What was acknowledged is on the volume before that. A live guest over TCP whose writes are stuck
+looks like a dead one, so the drain waits for it too.
+
+**Limits.** A relay that stays connected is a client, whatever has become of its VM. So is a client over TCP whose machine has vanished and that has no write waiting. A member that doesn't answer the drain's
+question within 2 s is asked again only if it owns a dirty disk, so a first write that was left on another such host isn't waited for. The guide's check that all disks are `clean` shows a disk that one of these has left dirty.

@@ -39,12 +39,30 @@ pub struct HostStatus {
     /// Those of them whose clients have gone, and have left requests waiting.
     #[serde(default)]
     pub departed_clients: BTreeMap<String, usize>,
+    #[serde(default)]
+    pub backlogs: Vec<Backlog>,
     /// VMs may have outlived the host's last daemon, and reconnect to this one.
     #[serde(default)]
     pub may_inherit_clients: bool,
     #[serde(default)]
     pub array: ArrayHealth,
     pub host: blockpool_host::Status,
+}
+
+/// The waiting requests of a disk's connection whose client has gone, or may have gone unseen.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Backlog {
+    pub disk: DiskId,
+    pub connection: u64,
+    /// None if the client is known to have gone.
+    pub delivery: Option<Delivery>,
+}
+
+/// Of the replies on a connection over TCP. A dead client's kernel acknowledges none that is sent after its death (R10).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub sent_bytes: u64,
+    pub acknowledged_bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -232,7 +232,8 @@ scripts! {
     handed_map_outgrows_memory, [], Fixed;
     handed_bookmark_outgrows_memory, [Fuse], Fixed;
     drained_disk_stays_dirty, [], Fixed;
-    drain_passes_departed_client, [], Open("left the disk dirty, .* it is waiting");
+    drain_passes_departed_client, [], Fixed;
+    drain_awaits_departed_clients, [], Fixed;
     last_host_never_logs, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
     small_host_applies_before_serving, [Fuse], Open("within 30 s: hung");

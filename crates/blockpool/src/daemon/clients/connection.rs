@@ -6,6 +6,7 @@ use crate::daemon::catalog::LastWriter;
 use crate::daemon::clock;
 use crate::daemon::plain_names::{Binding, Process, Stage};
 use blockpool_block::{DiskId, Incarnation, Time, Volume, VolumeName};
+use blockpool_cluster::links::{Backlog, Delivery};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::{Export, Input};
 use blockpool_log::{ClientId, ConnectionId};
@@ -235,6 +236,24 @@ impl Connection {
             Pause::Goodbye => true,
             Pause::NeedsRoom | Pause::FirstWrite => self.has_hung_up(),
         }
+    }
+
+    /// What a drain has to wait for. Over TCP a hang-up can be stuck behind writes that are not being read.
+    pub fn backlog(&self) -> Option<Backlog> {
+        let backlog = Backlog { disk: self.disk?, connection: self.transmission.id.0, delivery: None };
+        if self.has_departed() {
+            // With only replies to take, a client that still listens would hold the drain up for as long as it likes.
+            let has_requests = self.transmission.has_open_requests() || self.transmission.is_at_write();
+            let is_at_work = has_requests && (self.transmission.has_open_writes() || !self.has_unsent_replies());
+            return is_at_work.then_some(backlog);
+        }
+        let socket = self.socket.as_ref().filter(|_| !self.transmission.shows_hang_ups())?;
+        let is_writing = self.transmission.has_open_writes() || self.transmission.is_at_write();
+        // A client that dies with replies that it hasn't taken resets the connection.
+        let is_stuck =
+            is_writing && !self.has_unsent_replies() && (self.pause != Pause::NeedsBytes || socket.has_input());
+        let delivery = || Delivery { sent_bytes: socket.sent_bytes(), acknowledged_bytes: socket.acknowledged_bytes() };
+        is_stuck.then(|| Backlog { delivery: Some(delivery()), ..backlog })
     }
 
     pub fn is_finished(&self) -> bool {
