@@ -12,7 +12,7 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/map_copies.rs` | A held drain's map may still count if etcd goes back unnoticed, or is lost while the file goes back too. Two rotten slots bring an older pair back |
 | `daemon/handshakes.rs` | A source's write between a TCP handshake's last reply and `Clients::add` goes unnoticed |
 | `redo/salvage.rs` | If the newest note is lost after the ring was freed, the older one's outline might bring old trims back |
-| `commands/remove.rs`, `saved_files.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged. On a copy of the array without hard links, `disk reopen` may advise removing a sound saved file |
+| `commands/remove.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged. |
 | `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 

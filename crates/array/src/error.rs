@@ -28,7 +28,7 @@ pub enum Error {
     /// Worth trying again, unless it was a write.
     #[error("can't reach the array: {0}")]
     Unreachable(String),
-    /// There is no room, or the volume is read-only. A part of a write may have landed, but no more of it will.
+    /// There is no room. A part of a write may have landed, but no more of it will.
     #[error("{0}")]
     Refused(String),
     #[error("{0}")]
@@ -36,6 +36,9 @@ pub enum Error {
     /// A session's write has failed, and is known to be over. A part of it may have landed, but no more of it will.
     #[error("{0}")]
     Ended(String),
+    /// As [`Error::Refused`], but the mount is read-only.
+    #[error("{0}")]
+    ReadOnly(String),
 }
 
 impl From<Error> for ArrayError {
@@ -44,7 +47,7 @@ impl From<Error> for ArrayError {
             Error::Fenced => ArrayError::Fenced,
             Error::StillWriting { volumes } => ArrayError::StillWriting { volumes },
             Error::Silent => ArrayError::Silent,
-            Error::Refused(_) | Error::Gone(_) => ArrayError::Refused(error.to_string()),
+            Error::Refused(_) | Error::ReadOnly(_) | Error::Gone(_) => ArrayError::Refused(error.to_string()),
             Error::Ended(reason) => ArrayError::Ended(reason),
             other => ArrayError::Failed(other.to_string()),
         }

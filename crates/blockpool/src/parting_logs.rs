@@ -1,7 +1,7 @@
 //! Has records name the logs that daemons have saved as they ended without etcd (R29). Any daemon or command may do that.
 
 use crate::saved_files::{Kind, SavedFile};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use blockpool_array::Array;
 use blockpool_array::notices::Notices;
 use blockpool_block::{ClusterId, DiskId, Map};
@@ -34,7 +34,7 @@ pub async fn name_in_records(etcd: &Etcd, array: &Array, files: &[SavedFile]) ->
     let (mut offers, mut failure) = (Map::<DiskId, Vec<_>>::default(), Ok(()));
     for file in files {
         if records.iter().any(|stored| may_serve(file, &stored.record) && !is_named_in(file, &stored.record)) {
-            match file.index(array).await.with_context(|| file.unreadable()) {
+            match file.with_advice(array, file.index(array).await).await {
                 Ok(index) => (index.into_iter().flat_map(|index| index.logs))
                     .for_each(|(head, start)| offers.entry(head.disk).or_default().push((head, &file.volume, start))),
                 Err(error) => failure = Err(error),

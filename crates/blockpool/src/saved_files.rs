@@ -2,8 +2,9 @@
 //! that only its maker ever writes, so it needs no session and no fence. Its first block is written last, and until
 //! then it is unfinished.
 
+use anyhow::{Context, ensure};
 use blockpool_array::notices::Notices;
-use blockpool_array::{Array, Error};
+use blockpool_array::{Array, Error, Mishap};
 use blockpool_block::{
     BLOCK_BYTES, Block, BlockAddr, ClusterId, DiskId, HostId, Incarnation, OWN_VOLUME_PREFIX, Volume, VolumeId,
 };
@@ -204,13 +205,30 @@ impl SavedFile {
         Ok(reader.finish())
     }
 
-    /// For a failure to read it, which may pass.
-    pub fn unreadable(&self) -> String {
-        format!(
-            "can't read {}, which holds writes that were saved without etcd; nothing is given up, so run this \
-             again, and if the file stays unreadable, give it up by removing it",
+    /// In a copy of the array without hard links, a sound file can't be read by its identity. `disk restore` goes by its name.
+    pub async fn ensure_is_no_copy(&self, array: &Array) -> anyhow::Result<()> {
+        let is_displaced = matches!(array.mishap(&self.volume).await, Ok(Some(Mishap::Displaced)));
+        ensure!(
+            !(is_displaced && array.has(&self.volume.name).await?),
+            "{} holds writes that were saved without etcd, and has lost its hidden name, as in a copy without hard links; \
+             keep it, and see \"A whole array from a snapshot or a backup\" in docs/power-cuts.md",
             self.volume
-        )
+        );
+        Ok(())
+    }
+
+    /// Says what to do about a failure to read it, which may pass.
+    pub async fn with_advice<T>(&self, array: &Array, read: Result<T, Error>) -> anyhow::Result<T> {
+        if read.is_err() {
+            self.ensure_is_no_copy(array).await?;
+        }
+        read.with_context(|| {
+            format!(
+                "can't read {}, which holds writes that were saved without etcd; nothing is given up, so run this \
+                 again, and if the file stays unreadable, give it up by removing it",
+                self.volume
+            )
+        })
     }
 
     /// Gives nothing if the file is gone, or ends too soon.

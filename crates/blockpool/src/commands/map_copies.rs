@@ -105,7 +105,7 @@ impl Operator {
         let pairs = array.count_map_pairs(volume).await?;
         let Some(claimed) = self.etcd.claim_map_pair(disk.id, pairs, which).await? else { return Ok(()) };
         let prepared = async {
-            array.make_room_for_map_pair(volume, claimed.pair).await?;
+            array.make_room_for_map_pair(volume, claimed.pair).await.context(UnfinishedCopy)?;
             read_map(array, &claimed.record).await
         };
         let prepared = prepared.await;

@@ -246,9 +246,13 @@ scripts! {
     short_pause_waits_for_etcd, [], Fixed;
     tcp_reader_closes_destination, [], Open("first write: error");
     unclaimed_copy_lists_given_up_blocks, [], Fixed;
+    read_only_reopen_keeps_given_up_blocks, [Root], Fixed;
+    reopen_leaves_label_unflushed, [Fuse], Fixed;
     import_waits_for_hung_link, [Fuse], Fixed;
     image_delete_misses_unreadable_clone, [Fuse], Fixed;
     image_delete_misses_undrained_overlay, [], Fixed;
+    image_delete_misses_saved_overlay, [], Fixed;
+    image_delete_misses_nameless_overlay, [], Fixed;
     recovery_forgets_held_drain, [], Fixed;
     full_array_skips_map_copy, [LoopDevices], Fixed;
     full_array_keeps_given_up_blocks, [LoopDevices], Open("never had: [1-9]");
@@ -265,6 +269,7 @@ scripts! {
     incomplete_copy_has_other_path, [LoopDevices], Fixed;
     unremoved_file_spoils_restore, [], Fixed;
     recover_advises_removing_sound_file, [], Fixed;
+    reopen_advises_removing_sound_file, [], Fixed;
     withdrawn_stop_hides_marker, [], Fixed;
     take_over_ends_daemons_with_writes, [], Fixed;
     upgrade_trusts_left_out_clone, [], Fixed;

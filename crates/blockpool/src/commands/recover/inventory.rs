@@ -250,7 +250,7 @@ impl Entry {
     async fn write_again(&self, array: &Array) -> Result<bool, Error> {
         match manifests::write(array, self.name.next(), &self.manifest).await {
             // Only a cluster that works can delete disks to make room.
-            Err(Error::Refused(_)) if !self.is_changed => Ok(true),
+            Err(Error::Refused(_) | Error::ReadOnly(_)) if !self.is_changed => Ok(true),
             result => result,
         }
     }

@@ -4,10 +4,10 @@ use super::inventory::read_manifests;
 use crate::commands::Operator;
 use crate::parting_logs;
 use crate::saved_files::{Kind, SavedFile, UNKNOWN};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
+use blockpool_array::Array;
 use blockpool_array::manifests::{DiskManifest, Manifest};
 use blockpool_array::notices::{Answer, Notices, Request};
-use blockpool_array::{Array, Mishap};
 use blockpool_block::{BlockAddr, ClusterId, DiskId, Incarnation, VolumeId};
 use blockpool_cluster::etcd::Rebuild;
 use blockpool_log::Record;
@@ -70,8 +70,8 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
             Kind::Host { stop } if !ended.contains(&stop) => {}
             Kind::Parting { .. } if parted.iter().all(|posted| posted.volume != file.volume) => {}
             Kind::Host { .. } | Kind::Parting { .. } => {
-                ensure_is_no_copy(array, file).await?;
-                let Some(index) = file.index(array).await.with_context(|| file.unreadable())? else {
+                file.ensure_is_no_copy(array).await?;
+                let Some(index) = file.with_advice(array, file.index(array).await).await? else {
                     merged.has_damage |= file.is_finished(array).await?;
                     continue;
                 };
@@ -110,18 +110,6 @@ pub async fn merge(array: &Array, rebuild: &Rebuild, notices: &Notices) -> Resul
     Ok(Merged { sound_files: sound.into_values().collect(), problems: problems.concat(), ..merged })
 }
 
-/// In a copy of the array without hard links, a sound file can't be read by its identity. `disk restore` goes by its name.
-async fn ensure_is_no_copy(array: &Array, file: &SavedFile) -> Result<()> {
-    let is_displaced = matches!(array.mishap(&file.volume).await, Ok(Some(Mishap::Displaced)));
-    ensure!(
-        !(is_displaced && array.has(&file.volume.name).await?),
-        "{} holds writes that were saved without etcd, and has lost its hidden name, as in a copy without hard links; \
-         keep it, and see \"A whole array from a snapshot or a backup\" in docs/power-cuts.md",
-        file.volume
-    );
-    Ok(())
-}
-
 impl Offers<'_> {
     /// Makes the disk's file, in the place of any that an earlier run has left and may not have flushed. Gives what the
     /// operator must know.
@@ -139,8 +127,8 @@ impl Offers<'_> {
         }
         let mut finished = Vec::new();
         for file in &self.earlier {
-            ensure_is_no_copy(array, file).await?;
-            match file.is_finished(array).await.with_context(|| file.unreadable())? {
+            file.ensure_is_no_copy(array).await?;
+            match file.with_advice(array, file.is_finished(array).await).await? {
                 true => finished.push(file),
                 false => file.delete(array).await?,
             }
@@ -177,7 +165,7 @@ impl Offers<'_> {
             let (choice, mut logs) = (choose_beyond(&self.seen, &self.heads, is_outdated), Vec::new());
             for &number in &choice.logs {
                 let (file, Some(start)) = self.places[number] else { continue };
-                let Some(log) = file.log_at(array, start).await.with_context(|| file.unreadable())? else {
+                let Some(log) = file.with_advice(array, file.log_at(array, start).await).await? else {
                     self.damaged.push(file);
                     _ = (self.heads.remove(number), self.places.remove(number));
                     continue 'choice;
@@ -281,7 +269,7 @@ impl Operator {
         let mut sound = Record { parting_logs: Vec::new(), ..record.clone() };
         for log in &record.parting_logs {
             if let (Some(start), Some(file)) = (log.start, SavedFile::parse(&log.file.name))
-                && file.log_at(&self.array, start).await.with_context(|| file.unreadable())?.is_none()
+                && file.with_advice(&self.array, file.log_at(&self.array, start).await).await?.is_none()
             {
                 continue;
             }
@@ -299,7 +287,7 @@ impl Operator {
     /// An owner can't tell damage from its own trouble with the array, which is no reason to give writes up.
     pub(in crate::commands) async fn ensure_saved_log_is_damaged(&self, record: &Record) -> Result<()> {
         let Some(file) = record.saved_log.as_ref().and_then(|file| SavedFile::parse(&file.name)) else { return Ok(()) };
-        if file.log_at(&self.array, 0).await.with_context(|| file.unreadable())?.is_some() {
+        if file.with_advice(&self.array, file.log_at(&self.array, 0).await).await?.is_some() {
             bail!(
                 "this machine can read the saved writes of disk {}; check its owner's path to the array",
                 record.volume
