@@ -136,6 +136,7 @@ scripts! {
     dead_tcp_destination_writes_late, [], Fixed;
     dead_tcp_destination_sends_no_fin, [], Fixed;
     first_writes_over_tcp, [Namespaces], Fixed;
+    goodbye_over_tls_is_reset, [Namespaces], Fixed;
     relayed_destination_writes_late, [], Fixed;
     unix_relayed_destination_writes_late, [], Open("has overwritten: [1-9]");
     live_tcp_destination_goes_on, [], Fixed;

@@ -255,7 +255,9 @@ impl Connection {
         self.probe.map(|probe| probe.began)
     }
 
-    pub fn end(mut self, shared: &mut Shared) {
+    /// Returns the socket if to close it now could cost the client its last replies.
+    pub fn end(mut self, shared: &mut Shared) -> Option<Socket> {
+        let is_parting = self.pause == Pause::Goodbye && self.is_finished() && !self.transmission.shows_hang_ups();
         if let Some(mut binding) = self.binding.take()
             && (self.pause == Pause::Goodbye || self.has_hung_up())
         {
@@ -263,6 +265,7 @@ impl Connection {
         }
         shared.overhead.set(&mut self.overhead, 0);
         self.transmission.end(shared);
+        self.socket.filter(|_| is_parting)
     }
 
     pub fn receive(&mut self, buffers: &mut Buffers, shared: &mut Shared) -> io::Result<()> {

@@ -766,3 +766,39 @@ fn writes_of_any_length_reach_the_host_whole_and_in_order() {
     }
     assert!(written == expected);
 }
+
+/// The bytes behind the goodbye stand for TLS's own. A socket pair, too, refuses them or is reset once it has been closed.
+#[test]
+fn bytes_behind_a_goodbye_over_tcp_cause_no_reset() {
+    for is_late in [false, true] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect_with(1, false);
+        ask(&mut guest, Command::Write, 0, 4096);
+        ask(&mut guest, Command::Disconnect, 0, 0);
+        let [(id, _)] = bench.requests()[..] else { panic!("a write waits") };
+        (0..u8::from(!is_late)).for_each(|_| guest.write_all(&[21; 24]).unwrap());
+        bench.clients.handle_reply(id, Reply::Written);
+        assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+        (0..u8::from(is_late)).for_each(|_| guest.write_all(&[21; 24]).unwrap());
+        assert_reply(&mut guest, &[]);
+        assert_eq!(guest.read(&mut [0]).unwrap(), 0);
+        drop(guest);
+        assert!(bench.inputs().is_empty());
+    }
+}
+
+#[test]
+fn few_sockets_are_kept_after_a_goodbye_and_not_for_long() {
+    let mut bench = Bench::new();
+    let part = |_| {
+        let mut guest = bench.connect_with(1, false);
+        ask(&mut guest, Command::Disconnect, 0, 0);
+        assert!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]));
+        guest
+    };
+    let guests: Vec<_> = (0..closing::MAX_SOCKETS + 3).map(part).collect();
+    let count_kept = || guests.iter().filter_map(|mut guest| guest.write(&[0]).ok()).count();
+    assert_eq!(count_kept(), closing::MAX_SOCKETS);
+    bench.clients.close_stalled(clock::now() + closing::PATIENCE);
+    assert_eq!(count_kept(), 0);
+}
