@@ -1345,7 +1345,7 @@ def _before_etcd_is_lost(rig, **lab):
     return rig.holders("blank")
 
 
-def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=()):
+def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=()):
     """Follows docs/recovery.md. With at most N crashes no write may be missing afterwards, whatever the commands say."""
     lab = rig.lab
     running, lab.should_run = lab.should_run | set(leaving), set()
@@ -1358,6 +1358,8 @@ def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=()):
         rig.must_run([P.RECOVER], "recover", "--abandon-hosts")
     rig.stop_guests(grace=0)
     rig.insist([P.RECOVER], "the old daemons to end", lambda: [host for host in running if lab.pid(host)], 60)
+    if rebooted:
+        lab.power_off(*rebooted)
     lab.start(*lab.hosts)
     rig.row(rig.disks[-1])  # So etcd answers.
     for disk in set(may_be_gone) - set(lab.listing()):
@@ -1403,12 +1405,12 @@ def etcd_lost_mid_move(rig):
     _recover(rig, P.ETCD_ALONE, since)
 
 
-def _lose_etcd_and_crash(rig, victims):
+def _lose_etcd_and_crash(rig, victims, rebooted=()):
     since = _lose_etcd(rig, P.ETCD_AND_FAULT)
     time.sleep(rig.draw.uniform(1, 4))
     _crash(rig, victims)
     time.sleep(rig.draw.uniform(0, 3))
-    _recover(rig, P.ETCD_AND_FAULT, since, dead=victims)
+    _recover(rig, P.ETCD_AND_FAULT, since, dead=victims, rebooted=rebooted)
 
 
 @episode(ANY)
@@ -1948,10 +1950,7 @@ def writers_lost(rig):
         with lab.mount_fault(fault, host) if lab.backend == "mount" else contextlib.nullcontext():
             for _ in range(3):
                 time.sleep(draw.uniform(0.3, 1.5))
-                rig.record.add("fault", what="the writer is killed", nodes=[host])
-                for pid in lab.writers(host):
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, signal.SIGKILL)
+                _kill_writers(rig, host)
             rig.drain(limit=4)
         rig.drain(limit=2)
         lab.power_off(host)
@@ -2348,5 +2347,210 @@ def killed_commands(rig):
         for disk, switch in switches.items():
             rig.observe([P.INTERRUPTED], rig.row(disk)[switch.replace("-", "_")], f"{switch} of {disk} is not on")
             rig.switch(disk, switch, False)
+        rig.start_guests()
+    rig.finish()
+
+
+# Trouble while etcd is down, hosts of unequal size, and an operator in a hurry
+
+
+def _kill_writers(rig, host):
+    rig.record.add("fault", what="the writer is killed", nodes=[host])
+    for pid in rig.lab.writers(host):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
+def _strand_logs(rig, faults):
+    """etcd fails for all hosts or for one owner, and then something keeps that owner from logging. Returns the owner."""
+    lab, draw = rig.lab, rig.draw
+    rig.hold_still()
+    disk = draw.choice(rig.disks)
+    owner = rig.holders(disk)[0]
+    faults.enter_context(lab.paused(*lab.etcd) if draw.random() < 0.6 else lab.cut(owner, lab.etcd))
+    time.sleep(draw.uniform(0, 1))
+    for kind in draw.choices(["writer", "writer", *["array", "fail", "full"] * (lab.backend == "mount")], k=2):
+        if kind == "writer":
+            for host in {owner, draw.choice(lab.hosts)}:
+                _kill_writers(rig, host)
+        elif kind == "array":
+            rig.crash_array()
+        else:
+            with lab.mount_fault(kind, owner, draw.choice([None, disk, rig.redo_logs[disk]]) if kind == "fail" else None):
+                time.sleep(2)
+        time.sleep(draw.uniform(0, 1.5))
+    rig.set_habits(patience=draw.choice([None, 3, 6]))
+    time.sleep(draw.uniform(3, 8))
+    rig.figure("files of saved logs", len(list(lab.volumes.glob("_blockpool-saved-*"))))
+    return owner
+
+
+@episode(FILES)
+def stranded_logs(rig):
+    """Without etcd, writer processes die and the array fails. etcd comes back amid N crashes, or after a power cut. In the end it is lost."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(memory_mib=64, settings=['redo.interval="1s"'])
+    rig.usual_disks(flushes=0.02)
+    rig.boot(1)
+    rig.stop_watching()
+    with rig.errors_allowed():
+        for sequel in draw.sample(["crashes", "crashes", "power cut"], 3):
+            rig.put_on_trial(P.ONLY_TIME, P.SURVIVES)
+            with contextlib.ExitStack() as faults:
+                owner = _strand_logs(rig, faults)
+                if sequel == "crashes":
+                    victims = draw.sample(sorted({owner, *draw.sample(lab.hosts, rig.replicas)}), rig.replicas)
+                    lab.power_off(*victims[:1])
+                else:
+                    since = _cut_power(rig)
+            lab.start(*lab.etcd)
+            if sequel == "crashes":
+                time.sleep(draw.uniform(0, 2))
+                lab.power_off(*victims)
+            lab.start(*lab.hosts)
+            if sequel == "power cut":
+                rig.reopen(rig.disks, since)
+                rig.start_guests()
+            rig.set_habits(patience=3)
+            rig.settle([P.RECOVERS, P.SURVIVES])
+        _snapshot(rig)
+        with contextlib.ExitStack() as faults:
+            _strand_logs(rig, faults)
+        time.sleep(draw.choice([0, 0.1, 0.5, 2]))
+        # A dead writer's last writes may land until its host reboots.
+        _lose_etcd_and_crash(rig, draw.sample(lab.hosts, rig.replicas), rebooted=lab.hosts)
+
+
+@episode(SLOW)
+def unequal_hosts(rig):
+    """Hosts have from 16 to 512 MiB. The large ones gather logs that the small ones can't hold, and then crash or lose their guests to those."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(spare_hosts=3, memory_mib=512, iops=draw.choice([600, 3000]), settings=[f'redo.interval="{draw.choice([5, 30])}s"'])
+    large, small = lab.hosts[: rig.replicas + 2], lab.hosts[rig.replicas + 2 :]
+    for host in small:
+        path = lab.folder / "config" / f"{host}.toml"
+        path.write_text(re.sub(r"(?m)^memory = .*", 'memory = "16MiB"', path.read_text()))
+    lab.power_off(*small)
+    rig.image("gold", Shape.whole(32))
+    for name, origin in [("blank", Shape.whole(32)), ("clone", "gold")]:
+        rig.disk(name, origin, host=large[0], kind="heavy", pause=0.02, moves=0, crashes=0, patience=None, flushes=0)
+    rig.avoid(*small)
+    rig.boot(2)
+    rig.stop_watching()
+    rig.put_on_trial(P.SURVIVES, P.FULL_BUFFERS)
+    for _ in range(3):
+        lab.start(*small)
+        victims = rig.holders(draw.choice(rig.disks))[: draw.randint(0, rig.replicas)]
+        rig.stop_guests(grace=0)
+        for guest in rig.guests.values():
+            guest.host = draw.choice([host for host in small if host not in victims] or large)
+        _crash(rig, victims[:1])
+        rig.avoid()
+        rig.set_habits(patience=draw.choice([4, 20]))
+        rig.start_guests()
+        time.sleep(draw.uniform(0.5, 5))
+        _crash(rig, victims[1:])
+        with _delays(rig, draw.randint(0, 1), sorted(lab.should_run)):
+            time.sleep(draw.uniform(0, 6))
+        lab.start(*lab.hosts)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+        rig.stop_guests(grace=0)
+        for guest in rig.guests.values():
+            guest.host = draw.choice(large)
+        rig.avoid(*small)
+        rig.start_guests()
+        rig.settle()
+        time.sleep(3)
+    rig.finish()
+
+
+@episode(ANY)
+def etcd_returns_amid_recover(rig):
+    """An empty etcd takes the old one's place, and `recover` is killed. The old etcd comes back and guests go on. Then it is lost for good, with N hosts."""
+    lab, draw = rig.lab, rig.draw
+    _before_etcd_is_lost(rig, memory_mib=64, latency_ms=20, settings=['redo.interval="30s"'])
+    rig.stop_watching()
+    rig.put_on_trial(P.ETCD_AND_FAULT, P.INTERRUPTED)
+    member, since = lab.etcd[0], rig.record.count
+    folder, old = lab.folder / "etcd" / member, rig.folder / "old-etcd"
+    rig.set_habits(moves=0.5, patience=2)
+    for _ in range(3):
+        lab.kill(member)
+        folder.rename(old)
+        lab.start(member)
+        with lab.paused(draw.choice(lab.hosts)):  # So the command can't get past its request to stop.
+            due = time.monotonic() + draw.choice([3, 16, 18, 20])
+            lab.kill_when(lambda: time.monotonic() > due, "recover")
+        time.sleep(draw.choice([0, 3]))
+        _set_member_back(rig, member, old)
+        shutil.rmtree(old)
+        lab.start(member)
+        rig.await_guests([P.RECOVERS, P.INTERRUPTED])
+        time.sleep(draw.uniform(0, 3))
+    _lose_etcd_and_crash(rig, draw.sample(lab.hosts, rig.replicas))
+
+
+@episode(ANY)
+def hasty_reopens(rig):
+    """A disk's VM stops, up to N of its holders crash, and the others are away. The operator reopens it again and again, which may lose nothing."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(memory_mib=64, settings=['redo.interval="30s"'])
+    rig.usual_disks()
+    rig.boot(1)
+    rig.stop_watching()
+    rig.put_on_trial(P.HOLDERS_AWAY, P.ONLY_TIME)
+    for _ in range(3):
+        rig.hold_still()
+        disk = draw.choice(["blank", "clone", "tiny"])
+        holders = rig.holders(disk)
+        draw.shuffle(holders)
+        victims = holders[: draw.randint(0, rig.replicas)]
+        rig.stop_guests(grace=0)
+        with contextlib.ExitStack() as faults, concurrent.futures.ThreadPoolExecutor(1) as operator:
+            for host in holders[len(victims) :]:
+                way = draw.choice(["pause", "cut", "etcd", "resets"])
+                if way == "pause":
+                    faults.enter_context(lab.paused(host))
+                elif way == "resets":
+                    faults.enter_context(lab.cut(host, rule="meta l4proto tcp reject with tcp reset"))
+                else:
+                    faults.enter_context(lab.cut(host, lab.etcd if way == "etcd" else None))
+            _crash(rig, victims)
+            if draw.random() < 0.6:
+                lab.start(*victims)
+            time.sleep(draw.uniform(4, 10))
+            lab.attempt("disk", "reopen", disk, "--accept-data-loss", limit=8)
+            operator.submit(_reopen_all, rig)
+            time.sleep(draw.uniform(0, 4))
+            faults.close()
+        lab.start(*lab.hosts)
+        rig.must_read([P.HOLDERS_AWAY])
+        rig.set_habits(patience=5, moves=0.15)
+        rig.start_guests()
+        rig.settle([P.RECOVERS, P.HOLDERS_AWAY])
+    rig.finish()
+
+
+@episode(ANY)
+def power_cut_without_etcd(rig):
+    """etcd stops while disks move, or before an owner crashes, or for just one host. The array is idle for 14 s, and then the power is cut."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(memory_mib=128)
+    rig.usual_disks(pause=0.1)
+    rig.boot(1)
+    rig.stop_watching()
+    for way in ["moves", "crash", "one host"]:
+        rig.hold_still()
+        owner = rig.holders("blank")[0]
+        rig.set_habits(moves=0 if way == "crash" else 4)
+        time.sleep(draw.uniform(2, 4))
+        with lab.cut(owner, lab.etcd) if way == "one host" else lab.paused(*lab.etcd):
+            rig.set_habits(moves=0)
+            if way == "crash":
+                lab.power_off(owner)
+            time.sleep(14)
+            since = _cut_power(rig)
+        lab.start(*lab.etcd, *lab.hosts)
+        rig.reopen(rig.disks, since, is_calm=True)
         rig.start_guests()
     rig.finish()
