@@ -257,6 +257,8 @@ scripts! {
     bitmap_passes_old_redo_log, [], Fixed;
     holed_mirror_beats_owner, [Namespaces], Fixed;
     restore_takes_holed_mirror, [Namespaces], Fixed;
+    orphaned_mirror_is_never_logged, [], Open("before the power cut: [1-9]");
+    half_moved_disk_is_never_logged, [Fuse], Open("before the power cut: [1-9]");
     posted_disk_waits_for_redo_log, [Fuse], Open("only the redo log failing: hung");
     stale_saved_file_beats_mirror, [Root], Fixed;
     held_drain_lists_given_up_blocks, [], Fixed;
