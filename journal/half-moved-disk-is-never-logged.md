@@ -11,4 +11,9 @@ that is recovering, and a deposed writer's log is posted only while its host is 
 **A way to fix it.** Post a deposed writer's log once its batch is late and etcd doesn't answer. That log can no longer change, so nothing has to be closed.
 A new owner that has sealed only peers, as in a failover, has to close and post what it has gathered.
 
+**Tried.** Once the batch was 3 s late and etcd had been silent for 3 s, any host posted a deposed writer's log, and a new owner whose swap got no answer closed and posted what it had gathered.
+The second is needed in a move too: if the swap of step 5 is made and only its answer is lost, the former writer's log no longer counts. The script then lost nothing. Nor did a test that stopped etcd at each call
+of a move, after which the disk went on once etcd was back. The change was made together with [that for a dead owner](orphaned-mirror-is-never-logged.md), which failed a seed of the simulator.
+No failure pointed at this part, but it was not tested alone, and the simulator's seeds were not run to their end. So it is not in the code.
+
 **Test.** `half-moved-disk-is-never-logged` in `known_issues`.
