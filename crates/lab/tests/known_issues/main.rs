@@ -99,6 +99,7 @@ scripts! {
     second_cut_loses_parted_writes, [], Fixed;
     restore_skips_daemons_files, [], Fixed;
     adoption_skips_saved_log, [], Fixed;
+    adoption_skips_the_fence, [Fuse, Root], Fixed;
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
     lost_marker_stops_recover, [], Fixed;
