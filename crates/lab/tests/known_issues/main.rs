@@ -100,6 +100,8 @@ scripts! {
     restore_skips_daemons_files, [], Fixed;
     adoption_skips_saved_log, [], Fixed;
     adoption_skips_the_fence, [Fuse, Root], Fixed;
+    spent_redo_log_undoes_writes, [], Fixed;
+    spent_redo_log_outlives_its_volume, [], Fixed;
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
     lost_marker_stops_recover, [], Fixed;
