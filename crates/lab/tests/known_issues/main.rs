@@ -271,6 +271,8 @@ scripts! {
     withdrawn_stop_hides_marker, [], Fixed;
     take_over_ends_daemons_with_writes, [], Fixed;
     upgrade_trusts_left_out_clone, [], Fixed;
+    upgrade_trusts_clone_without_redo_log, [], Fixed;
+    upgrade_trusts_clone_without_a_past, [], Open("its image's again: [1-9]");
     image_delete_misses_left_out_clone, [], Fixed;
     image_delete_misses_left_out_overlay, [], Fixed;
     killed_delete_misses_overlay, [], Fixed;
