@@ -101,7 +101,7 @@ scripts! {
     adoption_skips_saved_log, [], Fixed;
     adoption_skips_the_fence, [Fuse, Root], Fixed;
     spent_redo_log_undoes_writes, [], Fixed;
-    spent_redo_log_outlives_its_volume, [], Fixed;
+    spent_redo_log_outlives_its_volume, [], Open("has undone: 4096");
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
     lost_marker_stops_recover, [], Fixed;
