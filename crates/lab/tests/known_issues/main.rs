@@ -99,6 +99,9 @@ scripts! {
     second_cut_loses_parted_writes, [], Fixed;
     restore_skips_daemons_files, [], Fixed;
     adoption_skips_saved_log, [], Fixed;
+    adoption_skips_the_fence, [Fuse, Root], Fixed;
+    spent_redo_log_undoes_writes, [], Fixed;
+    spent_redo_log_outlives_its_volume, [], Open("has undone: 4096");
     lost_marker_loses_parted_writes, [], Fixed;
     lost_marker_amid_recover, [], Fixed;
     lost_marker_stops_recover, [], Fixed;
@@ -278,6 +281,8 @@ scripts! {
     withdrawn_stop_hides_marker, [], Fixed;
     take_over_ends_daemons_with_writes, [], Fixed;
     upgrade_trusts_left_out_clone, [], Fixed;
+    upgrade_trusts_clone_without_redo_log, [], Fixed;
+    upgrade_trusts_clone_without_a_past, [], Open("its image's again: [1-9]");
     image_delete_misses_left_out_clone, [], Fixed;
     image_delete_misses_left_out_overlay, [], Fixed;
     killed_delete_misses_overlay, [], Fixed;
