@@ -55,6 +55,7 @@ Desktops' own destaged blocks are kept too, because `morning` needs them, and th
 storm half of them were yesterday's, overwritten and dead, and hosts had begun to evict live ones. Now a disk that overwrites a
 block of its own map tells the directory, which tells the keeper (34ef7e5). Other disks may share the content, so the keeper
 spares a block that has had two users. A shared block that nobody has read yet can be lost this way, for one array read.
+Such blocks were dropped at once. They now [stay until their room is needed](overwrite-drops-shared-block.md).
 
 ## On real processes
 

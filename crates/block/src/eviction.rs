@@ -4,6 +4,7 @@
 //! One queue is added to S3-FIFO's two: blocks that end their probation unproven while there is room stay on as guests.
 //! A guest makes way for a proven block at once, but for another unproven one only when it has had its time.
 //! A prefetched block that ends its probation without any use stays only as a spare, which makes way for everything.
+//! A block that has been given up stands apart from all of this: it counts as room, and stays only until that is needed.
 
 pub(crate) type Slot = u32;
 
@@ -36,6 +37,7 @@ enum Rank {
     Spare,
     Guest,
     Main,
+    GivenUp,
 }
 
 /// What eviction knows of one slot.
@@ -54,6 +56,10 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn is_popular(&self) -> bool {
         self.uses >= if self.rank == Rank::Main { 1 } else { USES_TO_STAY }
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.rank == Rank::GivenUp
     }
 
     pub fn count_use(&mut self) {
@@ -97,7 +103,7 @@ impl Queue {
 
 pub(crate) struct Eviction {
     /// By rank.
-    queues: [Queue; 4],
+    queues: [Queue; 5],
     policy: Policy,
     welcomed: usize,
     /// Part of the key of blocks that lately failed probation. A newer one overwrites an older.
@@ -106,11 +112,24 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(capacity_blocks: usize, policy: Policy) -> Eviction {
-        Eviction { queues: [Queue::EMPTY; 4], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
+        Eviction { queues: [Queue::EMPTY; 5], policy, welcomed: 0, ghosts: vec![0; capacity_blocks.max(1)] }
     }
 
+    /// Without the blocks that have been given up.
     pub fn len(&self) -> usize {
-        self.queues.iter().map(|queue| queue.len).sum()
+        self.queues[..Rank::GivenUp as usize].iter().map(|queue| queue.len).sum()
+    }
+
+    pub fn given_up(&self) -> usize {
+        self.queues[Rank::GivenUp as usize].len
+    }
+
+    pub fn oldest_given_up(&self) -> Option<Slot> {
+        Some(self.queues[Rank::GivenUp as usize].oldest).filter(|slot| *slot != NONE)
+    }
+
+    pub fn give_up(&mut self, slots: &mut [Standing], slot: Slot, minute: u16) {
+        self.move_to(slots, slot, Rank::GivenUp, minute);
     }
 
     /// The standing of a block that has just come into the store.
@@ -146,7 +165,7 @@ impl Eviction {
     /// The slot to evict, which is still queued. There must be one.
     pub fn choose(&mut self, slots: &mut [Standing], minute: u16, key_of: impl Fn(Slot) -> u64) -> Slot {
         loop {
-            let [probation, spares, guests, main] = &self.queues;
+            let [probation, spares, guests, main, _] = &self.queues;
             match slots.get(spares.oldest as usize) {
                 Some(spare) if spare.is_prefetched => return spares.oldest,
                 Some(_) => {

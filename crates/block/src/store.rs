@@ -88,8 +88,8 @@ impl Store {
         self.0.borrow_mut().demote(key);
     }
 
-    /// Drops a block that one disk has no more use for, unless it is pinned or others seem to have one. Returns the
-    /// role that it had.
+    /// Makes a block that one disk has no more use for the first to be evicted, unless it is pinned or others seem to
+    /// have one. Until then it counts as room, and a use or an insert undoes this. Returns its role if it was given up.
     pub fn give_up(&self, key: u64) -> Option<Role> {
         self.0.borrow_mut().give_up(key)
     }
@@ -102,6 +102,11 @@ impl Store {
     /// The primaries that were evicted since the last call. Whoever inserts primaries must keep calling this.
     pub fn take_evicted(&self) -> Vec<Block> {
         std::mem::take(&mut self.0.borrow_mut().evicted)
+    }
+
+    /// Like `take_evicted`, for the keys of primaries that had been given up. Those are not among the evicted.
+    pub fn take_discarded(&self) -> Vec<u64> {
+        std::mem::take(&mut self.0.borrow_mut().discarded)
     }
 
     /// Walks the store in steps: the keys of the primaries in `count` slots from `start`. `None` is the end.
@@ -131,7 +136,7 @@ impl Store {
 
     /// The content held in this role, and not pinned.
     pub fn clean_bytes(&self, role: Role) -> usize {
-        self.0.borrow().clean(role) * BLOCK_BYTES
+        self.0.borrow().clean_or_given_up(role) * BLOCK_BYTES
     }
 
     /// How many disks, on average, have read or hold each block that is here. It errs low, and beyond 31 readers of
@@ -150,7 +155,7 @@ impl Store {
         self.0.borrow().used_bytes()
     }
 
-    /// How many more primaries would fit before one is evicted.
+    /// How many more primaries would fit before one is evicted that has not been given up.
     pub fn room_blocks(&self) -> usize {
         self.0.borrow().room_blocks()
     }

@@ -36,6 +36,8 @@ pub(crate) struct Table {
     pub pinned: usize,
     pub minute: u16,
     pub evicted: Vec<Block>,
+    /// The keys of primaries that were evicted after they had been given up.
+    pub discarded: Vec<u64>,
     spared_copies: usize,
     index: HashTable<Slot>,
     entries: Vec<Entry>,
@@ -56,6 +58,7 @@ impl Table {
             pinned: 0,
             minute: 0,
             evicted: Vec::new(),
+            discarded: Vec::new(),
             spared_copies: 0,
             index: HashTable::with_capacity(slots),
             entries: Vec::with_capacity(slots),
@@ -97,6 +100,7 @@ impl Table {
     }
 
     pub fn count_use(&mut self, slot: Slot, user: u64) {
+        self.revive(slot, false);
         let user = mix(user) as u16 | 1;
         if std::mem::replace(&mut self.entries[slot as usize].last_user, user) != user {
             self.standings[slot as usize].count_use();
@@ -105,6 +109,7 @@ impl Table {
 
     pub fn insert(&mut self, block: &Block, role: Role, is_prefetched: bool) -> bool {
         let slot = self.find_or_add(block);
+        self.revive(slot, is_prefetched);
         let Entry { role: before, key, .. } = self.entries[slot as usize];
         match before {
             None => self.standings[slot as usize] = self.queues[role as usize].welcome(key, is_prefetched),
@@ -121,7 +126,7 @@ impl Table {
     }
 
     pub fn dedup_ratio(&self) -> f64 {
-        1.0 + self.spared_copies as f64 / self.index.len().max(1) as f64
+        1.0 + self.spared_copies as f64 / (self.index.len() - self.given_up()).max(1) as f64
     }
 
     fn change_sharing(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
@@ -138,13 +143,24 @@ impl Table {
     }
 
     pub fn give_up(&mut self, key: u64) -> Option<Role> {
-        let is_spare =
-            |slot: &Slot| self.entries[*slot as usize].pins == 0 && !self.standings[*slot as usize].is_popular();
-        let slot = self.find_key(key).filter(is_spare)?;
-        let role = self.entries[slot as usize].role;
-        self.dequeue(slot);
-        self.release(slot);
-        role
+        let slot = self.find_key(key)?;
+        let Entry { role: Some(role), pins: 0, readers: 0, .. } = self.entries[slot as usize] else { return None };
+        if self.standings[slot as usize].is_popular() {
+            return None;
+        }
+        self.queues[role as usize].give_up(&mut self.standings, slot, self.minute);
+        Some(role)
+    }
+
+    /// A block that was given up, and is wanted after all, starts again as a new one.
+    fn revive(&mut self, slot: Slot, is_prefetched: bool) {
+        let Entry { role: Some(role), key, .. } = self.entries[slot as usize] else { return };
+        if self.standings[slot as usize].is_given_up() {
+            self.dequeue(slot);
+            self.entries[slot as usize].last_user = 0;
+            self.standings[slot as usize] = self.queues[role as usize].welcome(key, is_prefetched);
+            self.enqueue(slot);
+        }
     }
 
     /// Only loads, which the processor overlaps. Cloning a block would make it wait for each in turn.
@@ -187,8 +203,17 @@ impl Table {
         Some(entries.filter(|entry| entry.role == Some(Role::Primary)).map(|entry| entry.key).collect())
     }
 
-    pub fn clean(&self, role: Role) -> usize {
+    /// Without the blocks that have been given up.
+    fn clean(&self, role: Role) -> usize {
         self.queues[role as usize].len()
+    }
+
+    pub fn clean_or_given_up(&self, role: Role) -> usize {
+        self.clean(role) + self.queues[role as usize].given_up()
+    }
+
+    fn given_up(&self) -> usize {
+        self.queues.iter().map(Eviction::given_up).sum()
     }
 
     pub fn estimate_popular(&self, samples: usize, random: &mut Random) -> usize {
@@ -214,6 +239,17 @@ impl Table {
     /// Evicts until everything fits, or only pinned blocks are left.
     pub fn make_way(&mut self) {
         let limit = self.clean_limit();
+        for role in [Role::Cached, Role::Primary] {
+            while self.clean(Role::Primary) + self.clean(Role::Cached) + self.given_up() > limit
+                && let Some(slot) = self.queues[role as usize].oldest_given_up()
+            {
+                if role == Role::Primary {
+                    self.discarded.push(self.entries[slot as usize].key);
+                }
+                self.dequeue(slot);
+                self.release(slot);
+            }
+        }
         while self.clean(Role::Primary) + self.clean(Role::Cached) > limit {
             let role = if self.clean(Role::Cached) > limit / COPY_SHARE { Role::Cached } else { Role::Primary };
             let slot = self.queues[role as usize]

@@ -1,6 +1,7 @@
 //! The content store keeps its bound, its pins and its popular blocks.
 
 use blockpool_block::{BLOCK_BYTES, Block, Random, Role, STORED_BLOCK_BYTES, Store, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 fn block(number: u64) -> Block {
@@ -64,6 +65,51 @@ fn any_mix_of_calls_keeps_the_bound_and_every_pin() {
             _ if pins.len() < random.below(40) as usize + 1 => pins.push(store.pin(block.clone()).clone()),
             _ => drop(pins.swap_remove(random.below(pins.len() as u64) as usize)),
         }
+        assert!(store.used_bytes() <= store.capacity_bytes());
+        assert!(pins.iter().all(|pin| store.peek(&pin.fingerprint()).is_some()));
+    }
+}
+
+#[test]
+fn blocks_that_were_given_up_count_as_room_and_go_first_unless_they_are_wanted_again() {
+    let store = Store::new(800 * STORED_BLOCK_BYTES);
+    let key = |number| block(number).fingerprint().key();
+    (0..700).for_each(|number| _ = store.insert(&block(number), Role::Primary));
+    store.get(&block(300).fingerprint(), 1);
+    (300..400).for_each(|number| _ = store.give_up(key(number)));
+    assert!((0..700).all(|number| has(&store, number)));
+    assert_eq!(store.room_blocks(), 99, "one has a reader");
+    store.get_for_search(&block(301).fingerprint(), 2);
+    store.insert(&block(302), Role::Primary);
+    (1000..1197).for_each(|number| _ = store.insert(&block(number), Role::Cached));
+    assert_eq!(store.take_discarded(), (303..400).map(key).collect::<Vec<_>>());
+    assert!((0..303).chain(400..700).chain(1000..1197).all(|number| has(&store, number)));
+    assert!(store.take_evicted().is_empty());
+}
+
+#[test]
+fn any_mix_with_giving_up_keeps_the_bound_and_tells_of_each_primary_that_goes() {
+    let (store, mut random, mut pins) = (Store::new(64 * STORED_BLOCK_BYTES), Random::new(1), Vec::new());
+    let (blocks, mut listed) = ((0..100).map(block).collect::<Vec<_>>(), BTreeSet::new());
+    for user in 0..100_000 {
+        let block = &blocks[random.below(blocks.len() as u64) as usize];
+        let key = block.fingerprint().key();
+        match random.below(10) {
+            0 | 1 => listed.extend(store.insert(block, Role::Primary).then_some(key)),
+            2 => _ = store.insert_prefetched(block, Role::Cached),
+            3 => {
+                store.demote(key);
+                listed.remove(&key);
+            }
+            4 => _ = store.get_for_search(&block.fingerprint(), user),
+            5 => store.set_log_overhead_bytes(random.below(50_000) as usize),
+            6 | 7 => _ = store.give_up(key),
+            _ if pins.len() < random.below(40) as usize + 1 => pins.push(store.pin(block.clone())),
+            _ => drop(pins.swap_remove(random.below(pins.len() as u64) as usize)),
+        }
+        let evicted = store.take_evicted().into_iter().map(|block| block.fingerprint().key());
+        assert!(evicted.chain(store.take_discarded()).all(|key| listed.remove(&key)));
+        assert_eq!(listed, store.primary_keys(0, usize::MAX).into_iter().flatten().collect());
         assert!(store.used_bytes() <= store.capacity_bytes());
         assert!(pins.iter().all(|pin| store.peek(&pin.fingerprint()).is_some()));
     }

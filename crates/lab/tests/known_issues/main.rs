@@ -278,7 +278,7 @@ scripts! {
     recovered_backup_hides_daemons_files, [], Fixed;
     take_over_drops_saved_writes, [], Fixed;
     restore_applies_earlier_clusters_file, [], Fixed;
-    overwrite_drops_shared_block, [Fuse], Open("its own copy of it: hung");
+    overwrite_drops_shared_block, [Fuse], Fixed;
     destination_never_starts, [Fuse, Qemu], Open("still not started");
     second_program_closes_the_first, [], Fixed;
     parallel_programs_fail, [], Fixed;

@@ -88,20 +88,24 @@ impl Directory {
         }
     }
 
-    /// Drops blocks that a disk has overwritten, here or wherever their primaries are.
+    /// Makes blocks that a disk has overwritten the first to be evicted, here or wherever their primaries are. They stay
+    /// listed until then, since an image or another disk may have the same content.
     pub fn give_up(&mut self, io: &mut Io, members: &Members, fingerprints: &[Fingerprint]) {
         for fingerprint in fingerprints.iter().filter(|fingerprint| **fingerprint != Fingerprint::ZERO) {
             let key = fingerprint.key();
             match self.store.give_up(key) {
-                Some(Role::Primary) => self.publisher.publish(io, members, key, Change::Withdraw),
+                Some(Role::Primary) => {}
                 _ if self.store.is_pinned(fingerprint) => {}
                 _ => self.publisher.publish(io, members, key, Change::Overwritten),
             }
         }
     }
 
-    /// Withdraws the primaries that the store has evicted, and offers them to other hosts.
+    /// Withdraws the primaries that the store has evicted, and offers those that were not given up to other hosts.
     pub fn collect_evicted(&mut self, io: &mut Io, members: &Members) {
+        for key in self.store.take_discarded() {
+            self.publisher.publish(io, members, key, Change::Withdraw);
+        }
         for block in self.store.take_evicted() {
             self.publisher.publish(io, members, block.fingerprint().key(), Change::Withdraw);
             self.spill.add(io, members, block);
@@ -162,12 +166,8 @@ impl Directory {
         self.spill.note_room(members, from, room);
     }
 
-    pub fn handle_overwritten(&mut self, io: &mut Io, members: &Members, keys: &[u64]) {
-        for &key in keys {
-            if self.store.give_up(key) == Some(Role::Primary) {
-                self.publisher.publish(io, members, key, Change::Withdraw);
-            }
-        }
+    pub fn handle_overwritten(&mut self, keys: &[u64]) {
+        keys.iter().for_each(|key| _ = self.store.give_up(*key));
     }
 
     /// What doesn't fit is spilled in turn. That ends, since the answer tells the giver that there is no room.

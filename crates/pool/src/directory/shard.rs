@@ -22,7 +22,7 @@ pub struct Notices {
     pub duplicates: Vec<u64>,
     /// For hosts that spilled these to the sender, and may have read them again since.
     pub displaced: BTreeMap<Incarnation, Vec<u64>>,
-    /// For their holders: no disk needs these any more.
+    /// For their holders: a disk has no more use for these.
     pub overwritten: BTreeMap<Incarnation, Vec<u64>>,
 }
 

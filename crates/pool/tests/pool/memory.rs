@@ -1,6 +1,7 @@
 //! What the pool holds on to when it is full.
 
 use super::*;
+use blockpool_block::STORED_BLOCK_BYTES;
 
 #[test]
 fn an_image_of_three_quarters_of_all_memory_stays() {
@@ -58,7 +59,7 @@ fn a_host_that_reads_much_keeps_the_maps_that_it_is_the_home_of() {
 }
 
 #[test]
-fn a_block_that_its_disk_overwrote_elsewhere_is_dropped_unless_others_read_it() {
+fn a_block_that_its_disk_overwrote_elsewhere_makes_way_first_unless_others_read_it() {
     let mut cluster = Cluster::new(4, 8192);
     cluster.keep(0, 0..1000);
     assert_eq!(cluster.fetch(1, 0..1000), 1000);
@@ -66,8 +67,31 @@ fn a_block_that_its_disk_overwrote_elsewhere_is_dropped_unless_others_read_it() 
     let overwritten: Vec<_> = own_blocks(0..600).iter().map(Block::fingerprint).collect();
     cluster.bed.call(1, |pool, _| pool.give_up(&overwritten));
     cluster.bed.run_for(SECOND);
+    assert_eq!(cluster.sum(|stats| stats.kept_bytes), 1000 * BLOCK_BYTES as u64);
+    // The keeper runs short of just as much memory as they take, and the disk's host of all.
+    let listed = cluster.sum(|stats| stats.directory_bytes);
+    for (host, blocks) in [(0, 500), (1, 1000)] {
+        let store = &cluster.bed.hosts[host].store;
+        store.set_withheld_bytes(store.capacity_bytes() - store.used_bytes() + blocks * STORED_BLOCK_BYTES);
+        store.set_withheld_bytes(0);
+        cluster.bed.call(host, |pool, now| pool.keep(now, own_blocks(999..1000)));
+    }
+    cluster.bed.run_for(SECOND);
     assert_eq!(cluster.sum(|stats| stats.kept_bytes), 500 * BLOCK_BYTES as u64);
+    assert_eq!((cluster.sum(|stats| stats.directory_bytes), cluster.sum(|stats| stats.blocks_passed)), (listed / 2, 0));
     assert_eq!((cluster.fetch(3, 0..100), cluster.fetch(3, 100..600), cluster.fetch(3, 600..1000)), (100, 0, 400));
+}
+
+#[test]
+fn what_one_disk_has_overwritten_is_still_found_for_another() {
+    for overwriter in [0, 1] {
+        let mut cluster = Cluster::new(4, 8192);
+        cluster.keep(0, 0..1000);
+        let overwritten: Vec<_> = own_blocks(0..1000).iter().map(Block::fingerprint).collect();
+        cluster.bed.call(overwriter, |pool, _| pool.give_up(&overwritten));
+        cluster.bed.run_for(SECOND);
+        assert_eq!((cluster.fetch(0, 0..500), cluster.fetch(2, 500..1000)), (500, 500));
+    }
 }
 
 #[test]
