@@ -26,20 +26,19 @@ impl Operator {
         let names = BTreeMap::from_iter(disks.iter().map(|disk| (disk.record.id, &*disk.record.volume.name)));
         let deadline = Instant::now() + UNREACHABLE_FOR_GOOD;
         let survey = loop {
+            let is_last_try = Instant::now() >= deadline;
             let survey = self.contacts.survey().await?;
             // A backlog may have ended between the drain and the survey.
             let clients = survey.clients();
             let unused = names.iter().filter(|(_, name)| !clients.contains_key(*name)).map(|(id, _)| *id);
-            let dirty = self.drain_again(unused.collect()).await?;
+            let dirty = self.dirty_disks(unused.collect()).await?;
             let mut owners = dirty.iter().filter_map(|disk| Some((&disk.record.volume, disk.record.owner?)));
             let Some((disk, owner)) = owners.find(|(_, it)| survey.is_member(*it) && !survey.has_answered(*it)) else {
+                self.drain_again(dirty).await?;
                 break survey;
             };
             let owner = survey.name(owner);
-            ensure!(
-                Instant::now() < deadline,
-                "can't drain disk {disk}: {owner} doesn't answer; see `blockpool status`"
-            );
+            ensure!(!is_last_try, "can't drain disk {disk}: {owner} doesn't answer; see `blockpool status`");
             sleep(FIRST_POLL).await;
         };
         let found = survey.answers().flat_map(|status| status.backlogs.iter().map(|backlog| (status.id, *backlog)));
@@ -48,12 +47,16 @@ impl Operator {
         while !awaited.is_empty() {
             sleep(pause).await;
             pause = POLL.min(pause * 2);
-            let ids = awaited.iter().map(|(_, backlog)| backlog.disk).collect();
-            let survey = self.contacts.survey().await?;
-            awaited.retain_mut(|(host, backlog)| still_waits(&survey, *host, backlog));
-            // In every round, since that fails if the disk comes to wait for the operator.
-            self.drain_again(ids).await?;
-            for (host, backlog) in awaited.iter().filter(|_| began.elapsed() >= EXPLAIN_AFTER) {
+            let (survey, mut ids) = (self.contacts.survey().await?, BTreeSet::new());
+            let is_overdue = began.elapsed() >= EXPLAIN_AFTER;
+            awaited.retain_mut(|(host, backlog)| {
+                let fate = fate_of(&survey, *host, backlog);
+                // Also while it waits, since a drain fails if the disk comes to wait for the operator.
+                ids.extend((fate == Fate::Ended || fate == Fate::Waits && is_overdue).then_some(backlog.disk));
+                fate == Fate::Waits
+            });
+            self.drain_again(self.dirty_disks(ids).await?).await?;
+            for (host, backlog) in awaited.iter().filter(|_| is_overdue) {
                 let (disk, host) = (names[&backlog.disk], survey.name(*host));
                 self.explain_wait_once(match backlog.delivery {
                     None => format!("a client of disk {disk} has gone, and has left requests that wait on {host}"),
@@ -64,8 +67,11 @@ impl Operator {
         Ok(())
     }
 
-    /// Drains those of them that are dirty, and gives their records as they were.
-    async fn drain_again(&self, ids: BTreeSet<DiskId>) -> Result<Vec<Revised>> {
+    async fn drain_again(&self, disks: Vec<Revised>) -> Result<()> {
+        if disks.is_empty() { Ok(()) } else { self.drain_disks(disks).await }
+    }
+
+    async fn dirty_disks(&self, ids: BTreeSet<DiskId>) -> Result<Vec<Revised>> {
         let mut disks = if ids.len() > READS_IN_FLIGHT {
             self.etcd.records().await?
         } else {
@@ -75,17 +81,26 @@ impl Operator {
         };
         let is_meant = |record: &Record| ids.contains(&record.id) && !record.deleted && !record.is_clean();
         disks.retain(|disk| is_meant(&disk.record));
-        if !disks.is_empty() {
-            self.drain_disks(disks.clone()).await?;
-        }
         Ok(disks)
     }
 }
 
-/// Not once its client has acknowledged a reply that was sent after `first` was seen, and so has shown that it lives.
-fn still_waits(survey: &Survey, host: Incarnation, first: &mut Backlog) -> bool {
-    let Some(Ok(status)) = survey.statuses.get(&host) else { return survey.is_member(host) };
-    let Some(now) = status.backlogs.iter().find(|now| now.connection == first.connection) else { return false };
+#[derive(PartialEq)]
+enum Fate {
+    Waits,
+    Ended,
+    /// Its client has acknowledged a reply that was sent after the backlog was first seen.
+    Lives,
+}
+
+fn fate_of(survey: &Survey, host: Incarnation, first: &mut Backlog) -> Fate {
+    let Some(Ok(status)) = survey.statuses.get(&host) else {
+        return if survey.is_member(host) { Fate::Waits } else { Fate::Ended };
+    };
+    let Some(now) = status.backlogs.iter().find(|now| now.connection == first.connection) else { return Fate::Ended };
     first.delivery = now.delivery.and(first.delivery);
-    first.delivery.zip(now.delivery).is_none_or(|(first, now)| now.acknowledged_bytes <= first.sent_bytes)
+    match first.delivery.zip(now.delivery) {
+        Some((first, now)) if now.acknowledged_bytes > first.sent_bytes => Fate::Lives,
+        _ => Fate::Waits,
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::inventory::read_manifests;
 use crate::commands::Operator;
+use crate::commands::redo_logs::inspect;
 use crate::parting_logs;
 use crate::saved_files::{Kind, SavedFile, UNKNOWN};
 use anyhow::{Context, Result, bail};
@@ -11,6 +12,7 @@ use blockpool_array::notices::{Answer, Notices, Request};
 use blockpool_block::{BlockAddr, ClusterId, DiskId, Incarnation, VolumeId};
 use blockpool_cluster::etcd::Rebuild;
 use blockpool_log::Record;
+use blockpool_log::redo::Damage;
 use blockpool_log::saved::{Content, Head, Seen, choose_beyond};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -225,10 +227,44 @@ async fn remove(array: &Array, files: &[SavedFile]) -> Result<()> {
 
 impl Operator {
     /// Removes the saved logs that have been logged or given up, or whose disks are gone. Nothing depends on that.
+    /// Call only after a drain of all disks, which shows that the array has not gone back.
     pub async fn tidy_saved_logs(&self) {
         if let Ok(Ok(spent)) = timeout(TIDY_WITHIN, self.spent_files()).await {
             _ = remove(&self.array, &spent).await;
         }
+    }
+
+    /// The same at any time. If the array has gone back and etcd has not, a file that the records have no more use for
+    /// may be all that has its writes.
+    pub(in crate::commands) async fn tidy_saved_logs_with_care(&self) {
+        let check = async |file: SavedFile| anyhow::Ok((!self.serves_an_old_redo_log(&file).await?).then_some(file));
+        let spent = async {
+            let checks = Vec::from_iter(self.spent_files().await?.into_iter().map(check));
+            stream::iter(checks).buffer_unordered(FILES_AT_ONCE).try_collect::<Vec<_>>().await
+        };
+        if let Ok(Ok(spent)) = timeout(TIDY_WITHIN, spent).await {
+            _ = remove(&self.array, &Vec::from_iter(spent.into_iter().flatten())).await;
+        }
+    }
+
+    async fn serves_an_old_redo_log(&self, file: &SavedFile) -> Result<bool> {
+        let ids = match file.kind {
+            Kind::Disk { id, .. } => vec![id],
+            Kind::Host { .. } | Kind::Parting { .. } => {
+                let index = file.index(&self.array).await;
+                _ = self.array.close(&[file.volume.to_string()]).await;
+                let Ok(index) = index else { return Ok(true) };
+                index.into_iter().flat_map(|index| index.logs).map(|(head, _)| head.disk).collect()
+            }
+        };
+        for id in ids {
+            if let Some(disk) = self.etcd.record(id).await?.filter(|disk| !disk.record.deleted)
+                && matches!(inspect(&self.array, &disk.record).await?, Err(Damage::EndsEarly | Damage::Missing))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn spent_files(&self) -> Result<Vec<SavedFile>> {
