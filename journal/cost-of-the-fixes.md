@@ -4,7 +4,7 @@ Each bug's page has its own costs in availability, formats and protocol. This is
 
 ## Since 26d3484
 
-No figure of the scoreboard has moved. The model leaves out the commands, TCP handshakes and TLS, where these fixes cost something: see their pages. Hosts have two more messages, a note outlines the last header,
+Only `patch` has moved by more than the scoreboard allows for chance: its p99 fell from 0.70 to 0.48 s, since [overwritten blocks stay cached](overwrite-drops-shared-block.md). The model leaves out the commands, TCP handshakes and TLS, where these fixes cost something: see their pages. Hosts have two more messages, a note outlines the last header,
 and a linked clone's file may have several pairs of slots.
 
 ## From 9614435 to 26d3484

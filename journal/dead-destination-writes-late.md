@@ -76,8 +76,17 @@ for a client that doesn't reconnect. That has [its own page](silent-source-is-ov
 **At the Unix socket no fix spares a live client.** In `only_a_write_moves_a_disk_that_is_in_use`, a destination connects, the source writes, and the destination's first write must succeed on that connection. A relay
 that holds a dead destination's write sends the same bytes, in the same order with the source's. The host can only close both or serve both, so a fix there would fail every client that is migrated and doesn't reconnect.
 
-**An attempt at a part, as a prototype.** At the Unix socket, the first write of a client that may be a relay was held if another host had been counted last. That host was asked for its tally when the write arrived, and again after the count.
-This cured `unix-relayed-destination-writes-late`, whose write waits for etcd. It can't cover a write that is still in the relay. It was not kept, since it changes every VM's first write after a move or a failover, and the fault tests had not been run with it.
-That write would wait twice for the old host, for up to 10 s each if it is silent, and would close the connection if the old host took a write meanwhile. To finish it, give each question its own tag, since a repeated answer to the first could pass for the second's.
+**An attempt at a part.** At the Unix socket, the first write of a client that may be a relay was held if another host had been counted last. That host was asked for its tally when the write arrived, and again after the count,
+and the connection was closed if the two differed. This cured `unix-relayed-destination-writes-late`, whose write waits for etcd. But it failed the first write of a live VM after a failover, if the old VM still ran, or its own relay passed
+its last write on meanwhile. The tallies are then the same as in the bug, and so are the new connection's bytes up to the hang-up. So no tally can decide this.
+
+**Another attempt at a part.** A changed tally only made the host read the socket ahead, into half of its write budget and for up to 1 s, to find the relay's hang-up. That cured the script's scene on hosts with 4 GiB, but not with its 256 MiB,
+nor for a write that is still in the relay. A tester then found three new bugs, all on real processes:
+
+- What had been read ahead counted as a sign of life. A killed VM's writes then landed on its restart's flushed ones, behind a shared relay that was not even paused.
+- A live client with no relay lost its unanswered writes before a goodbye, since the stream's end was met before the goodbye was looked for.
+- So did one with a send buffer of 2 MiB, whose last bytes outgrew the room that was left for them.
+
+Each seemed to have a small cure, and none was built. The attempt was left out, since it did more harm than it removed, and changed every VM's first write after a move.
 
 `unix-relayed-destination-writes-late` is expected to fail.

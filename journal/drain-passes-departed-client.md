@@ -12,13 +12,13 @@ write of 16 MiB. `disk list` shows one client meanwhile. Nothing acknowledged is
 asks every member, since such a connection need not be on the owner. It waits for the backlogs that it finds then, says which after 2 s, and drains their disks again. It also drains again each disk that is dirty with no client,
 since a backlog may have ended just before it asked. The log is unchanged, and no write is given up.
 
-A connection over TCP counts while it has writes and isn't being read. It stops counting once its client has acknowledged a later reply, so a busy guest doesn't hold a drain up.
+A connection over TCP counts while it has writes and isn't being read. It stops counting once its client has acknowledged a later reply. On a slow array a busy guest [can still prolong a drain](drain-repeats-for-tcp-guests.md).
 
 **Tests.** `known_issues/drain-passes-departed-client`, and `drain-awaits-departed-clients`, in which the peer comes back. That also has a first write, killed clients, and guests that still run.
 
 **Cost.** Each drain asks all members for their status, which takes 2 s if one is silent, and reads the records of unused disks again. The status has a new field, and a daemon that lacks it isn't waited for.
 A drain waits for as long as those writes do, which without a peer is until one comes or the daemon is stopped. What was acknowledged is on the volume before that. A live guest over TCP whose writes are stuck
-looks like a dead one, so the drain waits for it too.
+looks like a dead one, so the drain waits for it too. If a drained disk's owner dies while others still drain, the drain now asks for its fence.
 
 **Limits.** A relay that stays connected is a client, whatever has become of its VM. So is a client over TCP whose machine has vanished and that has no write waiting. A member that doesn't answer the drain's
 question within 2 s is asked again only if it owns a dirty disk, so a first write that was left on another such host isn't waited for. The guide's check that all disks are `clean` shows a disk that one of these has left dirty.

@@ -10,6 +10,6 @@ Found by a tester of [the fix that should fail such a reopen](unclaimed-copy-lis
 
 **Fix.** `EROFS` is an error of its own, `ReadOnly`, which that place doesn't pass over. Everywhere else it counts as before.
 
-**Cost.** A reopen of a linked clone from a read-only mount exits with 1, and says to run a drain. The disk is served.
+**Cost.** A reopen of a linked clone from a read-only mount exits with 1, and says to run a drain. The disk is served. That drain needs a mount that can be written.
 
 **Test.** `known_issues/read-only-reopen-keeps-given-up-blocks`.

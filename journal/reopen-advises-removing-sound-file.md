@@ -9,6 +9,6 @@ Only after that does it point to the guide for such a copy. A disk that is resto
 
 **Fix.** The advice now comes only from `SavedFile::with_advice`, which makes that check first.
 
-**Cost.** None.
+**Cost.** If only the saved files have lost their hidden names, a reopen refuses and points to the guide for a whole copy.
 
 **Test.** `known_issues/reopen-advises-removing-sound-file`.

@@ -12,7 +12,11 @@ Those of the first table were found by reading. None has been reproduced, so non
 | `commands/map_copies.rs` | A held drain's map may still count if etcd goes back unnoticed, or is lost while the file goes back too. Two rotten slots bring an older pair back |
 | `daemon/handshakes.rs` | A source's write between a TCP handshake's last reply and `Clients::add` goes unnoticed |
 | `redo/salvage.rs` | If the newest note is lost after the ring was freed, the older one's outline might bring old trims back |
-| `commands/remove.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged. |
+| `commands/remove.rs` | A repeated `image delete` doesn't search for overlays if the image's manifest is damaged |
+| `commands/drain.rs` | A drain of all disks that fails for one skips the copies of the others' maps. A client over TCP that is killed while stuck at a read, with writes behind it, isn't waited for |
+| `commands/adopt.rs` | Adopting a left-out disk whose redo log is empty may keep lost direct writes. A bad sector in a volume's last zeros may refuse an adoption without `--as-is` |
+| `commands/recover/` | After an interrupted `recover` and the loss of all of `.blockpool`, `recover` and `array init` may each ask for the other |
+| `crates/log` | Writes may stay unlogged for over 10 s (P35): if an idle guest's destination is cut off from etcd alone, an owner crashes just before its batch is due, a fourth owner follows three unfenced ones, or a delete is interrupted |
 | `daemon/abandoned_disks.rs` | The look for abandoned disks doesn't ask a former owner over the network, and may block on a hung mount. While such a disk awaits a fence, `status` names none |
 | `array/src/files/` | Of two disks that are files of one file system on a LUN with a volatile cache, only one may learn of a failed flush. A recent copy of the array that is mounted by mistake is followed if it has the writer's fence mark |
 

@@ -12,6 +12,7 @@ Any other failure before a claim should do as well as a full etcd.
 
 Its first form passed over every failure of that copy. `interrupted_commands` showed that, as a reopen that succeeded and left a block unflushed. The second form ended the search, but a reopen only warns of a search that fails,
 so the same series still failed. Now a reopen fails if a write of the copy does, unless the new pair lacks room, and says to run `drain`. The disk is served all the same.
+On a full array it fails only if the copy lists blocks that the disk has given up, and can't be replaced.
 
 **Cost.** Each reopen of such a clone makes its file longer by a sparse pair.
 

@@ -238,6 +238,7 @@ scripts! {
     drained_disk_stays_dirty, [], Fixed;
     drain_passes_departed_client, [], Fixed;
     drain_awaits_departed_clients, [], Fixed;
+    drain_blames_answering_host, [], Fixed;
     last_host_never_logs, [], Fixed;
     small_host_waits_for_fence, [Fuse], Fixed;
     small_host_applies_before_serving, [Fuse], Open("within 30 s: hung");
@@ -259,6 +260,7 @@ scripts! {
     image_delete_misses_undrained_overlay, [], Fixed;
     image_delete_misses_saved_overlay, [], Fixed;
     image_delete_misses_nameless_overlay, [], Fixed;
+    image_delete_misses_left_out_image, [], Open("from under an overlay");
     recovery_forgets_held_drain, [], Fixed;
     full_array_skips_map_copy, [LoopDevices], Fixed;
     full_array_keeps_given_up_blocks, [LoopDevices], Open("never had: [1-9]");
@@ -278,6 +280,7 @@ scripts! {
     unremoved_file_spoils_restore, [], Fixed;
     recover_advises_removing_sound_file, [], Fixed;
     reopen_advises_removing_sound_file, [], Fixed;
+    tidy_removes_backups_saved_file, [], Fixed;
     withdrawn_stop_hides_marker, [], Fixed;
     take_over_ends_daemons_with_writes, [], Fixed;
     upgrade_trusts_left_out_clone, [], Fixed;
