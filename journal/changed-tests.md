@@ -24,6 +24,7 @@ Each was read by a tester who had not written it.
 | `handshake-amid-takeover`, which is new | It waits for the swap, and up to 60 s for the takeover | It proves nothing if the source is stopped first |
 | `drain-passes-departed-client`, which is new | The drain has 120 s, and not its finder's 30 | As strict. It passes on any drain that fails or waits, so `drain-awaits-departed-clients` is the fix's real test |
 | `a_volume_is_adopted_without_a_copy_…` | An adoption reads 9,192 bytes, not 5,096, [to look for a label](cut-linked-clone-is-taken.md) | As strict: still exact |
+| `a_block_that_its_disk_overwrote_elsewhere_…` | It demanded [the drop at once](overwrite-drops-shared-block.md), and now takes that much memory away first | As strict |
 | `lun-trim-stalls-writes` | It adopts its blank LUN with `--as-is` | As strict |
 
 ## Changed after 9614435

@@ -12,7 +12,7 @@ A use, or another insert, makes it a new block again. A copy that a guest on its
 `a_block_that_its_disk_overwrote_elsewhere_…` demanded the drop. It now takes just that much memory away first, and demands that the same blocks go, leave the directory and are not spilled.
 
 **Cost.** Dead blocks fill memory that was free, within the same limit, and count in `blockpool_kept_bytes`, `blockpool_local_copy_bytes` and the cached bytes of `status`. Their entries stay in the directory.
-A host that writes the same content anew while another has it as a given-up primary gets only a copy, which other hosts can't find once that primary has gone.
+A host that writes the same content anew while another has it as a given-up primary gets only a copy, which other hosts [can't find](rewritten-content-loses-its-copy.md) once that primary has gone.
 On the scoreboard only `patch` moved beyond the tolerance: its p99 went from 0.70 to 0.48 s. In `morning`, the array's reads and the bytes between hosts grew by under 1%.
 
 **What is left.** A full cache must evict something, and takes these blocks first. So one that another disk has too, or an image that was not read through that host, can still go before colder ones, unless it has had two users.

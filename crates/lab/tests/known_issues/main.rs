@@ -297,6 +297,7 @@ scripts! {
     take_over_drops_saved_writes, [], Fixed;
     restore_applies_earlier_clusters_file, [], Fixed;
     overwrite_drops_shared_block, [Fuse], Fixed;
+    rewritten_content_loses_its_copy, [], Open("came from the array: [1-9]");
     destination_never_starts, [Fuse, Qemu], Open("still not started");
     second_program_closes_the_first, [], Fixed;
     parallel_programs_fail, [], Fixed;
