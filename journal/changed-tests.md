@@ -25,6 +25,8 @@ Each was read by a tester who had not written it.
 | `drain-passes-departed-client`, which is new | The drain has 120 s, and not its finder's 30 | As strict. It passes on any drain that fails or waits, so `drain-awaits-departed-clients` is the fix's real test |
 | `a_volume_is_adopted_without_a_copy_…` | An adoption reads 9,192 bytes, not 5,096, [to look for a label](cut-linked-clone-is-taken.md) | As strict: still exact |
 | `a_block_that_its_disk_overwrote_elsewhere_…` | It demanded [the drop at once](overwrite-drops-shared-block.md), and now takes that much memory away first | As strict |
+| `adopting_an_image_reads_its_content_once_…` | **It failed** for the same search, and counts one more block | As strict: still exact |
+| The check's `stranded_logs`, which is new | **Its first play failed,** and it now reboots the hosts, as `recover` advises after a writer's death | Justified, but it reboots more hosts than it must |
 | `lun-trim-stalls-writes` | It adopts its blank LUN with `--as-is` | As strict |
 
 ## Changed after 9614435

@@ -15,7 +15,7 @@ and a restore without a manifest all do so. A guest can write a label there, and
 
 **Test.** `linked_clones::nor_is_a_copy_that_has_been_grown_by_zeros_once_its_image_is_gone`, and those of `formats.rs`.
 
-**Cost.** A file that ends in data costs one more block, so the test that counts an adoption's bytes has 9,192 for 5,096. Otherwise all the zeros at its end are read, 4 MiB at a time: all of a blank LUN, or of a blank file
+**Cost.** A file that ends in data costs one more block, and the two tests that count an adoption's bytes have the new figures. Otherwise all the zeros at its end are read, 4 MiB at a time: all of a blank LUN, or of a blank file
 where holes don't show, as on NFS before 4.2. A blank loop device of 8 GiB took 9 and 14 s on a busy machine, and terabytes take hours. A terminal shows the progress, and after 5 s an adoption or an import says that `--as-is` skips the search.
 It would override whatever that finds, since the label of an image in use is found by the image's size. So `upgrade` doesn't search, and `lun-trim-stalls-writes` now adopts its blank LUN of 768 GiB with that option.
 

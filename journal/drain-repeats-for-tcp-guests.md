@@ -7,5 +7,6 @@ Found by a tester of that change.
 that the guest had written meanwhile, also the round in which the guest showed that it lives.
 
 **Fix of a part.** A disk is drained again only if its backlog has ended, or has waited for 2 s. It is not if its client has shown that it lives. A guest that gets no reply for 2 s, or whose connection stops counting, still costs another drain.
+The same scene then took 77 s, in one run on a busy machine.
 
 **Test.** None, since only time is lost.
