@@ -27,6 +27,7 @@ Each was read by a tester who had not written it.
 | `a_block_that_its_disk_overwrote_elsewhere_…` | It demanded [the drop at once](overwrite-drops-shared-block.md), and now takes that much memory away first | As strict |
 | `adopting_an_image_reads_its_content_once_…` | **It failed** for the same search, and counts one more block | As strict: still exact |
 | The check's `stranded_logs`, which is new | **Its first play failed,** and it now reboots the hosts, as `recover` advises after a writer's death | Justified, but it reboots more hosts than it must |
+| `silent-source-is-overwritten` | **It couldn't set its scene in one run of five,** and [waits for the source's host to have its disk again](silent-source-is-overwritten.md) | As strict for this bug. That host is awake for longer, so a fix that goes on asking would pass more easily |
 | `lun-trim-stalls-writes` | It adopts its blank LUN with `--as-is` | As strict |
 
 ## Changed after 9614435
