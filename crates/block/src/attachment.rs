@@ -1,0 +1,171 @@
+//! Who may write to a disk. Only commands change that, and no NBD traffic does (A1 to A6 in docs/design.md).
+
+use crate::HostId;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+
+const LONGEST_NAME: usize = 64;
+
+/// Names one attachment. The command draws it at random, so a repeated request recognises its own work.
+/// It is written as 16 hexadecimal digits, and is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+/// The NAME of `attach --as NAME`. Only its hash is kept, so that an attachment has a fixed size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentName(pub u64);
+
+/// The right to write to a disk through one host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub token: Token,
+    /// Not an incarnation, because a VM outlives a restart of its host's daemon.
+    pub host: HostId,
+    pub name: Option<AttachmentName>,
+    /// Its connections may be open side by side. Otherwise each handshake ends the earlier ones (A3).
+    pub multi_conn: bool,
+}
+
+/// A disk's attachments (A1).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachments {
+    pub current: Option<Attachment>,
+    /// That of a migration's destination.
+    pub incoming: Option<Attachment>,
+    /// The token that is current, or was so last. No other has written since. None if the disk's content has been
+    /// replaced since then, as by a reopen.
+    pub last_writer: Option<Token>,
+}
+
+/// What a token allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Current,
+    /// Its reads are answered, and writes that would change the disk wait for a handover (A5).
+    Incoming,
+    /// For good, since no token is used twice.
+    Revoked,
+}
+
+/// What a command asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttachmentChange {
+    /// Makes this one current, and removes all others (A2).
+    Attach(Attachment),
+    /// The same, for a VM whose memory was saved under the token `after`. It needs the disk as it has left it.
+    Resume { attachment: Attachment, after: Token },
+    /// Adds the incoming one (A5). `from` is the host that the caller believes to have the current one.
+    AttachIncoming { attachment: Attachment, from: Option<HostId> },
+    /// Removes this one and no other (A6).
+    Detach(Token),
+    /// If this one is current, removes it and makes the incoming one current (A6).
+    HandoverFrom(Token),
+    /// The same, if this one is incoming (A6).
+    HandoverTo(Token),
+}
+
+/// Why an attachment can't be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("it has the incoming attachment {} already", .0.token)]
+    AlreadyIncoming(Attachment),
+    #[error("it has no current attachment to migrate from")]
+    NothingCurrent,
+    #[error("its current attachment has the same host and name")]
+    SameExport,
+    #[error("its current attachment is on another host than the source")]
+    OtherSource(Attachment),
+    #[error("it has had another writer since the VM's memory was saved")]
+    ChangedSince,
+}
+
+impl Attachments {
+    pub fn iter(&self) -> impl Iterator<Item = &Attachment> {
+        self.current.iter().chain(&self.incoming)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    pub fn standing(&self, token: Token) -> Standing {
+        let has_token = |slot: Option<Attachment>| slot.is_some_and(|attachment| attachment.token == token);
+        match (has_token(self.current), has_token(self.incoming)) {
+            (true, _) => Standing::Current,
+            (_, true) => Standing::Incoming,
+            _ => Standing::Revoked,
+        }
+    }
+
+    /// The attachments after a change. A change that has been made, or whose token is gone, leaves them as they are.
+    pub fn after(self, change: AttachmentChange) -> Result<Attachments, Refusal> {
+        use AttachmentChange::{Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume};
+        let (Attach(Attachment { token, .. })
+        | Resume { attachment: Attachment { token, .. }, .. }
+        | AttachIncoming { attachment: Attachment { token, .. }, .. }
+        | Detach(token)
+        | HandoverFrom(token)
+        | HandoverTo(token)) = change;
+        Ok(match (change, self.standing(token)) {
+            (Resume { after, .. }, Standing::Revoked) if self.last_writer != Some(after) => {
+                return Err(Refusal::ChangedSince);
+            }
+            (Attach(attachment) | Resume { attachment, .. }, Standing::Revoked) => self.with_only(Some(attachment)),
+            (AttachIncoming { attachment, from }, Standing::Revoked) => self.with_incoming(attachment, from)?,
+            (Detach(_), Standing::Current) => Attachments { current: None, ..self },
+            (Detach(_), Standing::Incoming) => Attachments { incoming: None, ..self },
+            (HandoverFrom(_), Standing::Current) | (HandoverTo(_), Standing::Incoming) => self.with_only(self.incoming),
+            _ => self,
+        })
+    }
+
+    fn with_only(self, current: Option<Attachment>) -> Attachments {
+        Attachments { current, incoming: None, last_writer: current.map(|current| current.token).or(self.last_writer) }
+    }
+
+    fn with_incoming(self, new: Attachment, from: Option<HostId>) -> Result<Attachments, Refusal> {
+        if let Some(incoming) = self.incoming {
+            return Err(Refusal::AlreadyIncoming(incoming));
+        }
+        let current = self.current.ok_or(Refusal::NothingCurrent)?;
+        if new.name.is_some() && (new.host, new.name) == (current.host, current.name) {
+            return Err(Refusal::SameExport);
+        }
+        if from.is_some_and(|source| source != current.host) {
+            return Err(Refusal::OtherSource(current));
+        }
+        Ok(Attachments { incoming: Some(new), ..self })
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for Token {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Token, Self::Err> {
+        let has_form = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| has_form);
+        number.map(Token).ok_or("a token has 16 hexadecimal digits; `blockpool disk list --json` shows them")
+    }
+}
+
+impl FromStr for AttachmentName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<AttachmentName, Self::Err> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        if !(1..=LONGEST_NAME).contains(&text.len()) || !text.bytes().all(is_allowed) {
+            return Err("a name has 1 to 64 letters, digits, dots, dashes and underscores");
+        }
+        if text.parse::<Token>().is_ok() {
+            return Err("a name of 16 hexadecimal digits would be taken for a token");
+        }
+        Ok(AttachmentName(u64::from_le_bytes(blake3::hash(text.as_bytes()).as_bytes().as_chunks().0[0])))
+    }
+}

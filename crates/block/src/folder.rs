@@ -1,0 +1,130 @@
+//! What is asked of a disk's folder on the array.
+//!
+//! A folder holds files that are written once, and one *head*: an empty file whose name changes only by a rename.
+//! Every operation gets exactly one result, however long that takes. The array's driver repeats none that changes
+//! anything, and one that has failed with [`FolderError::Failed`] may have taken effect, or may still.
+
+use crate::{BLOCK_BYTES, Block, DiskId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Up to 255 letters, digits, dots, dashes and underscores, beginning with a letter or a digit, and not `head`.
+pub type FileName = Arc<str>;
+
+/// Of the same characters as a [`FileName`].
+pub type HeadName = Arc<str>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Folder {
+    Disk(DiskId),
+    /// Where a new disk is built, before it is renamed into place (D10).
+    Draft(DiskId),
+    /// Holds what a reopen has given up, until the operator empties it (D4). It has no head.
+    GivenUp(DiskId),
+}
+
+/// A part of a write. Guests' blocks are passed on as they are, so that the core copies none.
+#[derive(Clone, Debug)]
+pub enum Payload {
+    Block(Block),
+    Bytes(Bytes),
+}
+
+#[derive(Clone, Debug)]
+pub enum FolderOp {
+    /// Gives `Folders`, in no order.
+    ListFolders,
+    /// Makes the empty [`Folder::Draft`], if it isn't there.
+    MakeDraft { disk: DiskId },
+    /// Gives the draft its first head, and renames it to [`Folder::Disk`]. Also succeeds if that has been done.
+    Publish { disk: DiskId, head: HeadName },
+    /// Removes every file, then the head, then the folder. Also succeeds if it is gone.
+    RemoveFolder { folder: Folder },
+
+    /// Gives `Head`: a name that the head had at some moment during the call, and that is durable.
+    ReadHead { disk: DiskId },
+    /// Gives `Confirmed`. It is true only if the head had this name at some moment during the call. False proves
+    /// nothing. This is cheaper than `ReadHead`.
+    ConfirmHead { disk: DiskId, head: HeadName },
+    /// Renames the head, durably. Success means that the rename has landed, and not that `to` is still the head. After
+    /// any error, even `Missing`, only `ReadHead` tells what has happened.
+    SwapHead { disk: DiskId, from: HeadName, to: HeadName },
+
+    /// Gives `Files`, in no order. Every file that was there throughout the call is listed.
+    ListFiles { folder: Folder },
+    /// Makes an empty file with a durable name, unless there is one. It never truncates.
+    Create { folder: Folder, file: FileName },
+    /// Never creates the file. The offset and the length are whole blocks. Any part of a write may be lost until a
+    /// later `Flush` has succeeded. Success proves little: the file may have been deleted or rolled back (D2).
+    Write { folder: Folder, file: FileName, offset: u64, payload: Vec<Payload> },
+    /// Fails if a write that this host has completed to the file may have been lost.
+    Flush { folder: Folder, file: FileName },
+    /// Gives `Bytes`, fewer than asked for only where the file ends. The range may have any alignment. It may use a
+    /// handle that is open already, and so may read a file that has lost this name.
+    Read { folder: Folder, file: FileName, bytes: Range<u64> },
+    /// Like `Read`, from the file that has this name now, and past every cache of this machine (D2).
+    ReadBack { folder: Folder, file: FileName, bytes: Range<u64> },
+    /// Gives `Length`, as the server has it now.
+    Length { folder: Folder, file: FileName },
+    /// Also succeeds if the file is gone.
+    Delete { folder: Folder, file: FileName },
+    /// Links a file of the disk into [`Folder::GivenUp`], durably. Also succeeds if that has been done.
+    KeepGivenUp { disk: DiskId, file: FileName },
+    /// Lets go of this host's handles in the folder. Using a file opens it again.
+    Close { folder: Folder },
+
+    /// Gives `Room`.
+    Room,
+}
+
+#[derive(Clone, Debug)]
+pub enum FolderReply {
+    Done,
+    Folders(Vec<Folder>),
+    Head(HeadName),
+    Confirmed(bool),
+    Files(Vec<FileName>),
+    Bytes(Bytes),
+    Length(u64),
+    Room(Room),
+}
+
+/// The space of the whole array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FolderError {
+    /// The array is mounted and answers, and has no such folder, file or head.
+    #[error("there is no such file")]
+    Missing,
+    /// A part of a write may have landed.
+    #[error("the array is full")]
+    Full,
+    /// Anything else, such as a bad sector or a lost connection.
+    #[error("{0}")]
+    Failed(String),
+}
+
+pub type FolderResult = Result<FolderReply, FolderError>;
+
+impl Payload {
+    pub fn length(&self) -> usize {
+        match self {
+            Payload::Block(_) => BLOCK_BYTES,
+            Payload::Bytes(bytes) => bytes.len(),
+        }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Payload::Block(block) => &block[..],
+            Payload::Bytes(bytes) => bytes,
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Writable disks: heads, takeover, commit, leases and attachments.

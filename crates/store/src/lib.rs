@@ -1,0 +1,1 @@
+//! One disk's folder: batches, the map, checkpoints and cleaning.
