@@ -1,8 +1,9 @@
 # Each target first installs what it needs, on Debian or Ubuntu: see scripts/install-tools.
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+export PATH := $(PATH):$(TARGET)/tools/bin
 
-.PHONY: build demo test audit check scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test quick audit check check-libvirt scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -13,10 +14,15 @@ build:
 demo: build
 	$(TARGET)/release/blockpool-lab demo
 
-# The end-to-end tests run the programs themselves, so those are built first.
-test: guest
+test:
+	@scripts/install-tools test
+	scripts/run-tests
+
+# For work in progress: the tests that .config/nextest.toml calls quick.
+quick:
+	@scripts/install-tools test
 	cargo build --workspace --all-targets
-	cargo test --workspace --no-fail-fast
+	cargo nextest run --workspace --profile quick
 
 # Faults under load, checked from outside against each promise: see docs/audit.md. Needs root.
 DURATION ?= 240
@@ -34,6 +40,11 @@ check: build
 	@scripts/install-tools audit
 	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
+# Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.
+check-libvirt: build
+	@scripts/install-tools test
+	BLOCKPOOL_BIN=$(TARGET)/release check/libvirt/run
+
 # Plays the lab's loads in virtual time, and fails if a figure is far from the one in docs/scoreboard.md.
 scoreboard:
 	@scripts/install-tools build
@@ -43,12 +54,14 @@ scoreboard-update:
 	@scripts/install-tools build
 	scripts/storm-model scoreboard --update
 
+# Cargo locks a target folder, so these have their own and can run beside a build.
 lint:
 	@scripts/install-tools lint
 	cargo fmt --all --check
-	scripts/check-imports crates/log crates/pool crates/host crates/workload
-	cargo clippy --workspace --all-targets -- -D warnings
-	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --lib --no-deps --document-private-items
+	scripts/check-imports $(addprefix crates/,disk host log pool store workload)
+	scripts/lint-scripts
+	cargo clippy --target-dir $(TARGET)/lint --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS='-D warnings' cargo doc --target-dir $(TARGET)/lint --workspace --lib --no-deps --document-private-items
 
 # The microbenchmarks. docs/lab.md has the large ones.
 bench:

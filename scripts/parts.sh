@@ -1,0 +1,20 @@
+# shellcheck shell=bash
+# Sourced by scripts that run several commands side by side.
+
+logs=$(mktemp -d)
+trap 'rm -rf "$logs"' EXIT
+
+# part NAME COMMAND...: prints the command's output in one piece when it ends, and notes a failure for `end_parts`.
+part() {
+    local began=$SECONDS verdict=passed
+    "${@:2}" >"$logs/$1" 2>&1 || { verdict=FAILED; echo "$1" >>"$logs/failed"; }
+    flock "$logs" cat "$logs/$1" - <<<"=== $1 $verdict, from $began s to $SECONDS s"
+}
+
+# Waits for the parts in the background, and exits if any part has failed.
+end_parts() {
+    wait
+    [ -e "$logs/failed" ] || return 0
+    echo "These parts have failed: $(paste -sd ' ' "$logs/failed")" >&2
+    exit 1
+}
