@@ -86,7 +86,7 @@ impl Up {
         };
         let lab = Lab::up(&self.dir, &spec)?;
         let (dir, config) = (lab.dir().to_owned(), lab.config_path());
-        lab.detach();
+        lab.leave_running();
         println!(
             "Up with {} hosts. Addresses are in {}/lab.json. For the operator's commands:",
             spec.hosts,

@@ -47,7 +47,7 @@ impl Lab {
     }
 
     /// Leaves the cluster running after this program.
-    pub fn detach(mut self) {
+    pub fn leave_running(mut self) {
         if let Some(guardian) = self.guardian.take() {
             guardian.dismiss();
         }

@@ -2,6 +2,7 @@
 //!
 //! All that is known of a lab is in its folder, so any program can pick it up where another left it.
 
+mod attachments;
 mod boots;
 pub mod cli;
 mod configure;
@@ -18,6 +19,7 @@ mod ports;
 mod process;
 mod spec;
 
+pub use attachments::Attached;
 pub use boots::move_writers_to_earlier_boot;
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
@@ -42,7 +44,7 @@ pub enum Node {
     Array,
 }
 
-/// A running cluster. One that came from `up` goes down when it is dropped or its program dies, unless detached.
+/// A running cluster. One that came from `up` goes down when it is dropped or its program dies, unless left running.
 pub struct Lab {
     layout: Layout,
     guardian: Option<Guardian>,

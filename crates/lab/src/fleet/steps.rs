@@ -143,7 +143,7 @@ pub fn up(folder: &Path, dir: &Path, machine: &str) -> Result<()> {
     description.save(&work_folder(dir))?;
     let here: Vec<String> = lab.nodes().iter().filter(|node| lab.is_here(**node)).map(Node::to_string).collect();
     println!("Up: {}", here.join(" "));
-    lab.detach();
+    lab.leave_running();
     Ok(())
 }
 
