@@ -110,9 +110,15 @@ impl Cluster {
         self.lab.array().expect("the lab has a stand-in array").nbd.replace("{disk}", volume)
     }
 
+    /// A disk's plain name is read-only. [`Cluster::start_guest`] gives a client that can write.
     #[track_caller]
     pub fn connect(&self, host: usize, export: &str) -> nbd::Client {
         nbd::Client::connect(&self.socket(host), export)
+    }
+
+    /// Whether the host accepts a handshake for this export.
+    pub fn is_exported(&self, host: usize, export: &str) -> bool {
+        nbd::Client::negotiating(&self.socket(host)).go(export.as_bytes()).unwrap() == nbd::REPLY_ACK
     }
 
     /// All of an export, as nbdcopy reads it.

@@ -1,8 +1,9 @@
-//! What every end-to-end test shares: a cluster, ways to run programs, and a bare NBD client.
+//! What every end-to-end test shares: a cluster, a VM manager's steps, ways to run programs, and a bare NBD client.
 
 mod cluster;
 mod etcd;
 mod held;
+mod manager;
 pub mod nbd;
 mod programs;
 mod workload;

@@ -21,7 +21,6 @@ pub struct Client {
 impl Client {
     #[track_caller]
     pub fn connect(socket: &Path, export: &str) -> Client {
-        blockpool_lab::fresh_vm::announce(socket, export);
         let mut client = Client::negotiating(socket);
         assert_eq!(client.go(export.as_bytes()).unwrap(), REPLY_ACK, "the server refused {export}");
         client
