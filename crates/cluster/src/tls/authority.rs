@@ -3,7 +3,7 @@
 use super::{CA_FILE, CERT_FILE, CertRole, KEY_FILE, NBD_CA_FILE, TlsError, file_error, read_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::ServerName;
 use std::fs;
@@ -52,7 +52,7 @@ impl Authority {
     /// that serves NBD over TLS. An NBD client's folder has the layout that QEMU and libnbd expect; any other is for
     /// [`Credentials::load`](super::Credentials::load).
     pub fn enrol(&self, role: CertRole, name: &str, addresses: &[String], out_dir: &Path) -> Result<(), TlsError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let root = if role == CertRole::NbdClient { &self.nbd_clients } else { &self.cluster };
         let cert_pem = member_params(role, name, addresses)?.signed_by(&key, &root.issuer)?.pem();
         if role == CertRole::NbdClient {
@@ -78,7 +78,7 @@ struct Root {
 
 impl Root {
     fn generate(name: &str) -> Result<Root, TlsError> {
-        let (params, key) = (root_params(name), KeyPair::generate()?);
+        let (params, key) = (root_params(name), new_key()?);
         Ok(Root { cert_pem: params.self_signed(&key)?.pem(), issuer: Issuer::new(params, key) })
     }
 
@@ -86,6 +86,12 @@ impl Root {
         let key = KeyPair::from_pem(&read_file(key)?).map_err(|error| file_error(key, error))?;
         Ok(Root { cert_pem: read_file(cert)?, issuer: Issuer::new(root_params(name), key) })
     }
+}
+
+/// P-256 is as strong as the key exchange. rcgen's default, P-384, has no fast code in ring, and took a fifth of all the
+/// time of commands and their hosts (journal/quick-ci.md).
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 /// Certificates are valid whatever a clock says. They begin where an unset clock does, and keep rcgen's end in the year
