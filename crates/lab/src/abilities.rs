@@ -34,8 +34,11 @@ impl Ability {
     /// Whether `part` of a run can be done. If not, says that it is left out or, in CI, gives an error.
     pub fn is_here_or_leave_out(self, part: &str) -> Result<bool> {
         let is_ci = std::env::var("CI").is_ok_and(|value| value == "true");
-        // Not `eprintln!`, whose output the test runner hides when a test passes.
-        judge(self.check(), part, is_ci, &mut std::io::stderr())
+        // Test runners hide what a passing test prints: cargo that of `eprintln!`, and nextest all of it.
+        match std::env::var_os("BLOCKPOOL_SKIPPED") {
+            Some(list) => judge(self.check(), part, is_ci, &mut File::options().create(true).append(true).open(list)?),
+            None => judge(self.check(), part, is_ci, &mut std::io::stderr()),
+        }
     }
 
     fn check(self) -> Result<()> {
