@@ -26,13 +26,13 @@ pub enum Folder {
 }
 
 /// A part of a write. Guests' blocks are passed on as they are, so that the core copies none.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
     Block(Block),
     Bytes(Bytes),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FolderOp {
     /// Gives `Folders`, in no order.
     ListFolders,
@@ -59,7 +59,8 @@ pub enum FolderOp {
     /// Never creates the file. The offset and the length are whole blocks. Any part of a write may be lost until a
     /// later `Flush` has succeeded. Success proves little: the file may have been deleted or rolled back (D2).
     Write { folder: Folder, file: FileName, offset: u64, payload: Vec<Payload> },
-    /// Fails if a write that this host has completed to the file may have been lost.
+    /// Fails if a write that this host has completed to the file since the last `Flush` or `Close` may have been lost.
+    /// Only one may be under way for a file.
     Flush { folder: Folder, file: FileName },
     /// Gives `Bytes`, fewer than asked for only where the file ends. The range may have any alignment. It may use a
     /// handle that is open already, and so may read a file that has lost this name.
@@ -79,7 +80,7 @@ pub enum FolderOp {
     Room,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FolderReply {
     Done,
     Folders(Vec<Folder>),
@@ -98,7 +99,7 @@ pub struct Room {
     pub total_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FolderError {
     /// The array is mounted and answers, and has no such folder, file or head.
     #[error("there is no such file")]
@@ -113,7 +114,53 @@ pub enum FolderError {
 
 pub type FolderResult = Result<FolderReply, FolderError>;
 
+impl Folder {
+    pub fn disk(self) -> DiskId {
+        let (Folder::Disk(disk) | Folder::Draft(disk) | Folder::GivenUp(disk)) = self;
+        disk
+    }
+}
+
+impl FolderOp {
+    /// The folder that it is about, unless it is about the whole array.
+    pub fn folder(&self) -> Option<Folder> {
+        use FolderOp::*;
+        match self {
+            ListFolders | Room => None,
+            MakeDraft { disk } | Publish { disk, .. } => Some(Folder::Draft(*disk)),
+            ReadHead { disk } | ConfirmHead { disk, .. } | SwapHead { disk, .. } | KeepGivenUp { disk, .. } => {
+                Some(Folder::Disk(*disk))
+            }
+            RemoveFolder { folder }
+            | ListFiles { folder }
+            | Create { folder, .. }
+            | Write { folder, .. }
+            | Flush { folder, .. }
+            | Read { folder, .. }
+            | ReadBack { folder, .. }
+            | Length { folder, .. }
+            | Delete { folder, .. }
+            | Close { folder } => Some(*folder),
+        }
+    }
+
+    /// Whether it changes nothing, so that a driver may repeat it.
+    pub fn only_looks(&self) -> bool {
+        use FolderOp::*;
+        let is_about_a_file = matches!(self, Read { .. } | ReadBack { .. } | Length { .. });
+        is_about_a_file || matches!(self, ListFolders | ListFiles { .. } | ReadHead { .. } | ConfirmHead { .. } | Room)
+    }
+}
+
 impl Payload {
+    /// Copies nothing if the parts are one piece of bytes.
+    pub fn join(parts: &[Payload]) -> Bytes {
+        match parts {
+            [Payload::Bytes(bytes)] => bytes.clone(),
+            _ => parts.iter().map(Payload::bytes).collect::<Vec<_>>().concat().into(),
+        }
+    }
+
     pub fn length(&self) -> usize {
         match self {
             Payload::Block(_) => BLOCK_BYTES,

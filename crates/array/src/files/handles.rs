@@ -2,20 +2,16 @@
 
 use super::direct::DirectFile;
 use super::directory::{Attributes, Directory};
+use super::kept_open::KeptOpen;
 use super::pins::{Pin, PinKind, why_unfenceable};
 use crate::RedoLogName;
 use blockpool_block::{Volume, VolumeId};
 use rustix::fs::FileType;
-use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 const MAX_OPEN_VOLUMES: usize = 256;
-/// An image has no owner to close it, and a request that was late may open a disk again after its owner has.
-const IDLE_LIMIT: Duration = Duration::from_secs(30);
-const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Handle {
     file: DirectFile,
@@ -27,8 +23,7 @@ pub(super) struct Handle {
     flushing: Mutex<()>,
 }
 
-/// Opening a file costs an NFS server as much as reading it, so handles are kept.
-pub(super) struct Handles(Mutex<HashMap<VolumeId, (Arc<Handle>, Instant)>>);
+pub(super) struct Handles(Arc<KeptOpen<VolumeId, Handle>>);
 
 impl Handle {
     fn open(directory: &Arc<Directory>, volume: &Volume) -> io::Result<Handle> {
@@ -119,54 +114,25 @@ impl Handle {
 }
 
 impl Handles {
-    pub fn start() -> Arc<Handles> {
-        let handles = Arc::new(Handles(Mutex::default()));
-        let weak = Arc::downgrade(&handles);
-        std::thread::spawn(move || close_idle(&weak));
-        handles
+    pub fn start() -> Handles {
+        Handles(KeptOpen::start(MAX_OPEN_VOLUMES))
     }
 
     pub fn get(&self, directory: &Arc<Directory>, volume: &Volume) -> io::Result<Arc<Handle>> {
-        if let Some((handle, used)) = self.open().get_mut(&volume.id)
-            && handle.generation() == directory.generation
-            && handle.volume == *volume
-        {
-            *used = Instant::now();
-            return Ok(handle.clone());
-        }
-        let handle = Arc::new(Handle::open(directory, volume)?);
-        // It is used seldom, and may be saved after its image has been withdrawn, when nothing would close it.
-        if volume.is_boot_trace() {
+        let is_usable = |handle: &Handle| handle.generation() == directory.generation && handle.volume == *volume;
+        if let Some(handle) = self.0.get(&volume.id, is_usable) {
             return Ok(handle);
         }
-        // Closing a file may wait for the server, so these are dropped after the lock is.
-        let _closed = {
-            let mut open = self.open();
-            let oldest = open.iter().min_by_key(|(_, (_, used))| *used).map(|(id, _)| *id);
-            let evicted = oldest.filter(|_| open.len() >= MAX_OPEN_VOLUMES).and_then(|id| open.remove(&id));
-            (evicted, open.insert(volume.id, (handle.clone(), Instant::now())))
-        };
+        let handle = Arc::new(Handle::open(directory, volume)?);
+        // A trace is used seldom, and may be saved after its image has been withdrawn, when nothing would close it.
+        if !volume.is_boot_trace() {
+            self.0.keep(volume.id, handle.clone());
+        }
         Ok(handle)
     }
 
     /// Requests that are under way finish first.
     pub fn close(&self, is_chosen: impl Fn(&Volume) -> bool) {
-        self.close_where(|handle, _| is_chosen(&handle.volume));
-    }
-
-    fn close_where(&self, is_chosen: impl Fn(&Handle, Instant) -> bool) {
-        let _closed: Vec<_> = self.open().extract_if(|_, (handle, used)| is_chosen(handle, *used)).collect();
-    }
-
-    fn open(&self) -> MutexGuard<'_, HashMap<VolumeId, (Arc<Handle>, Instant)>> {
-        self.0.lock().expect("not poisoned")
-    }
-}
-
-fn close_idle(handles: &Weak<Handles>) {
-    while let Some(handles) = handles.upgrade() {
-        handles.close_where(|_, used| used.elapsed() >= IDLE_LIMIT);
-        drop(handles);
-        std::thread::sleep(SWEEP_EVERY);
+        self.0.close(|_, handle| is_chosen(&handle.volume));
     }
 }

@@ -1,6 +1,7 @@
 //! What this machine has mounted, and how.
 
 use super::directory::Attributes;
+use super::renames::Renames;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -67,6 +68,16 @@ pub(super) fn is_local(file: &File) -> bool {
     let Ok((major, minor)) = Attributes::cached(file).map(|it| it.file_system_numbers()) else { return false };
     let is_listed = |entry: Entry| entry.device == format!("{major}:{minor}") && LOCAL.contains(&entry.file_system);
     major != 0 || MountTable::read().is_ok_and(|table| table.entries().any(is_listed))
+}
+
+pub(super) fn renames_of(file: &File) -> io::Result<Renames> {
+    let (major, minor) = Attributes::cached(file)?.file_system_numbers();
+    let table = MountTable::read()?;
+    Ok(match table.entries().find(|entry| entry.device == format!("{major}:{minor}")) {
+        Some(entry) => Renames::of(entry.file_system, entry.options),
+        None if Nfs::of(file)?.is_some() => Renames::OnNfs,
+        None => Renames::Atomic,
+    })
 }
 
 pub(super) fn is_slow_mount(file: &File) -> io::Result<bool> {

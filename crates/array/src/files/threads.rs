@@ -35,6 +35,8 @@ const FAILURE_GAP: Duration = Duration::from_millis(4);
 pub enum Direction {
     Read,
     Write,
+    /// Heads and listings, which no queue of data may hold up.
+    Names,
 }
 
 pub struct Threads {

@@ -1,11 +1,16 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
 use crate::manifests::ManifestName;
-use crate::{Draft, Error};
-use blockpool_block::{SessionId, Volume, VolumeId};
+use crate::{Draft, Error, MOST_FOLDER_BYTES};
+use blockpool_block::{FolderOp, FolderResult, SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
+use bytes::{Bytes, BytesMut};
+use futures::{Sink, Stream, StreamExt};
 use serde::{Deserialize, Serialize};
+use std::io;
 use std::ops::Range;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::codec::LengthDelimitedCodec;
 
 /// Its data is a [`Command`], and its answer an [`Answer`], both in postcard's encoding.
 pub const OPTION: u32 = u32::from_be_bytes(*b"bpa2");
@@ -85,6 +90,28 @@ pub enum Reply {
 }
 
 pub type Answer = Result<Reply, Error>;
+
+/// After a client has chosen this export, it sends [`FolderCall`]s in the place of NBD's requests. It gets a
+/// [`FolderAnswer`] for each, in any order. Both are in postcard's encoding, in [`folder_frames`].
+pub const FOLDERS_EXPORT: &str = "@folders";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FolderCall {
+    pub id: u64,
+    pub op: FolderOp,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FolderAnswer {
+    pub id: u64,
+    pub result: FolderResult,
+}
+
+pub fn folder_frames(
+    stream: impl AsyncRead + AsyncWrite,
+) -> (impl Sink<Bytes, Error = io::Error> + Unpin, impl Stream<Item = io::Result<BytesMut>> + Unpin) {
+    LengthDelimitedCodec::builder().max_frame_length(2 * MOST_FOLDER_BYTES).new_framed(stream).split()
+}
 
 /// The export that is this volume and no other. No volume's name begins like it.
 pub fn export_name(id: VolumeId) -> String {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Once, Weak};
 use std::time::{Duration, Instant};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const SWEEP_EVERY: Duration = Duration::from_secs(5);
+pub(super) const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// The array has a few connections to spare for each disk, not one from every host that ever served it.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
 
@@ -65,7 +65,7 @@ impl Connections {
         self.slots().retain(|(volume, _), _| *volume.name != *name);
     }
 
-    async fn connect(&self) -> Result<Box<dyn Stream>, Error> {
+    pub async fn connect(&self) -> Result<Box<dyn Stream>, Error> {
         let stream = tokio::time::timeout(CONNECT_TIMEOUT, self.address.connect()).await;
         let stream = stream.unwrap_or_else(|elapsed| Err(elapsed.into()));
         stream.map_err(|error| Error::Unreachable(format!("{}: {error}", self.address)))

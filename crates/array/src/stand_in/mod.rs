@@ -2,15 +2,18 @@
 
 pub mod command;
 mod connections;
+mod folder_link;
 
+use crate::folders::after_sending;
 use crate::manifests::ManifestName;
 use crate::map_copy::MapCopy;
 use crate::{Access, Adoption, Change, Draft, Error, Mishap, RedoLogName, marker, until_reachable, within};
-use blockpool_block::{ClusterId, Image, SessionId, Volume, VolumeId};
+use blockpool_block::{ClusterId, FolderError, FolderOp, FolderReply, Image, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
 use command::{Command, Reply};
 use connections::{Connections, Fresh, ask, unreachable};
+use folder_link::FolderLink;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,11 +21,35 @@ pub(crate) struct StandIn {
     connections: Arc<Connections>,
     address: String,
     cluster: Option<ClusterId>,
+    /// One for writes and one for all else, so that a batch holds up neither a read nor a head.
+    folder_links: [tokio::sync::Mutex<Option<FolderLink>>; 2],
 }
 
 impl StandIn {
     pub fn new(address: &str, cluster: Option<ClusterId>) -> StandIn {
-        StandIn { connections: Arc::new(Connections::new(address)), address: address.into(), cluster }
+        let connections = Arc::new(Connections::new(address));
+        StandIn { connections, address: address.into(), cluster, folder_links: Default::default() }
+    }
+
+    pub async fn folder(&self, op: &FolderOp) -> Result<FolderReply, Error> {
+        if matches!(op, FolderOp::Close { .. }) {
+            return Ok(FolderReply::Done);
+        }
+        let link = self.folder_link(matches!(op, FolderOp::Write { .. })).await?;
+        link.call(op.clone()).await.map_err(|error| after_sending(op, error))?.map_err(|error| match error {
+            FolderError::Missing => Error::NotFound(String::new()),
+            FolderError::Full => Error::Refused(error.to_string()),
+            FolderError::Failed(reason) => Error::Failed(reason),
+        })
+    }
+
+    async fn folder_link(&self, is_for_writes: bool) -> Result<FolderLink, Error> {
+        let mut slot = self.folder_links[usize::from(is_for_writes)].lock().await;
+        if let Some(link) = slot.as_ref().filter(|link| !link.is_lost()) {
+            return Ok(link.clone());
+        }
+        let (stream, _) = self.find().await?.go(command::FOLDERS_EXPORT).await.map_err(unreachable)?;
+        Ok(slot.insert(FolderLink::start(stream, self.connections.clone())).clone())
     }
 
     pub async fn probe(&self) -> Result<(), Error> {

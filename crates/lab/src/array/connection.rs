@@ -4,6 +4,7 @@
 use super::Array;
 use super::budget::Work;
 use super::control::{self, Instruction};
+use super::folders;
 use super::layer::Base;
 use super::volume::Volume;
 use super::volumes::Shared;
@@ -28,6 +29,11 @@ struct Visitor {
     metered: bool,
 }
 
+enum Export {
+    Volume(Arc<Shared>),
+    Folders,
+}
+
 struct Connection {
     visitor: Visitor,
     negotiated: Negotiated<Arc<Shared>>,
@@ -38,7 +44,11 @@ pub(super) async fn serve(mut stream: TcpStream, array: Arc<Array>) -> io::Resul
     stream.set_nodelay(true)?;
     let mut visitor = Visitor { array, session: None, metered: true };
     let outcome = Handshake::greet(&mut stream).await?.negotiate(&mut stream, &mut visitor, Tls::Off).await?;
-    let Outcome::Transmit(negotiated) = outcome else { return Ok(()) };
+    let Outcome::Transmit(Negotiated { export, info, style }) = outcome else { return Ok(()) };
+    let negotiated = match export {
+        Export::Volume(export) => Negotiated { export, info, style },
+        Export::Folders => return folders::serve(stream, visitor.array, visitor.metered, MAX_OPS_IN_FLIGHT).await,
+    };
     let (reader, writer) = stream.into_split();
     let connection = Arc::new(Connection { visitor, negotiated, writer: Mutex::new(writer) });
     tokio::select! {
@@ -48,15 +58,19 @@ pub(super) async fn serve(mut stream: TcpStream, array: Arc<Array>) -> io::Resul
 }
 
 impl Exports for Visitor {
-    type Export = Arc<Shared>;
+    type Export = Export;
 
     async fn list(&mut self) -> Result<Vec<String>, String> {
         Ok([self.array.volumes.names(), self.array.volumes.manifest_names()].concat())
     }
 
-    async fn open(&mut self, name: &str) -> Result<(ExportInfo, Arc<Shared>), String> {
+    async fn open(&mut self, name: &str) -> Result<(ExportInfo, Export), String> {
+        let info = |size_bytes| ExportInfo { size_bytes, read_only: false, multi_conn: true };
+        if name == command::FOLDERS_EXPORT {
+            return Ok((info(0), Export::Folders));
+        }
         let volume = self.array.volumes.get(name).map_err(|error| error.to_string())?;
-        Ok((ExportInfo { size_bytes: volume.size_bytes, read_only: false, multi_conn: true }, volume))
+        Ok((info(volume.size_bytes), Export::Volume(volume)))
     }
 
     async fn extension(&mut self, code: u32, data: &[u8]) -> Option<Result<Vec<u8>, String>> {

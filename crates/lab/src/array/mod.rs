@@ -8,6 +8,7 @@ mod budget;
 mod connection;
 mod control;
 mod counters;
+mod folders;
 mod layer;
 mod mount;
 mod notices;
@@ -20,6 +21,7 @@ pub use counters::{Count, Counters};
 pub use mount::{Loss, Lost, MountFault, Scope, unmount};
 
 use anyhow::{Context, ensure};
+use blockpool_array::LocalFolders;
 use budget::Budget;
 use bytesize::ByteSize;
 use counters::Meter;
@@ -77,6 +79,7 @@ pub struct Options {
 /// What all connections share.
 struct Array {
     volumes: Volumes,
+    folders: LocalFolders,
     notices: Notices,
     sessions: Sessions,
     budget: Arc<Budget>,
@@ -105,7 +108,8 @@ impl Options {
         let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
         let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
-        let array = Arc::new(Array { volumes, notices: Notices::new(&self.dir), sessions, budget, meter, mounts });
+        let (folders, notices) = (LocalFolders::open(&self.dir)?, Notices::new(&self.dir));
+        let array = Arc::new(Array { volumes, folders, notices, sessions, budget, meter, mounts });
         if let Some(mounts) = &array.mounts {
             array.volumes.names().iter().try_for_each(|name| array.export(name))?;
             mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;

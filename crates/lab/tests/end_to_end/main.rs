@@ -18,6 +18,7 @@ mod fence_agent;
 mod file_back_end;
 mod fleet;
 mod floods;
+mod folders;
 mod formats;
 mod guide;
 mod health;

@@ -3,6 +3,7 @@
 use super::client::Client;
 use super::inodes::Inode;
 use super::unflushed::Edit;
+use blockpool_array::DISKS_FOLDER;
 use fuser::{Errno, FileAttr, SetAttr, TimeOrNow};
 use rustix::fs::{AtFlags, CWD, RenameFlags};
 use std::ffi::OsString;
@@ -50,7 +51,11 @@ impl Client {
             return Err(Errno::ENOENT);
         }
         let inode = self.inodes.remember(Arc::new(found));
-        name.folder.names().insert(&name.name, &inode);
+        // blockpool has ways to make a client of NFS ask its server again about a disk's head or files. FUSE hides those
+        // from us, so these names always cost a request.
+        if !fs::read_link(name.folder.path())?.ancestors().skip(1).any(|folder| folder.ends_with(DISKS_FOLDER)) {
+            name.folder.names().insert(&name.name, &inode);
+        }
         self.inodes.attributes(&inode)
     }
 

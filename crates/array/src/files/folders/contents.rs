@@ -1,0 +1,158 @@
+//! Reading and writing the files in disks' folders.
+
+use super::super::direct::DirectFile;
+use super::super::directory::{Attributes, if_present};
+use super::super::kept_open::KeptOpen;
+use super::names::{Medium, Place};
+use crate::MOST_FOLDER_BYTES;
+use blockpool_block::{BLOCK_BYTES, FileName, Folder, Payload};
+use bytes::Bytes;
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// Some 30 files for each of a host's desktops.
+const MOST_OPEN_FILES: usize = 1024;
+
+type Key = (Folder, FileName);
+
+pub(super) struct Contents {
+    open: Arc<KeptOpen<Key, Handle>>,
+    /// The handles that writes have gone through since their file's last flush. Only a flush of the same handle fails
+    /// if the mount has lost such a write.
+    unflushed: Mutex<HashMap<Key, Vec<Arc<Handle>>>>,
+}
+
+struct Handle {
+    file: DirectFile,
+    generation: u64,
+}
+
+/// One file, for one operation.
+pub(super) struct FolderFile<'a> {
+    contents: &'a Contents,
+    key: Key,
+    place: Place<'a>,
+}
+
+impl Contents {
+    pub fn new() -> Contents {
+        Contents { open: KeptOpen::start(MOST_OPEN_FILES), unflushed: Mutex::default() }
+    }
+
+    pub fn file<'a>(&'a self, folder: Folder, name: &FileName, place: Place<'a>) -> FolderFile<'a> {
+        FolderFile { contents: self, key: (folder, name.clone()), place }
+    }
+
+    /// Closes one of the folder's files, or all.
+    pub fn close(&self, folder: Folder, file: Option<&FileName>) {
+        let is_meant = |key: &Key| key.0 == folder && file.is_none_or(|file| *file == key.1);
+        self.open.close(|key, _| is_meant(key));
+        let _closed: Vec<_> = self.unflushed().extract_if(|key, _| is_meant(key)).collect();
+    }
+
+    fn unflushed(&self) -> MutexGuard<'_, HashMap<Key, Vec<Arc<Handle>>>> {
+        self.unflushed.lock().expect("not poisoned")
+    }
+}
+
+impl FolderFile<'_> {
+    pub fn create(&self) -> io::Result<()> {
+        let folder = self.place.parent();
+        folder.if_there(|_| File::options().write(true).create(true).truncate(false).open(self.place.path()))?;
+        // A handle that is open may be that of an earlier file with this name.
+        self.contents.open.close(|key, _| *key == self.key);
+        folder.sync()
+    }
+
+    pub fn write(&self, offset: u64, payload: &[Payload]) -> io::Result<()> {
+        let bytes = Payload::join(payload);
+        let range = offset..offset.saturating_add(bytes.len() as u64);
+        if checked_length(&range)? % BLOCK_BYTES != 0 || !offset.is_multiple_of(BLOCK_BYTES as u64) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "a write must be of whole blocks"));
+        }
+        self.with_handle(self.handle()?, |handle| {
+            handle.file.write(offset, &bytes)?;
+            let mut unflushed = self.contents.unflushed();
+            add_once(unflushed.entry(self.key.clone()).or_default(), handle);
+            Ok(())
+        })
+    }
+
+    pub fn flush(&self) -> io::Result<()> {
+        let written = self.contents.unflushed().remove(&self.key);
+        let handles = written.map_or_else(|| self.handle().map(|handle| vec![handle]), Ok)?;
+        if self.place.medium() == Medium::Private {
+            return Ok(());
+        }
+        handles.into_iter().try_for_each(|handle| self.with_handle(handle, |handle| handle.file.flush()))
+    }
+
+    pub fn read(&self, bytes: &Range<u64>) -> io::Result<Bytes> {
+        self.read_through(self.handle()?, bytes)
+    }
+
+    /// The file stays open if it still has the name. An NFS 4 server that has restarted holds up every open.
+    pub fn read_back(&self, bytes: &Range<u64>) -> io::Result<Bytes> {
+        let named = self.place.if_there(Place::look_up)?;
+        let is_named = |handle: &Handle| Attributes::cached(handle.file.file()).is_ok_and(|it| it.is_same_file(&named));
+        let handle = self.kept().filter(|handle| is_named(handle)).map_or_else(|| self.open(), Ok)?;
+        self.read_through(handle, bytes)
+    }
+
+    pub fn length(&self) -> io::Result<u64> {
+        let attributes = self.place.if_there(|place| place.look_up().and_then(|_| Attributes::at(place.path())))?;
+        Ok(attributes.size_bytes())
+    }
+
+    /// An NFS client would only rename a file that it has open.
+    pub fn delete(&self) -> io::Result<()> {
+        self.contents.close(self.key.0, Some(&self.key.1));
+        if_present(self.place.if_there(|place| fs::remove_file(place.path()))).map(drop)
+    }
+
+    fn read_through(&self, handle: Arc<Handle>, bytes: &Range<u64>) -> io::Result<Bytes> {
+        let length = checked_length(bytes)?;
+        self.with_handle(handle, |handle| handle.file.read_at_most(bytes.start, length))
+    }
+
+    /// A handle that has failed may be stale for good, so the next operation opens the file again.
+    fn with_handle<T>(&self, handle: Arc<Handle>, work: impl FnOnce(&Arc<Handle>) -> io::Result<T>) -> io::Result<T> {
+        work(&handle).inspect_err(|_| self.contents.open.close(|_, kept| std::ptr::eq(kept, &*handle)))
+    }
+
+    fn handle(&self) -> io::Result<Arc<Handle>> {
+        self.kept().map_or_else(|| self.open(), Ok)
+    }
+
+    fn kept(&self) -> Option<Arc<Handle>> {
+        self.contents.open.get(&self.key, |handle| handle.generation == self.place.generation())
+    }
+
+    fn open(&self) -> io::Result<Arc<Handle>> {
+        let file = self.place.if_there(|place| match place.medium() {
+            Medium::Nfs | Medium::Shared => DirectFile::open(place.path()),
+            Medium::Private => File::options().read(true).write(true).open(place.path()).map(DirectFile::received),
+        })?;
+        let handle = Arc::new(Handle { file, generation: self.place.generation() });
+        self.contents.open.keep(self.key.clone(), handle.clone());
+        Ok(handle)
+    }
+}
+
+fn add_once(handles: &mut Vec<Arc<Handle>>, handle: &Arc<Handle>) {
+    if !handles.iter().any(|known| Arc::ptr_eq(known, handle)) {
+        handles.push(handle.clone());
+    }
+}
+
+fn checked_length(bytes: &Range<u64>) -> io::Result<usize> {
+    // No file is that long, and rounding up to a block must not pass the largest offset that the kernel takes.
+    const MOST_OFFSET: u64 = 1 << 62;
+    match bytes.end.checked_sub(bytes.start) {
+        Some(length) if length <= MOST_FOLDER_BYTES as u64 && bytes.end <= MOST_OFFSET => Ok(length as usize),
+        _ => Err(io::Error::new(ErrorKind::InvalidInput, format!("the bytes {bytes:?} are too many for one request"))),
+    }
+}

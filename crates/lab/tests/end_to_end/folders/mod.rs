@@ -1,0 +1,131 @@
+//! The operations on disks' folders, on files, the slow mount and the stand-in array.
+
+pub mod contract;
+
+use crate::harness::Cluster;
+use blockpool_array::{ArrayConfig, DISKS_FOLDER};
+use blockpool_block::{Folder, FolderError, FolderOp, FolderReply, Payload};
+use blockpool_lab::abilities::Ability;
+use blockpool_lab::array::{Loss, MountFault, Scope};
+use blockpool_lab::cluster::{Backend, Node};
+use contract::{Machines, bytes, create, flush, head, read, read_back, swap, write};
+use std::fs;
+use std::time::Duration;
+
+const HOSTS: usize = 3;
+
+/// No daemon runs, so only the test uses the array.
+fn start(backend: Backend) -> (Cluster, Machines) {
+    let cluster = Cluster::with(|spec| {
+        (spec.hosts, spec.backend) = (HOSTS, backend);
+        spec.array.latency = Duration::ZERO;
+        spec.array.extra_args.push("--volatile-cache".into());
+    });
+    (0..HOSTS).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
+    let config = |host| match backend {
+        Backend::StandIn => ArrayConfig::StandIn { address: cluster.array().unwrap().address.to_string() },
+        Backend::Mount => ArrayConfig::Files { directory: cluster.mount_point(Some(Node::Host(host))), fence: None },
+        Backend::Files => ArrayConfig::Files { directory: cluster.volumes_dir(), fence: None },
+    };
+    let machines = Machines::new((0..HOSTS).map(config));
+    (cluster, machines)
+}
+
+#[test]
+fn files_keep_the_contract() {
+    start(Backend::Files).1.keep_the_contract(50);
+}
+
+#[test]
+fn the_stand_in_keeps_the_contract_and_what_it_has_answered() {
+    let (cluster, machines) = start(Backend::StandIn);
+    machines.keep_the_contract(50);
+    machines.keep_what_was_answered(|| cluster.restart(Node::Array).unwrap());
+}
+
+#[test]
+fn the_slow_mount_keeps_the_contract_and_what_it_has_answered() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, machines) = start(Backend::Mount);
+    machines.keep_the_contract(20);
+    machines.keep_what_was_answered(|| _ = cluster.cut_mounts_power(Loss::default()).unwrap());
+    machines.move_disks_and_free_space_on_a_full_array(|| {
+        cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
+    });
+}
+
+#[test]
+fn a_flush_fails_for_a_write_that_was_lost_with_an_earlier_mount() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, machines) = start(Backend::Mount);
+    let disk = machines.new_disk();
+    machines.run(0, [create(disk, "a"), write(disk, "a", 0, 1)]);
+    cluster.cut_mounts_power(Loss::default()).unwrap();
+    assert_eq!(machines.ask(0, read_back(disk, "a", 0..1)), bytes(&[]));
+    machines.run(0, [write(disk, "a", 1, 2)]);
+    assert!(matches!(machines.ask(0, flush(disk, "a")), Err(FolderError::Failed(_))));
+
+    machines.run(0, [write(disk, "a", 0, 1), write(disk, "a", 1, 2), flush(disk, "a")]);
+    cluster.cut_mounts_power(Loss::default()).unwrap();
+    assert_eq!(machines.ask(1, read(disk, "a", 4095..4097)), bytes(&[1, 2]));
+}
+
+#[test]
+fn a_bare_mount_point_is_not_taken_for_a_missing_disk() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, machines) = start(Backend::Mount);
+    let disk = machines.new_disk();
+    cluster.break_mount(MountFault::Vanish, Scope::default()).unwrap();
+    assert!(matches!(machines.ask(0, swap(disk, 0, 1)), Err(FolderError::Failed(_))));
+    // Machine 1 has never found the array.
+    let readings = [0, 1].map(|machine| machines.start(machine, FolderOp::ReadHead { disk }));
+    std::thread::sleep(Duration::from_millis(500));
+    cluster.heal_mounts(None).unwrap();
+    assert_eq!(readings.map(|reading| reading()), [0, 0].map(|number| Ok(FolderReply::Head(head(number)))));
+}
+
+#[test]
+fn a_folder_with_no_head_or_two_is_refused() {
+    let (cluster, machines) = start(Backend::Files);
+    let disk = machines.new_disk();
+    let heads = cluster.volumes_dir().join(format!("{DISKS_FOLDER}/{:016x}/head", disk.0));
+    let complaint = || match machines.ask(0, FolderOp::ReadHead { disk }) {
+        Err(FolderError::Failed(reason)) => reason,
+        other => panic!("{other:?}"),
+    };
+    fs::write(heads.join(&*head(1)), []).unwrap();
+    assert!(complaint().contains("has 2 heads"));
+    [0, 1].into_iter().for_each(|number| fs::remove_file(heads.join(&*head(number))).unwrap());
+    assert!(complaint().contains("is empty"));
+}
+
+#[test]
+fn the_stand_in_charges_for_each_operation_and_each_started_64_kib() {
+    let (cluster, machines) = start(Backend::StandIn);
+    let disk = machines.new_disk();
+    let (folder, payload) = (Folder::Disk(disk), vec![Payload::Bytes(vec![1; 132 << 10].into())]);
+    let ops = || {
+        ["read", "write", "flush", "other"]
+            .map(|op| cluster.array_metrics().get("array_ops_total", &format!("op=\"{op}\"")))
+    };
+    for (op, expected) in [
+        (create(disk, "a"), [0, 0, 0, 1]),
+        (FolderOp::Write { folder, file: "a".into(), offset: 0, payload }, [0, 3, 0, 0]),
+        (flush(disk, "a"), [0, 0, 1, 0]),
+        (read(disk, "a", 0..65537), [2, 0, 0, 0]),
+        (swap(disk, 0, 1), [0, 0, 0, 1]),
+        (FolderOp::ReadHead { disk }, [0, 0, 0, 1]),
+        (FolderOp::RemoveFolder { folder }, [0, 0, 0, 2]),
+    ] {
+        let before = ops();
+        machines.ask(0, op).unwrap();
+        let after = ops();
+        assert_eq!(std::array::from_fn(|kind| (after[kind] - before[kind]) as u64), expected);
+    }
+}
