@@ -1,0 +1,64 @@
+//! What a disk is, apart from its blocks.
+
+use crate::position::Position;
+use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
+use serde::{Deserialize, Serialize};
+
+/// Every checkpoint holds one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub size_bytes: u64,
+    /// Unwritten blocks are this image's. Without one, and beyond its end, they are zeros.
+    pub origin: Option<Image>,
+    /// Only a plain disk has one.
+    pub home: Option<Home>,
+    /// Oldest first. Only a layered disk has any (D12).
+    pub snapshots: Vec<Snapshot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub volume: Volume,
+    /// The part of an adopted volume that has no fingerprints yet (D13). Empty for any other volume.
+    pub adopted: BlockRange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    /// By the caller's clock.
+    pub unix_seconds: u64,
+    /// Open this to read the snapshot.
+    pub position: Position,
+}
+
+/// A change of the description (S12, D12).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Refused if the name is taken.
+    Snapshot { name: String, unix_seconds: u64 },
+    /// Also succeeds if there is none of that name.
+    DeleteSnapshot { name: String },
+    /// Takes the snapshot's blocks, size and origin. All snapshots stay.
+    Revert { name: String },
+    /// Forgets all written blocks. The disk grows if the image is larger. All snapshots stay.
+    Reset { origin: Option<Image> },
+    /// A plain disk's volume must have been grown first.
+    Grow { size_bytes: u64 },
+}
+
+impl Description {
+    /// An empty layered disk.
+    pub fn blank(size_bytes: u64) -> Description {
+        Description { size_bytes, origin: None, home: None, snapshots: Vec::new() }
+    }
+
+    /// The last one may reach past the disk's end.
+    pub fn blocks(&self) -> u64 {
+        self.size_bytes.div_ceil(BLOCK_BYTES as u64)
+    }
+
+    pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+}

@@ -1,0 +1,45 @@
+//! What the store needs from its caller.
+
+use blockpool_block::{ArrayError, Block, BlockAddr, BlockRange, FolderOp, FolderResult, Volume};
+
+/// Why an operation is made, so that the caller can pace it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Purpose {
+    GuestRead,
+    /// Opening a disk, and finding out where its folder ends.
+    Takeover,
+    /// Batches, checkpoints, records and rescue files.
+    Logging,
+    /// Merging, cleaning, write-back, deleting, checking and exporting.
+    Upkeep,
+}
+
+/// What is asked of a plain disk's home volume.
+#[derive(Clone, Debug)]
+pub enum HomeOp {
+    /// Gives one block for each address, from the array and not from a cache.
+    Read(BlockRange),
+    Write(BlockAddr, Vec<Block>),
+    /// Makes the range read as zeros.
+    Zero(BlockRange),
+    Flush,
+}
+
+/// The array. A procedure of the store has a bounded number of operations under way, and may be dropped at any await.
+pub trait Io {
+    fn folder(&self, op: FolderOp, purpose: Purpose) -> impl Future<Output = FolderResult>;
+
+    /// Only a read gives blocks. Writes must go through the session that the head names. Once one has failed or was
+    /// dropped, start no other write-back until it can't land any more (S13).
+    fn home(
+        &self,
+        volume: &Volume,
+        op: HomeOp,
+        purpose: Purpose,
+    ) -> impl Future<Output = Result<Vec<Block>, ArrayError>>;
+
+    /// Runs a few milliseconds of compression. A caller that can't spare its thread passes that to another.
+    fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
+        async { work() }
+    }
+}
