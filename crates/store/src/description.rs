@@ -1,8 +1,12 @@
 //! What a disk is, apart from its blocks.
 
+use crate::error::{Error, Result};
 use crate::position::Position;
 use blockpool_block::{BLOCK_BYTES, BlockRange, Image, Volume};
 use serde::{Deserialize, Serialize};
+
+/// A snapshot's name is at most this long.
+const NAME_BYTES: usize = 255;
 
 /// Every checkpoint holds one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,5 +64,47 @@ impl Description {
 
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    pub(crate) fn check_new(&self) -> Result<()> {
+        match &self.home {
+            _ if !self.snapshots.is_empty() => Error::refused("a new disk has no snapshots"),
+            Some(home) if home.volume.size_bytes < self.size_bytes => Error::refused("the home volume is too small"),
+            Some(home) if home.adopted.end > self.blocks() => {
+                Error::refused("the adopted part is beyond the disk's end")
+            }
+            Some(home) if !home.adopted.is_empty() && self.origin.is_some() => {
+                Error::refused("an adopted volume has no origin")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_change(&self, change: &Change) -> Result<()> {
+        match change {
+            Change::Grow { size_bytes } if *size_bytes < self.size_bytes => {
+                Error::refused(format!("the disk has {} bytes, and can't shrink", self.size_bytes))
+            }
+            Change::Grow { .. } => Ok(()),
+            _ if self.home.is_some() => Error::refused("only a layered disk has snapshots, or can be reset"),
+            Change::Snapshot { name, .. } if !(1..=NAME_BYTES).contains(&name.len()) => {
+                Error::refused(format!("a snapshot's name must have 1 to {NAME_BYTES} bytes"))
+            }
+            Change::Snapshot { name, .. } if self.snapshot(name).is_some() => {
+                Error::refused(format!("the disk already has a snapshot {name:?}"))
+            }
+            Change::Revert { name } if self.snapshot(name).is_none() => {
+                Error::refused(format!("the disk has no snapshot {name:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// To at least this size.
+    pub(crate) fn grow(&mut self, size_bytes: u64) {
+        self.size_bytes = self.size_bytes.max(size_bytes);
+        if let Some(Home { volume, .. }) = &mut self.home {
+            volume.size_bytes = volume.size_bytes.max(size_bytes);
+        }
     }
 }

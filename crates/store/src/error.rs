@@ -1,6 +1,6 @@
 //! Why a procedure has failed.
 
-use blockpool_block::{ArrayError, BlockAddr, FileName, FolderError};
+use blockpool_block::{ArrayError, BlockAddr, FileName};
 
 /// Every procedure may be called again after any error.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,15 +25,15 @@ pub enum Error {
 
 pub type Result<T> = std::result::Result<T, Error>;
 
-impl Error {
-    pub(crate) fn of(error: FolderError, file: &FileName) -> Error {
-        match error {
-            FolderError::Missing => Error::Damaged(file.clone()),
-            FolderError::Full => Error::Full,
-            FolderError::Failed(why) => Error::Array(format!("{file}: {why}")),
-        }
+/// Turns damage into `None`. Any other error says nothing about what the folder holds, and stays.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Damaged(_)) => Ok(None),
+        other => other.map(Some),
     }
+}
 
+impl Error {
     pub(crate) fn refused<T>(why: impl Into<String>) -> Result<T> {
         Err(Error::Refused(why.into()))
     }

@@ -67,7 +67,11 @@ impl Position {
     /// Where its batch lies in its segment.
     pub(crate) fn bytes(&self) -> Range<u64> {
         let start = u64::from(self.first_block) * BLOCK_BYTES as u64;
-        start..start + u64::from(self.blocks) * BLOCK_BYTES as u64
+        start..start + self.length()
+    }
+
+    pub(crate) fn length(&self) -> u64 {
+        u64::from(self.blocks) * BLOCK_BYTES as u64
     }
 }
 

@@ -1,0 +1,188 @@
+//! A batch in its segment: a header, blocks, and the header again.
+
+use crate::blocks;
+use crate::error::{Error, Result, unless_damaged};
+use crate::extent::Extent;
+use crate::file::FileId;
+use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding};
+use crate::header::{Body, Header, Preamble};
+use crate::io::Io;
+use crate::position::Position;
+use blockpool_block::{BLOCK_BYTES, Payload};
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::Arc;
+
+const PREAMBLE_BYTES: u64 = Preamble::BYTES as u64;
+
+/// A batch whose header is known.
+#[derive(Clone)]
+pub(crate) struct Batch {
+    pub position: Position,
+    pub header: Header,
+    /// What it has written. A checkpoint or a rescue has none.
+    pub extents: Arc<[Extent]>,
+    /// Where its blocks lie.
+    data: Range<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Side {
+    Front,
+    Back,
+}
+
+impl Batch {
+    fn new(preamble: &Preamble, header: Header) -> Option<Batch> {
+        let Preamble { position, .. } = *preamble;
+        let data = position.bytes().start + preamble.frame_bytes()..position.bytes().end - preamble.frame_bytes();
+        let extents = match &header.body {
+            Body::Batch(contents) => contents.extents(FileId::of(position), data.start)?.into(),
+            Body::Checkpoint(_) | Body::Rescue(_) => Arc::default(),
+        };
+        Some(Batch { position, header, extents, data })
+    }
+
+    /// From either copy of the header (D3).
+    pub async fn read(files: Files<'_, impl Io>, position: Position) -> Result<Batch> {
+        match Batch::read_side(files, position, Side::Front).await {
+            Err(front) if !planted!(OneHeader) => match Batch::read_side(files, position, Side::Back).await {
+                // It is damage only if both copies were seen.
+                Err(Error::Damaged(_)) => Err(front),
+                back => back,
+            },
+            front => front,
+        }
+    }
+
+    pub async fn read_side(files: Files<'_, impl Io>, position: Position, side: Side) -> Result<Batch> {
+        let (file, Range { start, end }) = (FileId::of(position), position.bytes());
+        let damaged = || Error::Damaged(file.name());
+        // The bytes at these distances from this side's end of the batch.
+        let read = |from: u64, to: u64| {
+            files.read(
+                file,
+                if side == Side::Front { start + from..start + to } else { end - to..end - from },
+                Freshness::Current,
+            )
+        };
+        let near = read(0, OP_BYTES.min(end - start)).await?;
+        let preamble = if side == Side::Front { Preamble::at_start(&near) } else { Preamble::at_end(&near) };
+        let preamble = preamble.filter(|preamble| preamble.position == position).ok_or_else(damaged)?;
+        preamble.check_version()?;
+
+        let (got, framed) = (near.len() as u64, PREAMBLE_BYTES + u64::from(preamble.header_bytes));
+        let far = if framed > got { read(got, framed).await? } else { Bytes::new() };
+        let bytes = if side == Side::Front { [near, far] } else { [far, near] }.concat();
+        let header = match side {
+            Side::Front => bytes.get(Preamble::BYTES..framed as usize),
+            Side::Back => bytes.len().checked_sub(framed as usize).map(|at| &bytes[at..bytes.len() - Preamble::BYTES]),
+        };
+        header.and_then(|header| Batch::new(&preamble, Header::decode(&preamble, header)?)).ok_or_else(damaged)
+    }
+
+    /// Whether all its blocks are there. What a checkpoint or a rescue names was flushed before its header was written.
+    pub async fn is_whole(&self, files: Files<'_, impl Io>) -> Result<bool> {
+        let read = blocks::read(files, None, &self.extents).await;
+        Ok(unless_damaged(read.into_iter().try_for_each(|(_, block)| block.map(drop)))?.is_some())
+    }
+
+    /// Whether its segment ends before its blocks do.
+    pub async fn is_cut_short(&self, files: Files<'_, impl Io>) -> Result<bool> {
+        let last_byte = self.data.end - 1..self.data.end;
+        Ok(!self.data.is_empty()
+            && files.read(FileId::of(self.position), last_byte, Freshness::Current).await?.is_empty())
+    }
+}
+
+/// A batch that is ready to be written, and has no place yet.
+pub(crate) struct Draft {
+    header: Header,
+    encoded: Bytes,
+    data: Vec<Payload>,
+    data_bytes: usize,
+}
+
+impl Draft {
+    pub fn new(header: Header, data: Vec<Payload>) -> Draft {
+        Draft { encoded: header.encode().into(), header, data_bytes: data.iter().map(Payload::length).sum(), data }
+    }
+
+    /// Its position stands for all of the batch's bytes: two drafts with the same one write the same.
+    pub fn place(&self, file: FileId, offset: u64) -> Result<Preamble> {
+        Preamble::new(file, offset, &self.encoded, self.data_bytes)
+    }
+
+    /// Writes without flushing. The header goes first and its copy last, so that a file which is rolled back meanwhile
+    /// loses the header, and reading that back shows it (D2).
+    pub async fn write(self, files: Files<'_, impl Io>, preamble: &Preamble, write_bytes: u32) -> Result<Batch> {
+        let (file, offset) = (FileId::of(preamble.position), preamble.position.bytes().start);
+        let front = [preamble.to_bytes().into(), self.encoded.clone()].map(Payload::Bytes);
+        let front = front.into_iter().chain([padding(Preamble::BYTES + self.encoded.len())]);
+        let parts = front.clone().chain(self.data).chain([padding(self.data_bytes)]).chain(front.rev());
+        let writes = Write::split(offset, parts, write_bytes);
+        let (first, rest) = writes.split_at(1);
+        let (middle, last) = rest.split_at(rest.len().saturating_sub(1));
+
+        if offset == 0 {
+            files.create(file.name()).await?;
+        }
+        for writes in [first, middle, last] {
+            files.write(file, writes).await?;
+        }
+        Ok(Batch::new(preamble, self.header).expect("a batch's own contents make sense"))
+    }
+}
+
+/// D2: the place where a flushed batch meets the one before it must read back from the array.
+pub(crate) async fn read_back(files: Files<'_, impl Io>, before: Option<Position>, new: Position) -> Result<()> {
+    let (file, start) = (FileId::of(new), new.bytes().start);
+    let seam =
+        files.read(file, start.saturating_sub(PREAMBLE_BYTES)..start + PREAMBLE_BYTES, Freshness::Current).await?;
+    if Preamble::at_end(&seam).is_none_or(|preamble| preamble.position != new) {
+        return Err(Error::Damaged(file.name()));
+    }
+    match before {
+        Some(before) if Preamble::at_start(&seam).is_none_or(|preamble| preamble.position != before) => {
+            confirm(files, before, before.epoch == new.epoch).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails unless the array has this position now. One damaged copy of its header doesn't stop the disk. Damaged blocks
+/// beside that do if the position `is_own`, since the file may have been rolled back to the middle of the batch.
+pub(crate) async fn confirm(files: Files<'_, impl Io>, position: Position, is_own: bool) -> Result<()> {
+    let (file, end) = (FileId::of(position), position.bytes().end);
+    let last_bytes = files.read(file, end.saturating_sub(PREAMBLE_BYTES)..end, Freshness::Current).await;
+    if last_bytes.ok().and_then(|bytes| Preamble::at_end(&bytes)).is_some_and(|found| found.position == position) {
+        return Ok(());
+    }
+    let batch = Batch::read(files, position).await?;
+    if !is_own || batch.is_whole(files).await? { Ok(()) } else { Err(Error::Damaged(file.name())) }
+}
+
+/// The batches of a segment from this offset on, whole or not, of which either preamble is intact.
+pub(crate) async fn find_all(files: Files<'_, impl Io>, file: FileId, mut offset: u64) -> Result<Vec<Position>> {
+    let (mut positions, mut length) = (Vec::new(), OP_BYTES);
+    loop {
+        let bytes = unless_damaged(files.read(file, offset..offset + length, Freshness::Current).await)?;
+        let (bytes, start) = (bytes.unwrap_or_default(), offset);
+        let (blocks, _) = bytes.as_chunks::<BLOCK_BYTES>();
+        // After a batch comes another. Anything else is torn or damaged, and is searched block by block.
+        while let Some(block) = blocks.get((offset - start) as usize / BLOCK_BYTES) {
+            let front = Preamble::at_start(block).filter(|it| it.position.bytes().start == offset);
+            offset += BLOCK_BYTES as u64;
+            let back = || Preamble::at_end(block).filter(|it| it.position.bytes().end == offset);
+            length = READ_BYTES;
+            if let Some(preamble) = front.or_else(back).filter(|it| FileId::of(it.position) == file) {
+                preamble.check_version()?;
+                positions.push(preamble.position);
+                (offset, length) = (preamble.position.bytes().end, OP_BYTES);
+            }
+        }
+        if blocks.is_empty() {
+            return Ok(positions);
+        }
+    }
+}

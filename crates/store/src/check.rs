@@ -1,0 +1,116 @@
+//! Reading and verifying all that a view needs.
+
+use crate::batch::{Batch, Side};
+use crate::blocks;
+use crate::error::{Result, unless_damaged};
+use crate::export::BLOCKS_AT_ONCE;
+use crate::extent::Content;
+use crate::file::FileId;
+use crate::files::Files;
+use crate::io::{Io, Purpose};
+use crate::map::{Map, PageCache, Source, damaged_copies};
+use crate::view::View;
+use blockpool_block::{BlockAddr, BlockRange, FileName};
+use std::collections::{BTreeSet, VecDeque};
+
+/// A report lists no more ranges than this.
+const LISTED_RANGES: usize = 1000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// Those that were read and matched their fingerprints. Snapshots' blocks aren't counted.
+    pub checked_blocks: u64,
+    /// Reads of these fail until they are written again (D4).
+    pub unreadable_blocks: u64,
+    /// The first thousand ranges of them.
+    pub unreadable: Vec<BlockRange>,
+    /// Those of which something needed is missing or wrong, also if its second copy is intact.
+    pub damaged_files: BTreeSet<FileName>,
+    /// Those that can't be read in full.
+    pub damaged_snapshots: Vec<String>,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        *self == Report { checked_blocks: self.checked_blocks, ..Report::default() }
+    }
+
+    fn add_failed(&mut self, view: &View, address: BlockAddr, content: Content) {
+        let volume = || view.home().map(|volume| volume.name.clone());
+        self.damaged_files.extend(content.slot().map(|slot| slot.file.name()).or_else(volume));
+        // Zeros are served without a read, whatever the volume holds.
+        if content != Content::ZEROS_AT_HOME {
+            self.add_unreadable(address..address + 1);
+        }
+    }
+
+    fn add_unreadable(&mut self, range: BlockRange) {
+        self.unreadable_blocks += range.end - range.start;
+        let has_room = self.unreadable.len() < LISTED_RANGES;
+        match self.unreadable.last_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.unreadable.extend(has_room.then_some(range)),
+        }
+    }
+}
+
+/// Reads both copies of the headers and of the map, and every live block, of the view and of its snapshots. It also
+/// compares a home volume with the map (D13). A read that the array fails counts as damage, as a bad sector must.
+pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
+    let files = view.files(io, Purpose::Upkeep);
+    let mut report = check_one(files, view).await;
+    for snapshot in &view.description().snapshots {
+        let mut own = match unless_damaged(view.open_snapshot(files, snapshot).await)? {
+            Some(view) => check_one(files, &view).await,
+            None => {
+                let damaged_files = [FileId::of(snapshot.position).name()].into();
+                Report { unreadable_blocks: 1, damaged_files, ..Report::default() }
+            }
+        };
+        report.damaged_files.append(&mut own.damaged_files);
+        report.damaged_snapshots.extend((own.unreadable_blocks > 0).then(|| snapshot.name.clone()));
+    }
+    // An array that has gone away is no damage.
+    files.list().await.map(|_| report)
+}
+
+async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
+    let mut report = Report::default();
+    for position in &view.0.trail {
+        let (front, back) = futures::join!(
+            Batch::read_side(files, *position, Side::Front),
+            Batch::read_side(files, *position, Side::Back)
+        );
+        report.damaged_files.extend(front.and(back).is_err().then(|| FileId::of(*position).name()));
+    }
+    for source in &view.0.map.sources {
+        if let Source::Layer(layer) = source {
+            report.damaged_files.extend(damaged_copies(files, layer).await.into_iter().map(FileId::name));
+        }
+    }
+
+    // Cached pages would hide what the next host to open the disk will meet.
+    let map = Map { sources: view.0.map.sources.clone(), cache: PageCache::new(0) };
+    let mut scan = map.scan(0..view.description().blocks());
+    while let Some(mut located) = scan.next(files).await.map(VecDeque::from) {
+        while !located.is_empty() {
+            let extents = blocks::take_group(&mut located, BLOCKS_AT_ONCE);
+            let mut read = blocks::read(files, view.home(), &extents).await.into_iter();
+            for extent in extents {
+                match extent.content {
+                    Content::Unreadable => report.add_unreadable(extent.range),
+                    Content::Block { .. } => {
+                        for (address, block) in read.by_ref().take(extent.blocks() as usize) {
+                            match block {
+                                Ok(_) => report.checked_blocks += 1,
+                                Err(_) => report.add_failed(view, address, extent.content),
+                            }
+                        }
+                    }
+                    Content::Unwritten | Content::Zeros | Content::Adopted => {}
+                }
+            }
+        }
+    }
+    report
+}

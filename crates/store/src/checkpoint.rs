@@ -1,0 +1,71 @@
+//! What a checkpoint holds: all that is known of the disk, apart from the pages of its map.
+
+use crate::description::Description;
+use crate::extent::{Content, Extent};
+use crate::file::FileId;
+use crate::map::Layer;
+use crate::position::Position;
+use blockpool_block::{BLOCK_BYTES, BlockAddr};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub description: Description,
+    /// Oldest first.
+    pub layers: Vec<Arc<Layer>>,
+    /// Every segment that holds a live block, and others until the cleaner finds that they don't.
+    pub segments: Vec<Segment>,
+    /// The bytes of all batches so far. It is the cleaner's clock.
+    pub logged_bytes: u64,
+    /// Cleaning is due when the segments take this much, and the slack (D6).
+    pub allowed_bytes: u64,
+    /// Some blocks of the last write-back (D13).
+    pub home_samples: Vec<BlockAddr>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub file: FileId,
+    pub bytes: u64,
+    /// `logged_bytes` when a guest wrote its newest block.
+    pub born: u64,
+}
+
+impl Checkpoint {
+    pub fn empty(description: Description) -> Checkpoint {
+        let (layers, segments, home_samples) = Default::default();
+        Checkpoint { description, layers, segments, logged_bytes: 0, allowed_bytes: 0, home_samples }
+    }
+
+    /// Notes the space that a batch has taken, and what its trims may have freed.
+    pub fn add_batch(&mut self, position: Position, extents: &[Extent]) {
+        self.logged_bytes = self.logged_bytes.saturating_add(position.length());
+        let zeroed: u64 = extents.iter().filter(|extent| extent.content == Content::Zeros).map(Extent::blocks).sum();
+        self.allowed_bytes = self.allowed_bytes.saturating_sub(zeroed.saturating_mul(BLOCK_BYTES as u64 * 3 / 2));
+        if extents.iter().any(|extent| extent.content != Content::Zeros) {
+            let file = FileId::of(position);
+            self.segments.retain(|segment| segment.file != file);
+            self.segments.push(Segment { file, bytes: position.bytes().end, born: self.logged_bytes });
+        }
+    }
+
+    /// What it needs for its own blocks, and not for its snapshots'.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        let maps = self.layers.iter().flat_map(|layer| layer.file.map_copies());
+        maps.chain(self.segments.iter().map(|segment| segment.file))
+    }
+}
+
+/// Given the entries of each layer, the oldest that should be merged with all above it: a layer is due once those have
+/// half its size, so each entry is rewritten about once for each tripling of the map.
+pub(crate) fn merge_from(entries: &[u64], most_entries: u64) -> Option<usize> {
+    let (mut from, mut above) = (None, 0u64);
+    for (index, &own) in entries.iter().enumerate().rev() {
+        if above > 0 && above >= own / 2 && above.saturating_add(own) <= most_entries {
+            from = Some(index);
+        }
+        above = above.saturating_add(own);
+    }
+    from
+}

@@ -1,0 +1,151 @@
+//! Where a folder ends, when no holder is left to say (S10), and whether it should go on beyond that (D3).
+//!
+//! A position is *proven* if it is known to have been whole: it is the base, or a record names it, or a later header
+//! does. What is wrong with a proven one is damage. Any other batch that isn't whole was torn, and never counted.
+
+use crate::batch::{self, Batch};
+use crate::error::{Error, Result, unless_damaged};
+use crate::file::{FileId, Kind, parse_record};
+use crate::files::Files;
+use crate::io::{Io, Purpose};
+use crate::map::PageCache;
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER, Position};
+use crate::view::View;
+use blockpool_block::{DiskId, FileName, Folder};
+use std::collections::BTreeSet;
+
+/// What the folder alone gives.
+#[derive(Debug)]
+pub struct End {
+    /// A state that the disk really had. [`check`](crate::check) tells how much of it is unreadable (D4).
+    pub view: View,
+    /// A later position that the folder is known to have had. If there is one, the folder is damaged or old, and only
+    /// the operator may go on. Otherwise at most a torn batch is left out.
+    pub lost: Option<Position>,
+    /// The files that may hold something beyond `view`. A reopen passes each to `KeepGivenUp` first (D4).
+    pub given_up: Vec<FileName>,
+}
+
+/// A whole rescue file of this epoch (S6, step 1).
+pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
+    for file in logs(&files.list().await?).into_iter().rev().filter(|file| file.number >= FIRST_RESCUE_NUMBER) {
+        if file.epoch != epoch && !planted!(OldRescueStandsIn) {
+            continue;
+        }
+        for position in batch::find_all(files, file, 0).await? {
+            if unless_damaged(Batch::read(files, position).await)?.is_some() {
+                return files.flush(file).await.map(|()| Some(position));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// A whole rescue file of the head's epoch, or else that epoch's last whole batch, or else the base. If damage hides
+/// that, it gives the latest position that can be opened, and fails if there is none.
+///
+/// `epoch` and `base` are the head's. `recorded` is a position that was noted elsewhere, as in etcd.
+pub async fn find_end(
+    io: &impl Io,
+    cache: &PageCache,
+    disk: DiskId,
+    epoch: Epoch,
+    base: Position,
+    recorded: Option<Position>,
+) -> Result<End> {
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
+    let names = files.list().await?;
+    let records = names.iter().filter_map(|name| parse_record(name)).filter(|record| record.epoch == epoch);
+    let records = records.chain(recorded.filter(|recorded| recorded.epoch.number >= epoch.number));
+    let proven: BTreeSet<Position> = records.filter(|_| !planted!(RecordIgnored)).chain([base]).collect();
+    let floor = proven.last().copied().unwrap_or(base);
+
+    // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
+    let is_history = |file: &FileId| *file <= FileId::of(base) && file.number < FIRST_RESCUE_NUMBER;
+    let logs: Vec<FileId> = logs(&names).into_iter().filter(|file| file.epoch == epoch || is_history(file)).collect();
+    let mut search = Search { files, cache, disk, epoch, base, proven, lost: None, torn: BTreeSet::new() };
+    let view = match search.latest(&logs, Some(floor)).await? {
+        Some(view) => view,
+        None => search.latest(&logs, None).await?.ok_or_else(|| Error::Damaged(FileId::of(floor).name()))?,
+    };
+
+    // Any one rescue of the epoch stands in for the others.
+    let is_rescued = view.position().is_rescue() && view.position().epoch == epoch;
+    let lost = search.lost.filter(|lost| !(is_rescued && lost.epoch == epoch));
+    let given_up = match lost {
+        _ if planted!(NothingGivenUp) => Vec::new(),
+        // What the lost position needs is unknown, and the next owner would delete it.
+        Some(_) => names.into_iter().filter(|name| FileId::parse(name).is_some()).collect(),
+        None => search.torn.into_iter().map(FileId::name).collect(),
+    };
+    Ok(End { view, lost, given_up })
+}
+
+/// In order.
+fn logs(names: &[FileName]) -> Vec<FileId> {
+    names.iter().filter_map(|name| FileId::parse(name)).filter(|file| file.kind == Kind::Log).collect()
+}
+
+struct Search<'a, I> {
+    files: Files<'a, I>,
+    cache: &'a PageCache,
+    disk: DiskId,
+    epoch: Epoch,
+    base: Position,
+    proven: BTreeSet<Position>,
+    lost: Option<Position>,
+    torn: BTreeSet<FileId>,
+}
+
+impl<I: Io> Search<'_, I> {
+    /// Tries positions from the latest down to the floor, and looks into a segment only when it gets there.
+    async fn latest(&mut self, logs: &[FileId], floor: Option<Position>) -> Result<Option<View>> {
+        let mut unread: Vec<FileId> =
+            logs.iter().copied().filter(|file| Some(*file) >= floor.map(FileId::of)).collect();
+        let mut candidates = self.proven.clone();
+        loop {
+            let latest = candidates.last().copied();
+            if let Some(file) = unread.pop_if(|file| Some(*file) >= latest.map(FileId::of)) {
+                let from = floor.filter(|floor| FileId::of(*floor) == file).map_or(0, |floor| floor.bytes().end);
+                let found = batch::find_all(self.files, file, from).await?;
+                candidates.extend(found.into_iter().filter(|found| found.epoch == self.epoch || *found <= self.base));
+                continue;
+            }
+            let Some(position) = candidates.pop_last().filter(|position| Some(*position) >= floor) else {
+                return Ok(None);
+            };
+            let batch = unless_damaged(Batch::read(self.files, position).await)?;
+            if let Some(view) = self.judge(position, batch.as_ref()).await? {
+                return Ok(Some(view));
+            }
+            let trail = batch.map(|batch| batch.header.trail).unwrap_or_default();
+            self.proven.extend(&trail);
+            candidates.extend(trail);
+        }
+    }
+
+    async fn judge(&mut self, position: Position, batch: Option<&Batch>) -> Result<Option<View>> {
+        let is_proven = self.proven.contains(&position);
+        let is_there = match batch {
+            None => false,
+            Some(batch) if is_proven => !batch.is_cut_short(self.files).await?,
+            Some(batch) => batch.is_whole(self.files).await? || planted!(TornTakenForWhole),
+        };
+        if is_there
+            && let Some(view) = unless_damaged(View::open_in(self.files, self.cache, self.disk, position).await)?
+        {
+            // Its writer may have ended before the flush, and it is about to count.
+            if !is_proven {
+                self.files.flush(FileId::of(position)).await?;
+            }
+            return Ok(Some(view));
+        }
+        if is_there || is_proven {
+            self.lost = self.lost.max(Some(position));
+        } else {
+            self.torn.insert(FileId::of(position));
+        }
+        Ok(None)
+    }
+}

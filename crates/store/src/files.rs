@@ -1,0 +1,142 @@
+//! Typed operations on the files of one folder.
+
+use crate::error::{Error, Result};
+use crate::file::FileId;
+use crate::io::{Io, Purpose};
+use blockpool_block::{BLOCK_BYTES, FileName, Folder, FolderError, FolderOp, FolderReply, Payload};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use std::ops::Range;
+
+/// How many operations one step of a procedure has under way. With 1 MiB and 5 ms each, that is 3 GB a second.
+const SIDE_BY_SIDE: usize = 16;
+
+/// The longest read that the store asks for, where it has the choice.
+pub(crate) const READ_BYTES: u64 = 1 << 20;
+
+/// The array charges one op for each started piece of this size.
+pub(crate) const OP_BYTES: u64 = 64 << 10;
+
+/// Gives the results in order. All work runs to its end, also after a part has failed.
+pub(crate) fn side_by_side<F: Future>(work: impl IntoIterator<Item = F>) -> impl Future<Output = Vec<F::Output>> {
+    stream::iter(work.into_iter().collect::<Vec<F>>()).buffered(SIDE_BY_SIDE).collect()
+}
+
+/// Which file a read must reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// Any that has had the name. Since all that is read is checked, this is the usual one.
+    Any,
+    /// The one that the array has under that name now (D2).
+    Current,
+}
+
+pub(crate) struct Files<'a, I> {
+    pub io: &'a I,
+    pub folder: Folder,
+    pub purpose: Purpose,
+}
+
+impl<I> Clone for Files<'_, I> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<I> Copy for Files<'_, I> {}
+
+impl<I: Io> Files<'_, I> {
+    async fn ask(self, name: FileName, op: impl FnOnce(Folder, FileName) -> FolderOp) -> Result<FolderReply> {
+        let result = self.io.folder(op(self.folder, name.clone()), self.purpose).await;
+        result.map_err(|error| match error {
+            FolderError::Missing => Error::Damaged(name),
+            FolderError::Full => Error::Full,
+            FolderError::Failed(why) => Error::Array(format!("{name}: {why}")),
+        })
+    }
+
+    pub async fn list(self) -> Result<Vec<FileName>> {
+        match self.ask("the disk's folder".into(), |folder, _| FolderOp::ListFiles { folder }).await? {
+            FolderReply::Files(mut names) => {
+                names.sort();
+                Ok(names)
+            }
+            _ => Err(Error::Array("a listing has got the wrong kind of answer".into())),
+        }
+    }
+
+    pub async fn make_draft(self) -> Result<()> {
+        let (Folder::Disk(disk) | Folder::Draft(disk) | Folder::GivenUp(disk)) = self.folder;
+        self.ask("the folder for new disks".into(), |_, _| FolderOp::MakeDraft { disk }).await.map(drop)
+    }
+
+    pub async fn create(self, name: FileName) -> Result<()> {
+        self.ask(name, |folder, file| FolderOp::Create { folder, file }).await.map(drop)
+    }
+
+    pub async fn delete(self, name: FileName) -> Result<()> {
+        self.ask(name, |folder, file| FolderOp::Delete { folder, file }).await.map(drop)
+    }
+
+    pub async fn flush(self, file: FileId) -> Result<()> {
+        self.ask(file.name(), |folder, file| FolderOp::Flush { folder, file }).await.map(drop)
+    }
+
+    /// Gives fewer bytes where the file ends.
+    pub async fn read(self, file: FileId, bytes: Range<u64>, freshness: Freshness) -> Result<Bytes> {
+        let op = |folder, file| match freshness {
+            Freshness::Any => FolderOp::Read { folder, file, bytes },
+            Freshness::Current => FolderOp::ReadBack { folder, file, bytes },
+        };
+        match self.ask(file.name(), op).await? {
+            FolderReply::Bytes(bytes) => Ok(bytes),
+            _ => Err(Error::Array("a read has got the wrong kind of answer".into())),
+        }
+    }
+
+    pub async fn write(self, file: FileId, writes: &[Write]) -> Result<()> {
+        let results = side_by_side(writes.iter().map(|Write { offset, payload }| {
+            let (offset, payload) = (*offset, payload.clone());
+            self.ask(file.name(), move |folder, file| FolderOp::Write { folder, file, offset, payload })
+        }));
+        results.await.into_iter().try_for_each(|result| result.map(drop))
+    }
+}
+
+pub(crate) struct Write {
+    offset: u64,
+    payload: Vec<Payload>,
+}
+
+impl Write {
+    /// Cuts whole blocks' worth of payload into writes. A guest's block is copied only if it lies across a cut.
+    pub fn split(mut offset: u64, parts: impl IntoIterator<Item = Payload>, write_bytes: u32) -> Vec<Write> {
+        let longest = (write_bytes as usize / BLOCK_BYTES).max(1) * BLOCK_BYTES;
+        let (mut writes, mut payload, mut room) = (Vec::new(), Vec::new(), longest);
+        for mut part in parts {
+            while part.length() > room {
+                if room > 0 {
+                    let mut rest = match part {
+                        Payload::Bytes(bytes) => bytes,
+                        Payload::Block(block) => Bytes::copy_from_slice(&block[..]),
+                    };
+                    payload.push(Payload::Bytes(rest.split_to(room)));
+                    part = Payload::Bytes(rest);
+                }
+                writes.push(Write { offset, payload: std::mem::take(&mut payload) });
+                (offset, room) = (offset + longest as u64, longest);
+            }
+            room -= part.length();
+            payload.extend((part.length() > 0).then_some(part));
+        }
+        assert!(room.is_multiple_of(BLOCK_BYTES), "a write is whole blocks");
+        writes.extend((!payload.is_empty()).then_some(Write { offset, payload }));
+        writes
+    }
+}
+
+/// The zeros that fill this many bytes up to whole blocks.
+pub(crate) fn padding(bytes: usize) -> Payload {
+    static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+    Payload::Bytes(Bytes::from_static(&ZEROS[..bytes.next_multiple_of(BLOCK_BYTES) - bytes]))
+}

@@ -1,0 +1,76 @@
+//! Where an epoch's next batch goes. No place is ever given other bytes than it may already have (S3).
+
+use crate::batch::{self, Batch, Draft};
+use crate::error::{Error, Result};
+use crate::file::{FileId, Kind};
+use crate::files::Files;
+use crate::header::{Header, Preamble};
+use crate::io::Io;
+use crate::output::Numbers;
+use crate::position::{Epoch, Position};
+use crate::settings::Settings;
+use blockpool_block::Payload;
+
+pub(crate) struct Log {
+    pub numbers: Numbers,
+    pub settings: Settings,
+    next: Next,
+}
+
+#[derive(Clone, Copy)]
+enum Next {
+    NewSegment,
+    After(Position),
+    /// This batch was begun, and any part of it may still land. Only the same bytes may go there.
+    Again(Position),
+}
+
+impl Log {
+    pub fn new(epoch: Epoch, settings: Settings) -> Log {
+        Log { numbers: Numbers::for_owner(epoch), settings, next: Next::NewSegment }
+    }
+
+    /// Succeeds once the batch is flushed and has been read back (D2).
+    pub async fn write(&mut self, files: Files<'_, impl Io>, header: Header, data: Vec<Payload>) -> Result<Batch> {
+        let before = header.trail.last().copied();
+        let draft = Draft::new(header, data);
+        let preamble = self.place(&draft)?;
+        let position = preamble.position;
+        if before.is_some_and(|before| before >= position) {
+            return Error::refused("an epoch's number must exceed that of its base");
+        }
+
+        self.next = Next::Again(position);
+        let batch = draft.write(files, &preamble, self.settings.write_bytes).await?;
+        if !planted!(BatchNotFlushed)
+            && let Err(error) = files.flush(FileId::of(position)).await
+        {
+            // A file that may have lost a write can fail every later flush. A full one is worth trying again.
+            if error != Error::Full {
+                self.next = Next::NewSegment;
+            }
+            return Err(error);
+        }
+        if !planted!(NoReadBack) {
+            batch::read_back(files, before, position).await?;
+        }
+        self.next = Next::After(position);
+        Ok(batch)
+    }
+
+    fn place(&self, draft: &Draft) -> Result<Preamble> {
+        match self.next {
+            Next::After(last) if last.bytes().end < self.settings.segment_bytes.into() => {
+                return draft.place(FileId::of(last), last.bytes().end);
+            }
+            Next::Again(begun) => {
+                let preamble = draft.place(FileId::of(begun), begun.bytes().start)?;
+                if preamble.position == begun || planted!(OtherBytesInPlace) {
+                    return Ok(preamble);
+                }
+            }
+            Next::After(_) | Next::NewSegment => {}
+        }
+        draft.place(self.numbers.take(Kind::Log)?, 0)
+    }
+}

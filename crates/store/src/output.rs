@@ -1,0 +1,143 @@
+//! Files that are written in one go, before any header names them: layers, and segments of bare blocks.
+
+use crate::error::{Error, Result};
+use crate::file::{FileId, Kind};
+use crate::files::{Files, Freshness, Write, padding, side_by_side};
+use crate::io::Io;
+use crate::position::{Epoch, FIRST_RESCUE_NUMBER};
+use crate::settings::Settings;
+use blockpool_block::{BLOCK_BYTES, Payload};
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+
+/// A new file holds back this many writes, so that they go out side by side.
+const BUFFERED_WRITES: usize = 8;
+
+/// Each holder's rescue has this many numbers of its own.
+const RESCUE_NUMBERS: u32 = 1 << 20;
+
+/// Gives out an epoch's file numbers, each once. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Numbers {
+    pub epoch: Epoch,
+    next: Arc<AtomicU32>,
+    all: Range<u32>,
+}
+
+impl Numbers {
+    pub fn for_owner(epoch: Epoch) -> Numbers {
+        Numbers { epoch, next: Arc::default(), all: 0..FIRST_RESCUE_NUMBER }
+    }
+
+    pub fn for_rescue(epoch: Epoch, holder: u8) -> Numbers {
+        let first = FIRST_RESCUE_NUMBER + u32::from(holder) * RESCUE_NUMBERS;
+        Numbers { epoch, next: Arc::new(first.into()), all: first..first.saturating_add(RESCUE_NUMBERS) }
+    }
+
+    /// Every file so far has a lower number.
+    pub fn next(&self) -> u32 {
+        self.next.load(Ordering::Relaxed)
+    }
+
+    pub fn take(&self, kind: Kind) -> Result<FileId> {
+        let step = |next| self.all.contains(&next).then(|| next + 1);
+        match self.next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, step) {
+            Ok(number) => Ok(FileId { epoch: self.epoch, number, kind }),
+            Err(_) => Error::refused("this epoch has used up its file numbers, and a takeover gives new ones"),
+        }
+    }
+}
+
+/// The new files of one checkpoint, job or rescue.
+pub(crate) struct Output<'a, I> {
+    pub files: Files<'a, I>,
+    pub settings: Settings,
+    numbers: Numbers,
+    made: Mutex<Vec<FileId>>,
+}
+
+impl<'a, I: Io> Output<'a, I> {
+    pub fn new(files: Files<'a, I>, numbers: &Numbers, settings: Settings) -> Self {
+        Output { files, settings, numbers: numbers.clone(), made: Mutex::default() }
+    }
+
+    /// A map is two files with the same bytes.
+    pub async fn create(&self, kind: Kind) -> Result<NewFile<'a, I>> {
+        let id = self.numbers.take(kind)?;
+        let copies = if kind == Kind::Map { id.map_copies().to_vec() } else { vec![id] };
+        self.made.lock().expect("nothing panics under this lock").extend(&copies);
+        let created = side_by_side(copies.iter().map(|copy| self.files.create(copy.name()))).await;
+        created.into_iter().collect::<Result<()>>()?;
+        let (files, write_bytes) = (self.files, self.settings.write_bytes);
+        Ok(NewFile { files, write_bytes, copies, first_bytes: None, written: 0, length: 0, buffer: Vec::new() })
+    }
+
+    /// After a failure, deletes what was made, or attempts on a full array would use up any room that appears. No
+    /// header names these files. What stays is deleted like any other file that isn't needed.
+    pub async fn discard_on_error<T>(&self, result: Result<T>) -> Result<T> {
+        let made = std::mem::take(&mut *self.made.lock().expect("nothing panics under this lock"));
+        if result.is_err() {
+            side_by_side(made.iter().map(|file| self.files.delete(file.name()))).await;
+        }
+        result
+    }
+}
+
+pub(crate) struct NewFile<'a, I> {
+    files: Files<'a, I>,
+    write_bytes: u32,
+    copies: Vec<FileId>,
+    first_bytes: Option<Bytes>,
+    written: u64,
+    length: u64,
+    buffer: Vec<Payload>,
+}
+
+impl<I: Io> NewFile<'_, I> {
+    pub fn id(&self) -> FileId {
+        self.copies[0]
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub async fn append(&mut self, parts: Vec<Payload>) -> Result<()> {
+        if self.first_bytes.is_none() {
+            self.first_bytes = parts.first().map(|part| Bytes::copy_from_slice(part.bytes()));
+        }
+        self.length += parts.iter().map(|part| part.length() as u64).sum::<u64>();
+        self.buffer.extend(parts);
+        if self.length - self.written >= BUFFERED_WRITES as u64 * u64::from(self.write_bytes) {
+            self.write_out().await?;
+        }
+        Ok(())
+    }
+
+    async fn write_out(&mut self) -> Result<()> {
+        self.buffer.push(padding(self.length as usize));
+        self.length = self.length.next_multiple_of(BLOCK_BYTES as u64);
+        let writes = Write::split(self.written, std::mem::take(&mut self.buffer), self.write_bytes);
+        self.written = self.length;
+        side_by_side(self.copies.iter().map(|copy| self.files.write(*copy, &writes))).await.into_iter().collect()
+    }
+
+    /// Makes the file durable, and gives its length.
+    pub async fn finish(mut self) -> Result<u64> {
+        self.write_out().await?;
+        let (files, first_bytes) = (self.files, &self.first_bytes.unwrap_or_default());
+        let confirmed = side_by_side(self.copies.iter().map(|copy| confirm(files, *copy, first_bytes))).await;
+        confirmed.into_iter().collect::<Result<()>>().map(|()| self.length)
+    }
+}
+
+/// A flush also succeeds on a file that was deleted or rolled back, so what was written first is read back (D2).
+async fn confirm(files: Files<'_, impl Io>, file: FileId, first_bytes: &Bytes) -> Result<()> {
+    if !planted!(OutputNotFlushed) {
+        files.flush(file).await?;
+    }
+    let found = files.read(file, 0..first_bytes.len() as u64, Freshness::Current).await?;
+    if found == first_bytes { Ok(()) } else { Err(Error::Damaged(file.name())) }
+}

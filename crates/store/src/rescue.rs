@@ -1,0 +1,55 @@
+//! A holder's log, written to files of its own (S9).
+
+use crate::batch::{self, Draft};
+use crate::cut::Cut;
+use crate::error::{Error, Result};
+use crate::file::{Kind, record_name};
+use crate::files::Files;
+use crate::header::{Body, Header, Rescued};
+use crate::io::{Io, Purpose};
+use crate::map::LayerBuilder;
+use crate::output::{Numbers, Output};
+use crate::position::{Epoch, Position};
+use crate::segments::SegmentBuilder;
+use crate::settings::Settings;
+use blockpool_block::{DiskId, Folder};
+use std::sync::Arc;
+
+/// Writes a sealed holder's log: its mark, and all its writes above that. `holder` is its index in the head.
+///
+/// The blocks and a layer go first, and then a header that names them, so the rescue is whole once that header exists.
+/// Nothing of the disk is read, so damage elsewhere can't lose the log. After an error, call it again with the same
+/// arguments, which writes the same bytes (S3).
+pub async fn rescue(
+    io: &impl Io,
+    disk: DiskId,
+    epoch: Epoch,
+    holder: u8,
+    mark: Position,
+    log: &Cut,
+    settings: Settings,
+) -> Result<Position> {
+    if mark.epoch.number >= epoch.number && (mark.epoch != epoch || mark.is_rescue()) {
+        return Error::refused("the mark is no position that this epoch's log can have");
+    }
+    let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Logging };
+    let numbers = Numbers::for_rescue(epoch, holder);
+    let file = numbers.take(Kind::Log)?;
+
+    let output = Output::new(files, &numbers, settings);
+    let (mut segments, mut layer) = (SegmentBuilder::new(&output, 0), LayerBuilder::new(&output, None));
+    for entries in log.to_vec().chunks(settings.job_blocks as usize) {
+        layer.extend(segments.put(entries).await?).await?;
+    }
+    let (segments, layer) = futures::join!(segments.finish(), layer.finish());
+    let body = Body::Rescue(Rescued { layer: layer?.map(Arc::new), segments: segments? });
+
+    let draft = Draft::new(Header { sequence: log.sequence, trail: vec![mark], body }, Vec::new());
+    let preamble = draft.place(file, 0)?;
+    draft.write(files, &preamble, settings.write_bytes).await?;
+    files.flush(file).await?;
+    batch::read_back(files, None, preamble.position).await?;
+    // Its holder may end now, so the loss of this file must not look like a rescue that never finished (D3).
+    files.create(record_name(preamble.position)).await?;
+    Ok(preamble.position)
+}

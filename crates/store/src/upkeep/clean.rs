@@ -1,0 +1,122 @@
+//! The cleaner, which keeps a disk within 1.5 times its live data and the slack (D6).
+//!
+//! A round reads the map once to learn what is live in each segment, and once more to copy its victims' live blocks,
+//! in the order of their addresses. Victims are chosen by cost and benefit, as in Rosenblum and Ousterhout's
+//! log-structured file system: an old segment is worth cleaning while fuller, since what is left in it will stay.
+
+use super::edit::{Edit, Finding, closed_segments};
+use crate::blocks;
+use crate::checkpoint::{Checkpoint, Segment};
+use crate::error::{Error, Result};
+use crate::extent::Extent;
+use crate::file::FileId;
+use crate::io::Io;
+use crate::map::{LayerBuilder, Map};
+use crate::output::Output;
+use crate::segments::SegmentBuilder;
+use crate::settings::Settings;
+use crate::view::View;
+use blockpool_block::{BlockAddr, Set};
+
+/// A segment counts as at least this fraction of a full one, so that small files are cleaned before they are many.
+const SMALLEST_SEGMENT: u64 = 64;
+
+fn charge(segment: &Segment, settings: &Settings) -> u64 {
+    segment.bytes.max(u64::from(settings.segment_bytes) / SMALLEST_SEGMENT)
+}
+
+fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>, settings: &Settings) -> u64 {
+    segments.into_iter().map(|segment| charge(segment, settings)).fold(0, u64::saturating_add)
+}
+
+pub(super) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
+    let limit = checkpoint.allowed_bytes.saturating_add(settings.slack_bytes);
+    total(&checkpoint.segments, settings) > limit && !planted!(NeverCleans)
+}
+
+pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
+    let (checkpoint, settings) = (&view.0.checkpoint, &output.settings);
+    let map = Map::of_layers(&checkpoint.layers, &view.0.map.cache);
+    let live = live_bytes(output, &map).await?;
+    let live_in = |segment: &Segment| live.get(&segment.file).copied().unwrap_or(0);
+    // Cleaning a segment that a snapshot needs frees nothing, and the bound leaves those out.
+    let pinned = view.snapshots_files(output.files).await?;
+    let is_pinned = |segment: &Segment| pinned.contains(&segment.file);
+
+    let dead: Set<FileId> = closed_segments(view).filter(|it| live_in(it) == 0).map(|it| it.file).collect();
+    let own = || checkpoint.segments.iter().filter(|it| !dead.contains(&it.file) && !is_pinned(it));
+    let own_live: u64 = own().map(live_in).sum();
+    // A round goes this far below the bound, so that reading the map again is a small part of the next one's cost.
+    let margin = (own_live / 10).max(settings.slack_bytes / 2);
+    let goal = (own_live + own_live / 2).saturating_add(settings.slack_bytes) - margin;
+
+    let mut candidates: Vec<&Segment> = closed_segments(view).filter(|it| live_in(it) > 0 && !is_pinned(it)).collect();
+    let worth = |segment: &Segment| {
+        let (live, age) = (live_in(segment) as f64, checkpoint.logged_bytes.saturating_sub(segment.born) as f64);
+        (charge(segment, settings) as f64 - live) / live * (age + 1.0).sqrt()
+    };
+    candidates.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+    let (mut victims, mut excess) = (Vec::new(), total(own(), settings).saturating_sub(goal));
+    for segment in candidates.into_iter().filter(|segment| charge(segment, settings) > live_in(segment)) {
+        if excess > 0 {
+            excess = excess.saturating_sub(charge(segment, settings) - live_in(segment));
+            victims.push(segment);
+        }
+    }
+
+    let mut edit = match output.discard_on_error(evacuate(output, view, &map, &victims).await).await {
+        // Dropping dead segments needs no room for copies, and makes some. Cleaning stays due.
+        Err(Error::Full) if !dead.is_empty() => return Ok(Edit { dropped: dead, ..Edit::on_top(view, None) }),
+        result => result?,
+    };
+    edit.dropped.extend(dead);
+
+    let left = || checkpoint.segments.iter().filter(|it| !edit.dropped.contains(&it.file)).chain(&edit.added);
+    let bound = total(left().filter(|it| is_pinned(it)), settings).saturating_add(own_live + own_live / 2);
+    // If damage has kept this round from its goal, another would do no better until more is written.
+    let reached = total(left(), settings).saturating_add(margin / 2).saturating_sub(settings.slack_bytes);
+    let finding = Finding::AllowedBytes { before: checkpoint.allowed_bytes, after: bound.max(reached) };
+    Ok(Edit { finding: Some(finding), ..edit })
+}
+
+async fn live_bytes<I: Io>(output: &Output<'_, I>, map: &Map) -> Result<blockpool_block::Map<FileId, u64>> {
+    let (mut live, mut scan) = (blockpool_block::Map::default(), map.scan(0..BlockAddr::MAX));
+    while let Some(extents) = scan.next_written(output.files).await? {
+        for slot in extents.iter().filter_map(|extent| extent.content.slot()) {
+            *live.entry(slot.file).or_default() += u64::from(slot.encoding.bytes().max(1));
+        }
+    }
+    Ok(live)
+}
+
+/// Copies the victims' live blocks. A victim with one that fails is kept (D1).
+async fn evacuate<I: Io>(output: &Output<'_, I>, view: &View, map: &Map, victims: &[&Segment]) -> Result<Edit> {
+    let Some(born) = victims.iter().map(|victim| victim.born).max() else { return Ok(Edit::on_top(view, None)) };
+    let victims: Set<FileId> = victims.iter().map(|victim| victim.file).collect();
+    let (mut dropped, at_once) = (victims.clone(), output.settings.job_blocks as usize);
+    let (mut segments, mut layer) = (SegmentBuilder::new(output, born), LayerBuilder::new(output, None));
+    let (mut scan, mut moving, mut has_more) = (map.scan(0..BlockAddr::MAX), Vec::<Extent>::new(), true);
+    while has_more || !moving.is_empty() {
+        if has_more && moving.len() < at_once {
+            let extents = scan.next_written(output.files).await?;
+            has_more = extents.is_some();
+            let is_moving = |extent: &Extent| extent.content.slot().is_some_and(|slot| victims.contains(&slot.file));
+            moving.extend(extents.into_iter().flatten().filter(is_moving));
+            continue;
+        }
+        let group: Vec<Extent> = moving.drain(..at_once.min(moving.len())).collect();
+        let mut copies = Vec::with_capacity(group.len());
+        for (extent, (_, block)) in group.iter().zip(blocks::read(output.files, None, &group).await) {
+            match (block, extent.content.slot()) {
+                (Ok(block), _) => copies.push((extent.range.clone(), block)),
+                (Err(_), Some(slot)) if !planted!(DamagedSegmentDropped) => _ = dropped.remove(&slot.file),
+                (Err(_), _) => {}
+            }
+        }
+        if !copies.is_empty() {
+            layer.extend(segments.put(&copies).await?).await?;
+        }
+    }
+    let (added, layer) = futures::join!(segments.finish(), layer.finish());
+    Ok(Edit { dropped, added: added?, ..Edit::on_top(view, layer?) })
+}

@@ -1,0 +1,76 @@
+//! What a job changes in a checkpoint, and the simplest job: merging layers.
+
+use crate::checkpoint::{Checkpoint, Segment};
+use crate::error::Result;
+use crate::file::FileId;
+use crate::io::Io;
+use crate::map::{Layer, LayerBuilder, Map, PageCache};
+use crate::output::Output;
+use crate::view::View;
+use blockpool_block::{BlockAddr, Set};
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(super) struct Edit {
+    /// These layers make way for the new one. The range may be empty.
+    pub replaced: Range<usize>,
+    pub layer: Option<Arc<Layer>>,
+    pub dropped: Set<FileId>,
+    pub added: Vec<Segment>,
+    pub finding: Option<Finding>,
+}
+
+pub(super) enum Finding {
+    /// The checkpoint's `allowed_bytes` were `before`, and should have been `after`.
+    AllowedBytes {
+        before: u64,
+        after: u64,
+    },
+    HomeSamples(Vec<BlockAddr>),
+    FingerprintedUpTo(BlockAddr),
+}
+
+impl Edit {
+    /// It puts a layer right above those of the view's checkpoint.
+    pub fn on_top(view: &View, layer: Option<Layer>) -> Edit {
+        let layers = view.0.checkpoint.layers.len();
+        Edit { replaced: layers..layers, layer: layer.map(Arc::new), ..Edit::default() }
+    }
+
+    pub fn apply(&self, checkpoint: &mut Checkpoint) {
+        checkpoint.layers.splice(self.replaced.clone(), self.layer.clone());
+        checkpoint.segments.retain(|segment| !self.dropped.contains(&segment.file));
+        checkpoint.segments.extend(&self.added);
+        match &self.finding {
+            None => {}
+            // Trims may have lowered it since the job began.
+            Some(Finding::AllowedBytes { before, after }) => {
+                checkpoint.allowed_bytes = after.saturating_sub(before.saturating_sub(checkpoint.allowed_bytes));
+            }
+            Some(Finding::HomeSamples(samples)) => checkpoint.home_samples.clone_from(samples),
+            Some(Finding::FingerprintedUpTo(end)) => {
+                checkpoint.description.home.iter_mut().for_each(|home| home.adopted.start = *end);
+            }
+        }
+    }
+}
+
+/// The segments of the view's checkpoint that a job may drop. Later batches may go into the checkpoint's own.
+pub(super) fn closed_segments(view: &View) -> impl Iterator<Item = &Segment> {
+    let open = FileId::of(view.checkpoint());
+    view.0.checkpoint.segments.iter().filter(move |segment| segment.file != open || planted!(CleansOpenSegment))
+}
+
+/// Writes one layer that says what this map does.
+pub(crate) async fn merge<I: Io>(
+    output: &Output<'_, I>,
+    map: &Map,
+    cache: Option<&PageCache>,
+) -> Result<Option<Layer>> {
+    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, cache));
+    while let Some(extents) = scan.next_written(output.files).await? {
+        layer.extend(extents).await?;
+    }
+    layer.finish().await
+}

@@ -1,0 +1,155 @@
+//! A plain disk's home volume: writing blocks back to it (S13), and fingerprinting one that was adopted (D13).
+
+use super::edit::{Edit, Finding, closed_segments};
+use crate::blocks::{self, HOME_BLOCKS};
+use crate::description::Home;
+use crate::error::{Error, Result};
+use crate::extent::{Content, Extent};
+use crate::file::FileId;
+use crate::files::{Files, side_by_side};
+use crate::io::{HomeOp, Io};
+use crate::map::{LayerBuilder, Map};
+use crate::output::Output;
+use crate::view::View;
+use blockpool_block::{Block, BlockAddr, Set, Volume};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// A write-back is sampled at its first block, and at its last few groups' last ones.
+const SAMPLES: usize = 4;
+
+/// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
+const GROUPS_TO_FINGERPRINT: u64 = 16;
+
+/// Rewrites the layers from the oldest that isn't all at home, so that they point there.
+pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
+    let (files, volume, layers) = (output.files, &home.volume, &view.0.checkpoint.layers);
+    let replaced = layers.iter().take_while(|layer| layer.is_at_home).count()..layers.len();
+    let map = Map::of_layers(&layers[replaced.clone()], &view.0.map.cache);
+    let earlier = earlier_sample(files, view).await;
+    compare(files, volume, earlier.as_slice()).await?;
+
+    let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, None));
+    let mut pass = Pass { files, volume, samples: Vec::new(), kept: Set::default(), failure: None, has_written: false };
+    while let Some(extents) = scan.next_written(files).await? {
+        for group in extents.chunks(output.settings.job_blocks as usize) {
+            layer.extend(pass.write(group).await?).await?;
+        }
+    }
+    if let Some(failure) = pass.failure.filter(|_| !pass.has_written) {
+        return Err(failure);
+    }
+    if !planted!(HomeNotFlushed) {
+        files.io.home(volume, HomeOp::Flush, files.purpose).await?;
+    }
+    compare(files, volume, &[earlier.as_slice(), &pass.samples].concat()).await?;
+
+    let samples = pass.samples.iter().chain(&earlier).map(|sample| sample.range.start).take(SAMPLES).collect();
+    Ok(Edit {
+        replaced,
+        layer: layer.finish().await?.map(Arc::new),
+        dropped: closed_segments(view).map(|segment| segment.file).filter(|file| !pass.kept.contains(file)).collect(),
+        added: Vec::new(),
+        finding: Some(Finding::HomeSamples(samples)),
+    })
+}
+
+/// A block of the pass before that hasn't been written since. It shows a volume that has gone back.
+async fn earlier_sample(files: Files<'_, impl Io>, view: &View) -> Option<Extent> {
+    let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
+    for address in view.0.checkpoint.home_samples.iter().take(SAMPLES) {
+        let extent = map.locate(files, *address..address.saturating_add(1)).await.pop();
+        if let Some(extent) = extent.filter(|extent| extent.content.is_at_home()) {
+            return Some(extent);
+        }
+    }
+    None
+}
+
+async fn compare(files: Files<'_, impl Io>, volume: &Volume, samples: &[Extent]) -> Result<()> {
+    if planted!(HomeNotSampled) {
+        return Ok(());
+    }
+    blocks::read(files, Some(volume), samples).await.into_iter().try_for_each(|(_, block)| block.map(drop))
+}
+
+struct Pass<'a, I> {
+    files: Files<'a, I>,
+    volume: &'a Volume,
+    samples: Vec<Extent>,
+    /// Segments with a live block that has failed (D1), and why the last one did.
+    kept: Set<FileId>,
+    failure: Option<Error>,
+    has_written: bool,
+}
+
+impl<I: Io> Pass<'_, I> {
+    /// Gives the extents as they will be once the volume is flushed.
+    async fn write(&mut self, group: &[Extent]) -> Result<Vec<Extent>> {
+        let stored: Vec<Extent> = group.iter().filter(|extent| extent.content.slot().is_some()).cloned().collect();
+        let mut read = blocks::read(self.files, None, &stored).await.into_iter();
+        let (mut after, mut ops, mut last) = (group.to_vec(), Vec::new(), None);
+        for extent in &mut after {
+            if extent.content == Content::Zeros {
+                ops.push(HomeOp::Zero(extent.range.clone()));
+                extent.content = Content::ZEROS_AT_HOME;
+            } else if let Some(slot) = extent.content.slot() {
+                match read.next().expect("each stored block has a result") {
+                    (address, Ok(block)) => {
+                        extent.content = Content::at_home(block.fingerprint());
+                        push_write(&mut ops, address, block);
+                        if self.samples.is_empty() {
+                            self.samples.push(extent.clone());
+                        } else {
+                            last = Some(extent.clone());
+                        }
+                    }
+                    (_, Err(error)) => {
+                        self.kept.insert(slot.file);
+                        self.failure = Some(error);
+                    }
+                }
+            }
+        }
+        self.samples.extend(last);
+        if self.samples.len() > SAMPLES {
+            self.samples.remove(1);
+        }
+        self.has_written |= !ops.is_empty();
+        let written = side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
+        written.await.into_iter().try_for_each(|result| result.map(drop))?;
+        Ok(after)
+    }
+}
+
+fn push_write(ops: &mut Vec<HomeOp>, address: BlockAddr, block: Block) {
+    match ops.last_mut() {
+        Some(HomeOp::Write(start, run)) if *start + run.len() as u64 == address && run.len() < HOME_BLOCKS => {
+            run.push(block);
+        }
+        _ => ops.push(HomeOp::Write(address, vec![block])),
+    }
+}
+
+/// Gives fingerprints to the next unwritten blocks of an adopted volume. Write-back has never touched those.
+pub(super) async fn fingerprint<I: Io>(output: &Output<'_, I>, view: &View, home: &Home) -> Result<Edit> {
+    let (files, at_once) = (output.files, u64::from(output.settings.job_blocks));
+    let end = home.adopted.end.min(home.adopted.start.saturating_add(GROUPS_TO_FINGERPRINT * at_once));
+    let map = Map::of_layers(&view.0.checkpoint.layers, &view.0.map.cache);
+    let (mut scan, mut layer) = (map.scan(home.adopted.start..end), LayerBuilder::new(output, None));
+    while let Some(extents) = scan.next(files).await {
+        if extents.iter().any(|extent| extent.content == Content::Unreadable) {
+            return Err(scan.failure());
+        }
+        let mut adopted = VecDeque::from(view.present(extents));
+        adopted.retain(|extent| extent.content == Content::Adopted);
+        while !adopted.is_empty() {
+            let read = blocks::read(files, Some(&home.volume), &blocks::take_group(&mut adopted, at_once)).await;
+            let found =
+                |(address, block): (_, Result<Block>)| Ok(Extent::one(address, Content::at_home(block?.fingerprint())));
+            let extents = read.into_iter().map(found).collect::<Result<_>>()?;
+            layer.extend(extents).await?;
+        }
+    }
+    Ok(Edit { finding: Some(Finding::FingerprintedUpTo(end)), ..Edit::on_top(view, layer.finish().await?) })
+}

@@ -1,0 +1,105 @@
+//! Which job is due, and its life from the writer and back.
+
+use super::edit::{Edit, merge};
+use super::{clean, home};
+use crate::checkpoint::{Checkpoint, merge_from};
+use crate::error::Result;
+use crate::io::{Io, Purpose};
+use crate::map::Map;
+use crate::output::{Numbers, Output};
+use crate::settings::Settings;
+use crate::view::View;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    /// Layers that are too large for a checkpoint to merge.
+    Merge,
+    /// The disk may be beyond its bound on space (D6).
+    Clean,
+    WriteBack,
+    /// The next part of an adopted volume.
+    Fingerprint,
+}
+
+/// Slow work that runs beside the writer's appends. Drop it to give it up.
+pub struct Job {
+    chore: Chore,
+    view: View,
+    numbers: Numbers,
+    settings: Settings,
+    ticket: Arc<Ticket>,
+}
+
+/// A job's result, for [`Writer::commit`](crate::Writer::commit). Drop it to give it up.
+pub struct Prepared {
+    edit: Edit,
+    ticket: Arc<Ticket>,
+}
+
+/// What the writer must leave alone while a job or its result exists.
+pub(crate) struct Ticket {
+    /// So many of the oldest layers.
+    pub layers: usize,
+    /// The job's files have this number or higher ones.
+    pub first_number: u32,
+}
+
+fn oldest_to_merge(checkpoint: &Checkpoint) -> Option<usize> {
+    merge_from(&checkpoint.layers.iter().map(|layer| layer.entries).collect::<Vec<_>>(), u64::MAX)
+}
+
+impl Job {
+    pub(crate) fn due(view: &View, numbers: &Numbers, settings: Settings, may_write_home: bool) -> Option<Job> {
+        let checkpoint = &view.0.checkpoint;
+        let (home, is_at_home) = (&checkpoint.description.home, checkpoint.layers.iter().all(|it| it.is_at_home));
+        let chore = match home {
+            _ if oldest_to_merge(checkpoint).is_some() => Chore::Merge,
+            Some(_) if may_write_home && !is_at_home => Chore::WriteBack,
+            _ if clean::is_due(checkpoint, &settings) => Chore::Clean,
+            Some(home) if !home.adopted.is_empty() => Chore::Fingerprint,
+            _ => return None,
+        };
+        let ticket = Arc::new(Ticket { layers: checkpoint.layers.len(), first_number: numbers.next() });
+        Some(Job { chore, view: view.clone(), numbers: numbers.clone(), settings, ticket })
+    }
+
+    pub(crate) fn ticket(&self) -> &Arc<Ticket> {
+        &self.ticket
+    }
+
+    pub fn chore(&self) -> Chore {
+        self.chore
+    }
+
+    /// After an error the same job is due again, so wait a while before asking for it.
+    pub async fn run(self, io: &impl Io) -> Result<Prepared> {
+        let view = &self.view;
+        let output = Output::new(view.files(io, Purpose::Upkeep), &self.numbers, self.settings);
+        let edit = match (self.chore, &view.description().home) {
+            (Chore::Merge, _) => merge_layers(&output, view).await,
+            (Chore::Clean, _) => clean::clean(&output, view).await,
+            (Chore::WriteBack, Some(home)) => home::write_back(&output, view, home).await,
+            (Chore::Fingerprint, Some(home)) => home::fingerprint(&output, view, home).await,
+            (Chore::WriteBack | Chore::Fingerprint, None) => unreachable!("only a plain disk has these chores"),
+        };
+        Ok(Prepared { edit: output.discard_on_error(edit).await?, ticket: self.ticket })
+    }
+}
+
+async fn merge_layers<I: Io>(output: &Output<'_, I>, view: &View) -> Result<Edit> {
+    let checkpoint = &view.0.checkpoint;
+    let replaced = oldest_to_merge(checkpoint).expect("the merge was due")..checkpoint.layers.len();
+    let map = Map::of_layers(&checkpoint.layers[replaced.clone()], &view.0.map.cache);
+    Ok(Edit { replaced, layer: merge(output, &map, None).await?.map(Arc::new), ..Edit::default() })
+}
+
+impl Prepared {
+    pub(crate) fn ticket(&self) -> &Arc<Ticket> {
+        &self.ticket
+    }
+
+    pub(crate) fn apply(&self, checkpoint: &mut Checkpoint) {
+        self.edit.apply(checkpoint);
+    }
+}

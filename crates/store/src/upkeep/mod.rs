@@ -1,0 +1,14 @@
+//! Slow work that runs beside the writer's appends.
+//!
+//! A job reads the layers of one checkpoint that counts, and writes new files. Its result is an edit of that
+//! checkpoint's layers, which stay at the bottom of the stack until it is committed. All that was written meanwhile
+//! lies above the edit, and so wins over it.
+
+mod clean;
+mod edit;
+mod home;
+mod job;
+
+pub(crate) use edit::merge;
+pub(crate) use job::Ticket;
+pub use job::{Chore, Job, Prepared};

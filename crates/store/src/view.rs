@@ -1,0 +1,213 @@
+//! The disk at one position.
+
+use crate::batch::Batch;
+use crate::blocks;
+use crate::checkpoint::Checkpoint;
+use crate::description::{Description, Snapshot};
+use crate::error::{Error, Result};
+use crate::extent::{Content, Extent, overlap};
+use crate::file::FileId;
+use crate::files::{Files, side_by_side};
+use crate::header::{Body, Rescued};
+use crate::io::{Io, Purpose};
+use crate::map::{Map, PageCache, Source};
+use crate::position::Position;
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Folder, Set, Volume};
+use std::fmt;
+use std::sync::Arc;
+
+/// The disk at one position. Immutable, and cheap to clone.
+///
+/// It holds its last checkpoint and the headers since. Files that a later position doesn't need may be deleted under
+/// it, and reads of those then fail.
+#[derive(Clone)]
+pub struct View(pub(crate) Arc<State>);
+
+#[derive(Clone)]
+pub(crate) struct State {
+    pub disk: DiskId,
+    pub sequence: u64,
+    /// The last checkpoint's position, and all since.
+    pub trail: Vec<Position>,
+    pub checkpoint: Arc<Checkpoint>,
+    /// What the batches since have written, in the order of `trail`.
+    pub tail: Vec<Arc<[Extent]>>,
+    /// These come last, since no batch follows a rescue without a checkpoint between them.
+    pub rescues: Vec<Rescued>,
+    pub map: Map,
+    /// A file of this position's epoch with a lower number is needed by this position, or by no later one (S11). Only
+    /// the writer knows this, so it is 0 in a view that was opened.
+    pub settled_below: u32,
+}
+
+impl State {
+    pub fn at_checkpoint(disk: DiskId, cache: &PageCache, batch: Batch) -> Option<State> {
+        let Body::Checkpoint(checkpoint) = batch.header.body else { return None };
+        let (map, trail) = (Map::of_layers(&checkpoint.layers, cache), vec![batch.position]);
+        let sequence = batch.header.sequence;
+        Some(State { disk, sequence, trail, checkpoint, tail: Vec::new(), rescues: Vec::new(), map, settled_below: 0 })
+    }
+
+    /// None unless the batch follows this state.
+    pub fn then(mut self, batch: Batch) -> Option<State> {
+        match batch.header.body {
+            _ if batch.header.trail.last() != self.trail.last() => return None,
+            Body::Batch(_) if self.rescues.is_empty() => {
+                self.map.sources.push(Source::Batch(batch.extents.clone()));
+                self.tail.push(batch.extents);
+            }
+            Body::Rescue(rescued) => {
+                self.map.sources.extend(rescued.layer.clone().map(Source::Layer));
+                self.rescues.push(rescued);
+            }
+            Body::Batch(_) => return None,
+            Body::Checkpoint(_) => return State::at_checkpoint(self.disk, &self.map.cache, batch),
+        }
+        self.trail.push(batch.position);
+        Some(State { sequence: batch.header.sequence, ..self })
+    }
+}
+
+impl View {
+    /// Reads the position's header, and then its checkpoint's and those between, side by side.
+    pub async fn open(io: &impl Io, cache: &PageCache, disk: DiskId, position: Position) -> Result<View> {
+        View::open_in(Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover }, cache, disk, position).await
+    }
+
+    pub(crate) async fn open_in(
+        files: Files<'_, impl Io>,
+        cache: &PageCache,
+        disk: DiskId,
+        at: Position,
+    ) -> Result<View> {
+        let damaged = || Error::Damaged(FileId::of(at).name());
+        let mut newest_first = vec![Batch::read(files, at).await?];
+        while let Some(oldest) = newest_first.last().filter(|it| !matches!(it.header.body, Body::Checkpoint(_))) {
+            let before = side_by_side(oldest.header.trail.iter().rev().map(|position| Batch::read(files, *position)));
+            let before = before.await.into_iter().collect::<Result<Vec<Batch>>>()?;
+            newest_first.extend(before);
+        }
+        let first =
+            newest_first.pop().and_then(|batch| State::at_checkpoint(disk, cache, batch)).ok_or_else(damaged)?;
+        let state = newest_first.into_iter().rev().try_fold(first, State::then).ok_or_else(damaged)?;
+        Ok(View(Arc::new(state)))
+    }
+
+    pub fn disk(&self) -> DiskId {
+        self.0.disk
+    }
+
+    pub fn position(&self) -> Position {
+        self.0.trail[self.0.trail.len() - 1]
+    }
+
+    /// The position of its last checkpoint.
+    pub fn checkpoint(&self) -> Position {
+        self.0.trail[0]
+    }
+
+    /// That of the last cut, change or rescue file.
+    pub fn sequence(&self) -> u64 {
+        self.0.sequence
+    }
+
+    pub fn description(&self) -> &Description {
+        &self.0.checkpoint.description
+    }
+
+    /// About how much its segments take, without those that only snapshots need.
+    pub fn stored_bytes(&self) -> u64 {
+        let rescued = self.0.rescues.iter().flat_map(|rescued| &rescued.segments);
+        let segments = self.0.checkpoint.segments.iter().chain(rescued).map(|segment| segment.bytes);
+        segments.chain(self.0.trail.iter().map(Position::length)).fold(0, u64::saturating_add)
+    }
+
+    /// Whether it is a plain disk whose home volume holds all that was written.
+    pub fn is_written_back(&self) -> bool {
+        let is_at_home = |source: &Source| match source {
+            Source::Layer(layer) => layer.is_at_home,
+            Source::Batch(extents) => extents.is_empty(),
+        };
+        self.home().is_some() && self.0.map.sources.iter().all(is_at_home)
+    }
+
+    /// Extents that cover the range exactly, in order. There is one for each stored block, so keep the range to what a
+    /// request may have.
+    pub async fn locate(&self, io: &impl Io, range: BlockRange, purpose: Purpose) -> Vec<Extent> {
+        self.present(self.0.map.locate(self.files(io, purpose), range).await)
+    }
+
+    /// None if that needs I/O.
+    pub fn locate_cached(&self, range: BlockRange) -> Option<Vec<Extent>> {
+        self.0.map.locate_cached(range).map(|extents| self.present(extents))
+    }
+
+    /// One result for each block of the `Block` and `Adopted` extents, in their order. Other extents are skipped. After
+    /// an error, locate the block again in the newest view, since it may have moved (D1).
+    pub async fn read(&self, io: &impl Io, extents: &[Extent], purpose: Purpose) -> Vec<(BlockAddr, Result<Block>)> {
+        blocks::read(self.files(io, purpose), self.home(), extents).await
+    }
+
+    /// Turns what the map says into what a reader needs to know.
+    pub(crate) fn present(&self, mut extents: Vec<Extent>) -> Vec<Extent> {
+        for extent in extents.iter_mut().filter(|extent| extent.content == Content::ZEROS_AT_HOME) {
+            extent.content = Content::Zeros;
+        }
+        let home = self.description().home.as_ref();
+        let Some(adopted) = home.map(|home| &home.adopted).filter(|adopted| !adopted.is_empty()) else {
+            return extents;
+        };
+        let mut shown = Vec::with_capacity(extents.len());
+        for Extent { range, content } in extents {
+            let inside = overlap(&range, adopted);
+            if content != Content::Unwritten || inside.is_empty() {
+                shown.push(Extent { range, content });
+                continue;
+            }
+            let parts = [
+                (range.start..inside.start, content),
+                (inside.clone(), Content::Adopted),
+                (inside.end..range.end, content),
+            ];
+            shown.extend(
+                parts.into_iter().filter(|part| !part.0.is_empty()).map(|(range, content)| Extent { range, content }),
+            );
+        }
+        shown
+    }
+
+    pub(crate) fn home(&self) -> Option<&Volume> {
+        self.description().home.as_ref().map(|home| &home.volume)
+    }
+
+    pub(crate) fn files<'a, I>(&self, io: &'a I, purpose: Purpose) -> Files<'a, I> {
+        Files { io, folder: Folder::Disk(self.0.disk), purpose }
+    }
+
+    /// The files that it needs, apart from its snapshots'.
+    pub(crate) fn own_files(&self) -> impl Iterator<Item = FileId> {
+        let State { trail, checkpoint, rescues, .. } = &*self.0;
+        let rescued_maps = rescues.iter().flat_map(|it| &it.layer).flat_map(|layer| layer.file.map_copies());
+        let rescued_segments = rescues.iter().flat_map(|it| &it.segments).map(|segment| segment.file);
+        trail.iter().copied().map(FileId::of).chain(checkpoint.files()).chain(rescued_maps).chain(rescued_segments)
+    }
+
+    pub(crate) async fn open_snapshot(&self, files: Files<'_, impl Io>, snapshot: &Snapshot) -> Result<View> {
+        View::open_in(files, &self.0.map.cache, self.0.disk, snapshot.position).await
+    }
+
+    /// The files that its snapshots need (S12).
+    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<FileId>> {
+        let mut needed = Set::default();
+        for snapshot in &self.description().snapshots {
+            needed.extend(self.open_snapshot(files, snapshot).await?.own_files());
+        }
+        Ok(needed)
+    }
+}
+
+impl fmt::Debug for View {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "View({:?})", self.position())
+    }
+}

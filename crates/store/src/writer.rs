@@ -1,0 +1,215 @@
+//! One epoch's batches and checkpoints (S3).
+
+use crate::checkpoint::{Checkpoint, Segment, merge_from};
+use crate::cut::{Contents, Cut};
+use crate::description::{Change, Description, Snapshot};
+use crate::error::{Error, Result};
+use crate::files::Files;
+use crate::header::{Body, Header, MAX_TAIL_BATCHES};
+use crate::io::{Io, Purpose};
+use crate::log::Log;
+use crate::map::{Map, Source};
+use crate::output::Output;
+use crate::position::{Epoch, Position};
+use crate::settings::Settings;
+use crate::upkeep::{Job, Prepared, Ticket, merge};
+use crate::view::{State, View};
+use blockpool_block::{DiskId, Folder, Payload};
+use std::sync::{Arc, Weak};
+
+/// Makes the draft folder and its first checkpoint. Publish it with a head whose base is the result.
+///
+/// Later epochs must have higher numbers. After an error, call it again with the same arguments.
+pub async fn create(io: &impl Io, disk: DiskId, epoch: Epoch, description: Description) -> Result<Position> {
+    description.check_new()?;
+    let files = Files { io, folder: Folder::Draft(disk), purpose: Purpose::Logging };
+    files.make_draft().await?;
+    let header =
+        Header { sequence: 0, trail: Vec::new(), body: Body::Checkpoint(Checkpoint::empty(description).into()) };
+    let batch = Log::new(epoch, Settings::default()).write(files, header, Vec::new()).await?;
+    Ok(batch.position)
+}
+
+/// Writes one epoch's batches, one at a time. Never make a second writer for an epoch.
+///
+/// A call that succeeds has flushed and read back (D2), and gives the view at the new mark. After an error, or if a
+/// call was dropped, make any call again. What the failed one wrote may be in the folder, whole, until then.
+pub struct Writer {
+    view: View,
+    log: Log,
+    job: Weak<Ticket>,
+}
+
+impl Writer {
+    pub fn new(base: View, epoch: Epoch, settings: Settings) -> Writer {
+        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new() }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// Writes a checkpoint first if one is due.
+    pub async fn append(&mut self, io: &impl Io, cut: &Cut) -> Result<View> {
+        if cut.entries() > Cut::MAX_ENTRIES {
+            return Error::refused(format!("a batch takes {} entries, and not {}", Cut::MAX_ENTRIES, cut.entries()));
+        }
+        if cut.end() > self.view.description().blocks() {
+            return Error::refused(format!("block {} is beyond the disk's end", cut.end() - 1));
+        }
+        if self.is_checkpoint_due() {
+            self.checkpoint(io).await?;
+        }
+        let (contents, data) = Contents::pack(io, &cut.to_vec(), self.log.settings.codec).await;
+        let header = Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) };
+        self.write(io, header, data).await
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let (State { tail, rescues, .. }, settings) = (&*self.view.0, &self.log.settings);
+        let is_long = tail.len() >= MAX_TAIL_BATCHES.min(settings.checkpoint_batches.into())
+            || tail.iter().map(|batch| batch.len()).sum::<usize>() >= settings.checkpoint_entries as usize;
+        (is_long && !planted!(TailUnbounded)) || !rescues.is_empty()
+    }
+
+    /// For closing a disk, and before a drain's write-back. It does nothing at a checkpoint.
+    pub async fn checkpoint(&mut self, io: &impl Io) -> Result<View> {
+        if self.view.position() == self.view.checkpoint() {
+            return Ok(self.view.clone());
+        }
+        let checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
+        self.write_checkpoint(io, checkpoint, self.view.sequence()).await
+    }
+
+    /// Writes a checkpoint with another description. A revert or a reset ends the job that is running (D12).
+    pub async fn change(&mut self, io: &impl Io, change: &Change, sequence: u64) -> Result<View> {
+        self.view.description().check_change(change)?;
+        let mut checkpoint = match change {
+            Change::Snapshot { name, unix_seconds } => {
+                let position = self.checkpoint(io).await?.position();
+                let mut checkpoint = self.last_checkpoint();
+                let snapshot = Snapshot { name: name.clone(), unix_seconds: *unix_seconds, position };
+                checkpoint.description.snapshots.push(snapshot);
+                checkpoint
+            }
+            Change::DeleteSnapshot { name } => {
+                let mut checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
+                checkpoint.description.snapshots.retain(|snapshot| snapshot.name != *name);
+                // Its segments now count against the bound.
+                Checkpoint { allowed_bytes: 0, ..checkpoint }
+            }
+            Change::Grow { size_bytes } => {
+                let mut checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
+                checkpoint.description.grow(*size_bytes);
+                checkpoint
+            }
+            Change::Revert { name } => {
+                let snapshot = self.view.description().snapshot(name).expect("the change was checked");
+                let then = self.view.open_snapshot(self.view.files(io, Purpose::Logging), snapshot).await?;
+                Checkpoint { allowed_bytes: 0, ..(*then.0.checkpoint).clone() }
+            }
+            Change::Reset { origin } => {
+                let mut description = Description { origin: origin.clone(), ..self.view.description().clone() };
+                description.grow(origin.as_ref().map_or(0, |image| image.volume.size_bytes));
+                Checkpoint::empty(description)
+            }
+        };
+        let discards = matches!(change, Change::Revert { .. } | Change::Reset { .. });
+        if discards {
+            checkpoint.description.snapshots.clone_from(&self.view.description().snapshots);
+            checkpoint.logged_bytes = self.view.0.checkpoint.logged_bytes;
+        }
+        self.write_checkpoint(io, checkpoint, sequence).await?;
+        if discards && !planted!(JobOutlivesReset) {
+            self.end_job();
+        }
+        Ok(self.view.clone())
+    }
+
+    /// The job that is due, if any. Write-back is due only if the caller `may_write_home`.
+    ///
+    /// There is none while another job or its result exists, or until the last checkpoint counts (S13). Jobs see only
+    /// what that checkpoint holds.
+    pub fn upkeep(&mut self, counted: Position, may_write_home: bool) -> Option<Job> {
+        if self.job.strong_count() > 0 || (counted < self.view.checkpoint() && !planted!(WritesBackUncounted)) {
+            return None;
+        }
+        let job = Job::due(&self.view, &self.log.numbers, self.log.settings, may_write_home)?;
+        self.job = Arc::downgrade(job.ticket());
+        Some(job)
+    }
+
+    /// Writes the checkpoint that puts a job's work to use. It is refused after a revert or a reset.
+    pub async fn commit(&mut self, io: &impl Io, prepared: &Prepared) -> Result<View> {
+        if !self.job.ptr_eq(&Arc::downgrade(prepared.ticket())) {
+            return Error::refused("the job's work has been used, or was for blocks that the disk has discarded");
+        }
+        let mut checkpoint = self.last_checkpoint();
+        prepared.apply(&mut checkpoint);
+        let checkpoint = self.with_tail(io, checkpoint, 0).await?;
+        self.write_checkpoint(io, checkpoint, self.view.sequence()).await?;
+        self.end_job();
+        Ok(self.view.clone())
+    }
+
+    /// The view that was just written is the first that decides about the job's files.
+    fn end_job(&mut self) {
+        self.job = Weak::new();
+        Arc::make_mut(&mut self.view.0).settled_below = self.log.numbers.next();
+    }
+
+    fn last_checkpoint(&self) -> Checkpoint {
+        (*self.view.0.checkpoint).clone()
+    }
+
+    fn frozen_layers(&self) -> usize {
+        self.job.upgrade().map_or(0, |ticket| ticket.layers)
+    }
+
+    /// Adds all that has been written since the last checkpoint. Layers above the `frozen` ones may be merged with it.
+    async fn with_tail(&self, io: &impl Io, mut checkpoint: Checkpoint, frozen: usize) -> Result<Checkpoint> {
+        let State { trail, tail, rescues, map, .. } = &*self.view.0;
+        for (position, extents) in trail[1..].iter().zip(tail) {
+            checkpoint.add_batch(*position, extents);
+        }
+
+        let mut entries: Vec<u64> = checkpoint.layers.iter().skip(frozen).map(|layer| layer.entries).collect();
+        entries.push(tail.iter().map(|batch| batch.len() as u64).sum());
+        let merging = merge_from(&entries, self.log.settings.merge_entries.into());
+        let mut kept = merging.map_or(checkpoint.layers.len(), |from| frozen + from);
+        let layer = loop {
+            let output = Output::new(self.view.files(io, Purpose::Logging), &self.log.numbers, self.log.settings);
+            let mut merged = Map::of_layers(&checkpoint.layers[kept..], &map.cache);
+            merged.sources.extend(tail.iter().cloned().map(Source::Batch));
+            match output.discard_on_error(merge(&output, &merged, Some(&map.cache)).await).await {
+                // A layer that can't be read stays as it is, and must not keep the disk from logging.
+                Err(Error::Damaged(_) | Error::Array(_)) if kept < checkpoint.layers.len() => kept += 1,
+                result => break result?,
+            }
+        };
+        checkpoint.layers.splice(kept.., layer.map(Arc::new));
+
+        for rescued in rescues {
+            let born = checkpoint.logged_bytes;
+            checkpoint.layers.extend(rescued.layer.clone());
+            checkpoint.segments.extend(rescued.segments.iter().map(|segment| Segment { born, ..*segment }));
+            // It may hold trims.
+            checkpoint.allowed_bytes = 0;
+        }
+        Ok(checkpoint)
+    }
+
+    async fn write_checkpoint(&mut self, io: &impl Io, checkpoint: Checkpoint, sequence: u64) -> Result<View> {
+        let header = Header { sequence, trail: vec![self.view.position()], body: Body::Checkpoint(checkpoint.into()) };
+        self.write(io, header, Vec::new()).await
+    }
+
+    async fn write(&mut self, io: &impl Io, header: Header, data: Vec<Payload>) -> Result<View> {
+        let batch = self.log.write(self.view.files(io, Purpose::Logging), header, data).await?;
+        let state = (*self.view.0).clone().then(batch).expect("a batch follows the view that it was made for");
+        let job = self.job.upgrade().filter(|_| !planted!(DeletesWorkInProgress));
+        let settled_below = job.map_or(self.log.numbers.next(), |ticket| ticket.first_number);
+        self.view = View(Arc::new(State { settled_below, ..state }));
+        Ok(self.view.clone())
+    }
+}
