@@ -84,10 +84,12 @@ impl FolderFile<'_> {
     pub fn flush(&self) -> io::Result<()> {
         let written = self.contents.unflushed().remove(&self.key);
         let handles = written.map_or_else(|| self.handle().map(|handle| vec![handle]), Ok)?;
-        if self.place.medium() == Medium::Private {
-            return Ok(());
-        }
-        handles.into_iter().try_for_each(|handle| self.with_handle(handle, |handle| handle.file.flush()))
+        // Some read-only file systems, such as those of backups, fail every flush.
+        let needs_flush = |handle: &Arc<Handle>| handle.file.is_writable() && self.place.medium() != Medium::Private;
+        handles
+            .into_iter()
+            .filter(needs_flush)
+            .try_for_each(|handle| self.with_handle(handle, |handle| handle.file.flush()))
     }
 
     pub fn read(&self, bytes: &Range<u64>) -> io::Result<Bytes> {

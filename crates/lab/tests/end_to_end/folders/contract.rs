@@ -9,8 +9,8 @@ use tokio::runtime::Runtime;
 
 /// Several machines that share one array.
 pub struct Machines {
-    arrays: Vec<Array>,
-    runtime: Runtime,
+    pub arrays: Vec<Array>,
+    pub runtime: Runtime,
 }
 
 /// As long as a name can be.

@@ -1,6 +1,7 @@
 //! The operations on disks' folders, on files, the slow mount and the stand-in array.
 
 pub mod contract;
+pub mod store;
 
 use crate::harness::Cluster;
 use blockpool_array::{ArrayConfig, DISKS_FOLDER};
@@ -54,6 +55,23 @@ fn the_slow_mount_keeps_the_contract_and_what_it_has_answered() {
     machines.move_disks_and_free_space_on_a_full_array(|| {
         cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
     });
+}
+
+#[test]
+fn the_store_works_on_files_and_on_the_stand_in() {
+    for backend in [Backend::Files, Backend::StandIn] {
+        let (_cluster, machines) = start(backend);
+        store::pass_a_disk_around(&machines, 12, || {});
+    }
+}
+
+#[test]
+fn the_store_outlasts_power_cuts_of_the_slow_mount() {
+    if !Ability::Fuse.is_here_or_skip() {
+        return;
+    }
+    let (cluster, machines) = start(Backend::Mount);
+    store::pass_a_disk_around(&machines, 12, || _ = cluster.cut_mounts_power(Loss::default()).unwrap());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The operations on disks' folders, through clients that cache names as Linux does.
 
 use crate::folders::contract::Machines;
+use crate::folders::store;
 use crate::nfs::site::{HOSTS, nfsctl};
 
 fn start() -> Machines {
@@ -13,6 +14,7 @@ fn start() -> Machines {
 fn folders_keep_their_contract() {
     let machines = start();
     machines.keep_the_contract(30);
+    store::pass_a_disk_around(&machines, 3, || {});
     machines.move_disks_and_free_space_on_a_full_array(|| drop(nfsctl("fill")));
 }
 
