@@ -1,1 +1,68 @@
-//! One disk's folder: batches, the map, checkpoints and cleaning.
+//! One disk's folder: segments that are written once, and a map that gives each written block's fingerprint and place.
+//!
+//! A [`Writer`] appends batches and checkpoints, and each gives a [`View`]: the disk at one [`Position`]. [`Job`]s
+//! merge the map, clean and write back, beside the writer. When no writer is left, [`find_end`] tells what the folder
+//! holds.
+//!
+//! The crate has no I/O, clock, threads or randomness. Its procedures are `async fn`s over [`Io`]. It knows nothing of
+//! heads, so whoever calls it answers for being the owner, and for which positions count. docs/store-format.md gives
+//! the bytes.
+
+/// Whether a test has planted this bug. A release build lacks the means to plant one.
+macro_rules! planted {
+    ($bug:ident) => {{
+        #[cfg(debug_assertions)]
+        let is_planted = $crate::planted::is_planted($crate::planted::Bug::$bug);
+        #[cfg(not(debug_assertions))]
+        let is_planted = false;
+        is_planted
+    }};
+}
+
+mod batch;
+mod blocks;
+mod check;
+mod checkpoint;
+mod codec;
+mod cut;
+mod delete;
+mod description;
+mod end;
+mod error;
+mod export;
+mod extent;
+mod file;
+mod files;
+mod header;
+mod io;
+mod log;
+mod map;
+mod output;
+#[cfg(debug_assertions)]
+pub mod planted;
+mod position;
+mod rescue;
+mod segments;
+mod settings;
+pub mod testing;
+mod upkeep;
+mod view;
+mod writer;
+
+pub use check::{Report, check};
+pub use codec::Codec;
+pub use cut::Cut;
+pub use delete::{delete_unneeded, record};
+pub use description::{Change, Description, Home, Snapshot};
+pub use end::{End, find_end, find_rescue};
+pub use error::{Error, Result};
+pub use export::{Export, Piece};
+pub use extent::{Content, Extent, Place};
+pub use io::{HomeOp, Io, Purpose};
+pub use map::PageCache;
+pub use position::{Epoch, Position};
+pub use rescue::rescue;
+pub use settings::Settings;
+pub use upkeep::{Chore, Job, Prepared};
+pub use view::View;
+pub use writer::{Writer, create};
