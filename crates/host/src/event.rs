@@ -1,27 +1,28 @@
 //! Everything that goes into a host, and everything that comes out.
 
 use crate::Message;
-use blockpool_block::{ArrayOp, ArrayResult, CellMembers, DiskId, Image, Incarnation, SessionId};
+use blockpool_block::{ArrayOp, ArrayResult, AttachmentChange, CellMembers, Image, Incarnation, SessionId, Token};
 use blockpool_log::{
-    ClientId, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
+    AttachError, ConnectionId, DrainError, Epoch, EtcdOp, EtcdReply, QuiesceError, Reply, Request, RequestId, Revised,
 };
 
 #[derive(Clone, Debug)]
 pub enum Export {
     Image(Image),
-    /// As read from etcd during the handshake (R10). With etcd down, an older reading is safe.
+    /// As read from etcd during the handshake (A3). With etcd down, an older reading is safe.
     Disk(Box<Revised>),
 }
 
 #[derive(Debug)]
 pub enum Input {
+    /// The driver has found the token in the export's record, for this host. None makes the connection read-only.
+    /// The token's older connections are closed, unless it allows several (A3).
     Connect {
         connection: ConnectionId,
-        client: ClientId,
         export: Export,
+        token: Option<Token>,
     },
-    /// Before a connection's first write, the driver must look for hung-up connections of the same disk, and
-    /// disconnect them (R10). It sends no write for an image.
+    /// The driver sends no write for an image.
     Request {
         id: RequestId,
         request: Request,
@@ -67,11 +68,11 @@ pub enum Input {
         tag: u64,
         disk: Box<Revised>,
     },
-    /// How many writes to this disk have that host's clients sent (R10)? No tag may be used twice.
-    AskWriteCount {
+    /// `disk` is the record as the command has read it. A request may be late or repeated (A6).
+    ChangeAttachments {
         tag: u64,
-        host: Incarnation,
-        disk: DiskId,
+        disk: Box<Revised>,
+        change: AttachmentChange,
     },
     /// Load the image's boot trace into the pool of this host's cell.
     Warm(Image),
@@ -96,7 +97,7 @@ pub enum Output {
         id: RequestId,
         reply: Reply,
     },
-    /// Close the connection, leaving its open requests unanswered (R10). No `Disconnect` is needed.
+    /// Close the connection, leaving its open requests unanswered (A3). No `Disconnect` is needed.
     Close {
         connection: ConnectionId,
     },
@@ -122,10 +123,11 @@ pub enum Output {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
     },
-    /// None if the host that was asked has not answered, or is a run of this one.
-    WriteCount {
+    /// No write of a removed token can land any more. If the change has made a token of this host current, this host
+    /// serves the disk.
+    AttachmentsChanged {
         tag: u64,
-        count: Option<u64>,
+        result: Result<Box<Revised>, AttachError>,
     },
     /// After `Leave`: nothing depends on this host any more.
     Left,

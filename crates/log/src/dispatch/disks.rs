@@ -1,12 +1,12 @@
 //! The disks that a host has something to do with, and which of them need a step.
 
-use crate::interface::client::{ClientId, ConnectionId};
+use crate::interface::client::ConnectionId;
 use crate::policy::backpressure::memory::Memory;
 use crate::safety::disk::Disk;
-use crate::safety::metadata::record::{Record, Revised};
+use crate::safety::metadata::record::Revised;
 use crate::safety::owner::Owner;
 use crate::shared::Shared;
-use blockpool_block::{DiskId, Map};
+use blockpool_block::{DiskId, Map, Token};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -89,11 +89,11 @@ impl Disks {
         }
     }
 
-    /// `at_handshake` is the record of a disk that has been added.
-    pub fn connect(&mut self, connection: ConnectionId, client: ClientId, at_handshake: &Record) {
-        self.by_connection.insert(connection, at_handshake.id);
-        if let Some(disk) = self.touch(at_handshake.id) {
-            disk.connect(connection, client, at_handshake);
+    /// The disk must have been added.
+    pub fn connect(&mut self, connection: ConnectionId, token: Option<Token>, disk: DiskId) {
+        self.by_connection.insert(connection, disk);
+        if let Some(disk) = self.touch(disk) {
+            disk.connect(connection, token);
         }
     }
 

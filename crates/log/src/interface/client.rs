@@ -2,7 +2,7 @@
 
 use super::ids::{Epoch, SegmentId, Version};
 use crate::safety::redo::Damage;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fingerprint, Incarnation};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, DiskId, Fingerprint, Incarnation, Refusal};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -11,10 +11,6 @@ use std::time::Duration;
 /// Chosen by the driver, and never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
-
-/// The same for connections that may be one guest's (R10).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ClientId(pub u64);
 
 /// `cookie` is the driver's own, and only comes back in the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +44,6 @@ pub enum Request {
     /// Answered with `Written`. Every acknowledged write is committed (R1), so that is at once unless the disk has
     /// durable flush. Then it waits until all that was acknowledged before it is logged.
     Flush,
-    /// A write of nothing. Once it is answered, the connection is counted and no earlier owner can commit a write (R10).
-    EmptyWrite,
 }
 
 impl Request {
@@ -70,6 +64,23 @@ pub enum Reply {
     Written,
     /// The array could not be read.
     Failed,
+    /// The connection's token is gone, or it has none and has sent a write (A4).
+    Revoked,
+}
+
+/// Why a disk's attachments are not as a command has asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AttachError {
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The token may have been added and removed, so another try needs a new one.
+    #[error("its attachments have changed meanwhile")]
+    Overtaken,
+    #[error("the disk has been deleted")]
+    Deleted,
+    /// The change may have been made, or be on its way to etcd. The host goes on with it only if the request is repeated.
+    #[error("the disk can't be served yet")]
+    NotYet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -1,9 +1,10 @@
 //! All that the log asks of the world around it.
 
-use super::client::{ConnectionId, DrainError, QuiesceError, Reply, RequestId};
+use super::client::{AttachError, ConnectionId, DrainError, QuiesceError, Reply, RequestId};
 use super::etcd::EtcdOp;
 use super::ids::Epoch;
 use super::message::Message;
+use crate::safety::metadata::record::Revised;
 use crate::safety::saved::Holdings;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, Image, Incarnation};
 
@@ -53,10 +54,9 @@ pub enum Output {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
     },
-    /// None if the host that was asked has not answered, or is a run of this one.
-    WriteCount {
+    AttachmentsChanged {
         tag: u64,
-        count: Option<u64>,
+        result: Result<Box<Revised>, AttachError>,
     },
     /// Write these to a new file on the array, in the place of any earlier one, and call `handle_logs_saved` (R29).
     SaveLogs(Box<Holdings>),

@@ -1,5 +1,4 @@
 //! The reads and writes that clients have sent, until they are answered.
 
 pub mod read;
-pub mod write_counts;
 pub mod writes;

@@ -4,11 +4,10 @@
 //! counts each connection's first write, and a connection may write only if no other host was counted since its
 //! handshake (R10). No connection outlasts a reopen (R28).
 
-use crate::interface::client::{ClientId, ConnectionId, Reply, RequestId};
+use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
-use crate::safety::metadata::record::{FirstWrites, Record};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map, Time};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map, Time};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -33,7 +32,6 @@ enum PartData {
     },
     /// Numbered under an ownership that has ended, and to be numbered again.
     Again(std::vec::IntoIter<Change>),
-    Empty,
 }
 
 /// The new content of one block, or a range of zeros.
@@ -74,7 +72,6 @@ impl PartialBlock {
 pub(crate) enum NextWrite {
     Piece(Piece),
     Partial(PartialBlock),
-    Empty(WriteId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -91,22 +88,16 @@ struct Unanswered {
 }
 
 struct Connection {
-    client: ClientId,
-    count_at_handshake: u64,
-    reopen_token: u32,
-    counted: bool,
     has_written: bool,
     /// When its last request of any kind came.
     heard_at: Time,
-    /// Its writes wait here until it is counted, so that they hold up no other connection.
-    uncounted: Vec<WritePart>,
     unanswered: Map<u64, Unanswered>,
 }
 
 impl Connection {
     fn accept(&mut self, part: WritePart, queue: &mut VecDeque<WritePart>) {
         self.has_written = true;
-        if self.counted || planted!(FirstWriteNotCounted) { queue.push_back(part) } else { self.uncounted.push(part) }
+        queue.push_back(part)
     }
 }
 
@@ -117,8 +108,6 @@ pub(crate) struct ClientWrites {
     queue: VecDeque<WritePart>,
     /// Partial blocks whose old content is being read.
     parked: Vec<WritePart>,
-    /// The count that was proposed, and for whom.
-    counting: Option<(u64, Vec<ConnectionId>)>,
 }
 
 impl ClientWrites {
@@ -126,41 +115,18 @@ impl ClientWrites {
         self.connections.len()
     }
 
-    pub fn connect(&mut self, id: ConnectionId, client: ClientId, count_at_handshake: u64, reopen_token: u32) {
-        let (counted, has_written, heard_at, uncounted, unanswered) = Default::default();
-        let connection = Connection {
-            client,
-            count_at_handshake,
-            reopen_token,
-            counted,
-            has_written,
-            heard_at,
-            uncounted,
-            unanswered,
-        };
-        self.connections.insert(id, connection);
+    pub fn connect(&mut self, id: ConnectionId) {
+        self.connections
+            .insert(id, Connection { has_written: false, heard_at: Time::default(), unanswered: Map::default() });
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
-        if let Some(writer) = self.connections.remove(&id).filter(|connection| connection.has_written) {
-            self.uncount_idle(writer.client);
-        }
+        self.connections.remove(&id);
         self.parked.retain(|part| part.write.connection != id);
         if planted!(HungUpWritesStay) {
             return;
         }
         self.queue.retain(|part| part.write.connection != id);
-    }
-
-    /// A writer that has gone may have been started again on another host. Only a new count closes that successor, so
-    /// its client's connections that have yet to write lose their share in earlier counts, and in one that is on its way.
-    fn uncount_idle(&mut self, client: ClientId) {
-        for (id, connection) in self.connections.iter_mut().filter(|(_, it)| it.client == client && !it.has_written) {
-            connection.counted = false;
-            if let Some((_, ids)) = &mut self.counting {
-                ids.retain(|counted| counted != id);
-            }
-        }
     }
 
     pub fn is_connected(&self, id: ConnectionId) -> bool {
@@ -184,10 +150,6 @@ impl ClientWrites {
     /// Queues a write of whole blocks, which is one part.
     pub fn push_blocks(&mut self, id: RequestId, serial: u64, offset: u64, blocks: Vec<Block>) {
         self.push_one_part(id, serial, offset / BLOCK, PartData::Whole(blocks.into_iter()));
-    }
-
-    pub fn push_empty(&mut self, id: RequestId, serial: u64) {
-        self.push_one_part(id, serial, 0, PartData::Empty);
     }
 
     fn push_one_part(&mut self, id: RequestId, serial: u64, start: BlockAddr, data: PartData) {
@@ -242,7 +204,6 @@ impl ClientWrites {
             PartData::Partial { offset, bytes } => {
                 return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
             }
-            PartData::Empty => return Some(NextWrite::Empty(write)),
             PartData::Again(mut changes) => {
                 let piece = changes.by_ref().take(most_entries).collect();
                 (piece, (changes.len() > 0).then_some(PartData::Again(changes)))
@@ -315,50 +276,6 @@ impl ClientWrites {
             let id = RequestId { connection: write.connection, cookie: unanswered.cookie };
             io.output(Output::Reply { id, reply: if unanswered.failed { Reply::Failed } else { Reply::Written } });
             connection.unanswered.remove(&write.serial);
-        }
-    }
-
-    /// Closes the connections that want to write although another host has been counted since their handshake.
-    /// If the disk has been deleted or reopened since, they are closed whatever they want.
-    pub fn close_ghosts(&mut self, io: &mut Io, me: Incarnation, record: &Record) {
-        let is_ghost = |connection: &Connection| {
-            let wants_to_write = !connection.unanswered.is_empty();
-            record.deleted
-                || record.reopen_token != connection.reopen_token
-                || wants_to_write && !record.first_writes.allows(me, connection.count_at_handshake)
-        };
-        while let Some((&id, _)) = self.connections.iter().find(|(_, connection)| is_ghost(connection)) {
-            self.disconnect(id);
-            io.output(Output::Close { connection: id });
-        }
-    }
-
-    /// Whether a connection waits for its first write to be counted.
-    pub fn need_counting(&self) -> bool {
-        self.connections.values().any(|connection| !connection.uncounted.is_empty())
-    }
-
-    /// Adds a count to a proposal if a connection waits with its first write. It stands for all that its client has open,
-    /// since it follows their handshakes too. So a guest's other connections need no etcd for their first writes, until a
-    /// writer hangs up.
-    pub fn count(&mut self, me: Incarnation, first_writes: &mut FirstWrites) {
-        if self.need_counting() {
-            first_writes.add(me);
-            let waiting = self.connections.values().filter(|connection| !connection.uncounted.is_empty());
-            let clients: BTreeSet<_> = waiting.map(|connection| connection.client).collect();
-            let sharing = self.connections.iter().filter(|(_, connection)| clients.contains(&connection.client));
-            self.counting = Some((first_writes.count, sharing.map(|(id, _)| *id).collect()));
-        }
-    }
-
-    /// Call when the record's revision changes, which shows whether a proposed count was applied.
-    pub fn observe(&mut self, me: Incarnation, first_writes: &FirstWrites) {
-        let Some((count, ids)) = self.counting.take() else { return };
-        if first_writes.count == count && first_writes.last_host == Some(me) {
-            for (_, connection) in self.connections.iter_mut().filter(|(id, _)| ids.contains(id)) {
-                connection.counted = true;
-                self.queue.extend(connection.uncounted.drain(..));
-            }
         }
     }
 }
