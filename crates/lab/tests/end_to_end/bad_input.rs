@@ -12,7 +12,7 @@ fn beside_a_bystander(abuse: impl FnOnce(&Cluster)) {
     cluster.import("golden", &image);
     cluster.ok("disk clone vm --from golden");
     cluster.ok("disk clone bystander --from golden");
-    let bystander = Workload::start(cluster.connect(0, "bystander"), image.clone(), 2);
+    let bystander = Workload::start(cluster.start_guest(0, "bystander"), image.clone(), 2);
     bystander.goes_on();
     abuse(&cluster);
     bystander.goes_on();
@@ -29,7 +29,8 @@ fn an_unknown_export_is_refused() {
         assert!(!refusal.status.success() && refusal.stderr.contains("absent"), "{refusal:?}");
 
         let mut client = Client::negotiating(&cluster.socket(0));
-        for name in [&b"absent"[..], b"", b"../vm", b"vm\0", b"\xff\xfe", &[b'a'; 4000]] {
+        for name in [&b"absent"[..], b"", b"../vm", b"vm\0", b"vm@", b"vm@0123456789abcdef", b"\xff\xfe", &[b'a'; 4000]]
+        {
             assert!(client.go(name).unwrap() >= 1 << 31, "{name:?} should be refused");
         }
         assert_eq!(client.go(b"vm").unwrap(), nbd::REPLY_ACK);
@@ -53,7 +54,9 @@ for structured in (True, False):
     assert error(lambda: image.trim(512, 0)) == "EPERM"
     assert disk.pread(512, end - 512) == image.pread(512, end - 512)
 "#;
-    beside_a_bystander(|cluster| drop(libnbd(&[&cluster.uri(0, "vm"), &cluster.uri(0, "golden")], script)));
+    beside_a_bystander(|cluster| {
+        libnbd(&[&cluster.attach_on(0, "vm").uri, &cluster.uri(0, "golden")], script);
+    });
 }
 
 #[test]
@@ -85,7 +88,7 @@ fn a_malformed_handshake_is_refused() {
 fn a_malformed_or_oversized_request_is_refused() {
     beside_a_bystander(|cluster| {
         cluster.ok("disk create large --size 8GiB");
-        let mut client = cluster.connect(0, "large");
+        let mut client = cluster.start_guest(0, "large");
         let oversized_write = [nbd::request(nbd::WRITE, 0, 65 << 20), vec![1; 65 << 20]].concat();
         for bad in [nbd::request(999, 0, 512), nbd::request(nbd::READ, 0, u32::MAX), oversized_write] {
             client.send(&bad).unwrap();
@@ -95,15 +98,16 @@ fn a_malformed_or_oversized_request_is_refused() {
         client.send(&[0x5a; 28]).unwrap();
         assert!(client.is_hung_up_on());
 
-        let mut endless = cluster.connect(0, "vm");
+        let vm = cluster.attach_multi_conn(0, "vm").export;
+        let mut endless = cluster.connect(0, &vm);
         endless.send(&nbd::request(nbd::WRITE, 0, u32::MAX)).unwrap();
 
         // Half a write must not be applied, and a client that stops in the middle of one must hold up nobody.
         let half = [nbd::request(nbd::WRITE, 0, 8192), vec![1; 4096]].concat();
-        cluster.connect(0, "vm").send(&half).unwrap();
-        let mut stalled = cluster.connect(0, "vm");
+        cluster.connect(0, &vm).send(&half).unwrap();
+        let mut stalled = cluster.connect(0, &vm);
         stalled.send(&half).unwrap();
-        cluster.connect(0, "large").write(0, b"still served");
+        cluster.write(0, "large", 0, b"still served");
     });
 }
 
@@ -120,10 +124,11 @@ fn a_client_that_never_takes_its_replies_holds_up_nobody() {
 fn noise_on_any_port_is_ignored() {
     beside_a_bystander(|cluster| {
         let metrics = cluster.hosts()[0].metrics.split('/').nth(2).unwrap().to_owned();
+        let vm = cluster.attach_on(0, "vm").export;
         for seed in 0..100 {
             let noise = random_bytes(seed, 1 + seed as usize * 97);
             let _ = Client::negotiating(&cluster.socket(0)).send(&noise);
-            let _ = cluster.connect(0, "vm").send(&noise);
+            let _ = cluster.connect(0, &vm).send(&noise);
             let _ = std::io::Write::write_all(&mut std::net::TcpStream::connect(&metrics).unwrap(), &noise);
         }
         assert!(!cluster.metrics(0).0.is_empty());

@@ -35,7 +35,7 @@ fn a_release_that_was_overtaken_leaves_the_released_disk_whole() {
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
     content[..4096].fill(7);
-    cluster.connect(0, "vm").write(0, &content[..4096]);
+    cluster.write(0, "vm", 0, &content[..4096]);
     cluster.ok("drain");
     overtake(&cluster, "disk release vm", "");
     assert_same("the released disk", &fs::read(cluster.volumes_dir().join("vm")).unwrap(), &content);

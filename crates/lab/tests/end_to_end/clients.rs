@@ -16,7 +16,7 @@ fn fio_passes_from_host_to_host(cluster: &Cluster) {
     cluster.ok("disk create vm --size 48MiB");
     // Each round overwrites the last, in another order, so a stale block fails its checksum or has the wrong header.
     for (seed, writer, reader) in [(1, 0, 1), (2, 2, 0)] {
-        fio(&cluster.uri(writer, "vm"), seed).succeeds();
+        fio(&cluster.attach_on(writer, "vm").uri, seed).succeeds();
         fio(&cluster.uri(reader, "vm"), seed).arg("--verify_only").succeeds();
     }
     let content = cluster.content(&cluster.uri(1, "vm"));
@@ -38,8 +38,8 @@ fn fio_verifies_with_two_peers() {
 fn fio_notices_a_wrong_block() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 48MiB");
-    fio(&cluster.uri(0, "vm"), 1).succeeds();
-    cluster.connect(0, "vm").write(20 * MIB, &[7; 4096]);
+    fio(&cluster.attach_on(0, "vm").uri, 1).succeeds();
+    cluster.write(0, "vm", 20 * MIB, &[7; 4096]);
     assert!(!fio(&cluster.uri(1, "vm"), 1).arg("--verify_only").start().finish().status.success());
 }
 
@@ -61,12 +61,12 @@ fn qemu_img_converts_checks_and_compares() {
     // Onto a clone, so that the source's holes must be zeroed.
     cluster.import("golden", &random_bytes(2, 32 * MIB));
     cluster.ok("disk clone raw --from golden");
-    qemu_img("convert -n -W -f raw -O raw", &[&source, &cluster.uri(0, "raw")]);
+    qemu_img("convert -n -W -f raw -O raw", &[&source, &cluster.attach_on(0, "raw").uri]);
     qemu_img("compare -f raw -F raw", &[&source, &cluster.uri(1, "raw")]);
     cluster.assert_holds(2, "raw", &content);
 
     cluster.ok("disk create qcow2 --size 48MiB");
-    qemu_img("convert -f raw -O qcow2", &[&source, &cluster.uri(1, "qcow2")]);
+    qemu_img("convert -f raw -O qcow2", &[&source, &cluster.attach_on(1, "qcow2").uri]);
     cluster.ok("drain");
     for uri in [cluster.uri(2, "qcow2"), cluster.array_uri("qcow2")] {
         assert!(qemu_img("check -f qcow2", &[&uri]).contains("No errors were found"));
@@ -82,7 +82,7 @@ fn nbdcopy_copies_over_several_connections() {
         let content = mixed_content(seed);
         let source = cluster.file("source.raw", &content);
         tool("nbdcopy")
-            .args(["--connections=4", "--threads=4", "--flush", &source, &cluster.uri(writer, "vm")])
+            .args(["--connections=4", "--threads=4", "--flush", &source, &cluster.attach_multi_conn(writer, "vm").uri])
             .succeeds();
         cluster.assert_holds(reader, "vm", &content);
     }
@@ -99,7 +99,7 @@ fn a_clone_keeps_its_writes_to_itself() {
 
     let mut changed = image.clone();
     changed[1000..3 * MIB].copy_from_slice(&random_bytes(2, 3 * MIB - 1000));
-    cluster.connect(0, "a").write(1000, &changed[1000..3 * MIB]);
+    cluster.write(0, "a", 1000, &changed[1000..3 * MIB]);
     cluster.assert_holds(1, "a", &changed);
     cluster.assert_holds(1, "b", &image);
     for host in 0..3 {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 /// With the array paused, nothing can take the disk from host 0. Gives its client and the name of its peer.
 fn dirty_disk(cluster: &Cluster) -> (nbd::Client, String) {
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     cluster.ok("drain");
     cluster.pause(Node::Array);

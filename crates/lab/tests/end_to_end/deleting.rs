@@ -32,7 +32,7 @@ fn dirty_data_is_discarded_and_never_written_out() {
     // Writing the 24 MiB out would take this array 77 s.
     let cluster = Cluster::with(|spec| spec.array.iops = 5);
     cluster.ok("disk create vm --size 64MiB");
-    cluster.connect(0, "vm").write(0, &random_bytes(1, 24 * MIB));
+    cluster.write(0, "vm", 0, &random_bytes(1, 24 * MIB));
     cluster.ok("disk delete vm");
     wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
     let written = bytes_written(&cluster);
@@ -49,19 +49,19 @@ fn several_names_are_deleted_and_the_command_can_be_repeated() {
     let cluster = on_files();
     cluster.import("golden", &random_bytes(1, MIB));
     cluster.ok("disk clone a b c busy --from golden");
-    cluster.connect(0, "a").write(0, &[1; 4096]);
-    cluster.connect(1, "b").write(0, &[2; 4096]);
-    let mut client = cluster.connect(2, "busy");
+    cluster.write(0, "a", 0, &[1; 4096]);
+    cluster.write(1, "b", 0, &[2; 4096]);
+    let mut client = cluster.start_guest(2, "busy");
     client.write(0, &[3; 4096]);
 
     assert!(cluster.fails("disk delete a typo").contains("no disk named \"typo\""));
     assert!(cluster.fails("disk delete a golden").contains("image"));
     assert_eq!(cluster.connect(0, "a").read(0, 4096), [1; 4096]);
 
-    assert!(cluster.fails("disk delete a b busy c").contains("busy is in use on host-2"));
+    assert!(cluster.fails("disk delete a b busy c").contains("disk detach busy"));
     assert!(["a", "b", "c"].iter().all(|name| !cluster.volumes_dir().join(name).exists()));
     assert_eq!(client.read(0, 4096), [3; 4096]);
-    drop(client);
+    cluster.stop_guest(client, "busy");
     cluster.ok("disk delete a b busy c");
     assert_no_disks(&cluster);
     cluster.ok("image delete golden");
@@ -78,8 +78,8 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
     for round in 0..12 {
         cluster.ok("disk clone a b --from golden --reuse-name");
         let content = random_bytes(round, 64 << 10);
-        cluster.connect(0, "a").write(0, &content);
-        cluster.connect(1, "b").write(0, &content);
+        cluster.write(0, "a", 0, &content);
+        cluster.write(1, "b", 0, &content);
         let command = cluster.command(&["disk", "delete", "a", "b"]).start();
         std::thread::sleep(std::time::Duration::from_millis(round * 10));
         drop(command);
@@ -96,15 +96,15 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
 fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
     let cluster = on_files();
     ["idle", "vm"].iter().for_each(|name| drop(cluster.ok(&format!("disk create {name} --size 1MiB"))));
-    let client = cluster.connect(0, "vm");
+    let client = cluster.start_guest(0, "vm");
     let mut late = cluster.command(&["disk", "delete", "idle", "vm"]).start();
     wait_until("it has only the client's disk left", || !cluster.volumes_dir().join("idle").exists());
     late.signal(Signal::STOP);
 
-    drop(client);
+    cluster.stop_guest(client, "vm");
     cluster.ok("disk delete vm");
     cluster.ok("disk create vm --size 1MiB --reuse-name");
-    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.write(0, "vm", 0, &[7; 4096]);
     cluster.ok("drain");
     late.signal(Signal::CONT);
     late.finish();
@@ -131,7 +131,7 @@ async fn a_disk_whose_writes_an_interrupted_delete_has_discarded_is_not_recovere
         spec.settings = vec!["redo.interval='1h'".into()];
     });
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.write(0, "vm", 0, &[7; 4096]);
     let etcd = cluster.connect_etcd().await;
     let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
     let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
@@ -157,7 +157,7 @@ async fn a_disk_that_was_quiesced_and_not_deleted_reaches_the_array_unasked() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 4MiB");
     let content = random_bytes(1, 4 * MIB);
-    cluster.connect(0, "vm").write(0, &content);
+    cluster.write(0, "vm", 0, &content);
     let etcd = cluster.connect_etcd().await;
     let owner = etcd.members().await.unwrap().into_iter().find(|host| host.name == "host-0").unwrap();
     let host = HostClient::connect(owner.address, &cluster.config().credentials().unwrap()).await.unwrap();
@@ -177,10 +177,10 @@ fn a_disk_whose_volume_is_gone_is_deleted_and_its_host_can_leave() {
     let cluster = on_files();
     cluster.ok("disk create vm --size 8MiB");
     fs::remove_file(cluster.volumes_dir().join("vm")).unwrap();
-    let mut client = cluster.connect(0, "vm");
-    client.start_write(0, &[7; 4096]);
+    let attach = cluster.begin_attach(0, "vm");
     wait_until("host 0 has taken it", || cluster.disk("vm")["owner"] == "host-0");
-    drop(client);
+    drop(attach);
+    cluster.detach_all("vm");
     cluster.ok("disk delete vm");
     assert_no_disks(&cluster);
     cluster.ok("evacuate host-0");
@@ -192,7 +192,7 @@ fn with_a_stuck_clone(fault: MountFault, scope: Scope) -> Cluster {
     cluster.import("golden", &vec![0; 16 * MIB]);
     cluster.ok("disk clone hog --from golden");
     cluster.ok("disk create calm --size 4MiB");
-    let (mut hog, mut calm) = (cluster.connect(0, "hog"), cluster.connect(0, "calm"));
+    let (mut hog, mut calm) = (cluster.start_guest(0, "hog"), cluster.start_guest(0, "calm"));
     hog.write(0, &[1; 4096]);
     calm.write(0, &random_bytes(1, 4 * MIB));
     cluster.ok("drain");
@@ -216,6 +216,7 @@ fn a_full_array_costs_no_session_and_the_disk_that_filled_it_is_deleted() {
     }
     let cluster = with_a_stuck_clone(MountFault::Full, Scope::default());
     assert_eq!(cluster.metrics(0).sum("blockpool_array_sessions_total"), 1.0);
+    cluster.detach_all("hog");
     cluster.ok("disk delete hog");
     assert!(!cluster.volumes_dir().join("hog").exists());
     cluster.ok("drain");
@@ -231,7 +232,7 @@ fn on_a_full_array_overwrites_beyond_the_reserve_wait_for_room_and_a_delete_need
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
     cluster.ok("disk create vm --size 8MiB");
     cluster.ok("disk create spare --size 1MiB");
-    let (mut client, content) = (cluster.connect(0, "vm"), random_bytes(2, 8 * MIB));
+    let (mut client, content) = (cluster.start_guest(0, "vm"), random_bytes(2, 8 * MIB));
     client.write(0, &random_bytes(1, 8 * MIB));
     cluster.ok("drain");
     cluster.break_mount(MountFault::Full, Scope::default()).unwrap();
@@ -251,6 +252,7 @@ fn a_disk_whose_volume_fails_on_its_host_is_deleted_and_its_neighbour_drains() {
         return;
     }
     let cluster = with_a_stuck_clone(MountFault::Fail, Scope { volume: Some("hog".into()), ..Scope::mount("host-0") });
+    cluster.detach_all("hog");
     cluster.ok("disk delete hog");
     cluster.ok("drain");
     wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
@@ -260,13 +262,14 @@ fn a_disk_whose_volume_fails_on_its_host_is_deleted_and_its_neighbour_drains() {
 fn a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[7; 4096]);
     let peer = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap();
     cluster.pause(Node::Host(0));
     cluster.kill(peer).unwrap();
     cluster.kill(Node::Host(0)).unwrap();
     cluster.wait_for_state("vm", "waiting");
+    cluster.stop_guest(client, "vm");
     cluster.ok("disk delete vm");
     assert_no_disks(&cluster);
 }
@@ -275,16 +278,17 @@ fn a_disk_that_waits_for_a_lost_log_is_deleted_without_being_reopened() {
 fn a_disk_is_not_deleted_until_its_owner_is_fenced_and_a_refusal_loses_nothing() {
     let cluster = on_files();
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[7; 4096]);
     cluster.pause(Node::Host(0));
     wait_until("another host has the disk", || cluster.disk("vm")["owner"] != "host-0");
     assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
+    cluster.stop_guest(client, "vm");
     let refusal = cluster.fails("disk delete vm");
     assert!(refusal.contains("not deleted") && refusal.contains("host-0"), "{refusal}");
     cluster.resume(Node::Host(0));
     assert_eq!(cluster.connect(1, "vm").read(0, 4096), [7; 4096]);
-    drop(client);
+
     cluster.ok("disk delete vm");
     wait_until_no_log_is_held(&cluster, &[0, 1, 2]);
 }

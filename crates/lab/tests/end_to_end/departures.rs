@@ -18,7 +18,7 @@ fn status(cluster: &Cluster, arguments: &[&str]) -> String {
 /// Makes the disk `vm` with a guest on host 0. Gives that guest, what it has written, and the disk's peer.
 fn dirty_disk(cluster: &Cluster) -> (nbd::Client, Vec<u8>, usize) {
     cluster.ok("disk create vm --size 8MiB");
-    let (mut guest, content) = (cluster.connect(0, "vm"), random_bytes(1, 32 * 4096));
+    let (mut guest, content) = (cluster.start_guest(0, "vm"), random_bytes(1, 32 * 4096));
     guest.read(0, 4096);
     guest.write(0, &content[..4096]);
     let peer = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap();
@@ -39,7 +39,7 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
     let (volume, away) = (cluster.volumes_dir().join("vm"), cluster.path("away"));
     std::fs::rename(&volume, &away).unwrap();
     cluster.ok("disk create calm --size 8MiB");
-    let mut calm = cluster.connect(peer, "calm");
+    let mut calm = cluster.start_guest(peer, "calm");
     calm.write(0, &[1; 4096]);
     wait_until("the peer has begun a takeover", || cluster.disk("vm")["owner"] == format!("host-{peer}"));
 
@@ -68,7 +68,7 @@ fn a_host_leaves_although_its_disk_cannot_be_applied_before_a_fence() {
         let (_guest, mut content, peer) = dirty_disk(&cluster);
         cluster.kill(Node::Host(0)).unwrap();
         content[..4096].fill(7);
-        cluster.connect(peer, "vm").write(0, &content[..4096]);
+        cluster.write(peer, "vm", 0, &content[..4096]);
         cluster.assert_waits_for_a_fence("vm");
         if is_evacuated {
             cluster.ok(&format!("evacuate host-{peer}"));
@@ -91,8 +91,7 @@ fn a_takeover_that_is_stuck_with_no_writes_does_not_keep_its_host() {
     cluster.ok("disk create dead --size 8MiB");
     let (volume, away) = (cluster.volumes_dir().join("dead"), cluster.path("away"));
     std::fs::rename(&volume, &away).unwrap();
-    let mut waiting = cluster.connect(0, "dead");
-    waiting.start_write(0, &[7; 4096]);
+    let _waiting = cluster.begin_attach(0, "dead");
     wait_until("host 0 has taken it", || cluster.disk("dead")["owner"] == "host-0");
 
     assert!(cluster.terminate(Node::Host(0)).unwrap().unwrap().success());
@@ -109,7 +108,7 @@ fn what_a_power_cut_would_lose_of_a_waiting_disk_is_shown_or_said_to_be_unknown(
         spec.settings = vec!["redo.interval='1m'".into()];
     });
     cluster.ok("disk create vm --size 8MiB");
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     guest.write(0, &random_bytes(1, 32 * 4096));
     cluster.pause(Node::Host(0));
     cluster.wait_for_state("vm", "waiting");
@@ -136,18 +135,20 @@ fn a_guest_that_hangs_on_a_host_without_the_array_can_be_started_on_another() {
     let content = random_bytes(1, 4096);
     for (name, host) in [("vanish", 0), ("hang", 1)] {
         cluster.ok(&format!("disk create {name} --size 8MiB"));
-        cluster.connect(host, name).write(0, &content);
-        cluster.connect(2, name).write(0, &content);
+        cluster.write(host, name, 0, &content);
+        cluster.write(2, name, 0, &content);
     }
     cluster.ok("drain");
     for (name, host, fault) in [("vanish", 0, MountFault::Vanish), ("hang", 1, MountFault::Hang)] {
-        let mut hanging = cluster.connect(host, name);
+        let epoch = cluster.disk(name)["epoch"].clone();
         cluster.break_mount(fault, Scope::mount(Node::Host(host))).unwrap();
-        hanging.start_write(MIB, &[7; 4096]);
+        let hanging = cluster.begin_attach(host, name);
         let is_noticed = || cluster.metrics(host).sum("blockpool_array_trouble") > 0.0;
-        wait_until("the host has taken the disk, or knows better", || cluster.disk(name)["epoch"] != 2 || is_noticed());
+        wait_until("the host has taken the disk, or knows better", || {
+            cluster.disk(name)["epoch"] != epoch || is_noticed()
+        });
         drop(hanging);
-        assert_same(name, &cluster.connect(2, name).read(0, 4096), &content);
+        assert_same(name, &cluster.start_guest(2, name).read(0, 4096), &content);
     }
     cluster.heal_mounts(None).unwrap();
 }
@@ -190,7 +191,8 @@ fn guests_that_have_gone_while_their_writes_waited_for_etcd_keep_no_host() {
         spec.settings = vec!["redo.interval='1h'".into()];
     });
     let (guest, content, _) = dirty_disk(&cluster);
-    let (mut killed, mut stopped) = (cluster.connect(1, "vm"), cluster.connect(1, "vm"));
+    let destination = cluster.attach("vm", 1, &["--incoming", "--multi-conn"]).unwrap();
+    let [mut killed, mut stopped] = [(); 2].map(|()| cluster.connect(1, &destination.export));
     cluster.kill(Node::Etcd(0)).unwrap();
     stopped.start_write(MIB, &[7; 4096]);
     stopped.send(&nbd::request(DISCONNECT, 0, 0)).unwrap();
@@ -230,7 +232,7 @@ fn a_host_that_a_guest_keeps_saves_the_writes_of_a_dead_owner() {
         spec.settings = vec!["redo.interval='1h'".into()];
     });
     let (_guest, content, _) = dirty_disk(&cluster);
-    let mut waiting = cluster.connect(1, "vm");
+    let mut waiting = cluster.connect(1, &cluster.attach_incoming(1, "vm").export);
     cluster.kill(Node::Etcd(0)).unwrap();
     cluster.kill(Node::Host(0)).unwrap();
     waiting.start_write(MIB, &[7; 4096]);
@@ -265,7 +267,7 @@ fn a_site_is_shut_down_beside_a_dead_host_and_needs_no_reopen() {
     });
     let (_guest, _, _) = dirty_disk(&cluster);
     cluster.kill(Node::Host(0)).unwrap();
-    let (mut guest, content) = (cluster.connect(1, "vm"), random_bytes(2, MIB));
+    let (mut guest, content) = (cluster.start_guest(1, "vm"), random_bytes(2, MIB));
     guest.write(0, &content);
     cluster.assert_waits_for_a_fence("vm");
     let hosts = [2, 1].map(Node::Host);

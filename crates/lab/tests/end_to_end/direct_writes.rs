@@ -31,7 +31,7 @@ fn a_stream_is_written_once(backend: Backend) {
     };
     for (seed, disk) in [(1, "clone"), (2, "blank")] {
         let (content, before) = (random_bytes(seed, STREAM_BYTES), spent());
-        cluster.connect(0, disk).write(0, &content);
+        cluster.write(0, disk, 0, &content);
         cluster.ok(&format!("drain {disk}"));
         let after = spent();
         let [ops, reads] = [0, 2].map(|index| (after[index] - before[index]) / (STREAM_BYTES / OP_BYTES) as f64);
@@ -70,7 +70,7 @@ fn new_data_is_still_written_directly_after_mkfs_has_trimmed_a_blank_disk() {
         // The file system has nothing of its own in the disk's second half.
         let (mut content, before) = (cluster.content(&cluster.uri(0, "vm")), blocks_written_directly(&cluster));
         let data = random_bytes(1, 16 * MIB);
-        cluster.connect(0, "vm").write(96 * MIB, &data);
+        cluster.write(0, "vm", 96 * MIB, &data);
         content[96 * MIB..][..data.len()].copy_from_slice(&data);
         cluster.ok("drain");
         let directly = blocks_written_directly(&cluster) - before;
@@ -85,11 +85,12 @@ fn make_file_system(cluster: &Cluster, disk: &str) -> String {
     let folder = cluster.path("fuse");
     fs::create_dir(&folder).unwrap();
     let device = format!("{folder}/nbd");
-    let mut fuse = tool("nbdfuse").args([&device, &cluster.uri(0, disk)]).start();
+    let mut fuse = tool("nbdfuse").args([&device, &cluster.attach_multi_conn(0, disk).uri]).start();
     wait_until("nbdfuse has mounted the disk", || Path::new(&device).exists());
     let mkfs = tool("mkfs.ext4").env("LC_ALL", "C").args(["-F", "-b", "4096", &device]).start().finish();
     tool("umount").arg(&folder).succeeds();
     fuse.succeeds();
+    cluster.detach_all(disk);
     assert!(mkfs.status.success(), "{mkfs:?}");
     mkfs.stdout
 }
@@ -106,7 +107,7 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
     cluster.ok("disk create blank --size 4MiB");
     // A host that has yet to time the array cuts a batch at once, which would be too small a part of the write to go directly.
     cluster.ok("disk create earlier --size 4MiB");
-    cluster.connect(0, "earlier").write(0, &image);
+    cluster.write(0, "earlier", 0, &image);
     cluster.ok("drain earlier");
     let disks = [("clone", image), ("blank", vec![0; 4 * MIB])];
     let volume = |disk: &str| fs::read(cluster.volumes_dir().join(disk)).unwrap();
@@ -114,7 +115,7 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         // A new redo log has no room of its own yet, so it can't take even a header.
         let redo_log = cluster.disk(disk)["redo_log"].as_str().unwrap().to_owned();
         cluster.break_mount(MountFault::Full, Scope::volume(&redo_log)).unwrap();
-        let mut guest = cluster.connect(0, disk);
+        let mut guest = cluster.start_guest(0, disk);
         guest.write(MIB, &lost);
         wait_until("the write is on the volume", || volume(disk)[MIB..][..lost.len()] == lost);
         guest
@@ -133,7 +134,7 @@ fn a_direct_write_that_a_power_cut_kept_from_being_logged_never_shows() {
         // A backup of the volume alone must have the zeros that a guest writes where leftovers were.
         let (zeros, mut content) = (MIB..MIB + 2 * BLOCK, content.clone());
         content[zeros.clone()].fill(0);
-        cluster.connect(1, disk).write(zeros.start, &content[zeros.clone()]);
+        cluster.write(1, disk, zeros.start, &content[zeros.clone()]);
         cluster.ok(&format!("drain {disk}"));
         assert_same("the zeros on the volume", &volume(disk)[zeros.clone()], &content[zeros]);
         cluster.ok(&format!("disk release {disk}"));
@@ -152,19 +153,19 @@ fn reads_to_boot(backend: Backend) -> usize {
     assert_eq!(cluster.disk("vm")["linked"], backend == Backend::Mount);
     let stretches = || (0..STRETCHES).map(|step| step * 37 % STRETCHES * OP_BYTES);
 
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     for offset in stretches().step_by(4).map(|stretch| stretch + BLOCK) {
         content[offset..][..BLOCK].copy_from_slice(&random_bytes(offset as u64, BLOCK));
         guest.write(offset, &content[offset..][..BLOCK]);
     }
-    drop(guest);
+    cluster.stop_guest(guest, "vm");
     cluster.ok("drain");
     cluster.wait_for_state("vm", "clean");
     (0..3).for_each(|host| cluster.kill(Node::Host(host)).unwrap());
     (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
 
     let reads = || cluster.array_metrics().get("array_ops_total", "read") as usize;
-    let (before, mut guest) = (reads(), cluster.connect(1, "vm"));
+    let (before, mut guest) = (reads(), cluster.start_guest(1, "vm"));
     stretches().for_each(|offset| assert_same("a read", &guest.read(offset, OP_BYTES), &content[offset..][..OP_BYTES]));
     reads() - before
 }

@@ -1,14 +1,10 @@
 //! A VM that has lost its connection asks for its disk by name again, and must not get another (R33).
 
-use crate::harness::{Cluster, MIB, nbd, random_bytes, wait_until};
+use crate::harness::{Cluster, MIB, random_bytes, wait_until};
 use crate::redo_logs::restoring::snapshot;
 use blockpool_lab::cluster::{Backend, Node};
 use std::fs;
 use std::time::Duration;
-
-fn can_reconnect(cluster: &Cluster, disk: &str) -> bool {
-    nbd::Client::negotiating(&cluster.socket(0)).go(disk.as_bytes()).unwrap() == nbd::REPLY_ACK
-}
 
 #[tokio::test]
 async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothing_else_unasked() {
@@ -16,17 +12,20 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
     let (content, file) = (random_bytes(1, MIB), cluster.volumes_dir().join("vm"));
     cluster.import("golden", &content);
     cluster.ok("disk clone vm other --from golden");
-    let (snapshot, _quiet) = (snapshot(&cluster), cluster.connect(0, "vm"));
+    let (snapshot, attached) = (snapshot(&cluster), cluster.attach_on(0, "vm"));
+    let _quiet = cluster.connect(0, &attached.export);
     cluster.kill(Node::Host(0)).unwrap();
     cluster.start(Node::Host(0)).unwrap();
     cluster.wait_until_serving(Node::Host(0)).unwrap();
+    assert!(cluster.fails("disk delete vm").contains("disk detach vm"));
+    cluster.detach("vm", attached.token).unwrap();
     cluster.ok("disk delete vm");
     // A VM may be paused for longer than a tombstone is kept.
     cluster.connect_etcd().await.prune_tombstones(Duration::ZERO).await.unwrap();
 
     let assert_refused = |command: &str| {
         assert!(cluster.fails(command).contains("--reuse-name"), "{command}");
-        assert!(!can_reconnect(&cluster, "vm"), "{command}");
+        assert!(!cluster.is_exported(0, "vm"), "{command}");
     };
     assert_refused("disk create vm --size 1MiB");
     assert_refused("disk clone vm --from golden");
@@ -38,6 +37,7 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
     ["disk adopt vm", "image adopt vm"].into_iter().for_each(assert_refused);
     cluster.ok("disk adopt vm --reuse-name");
     cluster.assert_holds(0, "vm", &content);
+    assert!(!cluster.is_exported(0, &attached.export));
 
     // A released disk may come back, and no other may come in its place.
     cluster.ok("disk release vm");

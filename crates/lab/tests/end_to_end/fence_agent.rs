@@ -51,7 +51,7 @@ impl Site {
         for (&host, number) in owners.iter().flat_map(|host| [(host, 0), (host, 1), (host, 2)]) {
             let disk = format!("d{host}{number}");
             cluster.ok(&format!("disk create {disk} --size 1MiB"));
-            let mut guest = cluster.connect(host, &disk);
+            let mut guest = cluster.start_guest(host, &disk);
             guest.write(0, &WRITTEN);
             guests.push((disk, guest));
         }
@@ -95,7 +95,7 @@ impl Site {
 
     /// Starts a guest on host 3 that writes to the disk.
     fn move_guest(&self, disk: &str) -> nbd::Client {
-        let mut guest = self.cluster.connect(3, disk);
+        let mut guest = self.cluster.start_guest(3, disk);
         guest.write(4096, &WRITTEN);
         guest
     }
@@ -125,7 +125,7 @@ fn a_dead_host_that_is_reported_off_is_fenced_unattended() {
     assert_eq!(site.asked(), ["status host-0"]);
 
     site.cluster.restart(Node::Host(0)).unwrap();
-    site.cluster.connect(0, "d00").write(4096, &WRITTEN);
+    site.cluster.write(0, "d00", 4096, &WRITTEN);
 }
 
 #[test]
@@ -172,7 +172,7 @@ fn a_report_covers_no_session_that_was_opened_after_the_question() {
     wait_until("the agent is asked", || !site.asked().is_empty());
     cluster.restart(Node::Host(0)).unwrap();
     cluster.ok("disk create later --size 1MiB");
-    let mut guest = cluster.connect(0, "later");
+    let mut guest = cluster.start_guest(0, "later");
     let mut sessions_after_a_write = |offset| {
         guest.write(offset, &WRITTEN);
         cluster.ok("drain later");
@@ -219,7 +219,7 @@ fn a_host_that_was_paused_while_its_agent_failed_takes_writes_again() {
     wait_until("the agent has failed", || site.has_logged("the fence agent failed"));
     site.cluster.resume(Node::Host(0));
     site.cluster.ok("disk create own --size 1MiB");
-    site.cluster.connect(0, "own").write(0, &WRITTEN);
+    site.cluster.write(0, "own", 0, &WRITTEN);
     site.assert_nothing_is_lost();
 }
 
@@ -279,6 +279,7 @@ fn an_agent_that_may_cut_power_is_never_run_and_all_that_waits_names_the_unfence
     assert!(seconds_left > 0.0 && seconds_left.is_finite(), "{seconds_left}");
     assert!(metrics.get("blockpool_disks", "unfenced") >= 1.0 && metrics.get("blockpool_disks", "waiting") == 0.0);
 
+    ["d01", "d02"].iter().for_each(|disk| cluster.detach_all(disk));
     let commands = ["drain d00", "disk delete d01", "disk release d02"];
     for mut command in commands.map(|words| cluster.command(&Vec::from_iter(words.split(' '))).start()) {
         let finished = command.finish();

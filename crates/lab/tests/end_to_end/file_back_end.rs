@@ -20,7 +20,7 @@ fn assert_file_holds(cluster: &Cluster, disk: &str, expected: &[u8]) {
 /// Leaves `vm` dirty on host 0, which has written to the array before, and gives what it holds.
 fn dirty_disk(cluster: &Cluster) -> Vec<u8> {
     cluster.ok("disk create vm --size 4MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &random_bytes(1, 4 * MIB));
     cluster.ok("drain");
     let content = random_bytes(2, 4 * MIB);
@@ -33,7 +33,7 @@ fn dirty_disk(cluster: &Cluster) -> Vec<u8> {
 fn assert_served_but_not_applied(cluster: &Cluster, mut content: Vec<u8>) -> Vec<u8> {
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm")), &content);
     content[..MIB].copy_from_slice(&random_bytes(3, MIB));
-    cluster.connect(1, "vm").write(0, &content[..MIB]);
+    cluster.write(1, "vm", 0, &content[..MIB]);
     wait_until("the write is logged", || cluster.disk("vm")["unlogged_bytes"] == 0);
     cluster.assert_waits_for_a_fence("vm");
     content
@@ -46,7 +46,7 @@ fn a_clone_moves_between_live_hosts_with_no_fence() {
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
     for (seed, host) in [0, 1, 2, 0].into_iter().enumerate() {
-        let workload = Workload::start(cluster.connect(host, "vm"), content, seed as u64);
+        let workload = Workload::start(cluster.start_guest(host, "vm"), content, seed as u64);
         workload.goes_on();
         content = workload.stop();
         if host == 1 {
@@ -111,7 +111,7 @@ fn with_no_fence_agent_a_dead_owners_disk_is_applied_only_after_the_operators_wo
 fn the_operators_word_on_a_host_that_has_only_just_died_covers_its_last_run_or_is_refused() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create old --size 1MiB");
-    cluster.connect(0, "old").write(0, &[1; 4096]);
+    cluster.write(0, "old", 0, &[1; 4096]);
     cluster.ok("drain");
     cluster.restart(Node::Host(0)).unwrap();
     let content = dirty_disk(&cluster);

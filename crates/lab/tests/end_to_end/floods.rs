@@ -37,7 +37,7 @@ fn abusive_nbd_clients_are_bounded_and_guests_are_still_served() {
     }
     cluster.import("fills-the-cache", &random_bytes(2, 2 * MEMORY));
     cluster.content(&cluster.uri(0, "fills-the-cache"));
-    let early = Workload::start(cluster.connect(0, "early"), image.clone(), 2);
+    let early = Workload::start(cluster.start_guest(0, "early"), image.clone(), 2);
     let half_a_write = [nbd::request(nbd::WRITE, 0, 128 << 10), vec![1; 127 << 10]].concat();
     let abuses = [
         nbd::request(nbd::READ, 0, 128 << 10).repeat(6000),
@@ -45,15 +45,16 @@ fn abusive_nbd_clients_are_bounded_and_guests_are_still_served() {
         nbd::request(999, 0, 512).repeat(6000),
         half_a_write,
     ];
+    let abused = cluster.attach_multi_conn(0, "abused").export;
     let abuse = |bytes: &Vec<u8>| {
-        let mut client = cluster.connect(0, "abused");
+        let mut client = cluster.connect(0, &abused);
         client.stream.set_nonblocking(true).unwrap();
         let _ = client.send(bytes);
         client
     };
     let abusers: Vec<_> = abuses.iter().cycle().take(3000).map(abuse).collect();
 
-    let mut late = cluster.connect(0, "late");
+    let mut late = cluster.start_guest(0, "late");
     late.write(1000, &[7; MIB]);
     assert_same("a newcomer's read", &late.read(1000, MIB), &[7; MIB]);
     early.goes_on();
@@ -69,6 +70,7 @@ fn abusive_nbd_clients_are_bounded_and_guests_are_still_served() {
 fn strangers_who_never_finish_are_bounded_on_every_listener() {
     let cluster = small_cluster();
     cluster.ok("disk create vm --size 1MiB");
+    let vm = cluster.attach_on(0, "vm").export;
     let host = Config::load(&cluster.dir().join("config/host-0.toml")).unwrap().host.unwrap();
     let flood = |address: SocketAddr, bytes: &[u8]| -> Vec<TcpStream> {
         let connect = |_| {
@@ -87,7 +89,7 @@ fn strangers_who_never_finish_are_bounded_on_every_listener() {
     // So many that a newcomer who waited for their time limits would outlast the test's patience.
     let mute: Vec<_> = (0..2500).map(|_| UnixStream::connect(cluster.socket(0)).unwrap()).collect();
 
-    cluster.connect(0, "vm").write(0, &[1; 4096]);
+    cluster.connect(0, &vm).write(0, &[1; 4096]);
     cluster.ok("drain");
     assert_kept_to_its_memory(&cluster);
     drop(mute);

@@ -32,7 +32,7 @@ fn a_header_that_a_guest_has_written_gets_the_operator_no_command_to_run_on_its_
     create_overlay(&cluster.uri(0, "golden"), &cluster.path("header"));
     let mut content = fs::read(cluster.path("header")).unwrap();
     content.resize(MIB, 0);
-    cluster.connect(0, "vm").write(0, &content);
+    cluster.write(0, "vm", 0, &content);
     assert_advises_no_tool(&cluster.fails("image delete golden"));
     cluster.ok("disk release vm");
     assert_advises_no_tool(&cluster.fails("disk adopt vm"));
@@ -48,7 +48,7 @@ fn an_image_is_not_taken_from_under_the_overlays_in_disks() {
     for (disk, export) in [("plain", "golden".to_owned()), ("pinned", cluster.pinned_name("golden"))] {
         cluster.ok(&format!("disk create {disk} --size 4MiB"));
         // While a disk has a client, a write this small stays dirty for half a minute.
-        let mut client = cluster.connect(0, disk);
+        let mut client = cluster.start_guest(0, disk);
         create_overlay(&cluster.uri(0, &export), &cluster.path("header"));
         client.write(0, &std::fs::read(cluster.path("header")).unwrap());
         assert!(cluster.fails("image delete golden").contains(disk));
@@ -59,6 +59,7 @@ fn an_image_is_not_taken_from_under_the_overlays_in_disks() {
     for disk in ["plain", "pinned"] {
         compare(&cluster, &cluster.uri(1, disk)).succeeds();
     }
+    cluster.detach_all("plain");
     cluster.ok("disk delete plain");
     assert!(cluster.fails("image delete golden").contains("overlays in pinned;"));
     cluster.ok("image delete golden --ignore-overlays");
@@ -71,12 +72,13 @@ fn an_image_is_not_taken_from_under_an_image_that_is_a_layer_on_it() {
     create_overlay(&cluster.uri(0, &cluster.pinned_name("golden")), &cluster.path("layer"));
     cluster.ok(&format!("image import apps {} --as-is", cluster.path("layer")));
     cluster.ok("disk create vm --size 4MiB");
-    let (apps, vm) = (cluster.uri(0, &cluster.pinned_name("apps")), cluster.uri(0, "vm"));
+    let (apps, vm) = (cluster.uri(0, &cluster.pinned_name("apps")), cluster.attach_on(0, "vm").uri);
     tool("qemu-img").args(["create", "-f", "qcow2", "-F", "qcow2", "-b", &apps, &vm]).succeeds();
     for command in ["image delete golden", "image release golden"] {
         assert!(cluster.fails(command).contains("overlays in apps;"), "{command}");
     }
     compare(&cluster, &vm).succeeds();
+    cluster.detach_all("vm");
     ["disk delete vm", "image delete apps", "image delete golden"].iter().for_each(|command| _ = cluster.ok(command));
 }
 

@@ -40,7 +40,7 @@ fn a_missing_mount_a_hung_mount_and_a_hung_volume_are_told_apart() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Mount);
     let _clients = ["hung", "sound"].map(|disk| {
         cluster.ok(&format!("disk create {disk} --size 1MiB"));
-        let mut client = cluster.connect(0, disk);
+        let mut client = cluster.start_guest(0, disk);
         client.write(0, &[1; 4096]);
         client
     });

@@ -1,6 +1,6 @@
 //! Bringing volumes into blockpool, and taking them and hosts out again.
 
-use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
+use crate::harness::{Cluster, MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
 use blockpool_array::Array;
 use blockpool_block::{Volume, VolumeId};
 use blockpool_lab::cluster::{ArraySpec, Node};
@@ -24,10 +24,6 @@ fn plain_volume(cluster: &Cluster, name: &str, content: &[u8]) {
 
 fn volumes(cluster: &Cluster) -> Vec<String> {
     on_array(cluster, async |array| array.list().await)
-}
-
-fn is_exported(cluster: &Cluster, host: usize, name: &str) -> bool {
-    nbd::Client::negotiating(&cluster.socket(host)).go(name.as_bytes()).unwrap() == nbd::REPLY_ACK
 }
 
 pub fn array_bytes(cluster: &Cluster, op: &str) -> usize {
@@ -54,14 +50,14 @@ fn a_volume_is_adopted_without_a_copy_and_released_with_all_its_writes() {
     );
     assert_same("the image", &cluster.content(&cluster.uri(1, "golden")), &content);
 
-    let mut client = cluster.connect(0, "old");
+    let mut client = cluster.start_guest(0, "old");
     content[5000..9000].fill(7);
     client.write(5000, &content[5000..9000]);
-    assert!(cluster.fails("disk release old").contains("in use on host-0"));
-    drop(client);
+    assert!(cluster.fails("disk release old").contains("disk detach old"));
+    cluster.stop_guest(client, "old");
     cluster.ok("disk release old");
     cluster.ok("image release golden");
-    assert!(!is_exported(&cluster, 0, "old") && !is_exported(&cluster, 1, "golden"));
+    assert!(!cluster.is_exported(0, "old") && !cluster.is_exported(1, "golden"));
     assert_eq!(volumes(&cluster), ["golden", "old"]);
     assert_same("the released volume", &cluster.content(&cluster.array_uri("old")), &content);
 
@@ -77,7 +73,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     let cluster = Cluster::start();
     cluster.import("golden", &random_bytes(1, MIB));
     cluster.ok("disk clone vm --from golden");
-    let (mut reader, mut writer) = (cluster.connect(1, "golden"), cluster.connect(0, "vm"));
+    let (mut reader, mut writer) = (cluster.connect(1, "golden"), cluster.start_guest(0, "vm"));
     writer.write(0, &[7; 8192]);
     // Before the read, which becomes a boot trace after a while.
     let images: Value = serde_json::from_str(&cluster.ok("image list --json")).unwrap();
@@ -90,8 +86,8 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     );
     assert!(cluster.fails("image delete golden").contains("clone"));
     assert!(cluster.fails("image delete vm").contains("disk"));
-    assert!(cluster.fails("disk delete vm").contains("in use on host-0"));
-    drop(writer);
+    assert!(cluster.fails("disk delete vm").contains("disk detach vm"));
+    cluster.stop_guest(writer, "vm");
     cluster.ok("disk delete vm");
     assert!(cluster.fails("image delete golden").contains("in use on host-1"));
     drop(reader);
@@ -103,7 +99,7 @@ fn what_is_in_use_is_not_deleted_and_a_reused_name_inherits_nothing() {
     cluster.ok("disk clone vm --from golden --reuse-name");
     // Without etcd, a host falls back on what it last knew of a name.
     cluster.kill(Node::Etcd(0)).unwrap();
-    assert!(!is_exported(&cluster, 1, "golden"));
+    assert!(!cluster.is_exported(1, "golden"));
     cluster.start(Node::Etcd(0)).unwrap();
     assert_same("the new image", &cluster.content(&cluster.uri(1, "golden")), &image);
     cluster.assert_holds(0, "vm", &image);
@@ -130,7 +126,7 @@ fn a_member_whose_port_refuses_the_command_does_not_count_as_having_no_clients()
     let content = random_bytes(1, MIB);
     cluster.import("golden", &content);
     cluster.ok("disk create vm --size 1MiB");
-    let (mut reader, mut guest) = (cluster.connect(2, "golden"), cluster.connect(2, "vm"));
+    let (mut reader, mut guest) = (cluster.connect(2, "golden"), cluster.start_guest(2, "vm"));
     // Commands take a host's address from this entry, and nothing listens on port 1.
     let entries = cluster.etcdctl().args(["get", "--prefix", "/blockpool/hosts/"]).succeeds();
     let lines: Vec<&str> = entries.lines().collect();
@@ -139,8 +135,11 @@ fn a_member_whose_port_refuses_the_command_does_not_count_as_having_no_clients()
     entry["address"] = json!("127.0.0.1:1");
     cluster.etcdctl().args(["put", key, &entry.to_string()]).succeeds();
 
-    for command in ["image delete golden", "image release golden", "disk delete vm", "disk release vm"] {
+    for command in ["image delete golden", "image release golden"] {
         assert!(cluster.fails(command).contains("host-2 doesn't answer"), "{command}");
+    }
+    for command in ["disk delete vm", "disk release vm"] {
+        assert!(cluster.fails(command).contains("disk detach vm"), "{command}");
     }
     assert_same("the image", &reader.read(0, MIB), &content);
     assert_same("the disk", &guest.read(0, MIB), &[0; MIB]);
@@ -154,14 +153,14 @@ fn a_delete_that_races_a_client_loses_no_write_of_one_that_stays() {
         cluster.ok(&format!("disk create {name} --size 1MiB"));
         let mut delete = cluster.command(&["disk", "delete", &name]).start();
         std::thread::sleep(std::time::Duration::from_millis(round * 2));
-        let mut client = nbd::Client::negotiating(&cluster.socket(0));
-        let write = [nbd::request(nbd::WRITE, 0, 512), vec![7; 512]].concat();
-        let is_written = client.go(name.as_bytes()).unwrap() == nbd::REPLY_ACK
-            && client.send(&write).and_then(|()| client.reply()).is_ok_and(|error| error == 0);
-        assert!(!(is_written && delete.finish().status.success()), "{name} was deleted under its client");
-        if is_written {
-            assert_eq!(client.read(0, 512), [7; 512]);
-        }
+        let Ok(attached) = cluster.attach(&name, 0, &[]) else {
+            delete.succeeds();
+            continue;
+        };
+        let mut client = cluster.connect(0, &attached.export);
+        client.write(0, &[7; 512]);
+        assert!(!delete.finish().status.success(), "{name} was deleted under its client");
+        assert_eq!(client.read(0, 512), [7; 512]);
     }
 }
 
@@ -172,7 +171,7 @@ fn an_interrupted_import_is_never_served_and_can_be_cleared() {
     let import = cluster.command(&["image", "import", "golden", &file]).start();
     wait_until("the copy has begun", || array_bytes(&cluster, "write") > 0);
     drop(import);
-    assert!(!is_exported(&cluster, 0, "golden"));
+    assert!(!cluster.is_exported(0, "golden"));
     assert!(cluster.fails("image adopt golden").contains("interrupted"));
     assert!(cluster.ok("status").contains("golden"));
     cluster.ok("disk delete golden");
@@ -197,7 +196,7 @@ fn commands_that_run_at_once_share_no_name() {
 fn write_through_is_switched_while_a_client_writes() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 1MiB");
-    let (mut client, mut content) = (cluster.connect(0, "vm"), random_bytes(0, MIB));
+    let (mut client, mut content) = (cluster.start_guest(0, "vm"), random_bytes(0, MIB));
     client.write(0, &content);
     cluster.ok("disk write-through vm on");
     assert_eq!(cluster.disk("vm")["write_through"], true);
@@ -228,7 +227,7 @@ fn a_drain_returns_although_its_disk_leaves_every_owner_with_a_backlog() {
     let block = |stay: usize| [stay as u8 + 1; 4096];
     let (mut drain, mut clients) = (None, Vec::new());
     for stay in 0.. {
-        let mut client = cluster.connect(stay % 3, "vm");
+        let mut client = cluster.start_guest(stay % 3, "vm");
         (0..BLOCKS_PER_STAY).for_each(|index| client.write((stay * BLOCKS_PER_STAY + index) * GAP, &block(stay)));
         clients.push(client);
         let drain = drain.get_or_insert_with(|| cluster.command(&["drain", "vm"]).start());
@@ -251,11 +250,11 @@ fn an_evacuated_host_takes_nothing_with_it() {
     let cluster = Cluster::start();
     cluster.ok("disk create own --size 4MiB");
     cluster.ok("disk create mirrored --size 4MiB");
-    let workload = Workload::start(cluster.connect(0, "mirrored"), vec![0; 4 * MIB], 1);
+    let workload = Workload::start(cluster.start_guest(0, "mirrored"), vec![0; 4 * MIB], 1);
     workload.goes_on();
     let peer = cluster.disk("mirrored")["peers"][0].as_str().unwrap().to_owned();
     let node @ Node::Host(index) = cluster.node(&peer).unwrap() else { unreachable!() };
-    let (mut client, content) = (cluster.connect(index, "own"), random_bytes(2, 4 * MIB));
+    let (mut client, content) = (cluster.start_guest(index, "own"), random_bytes(2, 4 * MIB));
     client.write(0, &content);
 
     assert!(cluster.fails(&format!("evacuate {peer}")).contains("own"));

@@ -107,7 +107,7 @@ fn an_index_is_made_later_and_repaired_but_never_made_to_fit_a_changed_image() {
     cluster.ok("image index golden");
     assert_eq!(row(&cluster, "golden")["indexed"], true);
     cluster.ok("disk clone vm --from golden");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(BLOCK, &content[BLOCK..2 * BLOCK]);
     assert_same("the clone", &client.read(0, content.len()), &content);
 
@@ -145,7 +145,7 @@ fn a_reader_from_before_the_index_reads_no_changed_block_and_nor_does_a_clone() 
     });
     cluster.ok("image adopt golden --no-index");
     cluster.ok("disk clone vm --from golden");
-    let mut clients = [cluster.connect(0, "golden"), cluster.connect(1, "vm")];
+    let mut clients = [cluster.connect(0, "golden"), cluster.start_guest(1, "vm")];
     clients[1].write(0, &[1; BLOCK]);
     cluster.ok("image index golden");
     overwrite_volume(&cluster, "golden", 32 * MIB, &vec![0x66; 8 * MIB]);
@@ -269,7 +269,7 @@ fn with_changed_image(backend: Backend, read_clone: impl FnOnce(nbd::Client, &[u
     let status = cluster.command(&["status"]).output().unwrap();
     assert!(String::from_utf8_lossy(&status.stdout).contains("golden: the image's volume no longer matches"));
     assert_eq!(status.status.code(), Some(2));
-    read_clone(cluster.connect(1, "vm"), &content);
+    read_clone(cluster.start_guest(1, "vm"), &content);
 
     overwrite_volume(&cluster, "golden", MIB, &content[MIB..][..BLOCK]);
     cluster.ok("image index golden");
@@ -303,7 +303,7 @@ fn a_changed_image_fails_a_linked_clones_read_of_that_block_and_no_other() {
 
 /// Reads 16 KiB at every 256 KiB from `start` on, in a scrambled order, and checks it.
 fn boot(cluster: &Cluster, host: usize, disk: &str, start: usize, content: &[u8]) {
-    let mut client = cluster.connect(host, disk);
+    let mut client = cluster.start_guest(host, disk);
     for offset in (0..256).map(|turn| start + turn * 101 % 256 * (256 << 10)) {
         assert_same(disk, &client.read(offset, 4 * BLOCK), &content[offset..][..4 * BLOCK]);
     }

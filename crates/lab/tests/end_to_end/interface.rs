@@ -66,22 +66,24 @@ fn a_script_can_run_a_lab_from_up_to_down() {
     };
     assert_eq!(disk("empty"), json!(["clean", null, [], 0, 0]));
 
-    let qemu_io =
-        |server: &Value, command: &str| tool("qemu-io").args(["-fraw", "-c", command, &uri(server, "vm")]).succeeds();
-    qemu_io(&hosts[2], "write -P 7 0 64k");
+    let qemu_io = |uri: &str, command: &str| tool("qemu-io").args(["-fraw", "-c", command, uri]).succeeds();
+    let attached = lab.blockpool("disk attach vm --host host-2");
+    let attached = attached.trim_end();
+    qemu_io(attached, "write -P 7 0 64k");
     assert_eq!(disk("vm")[1], "host-2");
     lab.blockpool("drain vm empty");
     assert_eq!(disk("vm")[4], 0);
-    qemu_io(array, "read -P 7 0 64k");
+    qemu_io(&uri(array, "vm"), "read -P 7 0 64k");
     assert!(lab.blockpool("status").contains("host-3"));
 
-    qemu_io(&hosts[2], "write -P 8 0 4k");
+    qemu_io(attached, "write -P 8 0 4k");
     lab.lab("restart", &["host-2"]).succeeds();
     let after = lab.description();
     let restarted = &after["hosts"][2];
     assert!(is_alive(restarted) && !is_alive(&hosts[2]));
     assert_eq!((&restarted["nbd"], &restarted["metrics"]), (&hosts[2]["nbd"], &hosts[2]["metrics"]));
-    qemu_io(restarted, "read -P 8 0 4k");
+    qemu_io(attached, "read -P 8 0 4k");
+    tool("qemu-io").args(["-r", "-fraw", "-c", "read -P 8 0 4k", &uri(restarted, "vm")]).succeeds();
     lab.blockpool("drain");
 
     let metrics = scrape(array["metrics"].as_str().unwrap()).unwrap();

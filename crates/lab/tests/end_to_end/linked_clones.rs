@@ -35,7 +35,7 @@ fn with_linked_clone(backend: Backend) -> Option<(Cluster, Vec<u8>)> {
 
 /// Leaves the disk clean.
 fn write(cluster: &Cluster, content: &mut [u8], offset: usize, data: &[u8]) {
-    cluster.connect(0, "vm").write(offset, data);
+    cluster.write(0, "vm", offset, data);
     content[offset..][..data.len()].copy_from_slice(data);
     wait_until("the disk is clean", || on_host(cluster, "drain").is_empty() && cluster.disk("vm")["state"] == "clean");
 }
@@ -213,7 +213,7 @@ fn a_guest_cannot_give_its_disk_a_label_that_counts() {
     let mut content = [vec![7; MIB], format!("{:1000}", format!("{title}\n{origin}")).into(), vec![0; 24]].concat();
     cluster.ok(&format!("disk create vm --size {}", content.len()));
     cluster.ok("disk create victim --size 1MiB");
-    cluster.connect(0, "vm").write(0, &content);
+    cluster.write(0, "vm", 0, &content);
     cluster.ok("drain");
     let (snapshot, redo_log) = (snapshot(&cluster), cluster.disk("vm")["redo_log"].as_str().unwrap().to_owned());
     cluster.ok("disk release vm");
@@ -270,7 +270,7 @@ fn with_leftovers(backend: Backend) -> (Cluster, [(&'static str, Vec<u8>); 2]) {
     cluster.ok("disk create blank --size 2MiB");
     let mut disks = [("clone", image), ("blank", vec![0; 2 * MIB])];
     let _guests = disks.each_mut().map(|(disk, content)| {
-        let mut guest = cluster.connect(0, disk);
+        let mut guest = cluster.start_guest(0, disk);
         content[..4096].fill(7);
         guest.write(0, &content[..4096]);
         guest
@@ -335,10 +335,10 @@ fn leftovers_of_lost_writes_are_neither_served_nor_restored_nor_released() {
 #[test]
 fn a_guest_that_comes_during_the_filling_loses_nothing() {
     let Some((cluster, mut content)) = with_linked_clone(Backend::Mount) else { return };
-    let (release, guest) = (release_at_a_write(&cluster), cluster.connect(2, "vm"));
-    assert!(release.resume().finish().stderr.contains("in use on host-2"));
+    let (release, guest) = (release_at_a_write(&cluster), cluster.start_guest(2, "vm"));
+    assert!(release.resume().finish().stderr.contains("disk detach vm"));
     assert_eq!(drafts(&cluster), [""; 0]);
-    drop(guest);
+    cluster.stop_guest(guest, "vm");
 
     let release = release_at_a_write(&cluster);
     write(&cluster, &mut content, 0, &random_bytes(3, 2 * MIB));

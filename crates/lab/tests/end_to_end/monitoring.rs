@@ -94,7 +94,7 @@ fn metrics_say_where_reads_were_served_from() {
 fn metrics_follow_dirty_data_to_the_array() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 4MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     cluster.pause(Node::Array);
     client.write(0, &random_bytes(1, MIB));

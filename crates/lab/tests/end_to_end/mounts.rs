@@ -37,7 +37,7 @@ fn a_container_that_starts_again_with_a_new_boot_id_has_not_rebooted() {
     let Some(cluster) = cluster() else { return };
     let (container, old, new) = (start_after(&cluster, CONTAINER), random_bytes(1, MIB), random_bytes(2, MIB));
     cluster.ok("disk create vm --size 1MiB");
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     guest.write(0, &new);
     cluster.ok("drain vm");
     cluster.break_mount(MountFault::LateWrites, Scope { volume: Some("vm".into()), ..Scope::mount(HOST) }).unwrap();
@@ -52,7 +52,7 @@ fn a_container_that_starts_again_with_a_new_boot_id_has_not_rebooted() {
     kill(container);
 
     let container = start_after(&cluster, CONTAINER);
-    cluster.connect(1, "vm").write(0, &new);
+    cluster.write(1, "vm", 0, &new);
     cluster.assert_waits_for_a_fence("vm");
     cluster.heal_mounts(None).unwrap();
     kill(container);
@@ -72,7 +72,7 @@ fn a_mount_whose_path_is_not_utf_8_does_not_hide_the_array() {
     let _daemon = start_after(&cluster, r"mkdir $'Donn\xe9es'; mount -t tmpfs stick $'Donn\xe9es'");
     let content = random_bytes(1, MIB);
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &content);
+    cluster.write(0, "vm", 0, &content);
     cluster.assert_holds(0, "vm", &content);
 }
 
@@ -82,7 +82,7 @@ fn a_new_mount_is_found_while_the_old_one_hangs() {
     let daemon = start_after(&cluster, "true");
     let content = random_bytes(1, MIB);
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(1, "vm").write(0, &content);
+    cluster.write(1, "vm", 0, &content);
     cluster.ok("drain vm");
     cluster.break_mount(MountFault::Hang, Scope::mount(HOST)).unwrap();
     let misses_the_array = || cluster.metrics(0).sum("blockpool_array_trouble") >= 1.0;

@@ -1,6 +1,6 @@
 //! Each part of the NBD protocol that a host offers, as libnbd sees it.
 
-use crate::harness::{Cluster, MIB, Run, libnbd, random_bytes, tool};
+use crate::harness::{Cluster, MIB, Run, libnbd, nbd, program, random_bytes, tool};
 use serde_json::Value;
 
 #[test]
@@ -20,9 +20,14 @@ fn every_host_lists_every_export_with_its_features() {
         assert_eq!(export("golden")["export-size"], MIB);
         assert_eq!(export("golden")["is_read_only"], true);
         assert_eq!(export("vm")["export-size"], 40u64 << 30);
-        assert_eq!(export("vm")["is_read_only"], false);
+        assert_eq!(export("vm")["is_read_only"], true);
+
+        let attached = tool("nbdinfo").args(["--json", &cluster.attach_multi_conn(host, "vm").uri]).succeeds();
+        let attached = &serde_json::from_str::<Value>(&attached).unwrap()["exports"][0];
+        assert_eq!(attached["export-size"], 40u64 << 30);
+        assert_eq!(attached["is_read_only"], false);
         for feature in ["can_flush", "can_fua", "can_trim", "can_zero", "can_multi_conn"] {
-            assert_eq!(export("vm")[feature], true, "{feature}");
+            assert_eq!(attached[feature], true, "{feature}");
         }
     }
 }
@@ -33,10 +38,14 @@ fn any_command_works_at_any_offset_and_length() {
     cluster.import("golden", &random_bytes(1, 4 * MIB));
     cluster.ok("disk clone vm --from golden");
     let script = r#"
-model = bytearray(connect(3).pread(4 * MIB, 0))
+import subprocess
+_, model_path, blockpool, config = uris
+model = bytearray(connect(0).pread(4 * MIB, 0))
 dice = random.Random(1)
 for host, structured in [(0, True), (1, False), (2, True), (0, False)]:
-    h = connect(host, structured)
+    attach = [blockpool, "--config", config, "disk", "attach", "vm", "--host", f"host-{host}", "--force"]
+    uris[0] = subprocess.check_output(attach, text=True).strip()
+    h = connect(0, structured)
     assert h.get_structured_replies_negotiated() == structured
     for _ in range(400):
         length = dice.choice([1, 8, 511, 4095, 4096, 4097, dice.randrange(1, 300 * KIB)])
@@ -58,12 +67,12 @@ for host, structured in [(0, True), (1, False), (2, True), (0, False)]:
             h.flush()
     assert h.pread(len(model), 0) == model
     h.shutdown()
-open(uris[4], "wb").write(model)
+open(model_path, "wb").write(model)
 "#;
     let model = cluster.path("model");
-    let uris = [cluster.uri(0, "vm"), cluster.uri(1, "vm"), cluster.uri(2, "vm"), cluster.array_uri("golden"), model];
-    libnbd(&uris.each_ref().map(String::as_str), script);
-    cluster.assert_holds(1, "vm", &std::fs::read(&uris[4]).unwrap());
+    let (blockpool, config) = (program("blockpool"), cluster.config_path());
+    libnbd(&[&cluster.array_uri("golden"), &model, blockpool.to_str().unwrap(), config.to_str().unwrap()], script);
+    cluster.assert_holds(1, "vm", &std::fs::read(model).unwrap());
 }
 
 #[test]
@@ -88,7 +97,7 @@ settle([(handles[0], handles[0].aio_pread(buffer, at)) for at, buffer in buffers
 assert b"".join(buffer.to_bytearray() for buffer in buffers.values()) == model
 assert connect(1).pread(MIB, 0) == model
 "#;
-    libnbd(&[&cluster.uri(0, "vm"), &cluster.uri(1, "vm")], script);
+    libnbd(&[&cluster.attach_multi_conn(0, "vm").uri, &cluster.uri(1, "vm")], script);
 }
 
 #[test]
@@ -105,7 +114,7 @@ assert connect(1).pread(length, at) == data
 h.trim(2048 * MIB - 4096, h.get_size() - 2048 * MIB)
 assert h.pread(length, at) == bytes(length - 4095) + data[-4095:]
 "#;
-    libnbd(&[&cluster.uri(0, "vm"), &cluster.uri(1, "vm")], script);
+    libnbd(&[&cluster.attach_on(0, "vm").uri, &cluster.uri(1, "vm")], script);
     cluster.ok("drain");
     let script = "h = connect(); assert h.pread(MIB, h.get_size() - 4096 - MIB) == bytes(MIB)";
     libnbd(&[&cluster.array_uri("vm")], script);
@@ -122,20 +131,25 @@ fn an_image_whose_size_is_not_whole_blocks_is_read_to_its_end() {
 
 /// What QEMU does in a live migration: the destination reads early, and the source flushes late.
 #[test]
-fn only_a_write_moves_a_disk_that_is_in_use() {
+fn only_a_handover_moves_a_disk_that_is_in_use() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 4MiB");
-    let mut source = cluster.connect(0, "vm");
+    let attached = cluster.attach_on(0, "vm");
+    let mut source = cluster.connect(0, &attached.export);
     source.write(0, b"from the source");
-    let mut destination = cluster.connect(1, "vm");
+
+    let mut destination = cluster.connect(1, &cluster.attach_incoming(1, "vm").export);
     assert_eq!(destination.read(0, 8), b"from the");
     source.write(0, b"FROM");
     assert_eq!(destination.read(0, 8), b"FROM the");
     assert_eq!(cluster.disk("vm")["owner"], "host-0");
 
-    destination.write(9, b"target");
-    source.send(&crate::harness::nbd::request(3, 0, 0)).unwrap();
-    assert_eq!(source.reply().unwrap(), 0, "the error of the source's flush");
-    assert_eq!(source.read(0, 15), b"FROM the target");
+    destination.start_write(9, b"target");
+    cluster.handover("vm", attached.token).unwrap();
+    assert_eq!(destination.reply().unwrap(), 0, "the error of the destination's write");
+    source.flush();
+    source.send(&nbd::request(nbd::READ, 0, 15)).unwrap();
+    assert_eq!(source.reply().unwrap(), nbd::EPERM, "the error of the source's read");
+    assert_eq!(cluster.connect(0, "vm").read(0, 15), b"FROM the target");
     assert_eq!(cluster.disk("vm")["owner"], "host-1");
 }

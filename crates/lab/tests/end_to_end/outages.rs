@@ -8,9 +8,9 @@ use std::os::unix::net::UnixStream;
 /// QEMU's own NBD client, set to reconnect as a VM's would be, behind a socket of its own.
 fn through_qemu(cluster: &Cluster, host: usize, disk: &str) -> (Background, Client) {
     let socket = cluster.path(&format!("{disk}.sock"));
-    let server = cluster.socket(host);
+    let (server, export) = (cluster.socket(host), cluster.attach_on(host, disk).export);
     let options =
-        format!("driver=nbd,server.type=unix,server.path={},export={disk},reconnect-delay=180", server.display());
+        format!("driver=nbd,server.type=unix,server.path={},export={export},reconnect-delay=180", server.display());
     let qemu = tool("qemu-nbd").args(["--persistent", "--socket", &socket, "--image-opts", &options]).start();
     wait_until("qemu-nbd listens", || UnixStream::connect(&socket).is_ok());
     (qemu, Client::connect(socket.as_ref(), ""))
@@ -67,7 +67,7 @@ fn disks_in_use_keep_working_while_etcd_is_down() {
 
         cluster.restart(Node::Etcd(0)).unwrap();
         cluster.ok("disk create new --size 1MiB");
-        cluster.connect(1, "new").write(0, &[1; MIB]);
+        cluster.write(1, "new", 0, &[1; MIB]);
         cluster.assert_holds(2, "new", &[1; MIB]);
     });
 }
@@ -76,9 +76,9 @@ fn disks_in_use_keep_working_while_etcd_is_down() {
 fn a_vm_that_starts_while_etcd_is_briefly_away_waits_for_its_disk() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[7; MIB]);
+    cluster.write(0, "vm", 0, &[7; MIB]);
     cluster.pause(Node::Etcd(0));
-    let mut read = tool("qemu-io").args(["-f", "raw", "-c", "read -P 7 0 1M", &cluster.uri(1, "vm")]).start();
+    let mut read = tool("qemu-io").args(["-r", "-f", "raw", "-c", "read -P 7 0 1M", &cluster.uri(1, "vm")]).start();
     // Longer than a host waits for one answer.
     std::thread::sleep(std::time::Duration::from_secs(6));
     cluster.resume(Node::Etcd(0));
@@ -91,13 +91,14 @@ fn a_clone_is_right_after_the_whole_site_is_drained_and_switched_off() {
     let image = random_bytes(1, 8 * MIB);
     cluster.import("golden", &image);
     cluster.ok("disk clone vm --from golden");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &image[..4096]);
     cluster.ok("drain");
     assert_eq!(cluster.disk("vm")["state"], "dirty", "a disk in use depends on its log, even an empty one");
     let workload = Workload::start(client, image, 2);
     workload.goes_on();
     let content = workload.stop();
+    cluster.detach_all("vm");
     cluster.ok("drain");
     assert_eq!(cluster.disk("vm")["state"], "clean");
 

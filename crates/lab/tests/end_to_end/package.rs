@@ -45,7 +45,7 @@ fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
     let running = std::fs::read_to_string(format!("/proc/{}/cmdline", cluster.host(0).pid)).unwrap();
     assert!(running.contains("root/usr/bin/blockpool"), "{running}");
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[1; MIB]);
+    cluster.write(0, "vm", 0, &[1; MIB]);
     cluster.assert_holds(1, "vm", &[1; MIB]);
 }
 

@@ -29,7 +29,8 @@ fn a_flush_and_a_fua_write_wait_for_the_array_only_with_durable_flush() {
     cluster.import("golden", &[1; 4096]);
     cluster.connect(0, "golden").flush();
     cluster.ok("disk create vm --size 4MiB");
-    let (mut writer, mut other) = (cluster.connect(0, "vm"), cluster.connect(1, "vm"));
+    let mut writer = cluster.start_guest(0, "vm");
+    let mut other = cluster.connect(1, &cluster.attach_incoming(1, "vm").export);
     writer.write(0, &[1; 4096]);
 
     for switch in ["on", "off"] {
@@ -63,7 +64,7 @@ fn what_a_guest_has_flushed_outlives_every_host() {
         let write = |name: &str| {
             cluster.ok(&format!("disk create {name} --size 1MiB"));
             cluster.ok(&format!("disk durable-flush {name} on"));
-            let mut client = cluster.connect(0, name);
+            let mut client = cluster.start_guest(0, name);
             client.write(0, &content[..MIB - 4096]);
             client
         };
@@ -85,7 +86,7 @@ fn what_a_guest_has_flushed_outlives_every_host() {
 fn status_and_the_metrics_say_what_a_power_cut_would_lose() {
     let cluster = Cluster::start();
     cluster.ok("disk create vm --size 4MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     cluster.pause(Node::Array);
     client.write(0, &random_bytes(1, MIB));

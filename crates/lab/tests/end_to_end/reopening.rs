@@ -34,8 +34,8 @@ fn bystander(holders: &[Node]) -> usize {
 }
 
 /// A guest's write is acknowledged, and then lost with all hosts. Gives what the disk still holds.
-fn lose_a_write(cluster: &Cluster, export: &str) -> Vec<u8> {
-    let (mut guest, mut content) = (cluster.connect(0, export), vec![0; DISK_BYTES]);
+fn lose_a_write(cluster: &Cluster, mut guest: nbd::Client) -> Vec<u8> {
+    let mut content = vec![0; DISK_BYTES];
     content[..4096].fill(1);
     guest.write(0, &content[..4096]);
     cluster.ok("drain");
@@ -54,7 +54,7 @@ fn assert_holds(cluster: &Cluster, host: usize, content: &[u8]) {
 /// Gives the guest, and what the disk holds. That is in the redo log, and too little to be applied yet.
 fn flush_durably(cluster: &Cluster) -> (nbd::Client, Vec<u8>) {
     cluster.ok("disk durable-flush vm on");
-    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    let (mut guest, mut content) = (cluster.start_guest(0, "vm"), vec![0; DISK_BYTES]);
     for offset in (1..20).map(|mib| mib * MIB) {
         content[offset..][..4096].copy_from_slice(&random_bytes(offset as u64, 4096));
         guest.write(offset, &content[offset..][..4096]);
@@ -114,7 +114,7 @@ fn blocks_that_only_the_owner_fails_to_read_are_not_given_up() {
     let (first_guest, content) = flush_durably(&cluster);
     // This host has none of the blocks in memory, and must read them back from the ring.
     let owner = bystander(&holders(&cluster));
-    let mut guest = cluster.connect(owner, "vm");
+    let mut guest = cluster.start_guest(owner, "vm");
     guest.write(0, &content[..4096]);
     guest.flush();
     let scope = Scope { mount: Some(format!("host-{owner}")), ..Scope::volume(&redo_log) };
@@ -131,8 +131,8 @@ fn blocks_that_only_the_owner_fails_to_read_are_not_given_up() {
 #[test]
 fn a_disk_is_not_reopened_under_a_guest_that_has_outlived_the_loss() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let content = lose_a_write(&cluster, "vm");
-    let mut guest = cluster.connect(0, "vm");
+    let content = lose_a_write(&cluster, cluster.start_guest(0, "vm"));
+    let mut guest = cluster.connect(0, &cluster.attached_export("vm"));
     guest.start_write(MIB, &[3; 4096]);
     assert!(cluster.fails(REOPEN_ALL).contains("in use on host-0"));
     assert_eq!(cluster.disk("vm")["state"], "waiting");
@@ -144,12 +144,13 @@ fn a_disk_is_not_reopened_under_a_guest_that_has_outlived_the_loss() {
 #[test]
 fn reopen_gives_a_guest_that_has_outlived_its_daemon_time_to_reconnect() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let content = lose_a_write(&cluster, "vm");
+    let content = lose_a_write(&cluster, cluster.start_guest(0, "vm"));
+    let export = cluster.attached_export("vm");
     cluster.restart_daemon(Node::Host(0)).unwrap();
     let mut reopen = cluster.command(&Vec::from_iter(REOPEN.split(' '))).start();
     // As QEMU pauses between its tries.
     std::thread::sleep(Duration::from_secs(4));
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.connect(0, &export);
     guest.start_write(MIB, &[3; 4096]);
     let refusal = reopen.finish();
     assert!(!refusal.status.success() && refusal.stderr.contains("in use on host-0"), "{refusal:?}");
@@ -161,12 +162,14 @@ fn reopen_gives_a_guest_that_has_outlived_its_daemon_time_to_reconnect() {
 #[test]
 fn what_stopped_vms_have_left_waiting_does_not_land_on_the_reopened_disk() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let content = lose_a_write(&cluster, "vm");
-    let mut polite = cluster.connect(0, "vm");
+    let source = cluster.attach_on(0, "vm");
+    let destination = cluster.attach_incoming(1, "vm");
+    let content = lose_a_write(&cluster, cluster.connect(0, &source.export));
+    let mut polite = cluster.connect(0, &source.export);
     polite.start_write(MIB, &[3; 4096]);
     polite.send(&nbd::request(nbd::DISCONNECT, 0, 0)).unwrap();
     // This one writes until its host has stopped reading, and so can't see that it hangs up.
-    let mut killed = cluster.connect(1, "vm");
+    let mut killed = cluster.connect(1, &destination.export);
     killed.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
     let write = [nbd::request(nbd::WRITE, 2 * MIB as u64, MIB as u32), vec![4; MIB]].concat();
     while killed.send(&write).is_ok() {}
@@ -177,10 +180,12 @@ fn what_stopped_vms_have_left_waiting_does_not_land_on_the_reopened_disk() {
 }
 
 #[test]
-fn a_host_that_missed_the_reopen_closes_its_connections_from_before() {
+fn a_host_that_missed_the_reopen_serves_no_connection_from_before() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let content = lose_a_write(&cluster, "vm");
-    let [mut writer, mut reader] = [3, 3].map(|host| cluster.connect(host, "vm"));
+    let source = cluster.start_guest(0, "vm");
+    let destination = cluster.attach("vm", 3, &["--incoming", "--multi-conn"]).unwrap();
+    let content = lose_a_write(&cluster, source);
+    let [mut writer, mut reader] = [3, 3].map(|host| cluster.connect(host, &destination.export));
     cluster.pause(Node::Host(3));
     writer.start_write(MIB, &[3; 4096]);
     reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
@@ -188,20 +193,21 @@ fn a_host_that_missed_the_reopen_closes_its_connections_from_before() {
     cluster.ok(REOPEN);
     cluster.resume(Node::Host(3));
 
-    assert!(writer.reply().is_err() && reader.reply().is_err(), "a guest from before the loss was answered");
+    for guest in [&mut writer, &mut reader] {
+        assert!(matches!(guest.reply(), Err(_) | Ok(nbd::EPERM)), "a guest from before the loss was answered");
+    }
     assert_holds(&cluster, 1, &content);
 }
 
 #[test]
-fn a_vm_that_reconnects_by_its_pinned_name_is_refused_after_a_reopen_or_a_recovery() {
+fn a_vm_that_reconnects_is_refused_after_a_reopen_or_a_recovery() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let pinned_name = || cluster.disk("vm")["pinned_name"].as_str().unwrap().to_owned();
-    let is_served =
-        |name: &String| nbd::Client::negotiating(&cluster.socket(0)).go(name.as_bytes()).unwrap() == nbd::REPLY_ACK;
-    let first = pinned_name();
-    let content = lose_a_write(&cluster, &first);
+    let is_served = |export: &String| cluster.is_exported(0, export);
+    let first = cluster.attach_on(0, "vm").export;
+    let content = lose_a_write(&cluster, cluster.connect(0, &first));
     cluster.ok(REOPEN);
-    let second = pinned_name();
+    assert!(!is_served(&first));
+    let second = cluster.attach_on(0, "vm").export;
     assert_eq!([&first, &second].map(is_served), [false, true]);
 
     cluster.kill_all_hosts().unwrap();
@@ -209,12 +215,12 @@ fn a_vm_that_reconnects_by_its_pinned_name_is_refused_after_a_reopen_or_a_recove
     cluster.ok("recover --abandon-hosts --accept-data-loss");
     cluster.start_all_hosts().unwrap();
     assert_eq!([&first, &second].map(is_served), [false, false]);
-    assert_same("the disk", &cluster.connect(1, &pinned_name()).read(0, MIB), &content[..MIB]);
+    assert_same("the disk", &cluster.start_guest(1, "vm").read(0, MIB), &content[..MIB]);
 }
 
 /// Their rack still reaches etcd and the array. Gives the guest, what the disk holds, and those hosts.
 fn cut_the_holders_off(cluster: &Cluster) -> (nbd::Client, Vec<u8>, [Node; 2]) {
-    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    let (mut guest, mut content) = (cluster.start_guest(0, "vm"), vec![0; DISK_BYTES]);
     content[..4096].fill(7);
     guest.write(0, &content[..4096]);
     let holders = holders(cluster);
@@ -238,8 +244,7 @@ fn a_member_that_the_operator_cannot_reach_keeps_its_log() {
     }
     let cluster = cluster_with_disk(Backend::Files, true);
     let (_guest, content, holders) = cut_the_holders_off(&cluster);
-    let mut restarted = cluster.connect(bystander(&holders), "vm");
-    restarted.start_write(MIB, &content[MIB..][..4096]);
+    let restarted = cluster.begin_attach(bystander(&holders), "vm");
     cluster.wait_for_state("vm", "waiting");
     drop(restarted);
 
@@ -256,8 +261,7 @@ fn a_drain_outlasts_a_takeover_that_waits_for_the_log_of_hosts_that_run() {
     }
     let cluster = cluster_with_disk(Backend::Files, true);
     let (_guest, content, holders) = cut_the_holders_off(&cluster);
-    let mut restarted = cluster.connect(bystander(&holders), "vm");
-    restarted.start_write(MIB, &content[MIB..][..4096]);
+    let _restarted = cluster.begin_attach(bystander(&holders), "vm");
     cluster.wait_for_state("vm", "waiting");
 
     let mut drain = cluster.command(&["drain", "vm"]).start();
@@ -271,7 +275,7 @@ fn a_drain_outlasts_a_takeover_that_waits_for_the_log_of_hosts_that_run() {
 #[test]
 fn paused_hosts_keep_their_log() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let (mut guest, mut content) = (cluster.connect(0, "vm"), vec![0; DISK_BYTES]);
+    let (mut guest, mut content) = (cluster.start_guest(0, "vm"), vec![0; DISK_BYTES]);
     content[..4096].fill(7);
     guest.write(0, &content[..4096]);
     let holders = holders(&cluster);
@@ -289,7 +293,7 @@ fn a_member_that_the_operator_cannot_reach_may_have_a_guest() {
         return;
     }
     let cluster = cluster_with_disk(Backend::Files, true);
-    let content = lose_a_write(&cluster, "vm");
+    let content = lose_a_write(&cluster, cluster.start_guest(0, "vm"));
     route_from_operator(&cluster, "add", &[Node::Host(0)]);
     assert!(cluster.fails(REOPEN).contains("can't tell whether"));
     route_from_operator(&cluster, "delete", &[Node::Host(0)]);
@@ -323,24 +327,25 @@ fn a_reopen_that_had_to_wait_for_a_fence_succeeds_when_it_is_run_again() {
     cluster.ok(REOPEN_ALL);
     assert!(refusal.contains("disk vm is reopened, but waiting for host-0 to be fenced"), "{refusal}");
     assert_holds(&cluster, 1, &content);
-    cluster.connect(1, "vm").write(0, &[5; 4096]);
+    cluster.write(1, "vm", 0, &[5; 4096]);
     assert!(cluster.fails(REOPEN).contains("nothing to reopen"));
 }
 
 #[test]
-fn a_process_gets_the_plain_name_after_a_reopen_only_if_it_had_hung_up_by_itself() {
+fn a_vm_that_reconnects_by_a_constant_name_cannot_write_after_a_reopen() {
     let cluster = cluster_with_disk(Backend::Files, false);
-    let is_served = |host| nbd::Client::negotiating(&cluster.socket(host)).go(b"vm").unwrap() == nbd::REPLY_ACK;
-    drop(cluster.connect(1, "vm"));
-    let file = format!("{}.clients/{}/vm", cluster.socket(1).display(), std::process::id());
-    wait_until("the hang-up is noticed", || !std::path::Path::new(&file).exists());
-    // Of its two connections to this host, it ends only one.
-    let (_idle, ended) = (cluster.connect(2, "vm"), cluster.connect(2, "vm"));
-    drop(ended);
-    lose_a_write(&cluster, "vm");
+    cluster.attach("vm", 0, &["--as", "guest"]).unwrap();
+    let content = lose_a_write(&cluster, cluster.connect(0, "vm@guest"));
     cluster.ok(REOPEN);
-    assert_eq!([0, 1, 2, 3].map(is_served), [false, true, false, true]);
-    let pinned_name = cluster.disk("vm")["pinned_name"].as_str().unwrap().to_owned();
-    cluster.connect(0, &pinned_name).write(0, &[3; 4096]);
-    assert!(!is_served(0));
+    for host in 0..4 {
+        assert!(!cluster.is_exported(host, "vm@guest"));
+        let mut by_plain_name = cluster.connect(host, "vm");
+        by_plain_name.start_write(0, &[3; 4096]);
+        assert_eq!(by_plain_name.reply().unwrap(), nbd::EPERM);
+    }
+    assert_holds(&cluster, 1, &content);
+
+    cluster.attach("vm", 1, &["--as", "guest"]).unwrap();
+    cluster.connect(1, "vm@guest").write(0, &[3; 4096]);
+    assert!(!cluster.is_exported(0, "vm@guest"));
 }

@@ -102,7 +102,7 @@ fn a_host_whose_clock_says_1970_starts_and_serves() {
     assert_eq!(in_1970(Command::new("date").arg("+%Y")).succeeds(), "1970\n");
     let mut started = in_1970(&mut daemon(&same));
     wait_until_all_are_up(&cluster, &mut started);
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 1 << 20]);
     cluster.assert_holds(1, "vm", &[1; 1 << 20]);
 }
@@ -195,7 +195,7 @@ fn a_daemon_whose_log_nobody_reads_goes_on_serving() {
         let hung_up = stranger.read_to_end(&mut Vec::new());
         assert!(!hung_up.is_err_and(|error| error.kind() == ErrorKind::WouldBlock), "the daemon hangs");
     }
-    cluster.connect(0, "vm").write(0, &[1; MIB]);
+    cluster.write(0, "vm", 0, &[1; MIB]);
     cluster.assert_holds(0, "vm", &[1; MIB]);
     started.signal(Signal::TERM);
     started.succeeds();

@@ -49,7 +49,7 @@ fn it_shows_hits_dirty_data_and_who_is_throttled() {
     cluster.import("golden", &random_bytes(1, 4 * MIB));
     (0..3).for_each(|host| drop(cluster.content(&cluster.uri(host, "golden"))));
     cluster.ok("disk create vm --size 1GiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     cluster.ok("drain");
     cluster.pause(Node::Array);
@@ -86,7 +86,7 @@ fn watching_goes_on_through_a_change() {
 fn a_disk_that_lost_its_log_waits_says_for_whom_and_is_reopened_only_on_the_operators_word() {
     let cluster = Cluster::with(|spec| spec.hosts = 4);
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 8192]);
     cluster.ok("drain");
     assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("not waiting"));
@@ -99,17 +99,17 @@ fn a_disk_that_lost_its_log_waits_says_for_whom_and_is_reopened_only_on_the_oper
 
     wait_for_status(&cluster, 2, &format!("vm: waiting for the log in the memory of host-0, {peer}"));
     assert!(cluster.fails("drain").contains("disk reopen vm --accept-data-loss"));
-    let mut reader = cluster.connect(3, "vm");
+    let mut reader = cluster.connect(0, &cluster.attached_export("vm"));
     reader.send(&nbd::request(nbd::READ, 0, 4096)).unwrap();
     assert!(cluster.fails("disk reopen vm").contains("--accept-data-loss"));
-    assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("in use on host-3"));
+    assert!(cluster.fails("disk reopen vm --accept-data-loss").contains("in use on host-0"));
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     drop(reader);
     cluster.ok("disk reopen vm --accept-data-loss");
-    let mut reader = cluster.connect(3, "vm");
+    let mut reader = cluster.start_guest(3, "vm");
     assert_eq!(reader.read(0, 4096), [1; 4096]);
     wait_for_status(&cluster, 0, "1 dirty");
-    drop(reader);
+    cluster.stop_guest(reader, "vm");
     wait_for_status(&cluster, 0, "1 clean");
 }
 
@@ -138,7 +138,7 @@ fn long_commands_draw_a_bar_on_a_terminal_and_nowhere_else() {
     assert_eq!(cluster.command(&["image", "import", "vm", &file]).start().finish().stderr, "");
     cluster.ok("image release vm");
     cluster.ok("disk adopt vm --reuse-name");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     assert!(on_terminal("drain").contains("draining ["));
 }

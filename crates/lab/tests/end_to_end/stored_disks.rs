@@ -46,7 +46,7 @@ fn one_wrong_bit_of_a_volume_an_image_or_a_block_map_is_noticed() {
     let written: Vec<usize> = (0..DISK_BYTES / BLOCK).step_by(2).collect();
     let mut disks = [("clone", image), ("blank", vec![0; DISK_BYTES])];
     for (disk, content) in &mut disks {
-        let mut guest = cluster.connect(0, disk);
+        let mut guest = cluster.start_guest(0, disk);
         for offset in written.iter().map(|block| block * BLOCK) {
             content[offset..][..BLOCK].copy_from_slice(&random_bytes(offset as u64 + 2, BLOCK));
             guest.write(offset, &content[offset..][..BLOCK]);
@@ -79,7 +79,7 @@ fn the_ring_does_not_make_up_for_a_volume_that_lacks_a_write() {
     let mut content = random_bytes(1, 4 * MIB);
     cluster.import("golden", &content);
     cluster.ok("disk clone vm --from golden");
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     guest.write(BLOCK, &[7; BLOCK]);
     content[BLOCK..][..BLOCK].fill(7);
     let (redo_log, volume) = (redo_log_of(&cluster, "vm"), cluster.volumes_dir().join("vm"));

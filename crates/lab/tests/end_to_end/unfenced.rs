@@ -43,7 +43,7 @@ impl Disk {
 
     /// Logs a write to the start of every MiB, where the writes that an earlier owner has under way are going too.
     fn overwrite_through(&mut self, cluster: &Cluster, host: usize) {
-        let mut client = cluster.connect(host, self.name);
+        let mut client = cluster.start_guest(host, self.name);
         (0..self.content.len()).step_by(MIB).for_each(|offset| self.write(&mut client, offset, 8192));
         client.flush();
     }
@@ -68,7 +68,7 @@ impl Disk {
 /// `fault`. Then that strikes its whole mount, while it logs some more.
 fn disks_with_backlogs(cluster: &Cluster, fault: MountFault) -> [Disk; 2] {
     let mut disks = DISKS.map(|name| Disk::adopt(cluster, name, BACKLOG_BYTES));
-    let mut clients = DISKS.map(|name| cluster.connect(0, name));
+    let mut clients = DISKS.map(|name| cluster.start_guest(0, name));
     for (disk, client) in disks.iter_mut().zip(&mut clients) {
         disk.write(client, 0, 4096);
         cluster.ok(&format!("drain {}", disk.name));
@@ -163,7 +163,7 @@ fn disk_with_two_stretches() -> (Cluster, Disk) {
     let cluster = Cluster::with(|spec| (spec.backend, spec.hosts) = (Backend::Files, 4));
     let mut disk = Disk::adopt(&cluster, "vm", 8 * MIB);
     for host in 0..3 {
-        let mut client = cluster.connect(host, "vm");
+        let mut client = cluster.start_guest(host, "vm");
         // So few blocks are not worth applying yet. Each owner overwrites a part of the last one's.
         disk.write(&mut client, host * 16 * 4096, 24 * 4096);
         client.flush();
@@ -191,7 +191,7 @@ fn a_chain_with_stretches_outlasts_a_power_cut() {
 #[test]
 fn a_chain_with_stretches_outlasts_the_loss_of_etcd() {
     let (cluster, mut disk) = disk_with_two_stretches();
-    let mut client = cluster.connect(2, "vm");
+    let mut client = cluster.start_guest(2, "vm");
     disk.write(&mut client, MIB, 4096);
     cluster.lose_etcd();
     cluster.ok("recover --abandon-hosts --accept-data-loss");
@@ -221,25 +221,25 @@ fn a_host_without_the_array_takes_no_disk_from_the_dead_nor_from_the_living() {
     for fault in [MountFault::Hang, MountFault::Vanish, MountFault::Fail] {
         let Some(cluster) = on_mount(false) else { return };
         let mut disk = Disk::adopt(&cluster, "vm", 2 * MIB);
-        let mut guest = cluster.connect(0, "vm");
+        let mut guest = cluster.start_guest(0, "vm");
         disk.write(&mut guest, 0, 8192);
         guest.flush();
         // The peer would be the first to take the disk over, even without a guest.
         let Node::Host(blind) = cluster.node(cluster.disk("vm")["peers"][0].as_str().unwrap()).unwrap() else {
             panic!()
         };
-        let (mut hopeless, epoch) = (cluster.connect(blind, "vm"), cluster.disk("vm")["epoch"].as_u64().unwrap());
+        let epoch = cluster.disk("vm")["epoch"].as_u64().unwrap();
         cluster.break_mount(fault, Scope::mount(Node::Host(blind))).unwrap();
         wait_until("the host has noticed", || cluster.metrics(blind).sum("blockpool_array_trouble") > 0.0);
         disk.write(&mut guest, MIB, 8192);
         cluster.kill(OWNER).unwrap();
-        hopeless.start_write(0, &[0xee; 4096]);
+        let hopeless = cluster.begin_attach(blind, "vm");
 
         wait_until("the disk is taken over", || cluster.disk("vm")["epoch"] != epoch);
         let successor = cluster.node(cluster.disk("vm")["owner"].as_str().unwrap()).unwrap();
         let Node::Host(successor) = successor else { panic!() };
         assert_ne!(successor, blind, "with {fault:?}");
-        let workload = Workload::start(cluster.connect(successor, "vm"), disk.content, 1);
+        let workload = Workload::start(cluster.start_guest(successor, "vm"), disk.content, 1);
         workload.goes_on();
         sleep(Duration::from_secs(3));
         workload.goes_on();
@@ -264,11 +264,11 @@ fn an_owner_that_has_lost_the_array_with_writes_under_way_keeps_no_disk_from_a_h
 fn write_through_is_not_switched_on_for_a_disk_whose_owner_has_only_just_fallen_silent() {
     let cluster = Cluster::with(|it| it.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     cluster.pause(OWNER);
     let said = cluster.fails("disk write-through vm on");
     assert!(said.contains("would hang"), "{said}");
-    cluster.connect(1, "vm").write(4096, &[2; 4096]);
+    cluster.write(1, "vm", 4096, &[2; 4096]);
     assert_same("the disk", &cluster.content(&cluster.uri(1, "vm"))[..8192], &[[1; 4096], [2; 4096]].concat());
 }

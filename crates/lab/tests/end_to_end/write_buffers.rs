@@ -11,7 +11,7 @@ fn full_buffers_delay_writes_and_never_fail_them() {
     let cluster = Cluster::with(|spec| spec.memory_bytes = MEMORY as u64);
     cluster.ok("disk create vm --size 96MiB");
     let content = random_bytes(1, 3 * MEMORY);
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &content[..4096]);
     cluster.pause(Node::Array);
 
@@ -41,7 +41,7 @@ fn with_two_peers_writes_outlive_the_owner_and_one_of_them() {
     let cluster = Cluster::with(|spec| (spec.hosts, spec.replicas) = (5, 2));
     cluster.ok("disk create vm --size 4MiB");
     let content = random_bytes(1, 4 * MIB);
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[1; 4096]);
     // So that memory is the only place where the writes can be.
     cluster.pause(Node::Array);

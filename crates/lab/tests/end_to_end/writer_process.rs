@@ -20,7 +20,7 @@ fn cluster() -> Option<Cluster> {
 /// A disk that its owner has written to the array before, and that stays connected.
 fn used_disk(cluster: &Cluster, name: &str) -> nbd::Client {
     cluster.ok(&format!("disk create {name} --size 1MiB"));
-    let mut client = cluster.connect(0, name);
+    let mut client = cluster.start_guest(0, name);
     client.write(0, &random_bytes(1, MIB));
     cluster.ok(&format!("drain {name}"));
     client
@@ -40,7 +40,9 @@ fn hang_writes(cluster: &Cluster, name: &str, client: &mut nbd::Client, content:
 /// Writes through another host, which takes the disk over.
 #[track_caller]
 fn move_and_write(cluster: &Cluster, name: &str, content: &[u8]) {
-    tool("nbdcopy").args([cluster.file(&format!("{name}.new"), content), cluster.uri(1, name)]).succeeds();
+    tool("nbdcopy")
+        .args([cluster.file(&format!("{name}.new"), content), cluster.attach_multi_conn(1, name).uri])
+        .succeeds();
 }
 
 /// The same while old writes can still land. The new ones are served, and are kept off the volume.
@@ -277,7 +279,7 @@ fn hung_volumes_with_deep_queues_stop_no_other_disk() {
     let mut readers = Vec::new();
     for name in ["hung-0", "hung-1", "hung-2", "hung-3"] {
         cluster.ok(&format!("disk create {name} --size 1GiB"));
-        let mut reader = cluster.connect(0, name);
+        let mut reader = cluster.start_guest(0, name);
         reader.read(0, 4096);
         cluster.break_mount(MountFault::Hang, Scope::volume(name)).unwrap();
         let reads: Vec<u8> = (1..1000).flat_map(|mib| nbd::request(READ, mib << 20, 4096)).collect();
@@ -305,7 +307,7 @@ fn sessions_end_and_begin_on_a_full_array() {
 
     // Its session was fenced meanwhile.
     cluster.resume(OWNER);
-    drop((first, std::mem::replace(&mut second, cluster.connect(0, "second"))));
+    drop((first, std::mem::replace(&mut second, cluster.start_guest(0, "second"))));
     second.write(0, &new);
     assert_file_holds(&cluster, "second", &new);
 }

@@ -3,6 +3,7 @@
 //! A guest that only reads, or that reconnects, needs no command: see [`Cluster::connect`].
 
 use super::{Background, Cluster, Run, nbd};
+use blockpool_block::Token;
 use blockpool_lab::cluster::Attached;
 
 impl Cluster {
@@ -24,17 +25,22 @@ impl Cluster {
         self.attach(disk, host, &["--incoming"]).unwrap()
     }
 
-    /// For a disk that can't be served yet. The command prints the URI, and `attached_export` then finds the export.
+    /// For a disk that can't be served yet. The command ends once it can.
     pub fn begin_attach(&self, host: usize, disk: &str) -> Background {
         self.command(&["disk", "attach", disk, "--host", &self.hosts()[host].name, "--force"]).start()
+    }
+
+    #[track_caller]
+    pub fn current_token(&self, disk: &str) -> Token {
+        let row = self.disk(disk);
+        let current = row["attachments"].as_array().unwrap().iter().find(|it| it["state"] == "current");
+        current.expect("the disk should be attached")["token"].as_str().unwrap().parse().unwrap()
     }
 
     /// `DISK@TOKEN` of the current attachment, with which its VM would reconnect.
     #[track_caller]
     pub fn attached_export(&self, disk: &str) -> String {
-        let row = self.disk(disk);
-        let current = row["attachments"].as_array().unwrap().iter().find(|it| it["state"] == "current");
-        format!("{disk}@{}", current.expect("the disk should be attached")["token"].as_str().unwrap())
+        format!("{disk}@{}", self.current_token(disk))
     }
 
     /// Attaches the disk and connects to it. It stays attached when the client is dropped, as after a VM's crash.

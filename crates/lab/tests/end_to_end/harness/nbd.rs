@@ -9,6 +9,7 @@ pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
 pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
+pub const EPERM: u32 = 1;
 const FUA: u8 = 1;
 pub const OPTION_GO: u32 = 7;
 pub const REPLY_ACK: u32 = 1;

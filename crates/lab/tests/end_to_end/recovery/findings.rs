@@ -105,8 +105,8 @@ fn disks_with_one_name_both_come_back() {
     let (cluster, image) = (never_logging(Backend::Files), random_bytes(1, MIB));
     cluster.import("golden", &image);
     cluster.ok("disk clone vm other --from golden");
-    cluster.connect(0, "vm").write(0, &[1; 4096]);
-    cluster.connect(0, "other").write(4096, &[2; 4096]);
+    cluster.write(0, "vm", 0, &[1; 4096]);
+    cluster.write(0, "other", 4096, &[2; 4096]);
     stop_site(&cluster);
     let (Manifest::Disk(first), (Manifest::Disk(mut second), path)) =
         (manifest_of(&cluster, "vm").0, manifest_of(&cluster, "other"))
@@ -150,7 +150,7 @@ fn an_array_that_has_lost_its_marker_is_recovered_too() {
 fn daemons_that_outlive_both_etcd_and_the_marker_still_log_their_writes() {
     let cluster = never_logging(Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[7; 4096]);
     cluster.lose_etcd();
     let marker = cluster.volumes_dir().join(".blockpool/marker");
@@ -168,7 +168,7 @@ fn daemons_that_outlive_both_etcd_and_the_marker_still_log_their_writes() {
 fn daemons_that_have_started_since_a_power_cut_do_not_pass_for_proof_that_nothing_is_lost() {
     let cluster = never_logging(Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &[7; 4096]);
     cluster.kill_all_hosts().unwrap();
     (0..3).for_each(|host| cluster.restart(Node::Host(host)).unwrap());
@@ -183,7 +183,7 @@ fn a_copy_of_the_array_without_hard_links_keeps_its_redo_logs_through_a_reopen()
         let cluster = never_logging(Backend::Files);
         cluster.ok("disk create vm --size 1MiB");
         cluster.ok("disk durable-flush vm on");
-        let mut client = cluster.connect(0, "vm");
+        let mut client = cluster.start_guest(0, "vm");
         client.write(0, &[7; 4096]);
         client.flush();
         cluster.kill_all_hosts().unwrap();
@@ -230,7 +230,7 @@ fn a_file_that_two_manifests_describe_is_left_out_and_every_other_manifest_gets_
 fn a_manifest_that_cannot_be_read_costs_only_its_own_disk() {
     let Some(cluster) = on_mount() else { return };
     ["bad", "vm"].into_iter().for_each(|disk| _ = cluster.ok(&format!("disk create {disk} --size 1MiB")));
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     guest.write(0, &[7; 4096]);
     let file = manifest_of(&cluster, "bad").1.file_name().unwrap().display().to_string();
     cluster.break_mount(MountFault::Fail, Scope::volume(&file)).unwrap();

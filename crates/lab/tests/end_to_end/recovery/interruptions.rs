@@ -28,7 +28,7 @@ fn pause_a_recovery(cluster: &Cluster) -> Background {
 fn written_and_stopped() -> Option<Cluster> {
     let cluster = on_mount()?;
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.write(0, "vm", 0, &[7; 4096]);
     stop_site(&cluster);
     cluster.lose_etcd();
     Some(cluster)
@@ -46,7 +46,7 @@ fn nothing_is_served_before_the_end_and_a_run_that_was_overtaken_changes_nothing
 
     assert!(cluster.ok("recover --accept-data-loss").contains("disks: 1."));
     cluster.wait_for_all_hosts().unwrap();
-    let mut guest = cluster.connect(1, "vm");
+    let mut guest = cluster.start_guest(1, "vm");
     guest.write(4096, &[8; 4096]);
     first.signal(Signal::CONT);
     assert!(first.finish().stderr.contains("has taken over"));
@@ -116,7 +116,7 @@ fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
 fn a_delete_that_wakes_after_a_recovery_retires_no_manifest() {
     let Some(cluster) = on_mount() else { return };
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[7; 4096]);
+    cluster.write(0, "vm", 0, &[7; 4096]);
     cluster.ok("drain");
     cluster.wait_for_state("vm", "clean");
     stop_site(&cluster);
@@ -137,18 +137,21 @@ struct SupervisedRecovery {
     run: Background,
     spare: SpareEtcd,
     changes: UnixListener,
+    /// With which the guest of `vm` reconnects.
+    uri: String,
 }
 
 impl SupervisedRecovery {
     fn start(cluster: &Cluster) -> SupervisedRecovery {
         cluster.ok("disk create vm --size 1MiB");
-        cluster.connect(0, "vm").write(0, &[1; 4096]);
+        let attached = cluster.attach_on(0, "vm");
+        cluster.connect(0, &attached.export).write(0, &[1; 4096]);
         let (spare, socket) = (SpareEtcd::start(cluster), cluster.path("supervisor"));
         let changes = UnixListener::bind(&socket).unwrap();
         cluster.supervise_mount(OPERATORS_MOUNT, socket.as_ref()).unwrap();
         cluster.kill(Node::Etcd(0)).unwrap();
         let run = cluster.command(&["--config", &spare.config, "recover"]).start();
-        SupervisedRecovery { run, spare, changes }
+        SupervisedRecovery { run, spare, changes, uri: attached.uri }
     }
 
     /// Lets changes pass until one has these words. That one is made once a byte is written to the result.
@@ -173,9 +176,9 @@ impl SupervisedRecovery {
 }
 
 /// The sevens are not logged, and the old etcd is gone again afterwards.
-fn bring_the_old_etcd_back_for_a_write(cluster: &Cluster) {
+fn bring_the_old_etcd_back_for_a_write(cluster: &Cluster, uri: &str) {
     cluster.restart(Node::Etcd(0)).unwrap();
-    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &cluster.uri(0, "vm")];
+    let write = ["-f", "raw", "-c", "write -P 7 0 4k", uri];
     wait_until("the host takes a write", || tool("qemu-io").args(write).start().finish().status.success());
     cluster.kill(Node::Etcd(0)).unwrap();
 }
@@ -196,7 +199,7 @@ fn a_run_leaves_the_array_to_daemons_that_went_back_to_work_while_it_was_paused(
     std::thread::sleep(std::time::Duration::from_secs(1));
     recovery.run.signal(Signal::STOP);
     recovery.spare.process.signal(Signal::CONT);
-    bring_the_old_etcd_back_for_a_write(&cluster);
+    bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
 
     recovery.run.signal(Signal::CONT);
     assert!(recovery.run.finish().stderr.contains("etcd still answers"));
@@ -210,7 +213,7 @@ fn a_run_that_was_paused_after_its_last_check_loses_no_write() {
     let Some(cluster) = on_mount() else { return };
     let mut recovery = SupervisedRecovery::start(&cluster);
     let held = recovery.hold_at("requests/end");
-    bring_the_old_etcd_back_for_a_write(&cluster);
+    bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
     recovery.let_all_pass(held);
     let said = recovery.run.succeeds();
     assert!(said.contains("Every daemon has logged all"), "{said}");
@@ -229,7 +232,7 @@ fn a_daemon_that_went_back_to_work_and_has_died_is_given_up_only_by_the_operator
     let Some(cluster) = on_mount() else { return };
     let mut recovery = SupervisedRecovery::start(&cluster);
     let held = recovery.hold_at("requests/end");
-    bring_the_old_etcd_back_for_a_write(&cluster);
+    bring_the_old_etcd_back_for_a_write(&cluster, &recovery.uri);
     cluster.kill_all_hosts().unwrap();
     recovery.let_all_pass(held);
     assert!(recovery.run.finish().stderr.contains("went back to work meanwhile"));
@@ -246,7 +249,7 @@ fn a_daemon_takes_no_client_until_it_has_taken_its_answer_back() {
     cluster.restart(Node::Etcd(0)).unwrap();
     let has_tried = || fs::read_to_string(cluster.log_path(Node::Host(0))).unwrap().contains("can't answer");
     wait_until("the host has found its etcd, and no room to say so", has_tried);
-    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &cluster.uri(0, "vm")];
+    let write = ["-f", "raw", "-c", "write -P 7 0 4k", &recovery.uri];
     assert!(!tool("qemu-io").args(write).start().finish().status.success());
     cluster.heal_mounts(None).unwrap();
     recovery.let_all_pass(held);

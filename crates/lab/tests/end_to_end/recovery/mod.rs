@@ -101,9 +101,9 @@ fn lose_only_etcd(cluster: Cluster) {
     cluster.ok("disk delete gone");
     cluster.ok("disk durable-flush careful on");
     // The chain of vm0 gets an epoch that its new record doesn't have.
-    [1, 2, 1, 2].into_iter().for_each(|host| cluster.connect(host, "vm0").write(0, &[0; 4096]));
+    [1, 2, 1, 2].into_iter().for_each(|host| cluster.write(host, "vm0", 0, &[0; 4096]));
     let guests = [0, 1, 2].map(|host| {
-        let mut client = cluster.connect(host, &format!("vm{host}"));
+        let mut client = cluster.start_guest(host, &format!("vm{host}"));
         client.write(0, &[0; 4096]);
         write_until_closed(client)
     });
@@ -154,7 +154,7 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     cluster.ok("disk create vm --size 256MiB");
     cluster.ok("disk create unwanted --size 1MiB");
     cluster.ok("disk durable-flush vm on");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     for (index, offset) in (0..content.len()).step_by(128 << 10).enumerate() {
         content[offset..][..4096].copy_from_slice(&random_bytes(index as u64, 4096));
         client.write(offset, &content[offset..][..4096]);
@@ -171,14 +171,15 @@ fn with_etcd_and_all_hosts_gone_a_disk_comes_back_with_all_that_was_logged() {
     assert!(said.contains("no answer from host-0, host-1, host-2") && said.contains("are lost"), "{said}");
     cluster.wait_for_all_hosts().unwrap();
     let mut early = cluster.connect(0, "vm");
-    early.start_write(4096, &[9; 4096]);
+    early.send(&nbd::request(nbd::READ, 4096, 4096)).unwrap();
+    assert!(cluster.fails("disk attach vm --host host-0").contains("reopen"));
     wait_until("a host has tried to take the disk over", || cluster.disk("vm")["owner"] == "host-0");
     assert_eq!(cluster.disk("vm")["state"], "waiting");
     cluster.ok("disk delete unwanted");
-    assert!(cluster.fails(REOPEN).contains("in use on host-0"));
+
     drop(early);
     cluster.ok(REOPEN);
-    cluster.connect(0, "vm").write(8192, &[9; 4096]);
+    cluster.write(0, "vm", 8192, &[9; 4096]);
     content[8192..12288].fill(9);
     cluster.assert_holds(1, "vm", &content);
 }

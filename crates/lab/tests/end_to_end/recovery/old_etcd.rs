@@ -48,7 +48,7 @@ fn commands_notices(cluster: &Cluster) -> Vec<PathBuf> {
 fn with_clean_disk(change: impl FnOnce(&mut LabSpec)) -> Cluster {
     let cluster = Cluster::with(change);
     cluster.ok("disk create vm --size 1MiB");
-    cluster.connect(0, "vm").write(0, &[1; MIB]);
+    cluster.write(0, "vm", 0, &[1; MIB]);
     cluster.ok("drain");
     cluster.wait_for_state("vm", "clean");
     cluster
@@ -58,7 +58,7 @@ fn with_clean_disk(change: impl FnOnce(&mut LabSpec)) -> Cluster {
 fn a_copy_that_lacks_only_the_swaps_before_the_last_write_is_refused_by_a_daemon_that_starts() {
     let cluster = with_clean_disk(|_| {});
     copy_etcd(&cluster);
-    let mut client = cluster.connect(1, "vm");
+    let mut client = cluster.start_guest(1, "vm");
     client.write(0, &[2; 4096]);
     cluster.kill_all_hosts().unwrap();
     put_copy_back(&cluster);
@@ -84,7 +84,7 @@ fn a_copy_that_lacks_only_what_a_failed_command_has_done_is_refused() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
     cluster.ok("disk create busy --size 1MiB");
-    let mut guest = cluster.connect(0, "busy");
+    let mut guest = cluster.start_guest(0, "busy");
     guest.write(0, &[1; 4096]);
     copy_etcd(&cluster);
     let notices = commands_notices(&cluster);
@@ -171,7 +171,7 @@ fn a_daemon_that_passes_parting_logs_on_before_its_first_check_covers_up_no_noti
         spec.settings = vec!["redo.interval='1h'".into()];
     });
     cluster.ok("disk create vm --size 1MiB");
-    let mut guest = cluster.connect(0, "vm");
+    let mut guest = cluster.start_guest(0, "vm");
     guest.write(0, &[2; 4096]);
     cluster.kill(ETCD).unwrap();
     cluster.kill(Node::Host(0)).unwrap();
@@ -197,12 +197,12 @@ fn an_owner_does_not_go_on_beside_a_successor_that_etcd_has_forgotten() {
         return;
     }
     let cluster = with_clean_disk(|spec| spec.namespaces = true);
-    let mut old = cluster.connect(0, "vm");
+    let mut old = cluster.start_guest(0, "vm");
     assert_eq!(old.read(0, 4096), [1; 4096]);
     cluster.cut(&[Node::Host(0)], &[Node::Host(1), Node::Host(2)]).unwrap();
     cluster.pause(Node::Host(0));
     copy_etcd(&cluster);
-    let mut new = cluster.connect(1, "vm");
+    let mut new = cluster.start_guest(1, "vm");
     new.write(0, &[2; MIB]);
     // Only the array can tell host 0 now.
     (1..3).for_each(|host| cluster.pause(Node::Host(host)));
@@ -231,12 +231,7 @@ fn restarts_elections_compaction_and_a_lagging_member_stop_nothing() {
     let mut moves = 0;
     let mut move_disk = || {
         moves += 1;
-        // A connection that was made during an election may pass for a ghost, and be closed (R10).
-        wait_until("the disk takes a write", || {
-            let mut client = cluster.connect(moves % 3, "vm");
-            client.start_write(moves * 4096, &[1; 4096]);
-            client.reply().map(|error| assert_eq!(error, 0)).is_ok()
-        });
+        cluster.write(moves % 3, "vm", moves * 4096, &[1; 4096]);
     };
     for member in (0..3).map(Node::Etcd) {
         cluster.kill(member).unwrap();
@@ -262,7 +257,7 @@ fn restarts_elections_compaction_and_a_lagging_member_stop_nothing() {
 #[test]
 fn notices_do_not_pile_up() {
     let cluster = with_clean_disk(|spec| spec.backend = Backend::Files);
-    (0..40).for_each(|moves| cluster.connect(moves % 3, "vm").write(0, &[2; 4096]));
+    (0..40).for_each(|moves| cluster.write(moves % 3, "vm", 0, &[2; 4096]));
     let search = ["-ignore_readdir_race", "-path", "*.progress/*"];
     let notices = || tool("find").arg(cluster.volumes_dir()).args(search).succeeds().lines().count();
     wait_until("old notices are gone", || (1..40).contains(&notices()));
@@ -271,9 +266,10 @@ fn notices_do_not_pile_up() {
 #[test]
 fn an_owner_finds_peers_while_the_array_is_silent_and_etcd_has_restarted() {
     let cluster = with_clean_disk(|_| {});
+    let attached = cluster.attach_on(0, "vm");
     cluster.pause(Node::Array);
     cluster.restart(ETCD).unwrap();
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.connect(0, &attached.export);
     client.write(0, &[2; 4096]);
     cluster.resume(Node::Array);
     assert_eq!(cluster.connect(1, "vm").read(0, 4096), [2; 4096]);

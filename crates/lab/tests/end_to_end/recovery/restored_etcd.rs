@@ -50,7 +50,7 @@ fn no_host_and_no_command_uses_a_restored_etcd_and_emptying_it_loses_nothing() {
     cluster.terminate(Node::Host(2)).unwrap();
     // In the backup, `vm` is clean and has never had an owner.
     let backup = back_up(&cluster);
-    let workload = Workload::start(cluster.connect(0, "vm"), image, 2);
+    let workload = Workload::start(cluster.start_guest(0, "vm"), image, 2);
     workload.goes_on();
 
     restore(&cluster, backup, "after-the-restore");

@@ -24,7 +24,7 @@ fn content() -> Vec<u8> {
 /// Host 0 has drained the disk, and so has a session. The result is its client.
 fn drained_disk(cluster: &Cluster, name: &str) -> nbd::Client {
     cluster.ok(&format!("disk create {name} --size 1MiB"));
-    let mut client = cluster.connect(0, name);
+    let mut client = cluster.start_guest(0, name);
     client.write(0, &[1; MIB]);
     cluster.ok(&format!("drain {name}"));
     client
@@ -93,7 +93,7 @@ fn a_host_that_a_move_has_fenced_loses_no_write_of_its_other_disks() {
     let drain = cluster.command(&["drain", "mover"]).start();
     wait_until("the write hangs", || cluster.is_in_a_write(Node::Host(0)));
     drop(drain);
-    let mut moved = cluster.connect(1, "mover");
+    let mut moved = cluster.start_guest(1, "mover");
     moved.write(0, &[3; 4096]);
     cluster.heal_mounts(None).unwrap();
     drop(mover);
@@ -231,7 +231,7 @@ fn a_file_that_a_paused_host_finishes_late_brings_no_old_write_back() {
     held.resume().succeeds();
     restart_ended_daemons(&cluster, &[0, 1, 2]);
     cluster.ok(REOPEN);
-    write(&mut cluster.connect(1, "vm"));
+    write(&mut cluster.start_guest(1, "vm"));
 
     for file in files {
         let name = file.file_name().unwrap().to_str().unwrap();
@@ -327,7 +327,7 @@ fn a_restore_applies_a_parting_log_or_refuses() {
     }
 
     // A file whose writes have been logged since counts for nothing, even if they are damaged.
-    cluster.connect(1, "vm").write(0, &[2; MIB]);
+    cluster.write(1, "vm", 0, &[2; MIB]);
     cluster.ok("drain");
     copy_array_folder(cluster.volumes_dir(), &later);
     flip_a_bit(&copy, 0, 10_000);

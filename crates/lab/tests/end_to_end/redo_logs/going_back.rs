@@ -29,7 +29,7 @@ fn copy_array(cluster: &Cluster) {
 }
 
 pub(super) fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
-    cluster.connect(0, disk).write(0, content);
+    cluster.write(0, disk, 0, content);
     wait_until("the disk is clean", || cluster.ok("drain").is_empty() && cluster.disk(disk)["state"] == "clean");
 }
 
@@ -37,7 +37,7 @@ pub(super) fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
 fn log_without_applying(cluster: &Cluster, content: &[u8]) -> nbd::Client {
     cluster.ok("disk create vm --size 1MiB");
     cluster.ok("disk durable-flush vm on");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, content);
     client.flush();
     client
@@ -53,7 +53,7 @@ fn an_old_redo_log_is_never_replayed_over_a_drained_disk() {
     let client = log_without_applying(&cluster, &old);
     let redo_log = RedoFile::of(&cluster, "vm").path;
     copy(&redo_log, cluster.path("old").as_ref());
-    drop(client);
+    cluster.stop_guest(client, "vm");
     write_and_drain(&cluster, "vm", &new);
     copy(&redo_log, cluster.path("right").as_ref());
     cluster.kill_all_hosts().unwrap();
@@ -116,7 +116,7 @@ fn a_copy_that_is_mounted_under_a_running_owner_is_not_read() {
     cluster.start_all_hosts().unwrap();
     let visits = ".blockpool/visits";
     copy(&cluster.volumes_dir().join(visits), &Path::new(&cluster.path("copy")).join(visits));
-    let mut client = cluster.connect(1, "vm");
+    let mut client = cluster.start_guest(1, "vm");
     assert_same("the first block", &client.read(0, 4096), &new[..4096]);
 
     exchange(&cluster, "copy", "real");
@@ -181,7 +181,7 @@ fn files_that_go_back_in_place_under_an_idle_owner_are_not_read_by_its_next_clie
 fn a_drain_refuses_files_that_have_gone_back_in_place_under_a_connected_guest() {
     let cluster = on_files();
     let content = drain_twice(&cluster);
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &content[..4096]);
     cluster.ok("drain");
     save_files(&cluster, "right");
@@ -284,7 +284,7 @@ fn a_drain_applies_what_a_copy_has_only_in_its_redo_log_although_the_record_is_c
     let (cluster, content) = (on_files(), random_bytes(1, SMALL));
     let client = log_without_applying(&cluster, &content);
     copy_array(&cluster);
-    drop(client);
+    cluster.stop_guest(client, "vm");
     wait_until("the disk is clean", || cluster.ok("drain").is_empty() && cluster.disk("vm")["state"] == "clean");
     cluster.kill_all_hosts().unwrap();
     exchange(&cluster, "copy", "real");

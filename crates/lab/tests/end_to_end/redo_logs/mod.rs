@@ -120,7 +120,7 @@ fn a_redo_log_comes_and_goes_with_its_disk_and_no_client_or_command_can_name_it(
             cluster.fails(&format!("{command} {name}"));
         }
 
-        cluster.connect(0, "clone").write(0, &[7; 4096]);
+        cluster.write(0, "clone", 0, &[7; 4096]);
         cluster.ok("disk release clone");
         assert_eq!(redo_logs(&cluster), [name]);
         cluster.ok("disk adopt clone");

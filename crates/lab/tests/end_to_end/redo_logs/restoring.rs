@@ -39,7 +39,7 @@ fn identity_of(cluster: &Cluster, disk: &str) -> String {
 }
 
 fn write_and_drain(cluster: &Cluster, disk: &str, content: &[u8]) {
-    cluster.connect(0, disk).write(0, content);
+    cluster.write(0, disk, 0, content);
     cluster.ok(&format!("drain {disk}"));
 }
 

@@ -75,7 +75,7 @@ fn overwrites_of_more_than_the_arrays_free_space_reach_the_volume() {
     let (volume, mut content) = (small.path().join("array/vm"), random_bytes(1, 64 * MIB));
     fs::write(&volume, &content).unwrap();
     cluster.ok("disk adopt vm");
-    let mut client = cluster.connect(0, "vm");
+    let mut client = cluster.start_guest(0, "vm");
     client.write(0, &content[..4096]);
     small.leave_free(12 << 20);
 
@@ -103,12 +103,12 @@ fn overwrite_on_a_full_array(cluster: &Cluster, volume: PathBuf, fill: impl FnOn
     let mut content = random_bytes(1, 8 * MIB);
     fs::write(&volume, &content).unwrap();
     cluster.ok("disk adopt vm");
-    cluster.connect(0, "vm").write(0, &content[..4096]);
+    cluster.write(0, "vm", 0, &content[..4096]);
     cluster.ok("drain");
     fill();
     for (seed, length) in (2..).zip([MIB, 4096, MIB, MIB / 2, MIB]) {
         content[MIB..][..length].copy_from_slice(&random_bytes(seed, length));
-        cluster.connect(seed as usize % 2, "vm").write(MIB, &content[MIB..][..length]);
+        cluster.write(seed as usize % 2, "vm", MIB, &content[MIB..][..length]);
         cluster.ok("drain");
         assert_same("the volume", &fs::read(&volume).unwrap(), &content);
     }
@@ -136,7 +136,7 @@ fn without_hole_punching_a_redo_log_grows_no_larger_than_its_peak() {
     let Some(cluster) = without_fallocate() else { return };
     cluster.ok("disk create vm --size 8MiB");
     for seed in 0..8 {
-        cluster.connect(0, "vm").write(0, &random_bytes(seed, 2 * MIB));
+        cluster.write(0, "vm", 0, &random_bytes(seed, 2 * MIB));
         cluster.ok("drain");
     }
     assert!(bytes_taken(&cluster, "vm") < 5 * MIB / 2, "{} bytes", bytes_taken(&cluster, "vm"));
@@ -149,7 +149,7 @@ fn a_disk_that_has_moved_between_bursts_keeps_only_its_reserve() {
     cluster.ok("disk create vm --size 32MiB");
     cluster.ok("disk durable-flush vm on");
     for seed in 0..6 {
-        let mut client = cluster.connect(seed as usize % 2, "vm");
+        let mut client = cluster.start_guest(seed as usize % 2, "vm");
         client.write(0, &random_bytes(seed, 12 * MIB));
         // A running guest goes on writing, so the redo log doesn't come to rest before the move.
         let mut drain = cluster.command(&["drain"]).start();

@@ -54,7 +54,7 @@ fn create_disk(cluster: &Cluster, layout: Layout) {
     // qcow2 can't grow an NBD export, so the disk is as large as the overlay can get.
     let size = std::fs::metadata(guest_file("disk.raw")).unwrap().len();
     cluster.ok(&format!("disk create vm --size {}", size + size / 16));
-    let (image, disk) = (cluster.uri(0, &cluster.pinned_name("golden")), cluster.uri(0, "vm"));
+    let (image, disk) = (cluster.uri(0, &cluster.pinned_name("golden")), cluster.attach_on(0, "vm").uri);
     tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", &image, &disk]).succeeds();
 }
 
@@ -106,6 +106,7 @@ fn life_of_a_vm(layout: Layout) {
 
     vm.run("echo u >/proc/sysrq-trigger; until dmesg | grep -q 'Emergency Remount complete'; do sleep 0.1; done; sync");
     drop(vm);
+    cluster.detach_all("vm");
     assert_clean_on_the_array(&cluster, layout);
 }
 

@@ -1,6 +1,7 @@
 //! One emulated VM, driven through a shell on its serial port and through QEMU's monitor.
 
 use crate::harness::{Background, Cluster, PATIENCE, Run, target_dir, tool, wait_until};
+use blockpool_lab::cluster::Attached;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
@@ -26,10 +27,10 @@ pub enum Layout {
 
 impl Layout {
     /// The `-blockdev`s that docs/operations.md recommends.
-    fn blockdevs(self, socket: &Path, image: &str) -> Vec<String> {
+    fn blockdevs(self, socket: &Path, export: &str, image: &str) -> Vec<String> {
         let server = format!("file.server.type=unix,file.server.path={}", socket.display());
         let nbd = format!("file.driver=nbd,{server},file.reconnect-delay=600");
-        let disk = format!("node-name=disk,discard=unmap,cache.direct=on,{nbd},file.export=vm");
+        let disk = format!("node-name=disk,discard=unmap,cache.direct=on,{nbd},file.export={export}");
         match self {
             Layout::Raw => vec![format!("driver=raw,{disk}")],
             Layout::Overlay => vec![
@@ -49,7 +50,7 @@ pub struct Vm {
 
 impl Vm {
     pub fn boot(cluster: &Cluster, host: usize, layout: Layout) -> Vm {
-        Vm::start(cluster, host, layout, false).booted()
+        Vm::start(cluster, host, &cluster.attach_on(host, "vm"), layout, false).booted()
     }
 
     /// Waits for the guest's shell.
@@ -69,7 +70,7 @@ impl Vm {
         vm
     }
 
-    fn start(cluster: &Cluster, host: usize, layout: Layout, incoming: bool) -> Vm {
+    fn start(cluster: &Cluster, host: usize, attached: &Attached, layout: Layout, incoming: bool) -> Vm {
         static STARTED: AtomicU32 = AtomicU32::new(0);
         let number = STARTED.fetch_add(1, Relaxed);
         let [console, monitor, migration_socket] =
@@ -80,7 +81,7 @@ impl Vm {
         command.args(["-kernel", &guest_file("vmlinuz"), "-initrd", &guest_file("initrd.img")]);
         // On a busy machine an emulated timer is late, which the kernel would take for broken hardware.
         command.args(["-append", "root=/dev/vda ro console=ttyS0 quiet no_timer_check"]);
-        for blockdev in layout.blockdevs(&cluster.socket(host), &cluster.pinned_name("golden")) {
+        for blockdev in layout.blockdevs(&cluster.socket(host), &attached.export, &cluster.pinned_name("golden")) {
             command.args(["-blockdev", &blockdev]);
         }
         // Errors go to the guest and are counted, where an operator would have the VM paused.
@@ -119,9 +120,10 @@ impl Vm {
         }
     }
 
-    /// Moves the running VM, with no word to blockpool.
+    /// Moves the running VM. The disk is handed over once the source has ended, as libvirt's hook does it.
     pub fn migrate(mut self, cluster: &Cluster, host: usize, layout: Layout) -> Vm {
-        let mut target = Vm::start(cluster, host, layout, true);
+        let source = cluster.current_token("vm");
+        let mut target = Vm::start(cluster, host, &cluster.attach_incoming(host, "vm"), layout, true);
         self.ask("migrate-set-parameters", json!({"max-bandwidth": 1u64 << 32, "downtime-limit": 2000}));
         self.ask("migrate", json!({"uri": format!("unix:{}", target.migration_socket)}));
         wait_until("the migration is complete", || {
@@ -130,9 +132,10 @@ impl Vm {
             progress["status"] == "completed"
         });
         wait_until("the target runs", || target.ask("query-status", json!({}))["running"] == true);
-        // The source stays connected until the target has written, and flushes as it quits.
-        target.run("echo >/moved && sync");
+        // The source flushes as it quits. The target runs by then, and its writes wait.
         self.quit();
+        cluster.handover("vm", source).unwrap();
+        target.run("echo >/moved && sync");
         target
     }
 

@@ -54,7 +54,7 @@ fn boot(cluster: &Cluster, host: usize, image: &str) -> (String, usize) {
     let sectors: usize = vm.run("cat /sys/block/vda/stat").split_whitespace().nth(2).unwrap().parse().unwrap();
     assert_eq!(vm.failed_requests(), 0);
     drop(vm);
-    wait_until("the guest has hung up", || cluster.disk("vm")["clients"] == 0);
+    cluster.detach_all("vm");
     cluster.ok("disk delete vm");
     (checksum, sectors * 512)
 }

@@ -12,7 +12,7 @@ const OWNER: Node = Node::Host(0);
 /// Host 1 writes over every other block, and host 2 over half of those. So a late write of any length would show, and
 /// so would the loss of what any of the three hosts has acknowledged.
 fn overwrite(site: &Site, host: usize, content: &mut [u8]) {
-    let mut client = site.connect(host, "vm");
+    let mut client = site.start_guest(host, "vm");
     for offset in (0..content.len()).step_by(8192 * host) {
         content[offset..][..4096].copy_from_slice(&random_bytes((offset + host) as u64, 4096));
         client.write(offset, &content[offset..][..4096]);
@@ -24,7 +24,7 @@ fn fail_with_writes_in_flight(fail: impl FnOnce(&Site), fence: impl FnOnce(&Site
     let relay = Relay::default();
     let site = Site::after(|| relay.put_in_front_of("host-0"));
     site.ok("disk create vm --size 1MiB");
-    let mut guest = site.connect(0, "vm");
+    let mut guest = site.start_guest(0, "vm");
     guest.write(0, &[1; MIB]);
     site.ok("drain vm");
 

@@ -16,13 +16,15 @@ fn disks_move_between_hosts() {
 
     let mut content = golden.clone();
     for (step, host) in [0, 1, 2, 0, 1].into_iter().enumerate() {
-        let workload = Workload::start(site.connect(host, "vm"), content, step as u64);
+        let workload = Workload::start(site.start_guest(host, "vm"), content, step as u64);
         workload.goes_on_for(50);
         content = workload.stop();
 
         let (hole, byte) = (step * MIB / 2, step as u8 + 1);
         let commands = [format!("write -z -u {hole} 256k"), format!("write -P {byte} {last_sector} 512")];
-        tool("qemu-io").args(["-f", "raw", "-c", &commands[0], "-c", &commands[1], &site.uri(host, "vm")]).succeeds();
+        tool("qemu-io")
+            .args(["-f", "raw", "-c", &commands[0], "-c", &commands[1], &site.attach_on(host, "vm").uri])
+            .succeeds();
         content[hole..][..256 << 10].fill(0);
         content[last_sector..].fill(byte);
 

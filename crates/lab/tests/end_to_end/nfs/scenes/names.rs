@@ -9,7 +9,7 @@ fn write_through_every_host(site: &Site, disk: &str, size: usize, seed: u64) -> 
     let content = random_bytes(seed, size);
     for host in 0..HOSTS {
         let part = size / HOSTS * host..size / HOSTS * (host + 1);
-        site.connect(host, disk).write(part.start, &content[part]);
+        site.write(host, disk, part.start, &content[part]);
         site.ok(&format!("drain {disk}"));
     }
     site.assert_exports(disk, &content);
@@ -27,7 +27,7 @@ fn a_disk_is_deleted_and_created_again() {
         site.ok("disk create vm --size 3MiB --reuse-name");
         site.assert_serves(2, "vm", &vec![0; 3 * MIB]);
         write_through_every_host(&site, "vm", 3 * MIB, seed as u64);
-        site.connect(1, "vm").write(0, &random_bytes(9, MIB));
+        site.write(1, "vm", 0, &random_bytes(9, MIB));
         site.ok("disk delete vm");
         assert!(!site.exported("vm").exists());
         site.assert_space_is_back(used_before);

@@ -22,7 +22,7 @@ fn commits_of(client: &str) -> u64 {
 fn with_a_small_wsize_no_write_depends_on_a_commit_that_only_its_own_host_could_send() {
     let site = Site::after(|| remount("host-0", "wsize=8192"));
     site.ok("disk create vm --size 1MiB");
-    let mut guest = site.connect(0, "vm");
+    let mut guest = site.start_guest(0, "vm");
     // This makes the redo log, which nobody relies on before its maker has flushed it.
     guest.write(0, &[1; 4096]);
     site.ok("drain vm");
@@ -55,7 +55,7 @@ fn a_host_writes_nothing_through_a_link_to_what_it_has_mounted_soft() {
 
     mount_second("soft,nosharecache");
     let content = random_bytes(1, MIB);
-    site.connect(0, "vm").write(0, &content);
+    site.write(0, "vm", 0, &content);
     let mut drain = site.command(&["drain", "vm"]).start();
     wait_until("the host says why it doesn't write", || {
         assert!(drain.is_running(), "the drain has ended: {:?}", drain.finish());

@@ -1,6 +1,6 @@
 //! The storage goes away, wholly or for one host, or has no room.
 
-use crate::harness::{MIB, Run, Workload, assert_same, random_bytes, tool, wait_until};
+use crate::harness::{MIB, Run, Workload, assert_same, random_bytes, wait_until};
 use crate::nfs::site::{HOSTS, PAST_A_TAKEOVER, Site, nfsctl};
 use blockpool_lab::cluster::Node;
 use std::time::Duration;
@@ -23,19 +23,20 @@ fn the_server_loses_power_under_load() {
     site.ok("disk write-through vm-0 on");
     let pause = Duration::from_millis(50);
     let start =
-        |host: usize| Workload::with_pauses(site.connect(host, disks[host]), golden.clone(), host as u64, pause);
+        |host: usize| Workload::with_pauses(site.start_guest(host, disks[host]), golden.clone(), host as u64, pause);
     let workloads: Vec<Workload> = (0..HOSTS).map(start).collect();
     workloads.iter().for_each(|workload| workload.goes_on_for(30));
 
     // What a drain has reported must outlive the server's memory.
     let mut moving = random_bytes(2, 4 * MIB);
-    site.connect(1, "moving").write(0, &moving);
+    site.write(1, "moving", 0, &moving);
     site.ok("drain moving");
     nfsctl("crash");
 
     // A disk changes hands while the server is away for longer than hosts wait for each other.
     moving[..MIB].fill(7);
-    let mut mover = tool("qemu-io").args(["-f", "raw", "-c", "write -P 7 0 1M", &site.uri(2, "moving")]).start();
+    let mut mover = site.command(&["disk", "run", "moving", "--host", "host-2", "--"]);
+    let mut mover = mover.args(["qemu-io", "-f", "raw", "-c", "write -P 7 0 1M", "{}"]).start();
     thread::sleep(PAST_A_TAKEOVER + A_WHILE);
     nfsctl("start");
     mover.succeeds();
@@ -64,7 +65,7 @@ fn a_mount_goes_missing_and_comes_back() {
     let site = Site::start();
     site.ok("disk create vm --size 2MiB");
     let mut content = random_bytes(1, 2 * MIB);
-    let mut guest = site.connect(0, "vm");
+    let mut guest = site.start_guest(0, "vm");
     guest.write(0, &content);
     site.ok("drain");
 
@@ -87,7 +88,7 @@ fn a_mount_goes_missing_and_comes_back() {
     mount("host-0");
     drain.succeeds();
     site.assert_exports("vm", &content);
-    drop(guest);
+    site.stop_guest(guest, "vm");
 
     // Under a host that starts, as after a boot at which the server was away. Its guest tries until it is served.
     site.terminate(Node::Host(1)).unwrap();
@@ -95,7 +96,9 @@ fn a_mount_goes_missing_and_comes_back() {
     site.start(Node::Host(1)).unwrap();
     content[MIB..].fill(7);
     thread::scope(|scope| {
-        let write = || tool("qemu-io").args(["-f", "raw", "-c", "write -P 7 1M 1M", &site.uri(1, "vm")]).start();
+        let run = ["disk", "run", "vm", "--host", "host-1", "--", "qemu-io", "-fraw", "-c", "write -P 7 1M 1M", "{}"];
+        let site = &site;
+        let write = move || site.command(&run).start();
         scope.spawn(move || wait_until("host 1 serves", || write().finish().status.success()));
         thread::sleep(2 * A_WHILE);
         mount("host-1");
@@ -125,15 +128,15 @@ fn the_export_fills_up() {
     let site = Site::start();
     site.ok("disk create junk --size 16MiB");
     site.ok("disk create vm --size 4MiB");
-    site.connect(1, "junk").write(0, &random_bytes(1, 8 * MIB));
-    let mut guest = site.connect(0, "vm");
+    site.write(1, "junk", 0, &random_bytes(1, 8 * MIB));
+    let mut guest = site.start_guest(0, "vm");
     guest.write(0, &[1; 4096]);
     site.ok("drain");
 
     nfsctl("fill");
     let content = random_bytes(2, 4 * MIB);
     guest.write(0, &content);
-    site.connect(1, "junk").write(8 * MIB, &random_bytes(3, MIB));
+    site.write(1, "junk", 8 * MIB, &random_bytes(3, MIB));
     let mut drain = site.command(&["drain", "vm"]).start();
     site.fails(&format!("image import golden {}", site.file("golden.raw", &content)));
     thread::sleep(A_WHILE);

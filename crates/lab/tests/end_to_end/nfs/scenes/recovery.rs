@@ -9,7 +9,7 @@ use blockpool_lab::cluster::Node;
 fn etcd_is_lost_and_then_the_owners_daemon() {
     let site = Site::start();
     site.ok("disk create vm --size 1MiB");
-    let (mut guest, content) = (site.connect(0, "vm"), random_bytes(1, MIB));
+    let (mut guest, content) = (site.start_guest(0, "vm"), random_bytes(1, MIB));
     guest.write(0, &[1; MIB]);
     site.lose_etcd();
     guest.write(0, &content);
