@@ -4,7 +4,7 @@ BIN=${BLOCKPOOL_BIN:?set BLOCKPOOL_BIN to the folder of blockpool and blockpool-
 W=$(mktemp -d "${TMPDIR:-/tmp}/bp.XXXXXX"); L=$W/lab; V=$L/volumes
 export BLOCKPOOL_CONFIG=$L/blockpool.toml PATH=$PATH:/usr/sbin:/sbin
 HERE=$(cd "$(dirname "$0")" && pwd) M=$((1 << 20))
-guests=()
+guests=() NS=
 
 # kill_own PID...: those that are still this script's children. Pids come round within a minute, and may then be another lab's.
 kill_own() { local p; for p; do ! grep -qsx "PPid:.$$" "/proc/$p/status" || kill -9 "$p" 2>/dev/null; done; }
@@ -17,23 +17,28 @@ finish() {
 }
 trap finish EXIT
 
-up() { "$BIN/blockpool-lab" up "$L" --backend "${BACKEND:-files}" "$@" >/dev/null || exit 2; keep_ports; }
+up() {
+  "$BIN/blockpool-lab" up "$L" --backend "${BACKEND:-files}" "$@" >/dev/null || exit 2; keep_ports
+  # In a lab with namespaces, the operator's machine is the hub.
+  [[ " $* " != *' --namespaces '* ]] || NS=/run/netns/$(grep -o 'blockpool-lab-[0-9a-f]*-[0-9]*' "$L/lab.json")
+}
 # A lab's claim on its ports ends with its last process, and some scripts kill them all. So the script joins it (see ports.rs).
 keep_ports() {
   local lock; exec {lock}</tmp/blockpool-lab.ports
   grep -oE '127\.0\.0\.1:[0-9]+' "$L/lab.json" | cut -d: -f2 | /usr/bin/python3 -c 'import fcntl,struct,sys
 for port in sys.stdin: fcntl.fcntl(int(sys.argv[1]), fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, int(port), 1, 0))' $lock
 }
-bp() { "$BIN/blockpool" "$@"; }
+bp() { ${NS:+nsenter "--net=$NS-hub"} "$BIN/blockpool" "$@"; }
 lab() { "$BIN/blockpool-lab" "$1" "$L" "${@:2}" >/dev/null; }
 # within SECONDS COMMAND...: a command of blockpool's with a time limit
-within() { timeout "$1" "$BIN/blockpool" "${@:2}"; }
+within() { timeout "$1" ${NS:+nsenter "--net=$NS-hub"} "$BIN/blockpool" "${@:2}"; }
 # await SECONDS COMMAND...: until it succeeds
 await() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $end ] || return 1; sleep 0.2; done; }
 # field DISK NAME: of the list of disks
 field() { bp disk list --json | /usr/bin/python3 -c 'import json,sys; print(*[d[sys.argv[2]] for d in json.load(sys.stdin) if d["name"]==sys.argv[1]])' "$@"; }
 has() { [ "$(field "$1" "$2")" = "$3" ]; }
 pid() { grep -o '"pid": [0-9]*' "$L/run/$1.json" | cut -d' ' -f2; }
+# uri HOST EXPORT: a disk's plain name is read-only, and `attach` prints the export to write to.
 uri() { echo "nbd+unix:///$2?socket=$L/sockets/host-$1.sock"; }
 disks() { bp disk list --json | /usr/bin/python3 -c "import json,sys
 for d in json.load(sys.stdin): print(d['name'], d['state'], d['owner'], ','.join(d['peers']), 'short=%s' % d['short_of_copies'])"; }
@@ -42,15 +47,45 @@ is_gone() { ! grep -qs '^State:.[RSDT]' "/proc/$1/status"; }
 is_stopped() { grep -qs '^State:.T' "/proc/$1/status"; }
 is_ended() { ! grep -qs '^State:.[RSD]' "/proc/$(pid "$1")/status"; }
 
-# Guests
+# The VM manager. It keeps each disk's tokens in $W/DISK.current and $W/DISK.incoming.
 
-# io HOST DISK COMMAND...
-io() { local h=$1 d=$2 a=(); shift 2; for c; do a+=(-c "$c"); done; timeout "${T:-20}" qemu-io ${RO:+-r} -f raw "${a[@]}" "$(uri "$h" "$d")"; }
-# guest HOST DISK: writes 4 KiB of sevens, and stays connected.
-guest() { qemu-io -f raw -c "write -P 7 0 4k" -c 'sleep 600000' "$(uri "$1" "$2")" >/dev/null 2>&1 & guests+=($!); disown; }
-# vm HOST DISK COMMAND...: runs the commands, flushes, and stays connected.
+# attach HOST DISK OPTION...: as for a VM's start, or with --incoming for a migration's destination. Prints DISK@TOKEN.
+attach() {
+  local said slot=current force=--force
+  [[ " $* " != *' --incoming '* ]] || slot=incoming force=
+  said=$(within "${T:-90}" disk attach "$2" --host "host-$1" --json $force "${@:3}") && [[ $said =~ \"token\":\ *\"([0-9a-f]{16})\" ]] || return
+  echo "${BASH_REMATCH[1]}" >"$W/$2.$slot"; echo "$2@${BASH_REMATCH[1]}"
+}
+# current DISK: the export of its running VM
+current() { echo "$1@$(<"$W/$1.current")"; }
+# detach DISK [incoming]: after its VM has been stopped
+detach() { within 90 disk detach "$1" "$(<"$W/$1.${2:-current}")" >/dev/null; }
+# hand_over DISK: ends a migration. As with a real manager, the destination doesn't wait for the command, but its writes do.
+hand_over() {
+  ${NS:+nsenter "--net=$NS-hub"} "$BIN/blockpool" disk handover "$1" "$(<"$W/$1.current")" >/dev/null & guests+=($!); disown
+  mv "$W/$1.incoming" "$W/$1.current"
+}
+# A scene in Python calls these through `bash -c`.
+export -f attach hand_over within; export BIN W NS
+# tool HOST DISK COMMAND...: with the disk attached for as long as it runs. {} stands for the URI.
+tool() { within "${T:-20}" disk run "$2" --host "host-$1" --force -- "${@:3}"; }
+
+# Guests. Killing one runs no command, as when its manager is late or has gone with its host.
+
+# io HOST DISK COMMAND...: a tool. With RO=1 it needs no attachment, and DISK@TOKEN shares one.
+io() {
+  local h=$1 d=$2 a=(); shift 2; for c; do a+=(-c "$c"); done
+  if [[ -n ${RO:-} || $d = *@* ]]; then timeout "${T:-20}" qemu-io ${RO:+-r} -f raw "${a[@]}" "$(uri "$h" "$d")"
+  else tool "$h" "$d" qemu-io -f raw "${a[@]}" {}; fi
+}
+# guest HOST DISK: starts a VM that writes 4 KiB of sevens, and stays connected.
+guest() {
+  local name; name=$(attach "$1" "$2") || exit 2
+  qemu-io -f raw -c "write -P 7 0 4k" -c 'sleep 600000' "$(uri "$1" "$name")" >/dev/null 2>&1 & guests+=($!); disown
+}
+# vm HOST DISK COMMAND...: starts a VM that runs the commands, flushes, and stays connected.
 vm() {
-  local h=$1 d=$2 a=() out; shift 2; for c; do a+=(-c "$c"); done; out=$(mktemp "$W/vm.XXXX")
+  local h=$1 d a=() out; d=$(attach "$1" "$2") || exit 2; shift 2; for c; do a+=(-c "$c"); done; out=$(mktemp "$W/vm.XXXX")
   stdbuf -oL qemu-io -f raw "${a[@]}" -c flush -c length -c 'sleep 600000' "$(uri "$h" "$d")" >"$out" 2>&1 & guests+=($!); disown
   for _ in $(seq 300); do grep -qE '^[0-9.]+ [KMGT]iB$' "$out" && return; sleep 0.1; done; exit 2
 }
@@ -58,9 +93,12 @@ stop_vms() { kill_own "${guests[@]}"; guests=(); sleep 0.5; }
 # seen HOST DISK OFFSET LENGTH BYTE: how many bytes that a guest reads there are not BYTE
 seen() { timeout 30 nbdcopy "$(uri "$1" "$2")" "$W/seen" && differing "$W/seen" "$3" "$4" "$5" || echo unreadable; }
 
-# connect GUEST HOST DISK: a guest that stays connected. `ask GUEST COMMAND` prints its answer, or `hung`; `must` demands `ok`. See guest.py.
+# connect GUEST HOST DISK OPTION...: attaches with these options, and starts a VM that stays connected.
+# `ask GUEST COMMAND` prints its answer, or `hung`; `must` demands `ok`. See guest.py.
+connect() { local name; name=$(attach "${@:2}") || exit 2; connect_to "$1" "$2" "$name"; }
+# connect_to GUEST HOST EXPORT: the same with no command, for a reader or with a token that exists.
 declare -A to_guest from_guest guest_pid
-connect() {
+connect_to() {
   local in out; rm -f "$W/$1".{in,out}; mkfifo "$W/$1".{in,out}; exec {in}<>"$W/$1.in" {out}<>"$W/$1.out"
   /usr/bin/python3 "$HERE/guest.py" "$(uri "$2" "$3")" <"$W/$1.in" >"$W/$1.out" 2>/dev/null & guests+=($!); guest_pid[$1]=$!; disown
   to_guest[$1]=$in from_guest[$1]=$out; [ "$(answer "$1")" = ok ] || exit 2
