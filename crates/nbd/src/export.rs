@@ -48,7 +48,10 @@ impl ExportInfo {
             return Ok(());
         }
         if command.changes_content() && self.read_only {
-            return refuse(Errno::PERMISSION, "the export is read-only; write to a clone of it instead");
+            return refuse(
+                Errno::PERMISSION,
+                "the export is read-only; clone an image, or see `blockpool disk attach` for a disk",
+            );
         }
         if request.length == 0 {
             return refuse(Errno::INVALID, "the request is empty");

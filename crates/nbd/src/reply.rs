@@ -42,22 +42,6 @@ impl ReplyStyle {
         SimpleReply { cookie, error: None }.encode(out);
     }
 
-    /// The first bytes of every reply in this style but [`done`](Self::done), which is always a simple one.
-    pub fn magic(self) -> [u8; 4] {
-        match self {
-            ReplyStyle::Simple => SIMPLE_MAGIC.to_be_bytes(),
-            ReplyStyle::Structured => STRUCTURED_MAGIC.to_be_bytes(),
-        }
-    }
-
-    /// Means the same as [`done`](Self::done), and begins with [`magic`](Self::magic).
-    pub fn done_in_style(self, cookie: u64, out: &mut impl BufMut) {
-        match self {
-            ReplyStyle::Simple => self.done(cookie, out),
-            ReplyStyle::Structured => chunk_header(LAST_CHUNK, CHUNK_NONE, cookie, 0, out),
-        }
-    }
-
     /// Success of a read. The caller appends exactly `request.length` bytes.
     pub fn data_header(self, request: &Request, out: &mut impl BufMut) {
         match self {

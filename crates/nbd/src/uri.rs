@@ -71,6 +71,23 @@ impl FromStr for Uri {
     }
 }
 
+impl fmt::Display for Uri {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let export = escape(self.export.as_bytes());
+        match &self.address {
+            Address::Tcp(address) => write!(f, "nbd://{address}/{export}"),
+            Address::Unix(path) => {
+                write!(f, "nbd+unix:///{export}?socket={}", escape(path.as_os_str().as_encoded_bytes()))
+            }
+        }
+    }
+}
+
+fn escape(bytes: &[u8]) -> String {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"-._~/@".contains(byte);
+    bytes.iter().map(|byte| if is_plain(byte) { char::from(*byte).into() } else { format!("%{byte:02X}") }).collect()
+}
+
 fn parse(text: &str) -> Option<Uri> {
     let (scheme, rest) = text.split_once("://")?;
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
@@ -103,6 +120,13 @@ fn unescape(text: &str) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_path_survives_being_printed() {
+        let uri = Uri { address: Address::Unix("/run/a b&c?%é/s".into()), export: "disk@vm-1".into() };
+        assert_eq!(uri.to_string(), "nbd+unix:///disk@vm-1?socket=/run/a%20b%26c%3F%25%C3%A9/s");
+        assert_eq!(parse(&uri.to_string()), Some(uri));
+    }
 
     #[test]
     fn parses_both_schemes() {

@@ -3,14 +3,17 @@
 //! Every switch here is off by default. A plain comment says what it gains, why it is off and when to use it. No gain was
 //! measured, unless the comment gives a figure. `--json` and `--watch` only choose the form of the output.
 
+use blockpool_block::Token;
 use blockpool_cluster::tls;
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 /// A pooled, deduplicated cache between virtual machines and their storage array
 ///
-/// Every hypervisor runs `blockpool host`, and offers every image and disk as an NBD export of that name. Reads come
+/// Every hypervisor runs `blockpool host`, and offers every image and disk as a read-only NBD export of that name.
+/// `blockpool disk attach` gives the URI to write to. Reads come
 /// from the memory of all hosts, and writes are acknowledged once they are in the memory of this host and N others.
 /// After `blockpool drain` the array holds all that was written, and `blockpool disk release` leaves a plain volume.
 #[derive(Parser)]
@@ -86,7 +89,7 @@ pub enum ClusterCommand {
     Image(ImageCommand),
     /// Manage disks: writable volumes
     #[command(subcommand)]
-    Disk(DiskCommand),
+    Disk(DiskCommands),
     /// Flush on the array all that has been acknowledged so far
     ///
     /// Clients go on working meanwhile. A disk with no client is left clean, so that it outlives every host. It fails
@@ -236,12 +239,105 @@ pub enum ImageCommand {
 
 #[derive(Args)]
 pub struct ReuseName {
-    /// Take the name although a deleted or released image or disk had it. A VM of that disk that still runs will read
-    /// and write the new one, and a qcow2 overlay that names that image by its plain name will read wrong data
-    // Lets a name be used again. Off, since an old VM or overlay would reach the new content. Use it once nothing that
+    /// Take the name although a deleted or released image or disk had it. A client that still reads that disk by its plain
+    /// name will read the new one, and a qcow2 overlay that names that image by its plain name will read wrong data
+    // Lets a name be used again. Off, since an old reader or overlay would reach the new content. Use it once nothing that
     // used the name is left (journal/running-vm-gets-next-disk.md).
     #[arg(long)]
     pub reuse_name: bool,
+}
+
+#[derive(Subcommand)]
+pub enum AttachmentCommand {
+    /// Give a VM the right to write to a disk, and print the URI to write to
+    ///
+    /// Run it at each start of the VM. It ends all earlier attachments of the disk: once it has returned, none of their
+    /// writes can land. The URI works only on that host, and outlives restarts of its daemon.
+    Attach(AttachArguments),
+    /// End an attachment, after its VM has stopped
+    ///
+    /// It does nothing if the token is gone, so it may be late or repeated.
+    Detach {
+        /// The disk's name
+        disk: String,
+        /// From `blockpool disk attach --json` or `blockpool disk list`
+        token: Token,
+    },
+    /// End a migration: the source's attachment goes, and the destination's writes go ahead
+    ///
+    /// Run it only if the source has not run since it sent its memory, and never will. It does nothing if the token is
+    /// gone, so it may be late or repeated.
+    Handover {
+        /// The disk's name
+        disk: String,
+        /// The source's token
+        #[arg(required_unless_present = "to")]
+        token: Option<Token>,
+        /// Name the destination's token instead
+        #[arg(long, value_name = "TOKEN", conflicts_with = "token")]
+        to: Option<Token>,
+    },
+    /// Attach a disk, run a command on it, and detach it
+    ///
+    /// Each {} in the command stands for the URI, to which it may open several connections. Signals are passed on, and
+    /// the exit status is the command's.
+    Run {
+        #[command(flatten)]
+        target: AttachTarget,
+        /// Such as: nbdcopy disk.raw {}
+        #[arg(last = true, required = true, value_name = "COMMAND")]
+        command: Vec<OsString>,
+    },
+}
+
+#[derive(Args)]
+pub struct AttachTarget {
+    /// The disk's name
+    pub disk: String,
+    /// The host through which it will be written; by default this machine's
+    #[arg(long)]
+    pub host: Option<String>,
+    /// Go ahead although an earlier attachment has a client, whose requests then fail
+    // Gains a start beside an old copy that hangs or can't be reached. Off, since it takes the disk from a VM that may be
+    // in use. Use it when that copy is known to be dispensable (journal/attachment-commands.md).
+    #[arg(long)]
+    pub force: bool,
+}
+
+#[derive(Args)]
+pub struct AttachArguments {
+    #[command(flatten)]
+    pub target: AttachTarget,
+    /// Use the export DISK@NAME, which is the same at each start. It works only at the Unix socket
+    #[arg(long = "as", value_name = "NAME")]
+    pub name: Option<String>,
+    /// For a migration's destination: keep the source's attachment, and let writes wait for `blockpool disk handover`
+    // Gains a second attachment. Off, since its writes wait. Use it for each live migration
+    // (journal/attachment-commands.md).
+    #[arg(long)]
+    pub incoming: bool,
+    /// Refuse unless the source's attachment is on this host
+    #[arg(long, value_name = "HOST", requires = "incoming")]
+    pub from: Option<String>,
+    /// For a VM whose memory was saved under this token: refuse if the disk has had another writer since
+    #[arg(long, value_name = "TOKEN", conflicts_with = "incoming")]
+    pub after: Option<Token>,
+    /// Allow several connections at once. Otherwise each new one ends the earlier ones
+    // Gains parallel copies. Off, since a write on a connection that its client has given up could land on a later one.
+    // Use it for tools that never reconnect (journal/attachment-commands.md).
+    #[arg(long)]
+    pub multi_conn: bool,
+    /// Print JSON, which also has the token
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Subcommand)]
+pub enum DiskCommands {
+    #[command(flatten)]
+    Managing(DiskCommand),
+    #[command(flatten)]
+    Attaching(AttachmentCommand),
 }
 
 #[derive(Subcommand)]
@@ -342,7 +438,7 @@ pub enum DiskCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete disks and their volumes; refused for one that has clients
+    /// Delete disks and their volumes; refused for one that is attached
     ///
     /// Writes that have not reached the array are discarded. After an interruption, run the same command again. For a
     /// name that is half adopted or half released, it frees the name and keeps the volume.
@@ -351,7 +447,7 @@ pub enum DiskCommand {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
     },
-    /// Drain a disk, forget it, and leave its plain volume; refused while it has clients
+    /// Drain a disk, forget it, and leave its plain volume; refused while it is attached
     ///
     /// A linked clone is filled in from its image first, which takes as much room on the array as the whole disk.
     Release {
@@ -381,7 +477,7 @@ pub enum DiskCommand {
     /// Serve a waiting disk again, without the writes that were lost
     ///
     /// For when more than N hosts have crashed, or after `blockpool recover`. The disk comes back as it
-    /// was at its last logged moment, as a physical one does after a power cut. Stop its VM first.
+    /// was at its last logged moment, as a physical one does after a power cut. Stop its VM first. All attachments end.
     /// The command gives up only what the disk is waiting for. If it then finds the redo log damaged, gone or old, it stops and says so.
     /// For a disk that waits for that reason, it moves the redo log aside and starts a new one, or goes back to the old copy.
     /// The disk may then hold a mix of older and newer blocks.

@@ -1,6 +1,6 @@
 //! Tables, figures and errors, as people read them.
 
-use crate::commands::{DiskRow, DiskState, ImageRow, throttle_words};
+use crate::commands::{AttachmentRow, AttachmentState, DiskRow, DiskState, ImageRow, throttle_words};
 use bytesize::ByteSize;
 use clap::error::ErrorKind;
 use comfy_table::{Table, presets};
@@ -75,7 +75,8 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
 
 pub fn disks(rows: &[DiskRow], as_json: bool) {
     let header = [
-        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "UNLOGGED", "NOTES",
+        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "UNLOGGED",
+        "ATTACHED", "NOTES",
     ];
     if as_json {
         json(&rows)
@@ -84,7 +85,14 @@ pub fn disks(rows: &[DiskRow], as_json: bool) {
     };
 }
 
-fn disk_cells(row: &DiskRow) -> [String; 12] {
+fn attachment_cell(AttachmentRow { token, host, state, .. }: &AttachmentRow) -> String {
+    match state {
+        AttachmentState::Current => format!("{host}:{token}"),
+        AttachmentState::Incoming => format!("{host}:{token}(incoming)"),
+    }
+}
+
+fn disk_cells(row: &DiskRow) -> [String; 13] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
     let is_served = matches!(row.state, DiskState::Clean | DiskState::Dirty);
     let notes = [
@@ -110,6 +118,7 @@ fn disk_cells(row: &DiskRow) -> [String; 12] {
         if is_served || row.dirty_bytes > 0 { bytes(row.dirty_bytes) } else { "unknown".into() },
         or_dash((row.dirty_bytes > 0).then(|| seconds(row.oldest_dirty_seconds))),
         row.unlogged_bytes.map_or("unknown".into(), bytes),
+        or_dash(Some(Vec::from_iter(row.attachments.iter().map(attachment_cell)).join(","))),
         notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]
 }

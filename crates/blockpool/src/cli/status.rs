@@ -39,7 +39,7 @@ fn with_effects(error: anyhow::Error) -> anyhow::Error {
         return error;
     }
     anyhow::anyhow!(
-        "{error:#}; until it is back, VMs wait if they start or move, have yet to write, lose a peer, or run on a host \
+        "{error:#}; until it is back, no VM can start or move, and VMs wait if they lose a peer or run on a host \
          whose array is mounted anew"
     )
 }

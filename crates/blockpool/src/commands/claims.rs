@@ -205,9 +205,7 @@ impl Claims<'_> {
         if !removes_disk {
             return;
         }
-        // Only etcd knows of clients that no host can recognise, so for their sake a release counts as a delete here.
-        let was_released = !claim.delete_volume && matches!(self.etcd.has_unknown_clients().await, Ok(false));
-        if let Err(why) = former_names::remember(self.array, name, was_released).await {
+        if let Err(why) = former_names::remember(self.array, name, !claim.delete_volume).await {
             notice(&format!("only etcd will remember that a disk was named {name}: {why}"));
         }
     }

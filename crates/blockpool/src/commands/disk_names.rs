@@ -1,7 +1,8 @@
-//! Keeping a VM from reaching the next disk of its name (R33).
+//! Keeping a reader of a disk's plain name from reaching the next disk of that name (R33).
 //!
-//! QEMU reconnects by name, and only at its next request. A quiet VM whose connection has been cut is therefore no
-//! client, and its disk can be removed. So a removed disk's name goes to other content only on the operator's word.
+//! A writer can't, since its token ends with its disk. But a reader has no attachment, and QEMU reconnects by name. So
+//! a removed disk's name goes to other content only on the operator's word. A restore needs none: it puts a snapshot of
+//! the disk in the disk's place.
 //!
 //! The memory is a key in etcd, which the swap that removes the disk also writes. It needs no room on the array.
 //! The array gets a copy afterwards, which counts wherever etcd has no such key.
@@ -18,23 +19,24 @@ pub(super) enum Heir {
     New,
     /// After a release, this is the disk's own volume.
     Adopted,
-    /// To put a snapshot in a disk's place, the disk is deleted first.
-    Restored,
 }
 
 impl Operator {
     /// Call this as soon as the name is claimed. It gives the name back if it refuses.
-    pub(super) async fn ensure_no_vm_awaits(&self, claimed: &Claimed, heir: Heir) -> Result<()> {
-        self.ensure_no_vm_awaits_with(claimed, heir, self.name_reuse).await
+    pub(super) async fn ensure_no_reader_awaits(&self, claimed: &Claimed, heir: Heir) -> Result<()> {
+        self.ensure_no_reader_awaits_with(claimed, heir, self.name_reuse).await
     }
 
-    pub(super) async fn ensure_no_vm_awaits_with(&self, claimed: &Claimed, heir: Heir, reuse: NameReuse) -> Result<()> {
+    pub(super) async fn ensure_no_reader_awaits_with(
+        &self,
+        claimed: &Claimed,
+        heir: Heir,
+        reuse: NameReuse,
+    ) -> Result<()> {
         let name = &claimed.name;
-        // A host refuses the VMs that it can recognise (`daemon/plain_names.rs`).
         let may_inherit = |former: FormerDisk| match heir {
             Heir::New => false,
             Heir::Adopted => former.was_released,
-            Heir::Restored => former.hosts_were_steady,
         };
         let check = async {
             if reuse == NameReuse::Allow {
@@ -42,10 +44,10 @@ impl Operator {
             }
             let Some(former) = self.former_disk(name).await? else { return Ok(()) };
             ensure!(
-                may_inherit(former) && !self.etcd.has_unknown_clients().await?,
+                may_inherit(former),
                 UsedName(format!(
-                    "an earlier disk was named {name}, and if its VM still runs or is paused, that would reconnect to this \
-                 one; choose another name, or make sure that the VM is stopped and add --reuse-name"
+                    "an earlier disk was named {name}, and a client that still reads it by that name would reconnect to \
+                     this one; choose another name, or make sure that there is none and add --reuse-name"
                 ))
             );
             Ok(())
@@ -58,6 +60,6 @@ impl Operator {
             return Ok(Some(former));
         }
         let on_array = former_names::were_all_released(&self.array, name).await?;
-        Ok(on_array.map(|was_released| FormerDisk { was_released, hosts_were_steady: false }))
+        Ok(on_array.map(|was_released| FormerDisk { was_released }))
     }
 }

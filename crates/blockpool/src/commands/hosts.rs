@@ -135,8 +135,8 @@ impl Operator {
         Ok(())
     }
 
-    async fn host(&self, name: &str) -> Result<HostEntry> {
-        let entry = self.etcd.hosts().await?.into_iter().find(|entry| entry.name == name);
+    pub(super) async fn host(&self, name: &str) -> Result<HostEntry> {
+        let entry = self.etcd.host_named(name).await?;
         entry.with_context(|| format!("there is no host named {name:?}; see `blockpool status`"))
     }
 

@@ -46,10 +46,10 @@ impl Operator {
 
     /// A reopen may take the disk back meanwhile. The copy would then list blocks that the disk has given up.
     async fn copy_latest_block_map(&self, id: DiskId) -> Result<()> {
-        let (mut reopen_token, mut outcome) = (None, Ok(()));
+        let (mut reopen_number, mut outcome) = (None, Ok(()));
         while let Some(Revised { record, .. }) = self.etcd.record(id).await?
             && !record.deleted
-            && reopen_token.replace(record.reopen_token) != Some(record.reopen_token)
+            && reopen_number.replace(record.reopen_number) != Some(record.reopen_number)
         {
             outcome = self.copy_block_map_unless_current(&record).await;
         }

@@ -19,7 +19,7 @@ const KEEP_TOMBSTONES: Duration = Duration::from_secs(7 * 24 * 3600);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
+enum Kind {
     Image,
     Disk,
 }
@@ -43,7 +43,7 @@ impl Operator {
         self.remove(Kind::Image, found, removal, overlays).await
     }
 
-    /// Drains the disk, and leaves a volume that holds all of it. Refused while it has clients.
+    /// Drains the disk, and leaves a volume that holds all of it. Refused while it is attached.
     pub async fn release_disk(&self, name: &str) -> Result<()> {
         self.ensure_array_is_there().await?;
         if self.etcd.name(name).await?.is_none() && self.etcd.has_tombstone(name).await? && self.array.has(name).await?
@@ -102,7 +102,9 @@ impl Operator {
                 (Named::Claimed(left), _) if left.delete_volume && !delete_volume => return Err(busy(name, left)),
                 (Named::Claimed(left), _) => {
                     // It may be an image whose deletion was interrupted before its last check.
-                    self.ensure_no_clients(if left.removes_image() { Kind::Image } else { kind }, name).await?;
+                    if left.removes_image() {
+                        self.ensure_no_clients(name).await?;
+                    }
                     let claimed = self.etcd.reclaim(&found, left).await?;
                     if let Some(claimed) =
                         claimed.as_ref().filter(|_| left.is_revocable && overlays == Overlays::Protect)
@@ -128,17 +130,17 @@ impl Operator {
         }
     }
 
-    /// A host changes a clean record before it takes a write, and confirms it before it answers a read. So a client
-    /// that connects after the check either makes the swap fail, or gets nothing.
+    /// The swap is against the revision that had no attachment, so an attach meanwhile makes it fail.
     async fn claim_drained_disk(&self, id: DiskId) -> Result<Option<Claimed>> {
         let mut drained_at = None;
         loop {
             let Some(disk) = self.etcd.record(id).await? else { bail!("etcd has the name but not the record") };
             let name = disk.record.volume.name.clone();
-            self.ensure_no_clients(Kind::Disk, &name).await?;
             if disk.record.deleted {
                 return Ok(None);
-            } else if self.is_drained(&disk.record).await? {
+            }
+            self.ensure_detached(&disk.record).await?;
+            if self.is_drained(&disk.record).await? {
                 // A file that has only lost its name gets one again in the release, from its hidden name.
                 if let Some(mishap) = self.mishap_of(&disk.record.volume).await.filter(|it| *it != Mishap::Displaced) {
                     bail!("can't release disk {name}: {mishap}; put its volume back, or delete the disk");
@@ -156,7 +158,7 @@ impl Operator {
     }
 
     /// The volume of a disk that needs filling is replaced by a draft. The draft is the disk only at the revision for
-    /// which it was made, so the same swap that guards against a client guards against a draft that is out of date.
+    /// which it was made, so the same swap that guards against an attach guards against a draft that is out of date.
     async fn claim_whole_disk(&self, disk: Revised) -> Result<Option<Claimed>> {
         let members = self.contacts.members().await?;
         if !disk.record.needs_filling() {
@@ -187,7 +189,7 @@ impl Operator {
                     .with_context(cannot_fill)?;
             }
             let fate = if filled.is_some() { Fate::Replaced { draft } } else { Fate::Kept };
-            self.ensure_no_clients(Kind::Disk, &volume.name).await.map(|()| fate)
+            anyhow::Ok(fate)
         };
         let filled = fill.await;
         // Whoever changes the record after this check finds the draft on the array. One that came earlier may not have.
@@ -244,10 +246,10 @@ impl Operator {
         }
         // An image that is released and adopted again has another identity than the label names.
         self.ensure_no_left_out_clone(image).await?;
-        self.ensure_no_clients(Kind::Image, &name.name).await?;
+        self.ensure_no_clients(&name.name).await?;
         let Some(claimed) = self.etcd.claim_image(name, delete_volume).await? else { return Ok(None) };
         let check_again = async {
-            self.ensure_no_clients(Kind::Image, &name.name).await?;
+            self.ensure_no_clients(&name.name).await?;
             // One of those that have come and gone may have made an overlay.
             if overlays == Overlays::Protect { self.ensure_no_overlays(image).await } else { Ok(()) }
         };

@@ -1,8 +1,8 @@
-//! Which hosts still run, and which disks have guests, before a reopen gives anything up (R28).
+//! Which hosts still run, before a reopen gives anything up (R28).
 
+use super::Operator;
 use super::contacts::{Answer, TIMED_OUT};
-use super::{Operator, some_of};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use blockpool_block::Incarnation;
 use blockpool_cluster::etcd::HostEntry;
 use blockpool_cluster::links::HostStatus;
@@ -15,14 +15,12 @@ use std::time::{Duration, Instant};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-/// Time enough for a host that has just died to lose its membership, and for a hang-up to be noticed.
+/// Time enough for a host that has just died to lose its membership.
 const SETTLED_WITHIN: Duration = Duration::from_secs(5);
-/// QEMU pauses for up to 16 s between its tries to reconnect.
-const RECONNECTED_WITHIN: Duration = Duration::from_secs(20);
 const CONNECTED_WITHIN: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(200);
 
-/// Unlike a survey it includes hosts that aren't members, since one that is cut off from etcd keeps its logs and guests.
+/// Unlike a survey it includes hosts that aren't members, since one that is cut off from etcd keeps its logs.
 pub(super) struct RollCall(Vec<Called>);
 
 struct Called {
@@ -45,7 +43,7 @@ enum Silence {
 }
 
 impl Operator {
-    /// Asks again for a while if one of these disks may have a guest, and until new daemons have heard from old VMs.
+    /// Asks again for a while if a member is silent.
     pub(super) async fn call_roll(&self, disks: &[Revised]) -> Result<RollCall> {
         let start = Instant::now();
         loop {
@@ -55,10 +53,8 @@ impl Operator {
             let hosts = hosts.into_iter().filter(|host| members.contains_key(&host.id) || !host.retired);
             let call = |entry: HostEntry| self.call(members.contains_key(&entry.id), entry);
             let mut roll_call = RollCall(join_all(hosts.chain(replaced).map(call)).await);
-            let is_free = |disk: &Revised| roll_call.ensure_no_guest(&disk.record.volume.name).is_ok();
-            // A daemon may have started a little after this command.
-            let patience = if roll_call.new_daemon().is_some() { 2 * RECONNECTED_WITHIN } else { SETTLED_WITHIN };
-            if waited >= patience || disks.iter().all(is_free) {
+            let is_settled = roll_call.0.iter().all(|host| !host.is_member || host.status.is_ok());
+            if is_settled || waited >= SETTLED_WITHIN {
                 let is_holder = |host: &&mut Called| disks.iter().any(|disk| disk.record.relies_on(host.entry.id));
                 join_all(roll_call.0.iter_mut().filter(is_holder).map(|host| self.ask_agent_about(host))).await;
                 return Ok(roll_call);
@@ -119,13 +115,6 @@ fn is_free_here(address: SocketAddr) -> bool {
 }
 
 impl RollCall {
-    /// A host whose daemon is so new that a running VM may not have reconnected yet.
-    fn new_daemon(&self) -> Option<&str> {
-        let mut answers = self.0.iter().filter_map(|host| host.status.as_ref().ok());
-        let found = answers.find(|status| status.may_inherit_clients && status.uptime < RECONNECTED_WITHIN);
-        found.map(|status| status.name.as_str())
-    }
-
     /// A member renews its lease, so it runs whether or not this machine can reach it. Any other host keeps its log too,
     /// until something shows that it has ended.
     pub fn ensure_gone(&self, holders: &[Incarnation]) -> Result<()> {
@@ -146,36 +135,6 @@ impl RollCall {
                 "{0} doesn't answer, but may only be frozen or cut off, and has yet to be fenced; reconnect it, start its \
                  daemon if that has ended, or if it is off run `blockpool fence {0} --powered-off`",
                 entry.name
-            );
-        }
-        Ok(())
-    }
-
-    /// A guest that has outlived the loss would reconnect, and write on top of a disk that lacks its earlier writes.
-    /// What a stopped VM has left waiting is no obstacle, since the reopen closes its connection.
-    pub fn ensure_no_guest(&self, disk: &str) -> Result<()> {
-        let has_guest = |status: &Arc<HostStatus>| {
-            status.clients.get(disk).unwrap_or(&0) > status.departed_clients.get(disk).unwrap_or(&0)
-        };
-        let users = self.0.iter().filter(|host| host.status.as_ref().is_ok_and(has_guest));
-        let users: Vec<&String> = users.map(|user| &user.entry.name).collect();
-        ensure!(
-            users.is_empty(),
-            "disk {disk} is in use on {}, and its guest may remember writes that are lost; stop its VM first",
-            some_of(&users)
-        );
-        for Called { entry, status, .. } in self.0.iter().filter(|host| host.is_member) {
-            if let Err(why) = status {
-                bail!(
-                    "can't tell whether disk {disk} is in use, since {} runs but doesn't answer ({why}); mend the way \
-                     to it, or run this on a machine that reaches it",
-                    entry.name
-                );
-            }
-        }
-        if let Some(host) = self.new_daemon() {
-            bail!(
-                "can't tell yet whether disk {disk} is in use, since the daemon of {host} has just started; try again"
             );
         }
         Ok(())

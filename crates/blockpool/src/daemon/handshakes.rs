@@ -4,9 +4,9 @@
 //! caller reaches the background thread, on which guests' reads of the array depend, only with a certificate (R30).
 
 use super::acceptor::{Heard, accept_forever};
-use super::catalog::{Catalog, LastWriter, Opened};
+use super::access::Transport;
+use super::catalog::{Catalog, Opened};
 use super::mailbox::{Event, Mailbox};
-use super::plain_names::Process;
 use super::reported_damage::ReportedDamage;
 use blockpool_array::Array;
 use blockpool_block::Incarnation;
@@ -92,7 +92,6 @@ impl Handshakes {
                 let (array, volumes) = (self.array.clone(), exports.clone());
                 // Closing may wait for a hung array, and the answer must not.
                 tokio::spawn(async move { array.withdraw(&volumes).await });
-                self.mailbox.post(Event::Withdraw(exports.clone()));
                 self.status(&exports).await
             }
             Question::Drain(disk) => {
@@ -100,6 +99,14 @@ impl Handshakes {
             }
             Question::Quiesce(disk) => {
                 self.mailbox.ask(|operator| Event::Quiesce(disk, operator)).await.map(Answer::Quiesced)
+            }
+            Question::ChangeAttachments(disk, change) => {
+                let result = self.mailbox.ask(|operator| Event::ChangeAttachments(disk, change, operator)).await?;
+                // The new token must be found if etcd fails before its VM connects.
+                Some(Answer::AttachmentsChanged(result.map(|disk| drop(self.catalog.remember(Export::Disk(disk))))))
+            }
+            Question::HasClient(token) => {
+                self.mailbox.ask(|operator| Event::HasClient(token, operator)).await.map(Answer::HasClient)
             }
             Question::FirstBlock(disk) => {
                 self.mailbox.ask(|operator| Event::FirstBlock(disk, operator)).await.map(Answer::FirstBlock)
@@ -135,8 +142,7 @@ impl Handshakes {
     }
 
     async fn greet_unix_client(mut self, socket: UnixStream, heard: Heard) -> io::Result<()> {
-        self.catalog.processes = Process::at_other_end(&socket);
-        self.catalog.is_local = true;
+        self.catalog.via = Transport::Unix;
         self.greet_client(socket, heard).await
     }
 
@@ -188,21 +194,8 @@ impl Exports for Handshakes {
         self.catalog.list_after(last).await
     }
 
-    /// The last writers are asked before the handshake ends, since the client may write and die at any time after that (R10).
     async fn open(&mut self, name: &str) -> Result<(ExportInfo, Opened), String> {
-        let (info, mut opened) = self.catalog.open(name).await?;
-        if let Export::Disk(disk) = &opened.export
-            && !self.catalog.is_local
-        {
-            let (record, counted) = (&disk.record, disk.record.first_writes.last_host);
-            // A former owner goes on committing until the takeover has sealed it.
-            let unsealed = record.writer.map(|it| it.host).filter(|it| record.is_recovering() && Some(*it) != counted);
-            for host in counted.into_iter().chain(unsealed) {
-                let write_count = self.mailbox.ask(|asker| Event::WriteCount(host, record.id, asker)).await.flatten();
-                opened.last_writers.push(LastWriter { host, write_count });
-            }
-        }
-        Ok((info, opened))
+        self.catalog.open(name).await
     }
 }
 

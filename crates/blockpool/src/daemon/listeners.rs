@@ -20,15 +20,12 @@ pub struct Listeners {
     pub nbd_unix: UnixListener,
     pub nbd_tcp: Option<TcpListener>,
     pub metrics: Option<TcpListener>,
-    /// VMs may have outlived an earlier daemon: it has left its socket, which a reboot removes, or they run elsewhere.
-    pub may_inherit_clients: bool,
 }
 
 impl Listeners {
     pub fn bind(host: &HostConfig) -> anyhow::Result<Listeners> {
         let socket = &host.nbd_socket;
         Ok(Listeners {
-            may_inherit_clients: socket.exists() || host.nbd_listen.is_some(),
             port: bind_tcp(host.listen, "listen")?,
             nbd_tcp: host.nbd_listen.map(|address| bind_tcp(address, "nbd_listen")).transpose()?,
             metrics: host.metrics_listen.map(|address| bind_tcp(address, "metrics_listen")).transpose()?,

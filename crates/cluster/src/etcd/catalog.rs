@@ -95,8 +95,6 @@ pub enum Fate {
 pub struct FormerDisk {
     /// Its volume was kept.
     pub was_released: bool,
-    /// Every host was a member from before the disk was made until it was removed.
-    pub hosts_were_steady: bool,
 }
 
 /// A name as it was read.
@@ -270,8 +268,7 @@ impl Etcd {
             ..Claim::to_remove("disk", &disk.record.volume, fate == Fate::Deleted)
         };
         let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
-        let hosts_were_steady = self.are_hosts_steady_since_creation_of(&key).await?;
-        let former = FormerDisk { was_released: fate != Fate::Deleted, hosts_were_steady };
+        let former = FormerDisk { was_released: fate != Fate::Deleted };
         let memory = put(&keys::former_disk(&disk.record.volume.name), encode(&former));
         let report = delete(&keys::reported_damage(disk.record.id));
         let pair = delete(&keys::map_pair(disk.record.id));
@@ -284,9 +281,9 @@ impl Etcd {
     /// Nothing is noted, and nothing is news, if the disk has been reopened or removed since the record was read.
     pub async fn report_damage(&self, record: &Record, damage: Damage) -> Result<bool, EtcdError> {
         let key = keys::reported_damage(record.id);
-        let is_current = |now: &Revised| !now.record.deleted && now.record.reopen_token == record.reopen_token;
+        let is_current = |now: &Revised| !now.record.deleted && now.record.reopen_number == record.reopen_number;
         while let Some(now) = self.record(record.id).await?.filter(is_current) {
-            let value = encode(&(record.reopen_token, now.record.writer.map(|writer| writer.epoch), damage));
+            let value = encode(&(record.reopen_number, now.record.writer.map(|writer| writer.epoch), damage));
             let when = vec![unchanged(&keys::record(record.id), now.revision.0.cast_signed())];
             let outcome = self.txn(when, vec![get(&key), put(&key, value.clone())], vec![]).await?;
             if outcome.held {
@@ -306,24 +303,6 @@ impl Etcd {
 
     pub async fn forget_reported_damage(&self, disk: DiskId) -> Result<(), EtcdError> {
         self.txn(vec![], vec![delete(&keys::reported_damage(disk))], vec![]).await.map(drop)
-    }
-
-    pub async fn note_unknown_client(&self) -> Result<(), EtcdError> {
-        self.txn(vec![], vec![put(keys::UNKNOWN_CLIENTS, Vec::new())], vec![]).await.map(drop)
-    }
-
-    /// Whether there may be VMs that no host would recognise if they reconnected by a plain name (R33).
-    pub async fn has_unknown_clients(&self) -> Result<bool, EtcdError> {
-        Ok(self.read(vec![get(keys::UNKNOWN_CLIENTS)]).await?.first(0).is_some())
-    }
-
-    /// A host that restarts, or is cut off for long, loses its member's key and makes a new one.
-    async fn are_hosts_steady_since_creation_of(&self, key: &str) -> Result<bool, EtcdError> {
-        let newest = GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Descend).with_limit(1);
-        let gets = vec![get(key), TxnOp::get(keys::MEMBERS, Some(newest)), count_all(keys::HOSTS)];
-        let outcome = self.read(gets).await?;
-        let [made, joined] = [0, 1].map(|index| outcome.first(index).map(KeyValue::create_revision));
-        Ok(joined < made && outcome.count(1) == outcome.count(2))
     }
 
     /// Whether the claim still stood.

@@ -5,7 +5,7 @@ use super::client::{decode, get};
 use super::endpoints::ONE_ROUND;
 use super::lease::{self, Lease};
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::{Cell, Incarnation, Member};
+use blockpool_block::{Cell, HostId, Incarnation, Member};
 use etcd_client::{Client, EventType, KeyValue, WatchOptions, WatchResponse};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -79,8 +79,12 @@ impl Etcd {
     }
 
     pub async fn is_member(&self, host: Incarnation) -> Result<bool, EtcdError> {
-        let outcome = self.read(vec![get(&keys::member(host.host))]).await?;
-        Ok(outcome.first(0).and_then(decode_member).is_some_and(|live| live.member.id == host))
+        Ok(self.member(host.host).await?.is_some_and(|live| live.member.id == host))
+    }
+
+    /// The incarnation of this host that is a member, if any.
+    pub async fn member(&self, host: HostId) -> Result<Option<LiveHost>, EtcdError> {
+        Ok(self.read(vec![get(&keys::member(host))]).await?.first(0).and_then(decode_member))
     }
 }
 

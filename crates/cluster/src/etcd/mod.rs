@@ -23,4 +23,4 @@ pub use map_pairs::{ClaimedPair, WhichPair};
 pub use membership::{LiveHost, Membership, Roster};
 pub use progress::Progress;
 pub use rebuild::{Rebuild, Succession, Vacancy};
-pub use registry::HostEntry;
+pub use registry::{HostEntry, Whereabouts};

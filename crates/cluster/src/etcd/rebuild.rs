@@ -77,6 +77,7 @@ impl Rebuild {
             name,
             address,
             is_forwarded: false,
+            nbd_socket: None,
             replicas: 0,
             wished_replicas: None,
             retired: true,

@@ -17,6 +17,9 @@ pub struct HostEntry {
     /// The daemon doesn't listen at that address itself, so it may run although nothing does (R28).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_forwarded: bool,
+    /// For the URIs that `disk attach` prints. None until a daemon that knows attachments has started there.
+    #[serde(default)]
+    pub nbd_socket: Option<String>,
     pub replicas: usize,
     /// The N of a later daemon of this host, which was refused for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -31,6 +34,13 @@ pub struct HostEntry {
     /// Daemons that had this name at other addresses. The operator forgot them, but they may still serve clients.
     #[serde(default)]
     pub replaced: Vec<(Incarnation, SocketAddr)>,
+}
+
+/// Where a daemon is reached. The fields are those of its [`HostEntry`].
+pub struct Whereabouts {
+    pub address: SocketAddr,
+    pub is_forwarded: bool,
+    pub nbd_socket: Option<String>,
 }
 
 impl HostEntry {
@@ -52,7 +62,8 @@ impl Etcd {
         address: SocketAddr,
         replicas: usize,
     ) -> Result<Incarnation, EtcdError> {
-        self.register_if(name, domain, (address, false), replicas, async |_| Ok::<_, EtcdError>(())).await
+        let whereabouts = Whereabouts { address, is_forwarded: false, nbd_socket: None };
+        self.register_if(name, domain, &whereabouts, replicas, async |_| Ok::<_, EtcdError>(())).await
     }
 
     /// As [`register`](Etcd::register), unless `may_replace` objects to the name's last entry. It is asked again if
@@ -61,7 +72,7 @@ impl Etcd {
         &self,
         name: &str,
         domain: &str,
-        (address, is_forwarded): (SocketAddr, bool),
+        &Whereabouts { address, is_forwarded, ref nbd_socket }: &Whereabouts,
         replicas: usize,
         may_replace: impl AsyncFn(&HostEntry) -> Result<(), E>,
     ) -> Result<Incarnation, E> {
@@ -91,6 +102,7 @@ impl Etcd {
                 domain,
                 address,
                 is_forwarded,
+                nbd_socket: nbd_socket.clone(),
                 replicas,
                 wished_replicas: None,
                 retired: false,
@@ -107,6 +119,13 @@ impl Etcd {
     pub async fn host(&self, host: HostId) -> Result<Option<HostEntry>, EtcdError> {
         let outcome = self.read(vec![get(&keys::host(host))]).await?;
         outcome.first(0).map(decode).transpose()
+    }
+
+    pub async fn host_named(&self, name: &str) -> Result<Option<HostEntry>, EtcdError> {
+        match self.read(vec![get(&keys::host_number(name))]).await?.first(0).map(decode).transpose()? {
+            Some(host) => self.host(host).await,
+            None => Ok(None),
+        }
     }
 
     pub async fn hosts(&self) -> Result<Vec<HostEntry>, EtcdError> {

@@ -12,5 +12,5 @@ mod table;
 pub use frame::Splitter;
 pub use health::{ArrayHealth, Trouble};
 pub use hello::{Caller, Greeted, Lane, answer, dial};
-pub use operator::{Answer, Backlog, Delivery, HostClient, HostStatus, Question, serve_operator};
+pub use operator::{Answer, HostClient, HostStatus, Question, serve_operator};
 pub use table::{Dial, LinkStats, Links};

@@ -4,8 +4,8 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, Fingerprint, Image, Incarnation, Volume};
-use blockpool_log::{DrainError, Epoch, FirstBlock, QuiesceError, Revised};
+use blockpool_block::{AttachmentChange, DiskId, Fingerprint, Image, Incarnation, Token, Volume};
+use blockpool_log::{AttachError, DrainError, Epoch, FirstBlock, QuiesceError, Revised};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -36,42 +36,21 @@ pub struct HostStatus {
     pub rss_bytes: u64,
     /// NBD connections, by export.
     pub clients: BTreeMap<String, usize>,
-    /// Those of them whose clients have gone, and have left requests waiting.
-    #[serde(default)]
-    pub departed_clients: BTreeMap<String, usize>,
-    #[serde(default)]
-    pub backlogs: Vec<Backlog>,
-    /// VMs may have outlived the host's last daemon, and reconnect to this one.
-    #[serde(default)]
-    pub may_inherit_clients: bool,
     #[serde(default)]
     pub array: ArrayHealth,
     pub host: blockpool_host::Status,
 }
 
-/// The waiting requests of a disk's connection whose client has gone, or may have gone unseen.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Backlog {
-    pub disk: DiskId,
-    pub connection: u64,
-    /// None if the client is known to have gone.
-    pub delivery: Option<Delivery>,
-}
-
-/// Of the replies on a connection over TCP. A dead client's kernel acknowledges none that is sent after its death (R10).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Delivery {
-    pub sent_bytes: u64,
-    pub acknowledged_bytes: u64,
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
-    /// Forget any earlier reading of these exports, which have been reopened or may be about to be deleted. Gives `Status`.
+    /// Forget any earlier reading of these exports, which are gone or may be about to be removed. Gives `Status`.
     Withdraw(Vec<String>),
     Drain(Box<Revised>),
     Quiesce(Box<Revised>),
+    /// With the record as the command has read it.
+    ChangeAttachments(Box<Revised>, AttachmentChange),
+    HasClient(Token),
     FirstBlock(DiskId),
     /// Start loading the image's boot trace into the pool of this host's cell.
     Warm(Image),
@@ -89,6 +68,8 @@ pub enum Answer {
     Status(Box<HostStatus>),
     Drained(Result<(), DrainError>),
     Quiesced(Result<Epoch, QuiesceError>),
+    AttachmentsChanged(Result<(), AttachError>),
+    HasClient(bool),
     FirstBlock(FirstBlock),
     Noted,
     Holds(Vec<bool>),
@@ -138,6 +119,23 @@ impl HostClient {
         let question = Question::Quiesce(Box::new(disk));
         let Answer::Quiesced(result) = self.ask(question).await? else { return Err(wrong_answer()) };
         Ok(result)
+    }
+
+    /// Returns once no write of a token that the change has removed can land any more. It is safe to repeat.
+    pub async fn change_attachments(
+        &self,
+        disk: Revised,
+        change: AttachmentChange,
+    ) -> io::Result<Result<(), AttachError>> {
+        let question = Question::ChangeAttachments(Box::new(disk), change);
+        let Answer::AttachmentsChanged(result) = self.ask(question).await? else { return Err(wrong_answer()) };
+        Ok(result)
+    }
+
+    /// Whether the token has a connection there whose client has neither said goodbye nor hung up.
+    pub async fn has_client(&self, token: Token) -> io::Result<bool> {
+        let Answer::HasClient(has) = self.ask(Question::HasClient(token)).await? else { return Err(wrong_answer()) };
+        Ok(has)
     }
 
     pub async fn first_block(&self, disk: DiskId) -> io::Result<FirstBlock> {

@@ -10,6 +10,9 @@ use blockpool_block::BLOCK_BYTES;
 pub const PIECE_BYTES: u32 = 128 << 10;
 
 const MAX_CONNECTION_BYTES: usize = 4 << 20;
+/// What the writes that wait for a handover may take, at least. Reads queue behind a write that doesn't fit, so this
+/// covers the 16 requests that QEMU keeps open, at a usual 1 MiB each.
+const INCOMING_BYTES: usize = 16 << 20;
 /// Beyond this, a budget is overdrawn by no more than a block for each connection.
 const OVERDRAFT_BYTES: usize = 6 << 20;
 
@@ -17,6 +20,7 @@ const OVERDRAFT_BYTES: usize = 6 << 20;
 #[derive(Debug)]
 pub struct Budget {
     limit_bytes: usize,
+    connection_limit_bytes: usize,
     used_bytes: usize,
 }
 
@@ -33,7 +37,12 @@ pub fn cost(offset: u64, length: u32) -> usize {
 
 impl Budget {
     pub fn new(limit_bytes: usize) -> Budget {
-        Budget { limit_bytes, used_bytes: 0 }
+        Budget { limit_bytes, connection_limit_bytes: MAX_CONNECTION_BYTES.min(limit_bytes / 2), used_bytes: 0 }
+    }
+
+    /// For migrations' destinations, whose writes may wait for good and must not crowd out other guests' (A5).
+    pub fn for_incoming(limit_bytes: usize) -> Budget {
+        Budget { limit_bytes: limit_bytes.max(INCOMING_BYTES), connection_limit_bytes: INCOMING_BYTES, used_bytes: 0 }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -55,10 +64,9 @@ impl Budget {
     }
 
     pub fn try_take(&mut self, share: &mut Share, bytes: usize) -> bool {
-        let connection_limit = MAX_CONNECTION_BYTES.min(self.limit_bytes / 2);
         // Half of the overdraft spares a connection's only request from being cut into pieces.
         let host_limit = self.limit_bytes + if share.bytes == 0 { OVERDRAFT_BYTES / 2 } else { 0 };
-        let fits = share.bytes + bytes <= connection_limit && self.used_bytes + bytes <= host_limit;
+        let fits = share.bytes + bytes <= self.connection_limit_bytes && self.used_bytes + bytes <= host_limit;
         let granted = fits || share.bytes + bytes <= self.piece_bytes() as usize;
         if granted {
             share.bytes += bytes;
@@ -70,6 +78,12 @@ impl Budget {
     pub fn give_back(&mut self, share: &mut Share, bytes: usize) {
         share.bytes -= bytes;
         self.used_bytes -= bytes;
+    }
+
+    /// From now on the share counts against the other budget, which it may overdraw.
+    pub fn pass_on(&mut self, share: &Share, other: &mut Budget) {
+        self.used_bytes -= share.bytes;
+        other.used_bytes += share.bytes;
     }
 
     pub fn give_back_all(&mut self, share: &mut Share) {

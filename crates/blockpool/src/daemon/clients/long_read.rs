@@ -78,7 +78,7 @@ impl LongRead {
             return Ok(Room::Free);
         }
         if self.has_failed && self.style == ReplyStyle::Simple {
-            return Err(ProtocolError("the array began to fail in the middle of a long read"));
+            return Err(ProtocolError("a long read has failed after its reply had begun"));
         }
         let blocks = blocks.unwrap_or_else(|| vec![Block::ZERO; cost(offset, length) / BLOCK_BYTES]);
         self.early.insert(offset, (length, blocks));

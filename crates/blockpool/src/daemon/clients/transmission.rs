@@ -7,6 +7,7 @@ use super::budget::{Budget, Share, cost};
 use super::long_read::{LongRead, Room};
 use super::outbox::Outbox;
 use super::overhead::Overhead;
+use crate::daemon::access::Access;
 use crate::daemon::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
 use blockpool_host::Input;
@@ -22,17 +23,24 @@ const MAX_OUTBOX_PARTS: usize = 4096;
 const LEAN_QUEUE_LENGTH: usize = 16;
 /// Flushes carry no data, so no budget counts them, and none waits for room behind writes.
 const MAX_OPEN_FLUSHES: usize = 64;
-/// No piece has these keys.
-const COUNT_COOKIE: u64 = u64::MAX - 1;
-const EMPTY_WRITE_COOKIE: u64 = u64::MAX;
 
 /// What all of a host's transmissions share.
 pub struct Shared {
     pub reads: Budget,
     pub writes: Budget,
+    pub incoming_writes: Budget,
     pub stats: RequestStats,
     pub inputs: VecDeque<Input>,
     pub overhead: Overhead,
+}
+
+impl Shared {
+    fn writes_of(&mut self, access: Access) -> &mut Budget {
+        match access {
+            Access::Incoming(_) => &mut self.incoming_writes,
+            Access::Writer(_) | Access::ReadOnly => &mut self.writes,
+        }
+    }
 }
 
 /// Why no more bytes were taken.
@@ -41,8 +49,6 @@ pub enum Pause {
     NeedsBytes,
     /// Until one of its own replies has come or gone out.
     NeedsRoom,
-    /// Until [`Transmission::allow_writes`] (R10).
-    FirstWrite,
     /// The client has asked to disconnect, and its open requests are still to be finished.
     Goodbye,
 }
@@ -59,7 +65,20 @@ struct Open {
     request: Request,
     arrived: Time,
     unanswered_bytes: u32,
-    failed: bool,
+    failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy)]
+enum Failure {
+    Unreadable,
+    /// The connection's token is gone (A4).
+    Revoked,
+}
+
+impl Failure {
+    fn of(reply: &Reply) -> Failure {
+        if matches!(reply, Reply::Revoked) { Failure::Revoked } else { Failure::Unreadable }
+    }
 }
 
 enum Step {
@@ -79,37 +98,19 @@ enum Step {
     Goodbye,
 }
 
-/// The first writes of a client that may have died unseen. The host gets an empty write in their place (R10).
-#[derive(Default)]
-struct Held {
-    writes: Vec<Input>,
-    /// The empty write has been answered.
-    is_counted: bool,
-}
-
-/// How far the empty write of [`Transmission::seek_count`] has got.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Count {
-    Unsought,
-    Sought,
-    Done,
-}
-
 pub struct Transmission {
     pub id: ConnectionId,
     info: ExportInfo,
     style: ReplyStyle,
     step: Step,
-    may_write: bool,
-    count: Count,
-    /// Until [`Transmission::release_writes`].
-    held: Option<Held>,
+    access: Access,
+    /// How many reads it has been sent.
+    read_count: u64,
+    has_refused_write: bool,
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
     pieces: Slab<Piece>,
     open_flushes: usize,
-    /// What its answered writes had taken of the budget, in all.
-    written_bytes: u64,
     /// Writes and flushes that are done, and whose replies wait for the end of a long read's.
     deferred: Vec<usize>,
     reads: Share,
@@ -121,19 +122,18 @@ pub struct Transmission {
 type Progress = Result<Step, (Step, Pause)>;
 
 impl Transmission {
-    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle) -> Transmission {
+    pub fn new(id: ConnectionId, info: ExportInfo, style: ReplyStyle, access: Access) -> Transmission {
         Transmission {
             id,
             info,
             style,
             step: Step::Header,
-            may_write: false,
-            count: Count::Unsought,
-            held: None,
+            access,
+            read_count: 0,
+            has_refused_write: false,
             open: Slab::new(),
             pieces: Slab::new(),
             open_flushes: 0,
-            written_bytes: 0,
             deferred: Vec::new(),
             reads: Share::default(),
             writes: Share::default(),
@@ -141,68 +141,25 @@ impl Transmission {
         }
     }
 
-    pub fn allow_writes(&mut self) {
-        self.may_write = true;
+    pub fn access(&self) -> Access {
+        self.access
     }
 
-    pub fn hold_writes(&mut self) {
-        self.held = Some(Held::default());
-    }
-
-    pub fn may_write(&self) -> bool {
-        self.may_write
-    }
-
-    /// Has the connection counted while its first write still waits, by an empty one. Says whether that is done (R10).
-    pub fn seek_count(&mut self, shared: &mut Shared) -> bool {
-        if self.count == Count::Unsought {
-            self.count = Count::Sought;
-            let id = RequestId { connection: self.id, cookie: COUNT_COOKIE };
-            shared.inputs.push_back(Input::Request { id, request: log::Request::EmptyWrite });
+    /// Its token has become the current one, so its writes no longer wait.
+    pub fn note_handover(&mut self, shared: &mut Shared) {
+        if let Access::Incoming(token) = self.access {
+            shared.incoming_writes.pass_on(&self.writes, &mut shared.writes);
+            self.access = Access::Writer(token);
         }
-        self.count == Count::Done
     }
 
-    /// Its next write pauses as its first did.
-    pub fn suspend_writes(&mut self) {
-        self.may_write = false;
+    pub fn has_refused_write(&self) -> bool {
+        self.has_refused_write
     }
 
-    /// Whether a client's hang-up shows at once. If not, it was told to write through one connection only (R10).
-    pub fn shows_hang_ups(&self) -> bool {
-        self.info.multi_conn
-    }
-
-    /// Whether its held writes wait only for a sign of life. From now on no other client writes unnoticed (R10).
-    pub fn needs_sign_of_life(&self) -> bool {
-        self.held.as_ref().is_some_and(|held| held.is_counted)
-    }
-
-    pub fn is_holding(&self) -> bool {
-        self.held.is_some()
-    }
-
-    pub fn holds_writes(&self) -> bool {
-        self.held.as_ref().is_some_and(|held| !held.writes.is_empty())
-    }
-
-    pub fn written_bytes(&self) -> u64 {
-        self.written_bytes
-    }
-
-    pub fn drop_held_writes(&mut self) {
-        self.held = None;
-    }
-
-    pub fn release_writes(&mut self, shared: &mut Shared) {
-        shared.inputs.extend(self.held.take().into_iter().flat_map(|held| held.writes));
-    }
-
-    /// Gives the client's kernel something to acknowledge. NBD has no probe, but the next reply's first bytes are known.
-    pub fn begin_reply_early(&mut self) {
-        if !self.is_amid_reply() {
-            self.outbox.push_early_byte(&self.style.magic());
-        }
+    /// Whether the client has read no more than it takes to probe the format.
+    pub fn is_unused(&self) -> bool {
+        self.read_count <= 1
     }
 
     fn is_amid_reply(&self) -> bool {
@@ -228,24 +185,12 @@ impl Transmission {
         false
     }
 
-    /// Whether the next thing to be taken is a write, or more of one.
-    pub fn is_at_write(&self) -> bool {
-        match &self.step {
-            Step::Begin(request, _) => request.command.changes_content(),
-            step => matches!(step, Step::Write(_)),
-        }
-    }
-
     pub fn has_open_requests(&self) -> bool {
         !self.open.is_empty()
     }
 
     fn has_open_reads(&self) -> bool {
         self.open.iter().any(|(_, open)| open.request.command == Command::Read)
-    }
-
-    pub fn has_open_writes(&self) -> bool {
-        self.open.iter().any(|(_, open)| open.request.command.changes_content())
     }
 
     /// How much of a write's payload the client has yet to send, of what can be taken now.
@@ -307,17 +252,12 @@ impl Transmission {
 
     /// Fails if only hanging up can tell the client of an error.
     pub fn answer(&mut self, now: Time, cookie: u64, reply: Reply, shared: &mut Shared) -> Result<(), ProtocolError> {
-        if cookie == COUNT_COOKIE {
-            self.count = Count::Done;
-        }
-        if let (EMPTY_WRITE_COOKIE, Some(held)) = (cookie, &mut self.held) {
-            held.is_counted = true;
-        }
         let Some(piece) = self.pieces.try_remove(cookie as usize) else { return Ok(()) };
-        let is_written = matches!(reply, Reply::Written);
+        let failure = Failure::of(&reply);
+        let unless_written = (!matches!(reply, Reply::Written)).then_some(failure);
         if piece.length == 0 {
             self.open_flushes -= 1;
-            self.open[piece.open].failed |= !is_written;
+            self.open[piece.open].failure = unless_written;
             self.finish(now, piece.open, &mut shared.stats);
             return Ok(());
         }
@@ -328,6 +268,9 @@ impl Transmission {
         if let Step::LongRead(open, read) = &mut self.step
             && *open == piece.open
         {
+            if blocks.is_none() {
+                self.open[piece.open].failure = Some(failure);
+            }
             let room = read.answer((piece.offset, piece.length), blocks, &mut self.outbox);
             if room.inspect_err(|_| shared.stats.errors += 1)? == Room::Free {
                 shared.reads.give_back(&mut self.reads, piece.cost());
@@ -342,18 +285,17 @@ impl Transmission {
             }
             (Command::Read, None) => {
                 shared.reads.give_back(&mut self.reads, piece.cost());
-                open.failed = true;
+                open.failure = Some(failure);
             }
             (command, _) => {
                 let taken_bytes = if command == Command::Write { piece.cost() } else { BLOCK_BYTES };
-                shared.writes.give_back(&mut self.writes, taken_bytes);
-                self.written_bytes += taken_bytes as u64;
-                open.failed |= !is_written;
+                shared.writes_of(self.access).give_back(&mut self.writes, taken_bytes);
+                open.failure = unless_written.or(open.failure);
             }
         }
         open.unanswered_bytes -= piece.length;
         let is_fua = open.request.command.changes_content() && open.request.flags & Request::FUA != 0;
-        if open.unanswered_bytes == 0 && is_fua && !open.failed {
+        if open.unanswered_bytes == 0 && is_fua && open.failure.is_none() {
             self.submit_flush(piece.open, shared);
         } else if open.unanswered_bytes == 0 {
             self.finish(now, piece.open, &mut shared.stats);
@@ -368,11 +310,12 @@ impl Transmission {
 
     pub fn end(mut self, shared: &mut Shared) {
         shared.reads.give_back_all(&mut self.reads);
-        shared.writes.give_back_all(&mut self.writes);
+        shared.writes_of(self.access).give_back_all(&mut self.writes);
     }
 
     fn begin(&mut self, request: Request, arrived: Time, shared: &mut Shared) -> Progress {
         if let Err(refusal) = self.info.check(&request) {
+            self.has_refused_write |= refusal.errno == Errno::PERMISSION;
             self.refuse(request.cookie, refusal.errno, refusal.message, &mut shared.stats);
             return Ok(Step::Skip(request.payload_bytes()));
         }
@@ -400,11 +343,10 @@ impl Transmission {
             Command::Read => {
                 Ok(Step::LongRead(self.open(request, arrived).open, Box::new(LongRead::new(request, self.style))))
             }
-            _ if !self.may_write => wait(Pause::FirstWrite),
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
-            _ if shared.writes.try_take(&mut self.writes, BLOCK_BYTES) => {
+            _ if shared.writes_of(self.access).try_take(&mut self.writes, BLOCK_BYTES) => {
                 let whole = self.open(request, arrived);
-                self.submit_write(whole, log::Request::Zero { offset, length }, shared);
+                self.submit(whole, log::Request::Zero { offset, length }, shared);
                 Ok(Step::Header)
             }
             _ => wait(Pause::NeedsRoom),
@@ -433,7 +375,6 @@ impl Transmission {
         if !read.is_over() {
             return Ok(Err((Step::LongRead(open, read), Pause::NeedsRoom)));
         }
-        self.open[open].failed = read.has_failed();
         if !read.has_failed() {
             self.outbox.push_header(|out| self.style.end_of_data(self.open[open].request.cookie, out));
         }
@@ -444,8 +385,8 @@ impl Transmission {
     }
 
     fn continue_write(&mut self, rest: Piece, shared: &mut Shared) -> Progress {
-        let (piece, later) = rest.split(&shared.writes);
-        if !shared.writes.try_take(&mut self.writes, piece.cost()) {
+        let (piece, later) = rest.split(shared.writes_of(self.access));
+        if !shared.writes_of(self.access).try_take(&mut self.writes, piece.cost()) {
             return Err((Step::Write(rest), Pause::NeedsRoom));
         }
         Ok(Step::Payload { piece, rest: later, data: Vec::new() })
@@ -471,27 +412,19 @@ impl Transmission {
             }
             Cow::Owned(data)
         };
-        self.submit_write(piece, log::Request::write(piece.offset, data), shared);
+        self.submit(piece, log::Request::write(piece.offset, data), shared);
         Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
     }
 
     fn open(&mut self, request: Request, arrived: Time) -> Piece {
-        let open = self.open.insert(Open { request, arrived, unanswered_bytes: request.length, failed: false });
+        self.read_count += u64::from(request.command == Command::Read);
+        let open = self.open.insert(Open { request, arrived, unanswered_bytes: request.length, failure: None });
         Piece { open, offset: request.offset, length: request.length }
     }
 
     fn submit(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
         let id = RequestId { connection: self.id, cookie: self.pieces.insert(piece) as u64 };
         shared.inputs.push_back(Input::Request { id, request });
-    }
-
-    fn submit_write(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
-        let Some(held) = &mut self.held else { return self.submit(piece, request, shared) };
-        let input = |cookie, request| Input::Request { id: RequestId { connection: self.id, cookie }, request };
-        if held.writes.is_empty() {
-            shared.inputs.push_back(input(EMPTY_WRITE_COOKIE, log::Request::EmptyWrite));
-        }
-        held.writes.push(input(self.pieces.insert(piece) as u64, request));
     }
 
     fn submit_flush(&mut self, open: usize, shared: &mut Shared) {
@@ -503,14 +436,15 @@ impl Transmission {
         if self.is_amid_reply() {
             return self.deferred.push(open);
         }
-        let Open { request, arrived, failed, .. } = self.open.remove(open);
+        let Open { request, arrived, failure, .. } = self.open.remove(open);
         stats.record(&request, now.since(arrived));
-        if failed {
-            self.refuse(request.cookie, Errno::IO, "the array could not be read", stats);
-        } else if request.command != Command::Read && self.outbox.has_begun_header() {
-            self.outbox.push_header(|out| self.style.done_in_style(request.cookie, out));
-        } else if request.command != Command::Read {
-            self.outbox.push_header(|out| self.style.done(request.cookie, out));
+        match failure {
+            Some(Failure::Unreadable) => self.refuse(request.cookie, Errno::IO, "the array could not be read", stats),
+            Some(Failure::Revoked) => {
+                self.refuse(request.cookie, Errno::PERMISSION, "the attachment is revoked", stats)
+            }
+            None if request.command == Command::Read => {}
+            None => self.outbox.push_header(|out| self.style.done(request.cookie, out)),
         }
     }
 

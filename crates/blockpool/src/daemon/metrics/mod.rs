@@ -7,16 +7,20 @@ mod server;
 pub use requests::RequestStats;
 pub use server::serve;
 
+use super::abandoned_disks::Stranded;
 use super::background_io::BackgroundStats;
 use super::former_owners::Unfenced;
 use super::process::Usage;
+use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::links::{HostStatus, LinkStats};
+use std::collections::BTreeMap;
 
 /// All that one page shows.
 #[derive(Debug)]
 struct Scrape {
     snapshot: Snapshot,
     unfenced: Unfenced,
+    stranded: Stranded,
 }
 
 #[derive(Debug)]
@@ -33,4 +37,6 @@ pub struct ClientStats {
     pub requests: RequestStats,
     pub read_buffer_bytes: usize,
     pub write_buffer_bytes: usize,
+    /// The names of the disks that have incoming connections.
+    pub incoming_disks: BTreeMap<DiskId, VolumeName>,
 }

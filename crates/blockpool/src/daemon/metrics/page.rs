@@ -20,6 +20,7 @@ impl Collector for Scrape {
         snapshot.log(page)?;
         snapshot.disks(page)?;
         self.former_owners(page)?;
+        self.attachments(page)?;
         snapshot.cluster(page)?;
         snapshot.health(page)?;
         snapshot.process(page)
@@ -27,6 +28,22 @@ impl Collector for Scrape {
 }
 
 impl Scrape {
+    fn attachments(&self, page: &mut Page) -> Result {
+        let Snapshot { status, clients, .. } = &self.snapshot;
+        let help = "For each migration to this host, how long its oldest write has waited for the handover";
+        let mut family = page.0.encode_descriptor("blockpool_handover_wait_seconds", help, None, MetricType::Gauge)?;
+        for (disk, token, waited) in &status.host.waiting_for_handover {
+            let Some(name) = clients.incoming_disks.get(disk) else { continue };
+            let labels = [("disk", name.to_string()), ("token", token.to_string())];
+            family.encode_family(&labels)?.encode_gauge(&waited.as_secs_f64())?;
+        }
+        let help = "For each host that is not a member, how many attachments it has; one host of each cell reports it";
+        let mut family = page.0.encode_descriptor("blockpool_stranded_attachments", help, None, MetricType::Gauge)?;
+        self.stranded.iter().try_for_each(|(name, count)| {
+            family.encode_family(&[("attached_host", name.as_str())])?.encode_gauge(&(*count as f64))
+        })
+    }
+
     fn former_owners(&self, page: &mut Page) -> Result {
         let help = "For each unfenced former owner, how soon a disk that waits for it has its writes slowed";
         let mut family = page.0.encode_descriptor("blockpool_unfenced_seconds_left", help, None, MetricType::Gauge)?;

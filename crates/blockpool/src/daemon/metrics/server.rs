@@ -1,6 +1,7 @@
 //! Serves the page over HTTP. Anybody may ask, so each connection gets one small request and little time.
 
 use super::Scrape;
+use crate::daemon::abandoned_disks::Stranded;
 use crate::daemon::acceptor::{Heard, accept_forever};
 use crate::daemon::former_owners::FormerOwners;
 use crate::daemon::mailbox::{Event, Mailbox};
@@ -14,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_HEADER_BYTES: usize = 8 << 10;
@@ -25,10 +26,16 @@ const SCRAPE_GAP: Duration = Duration::from_millis(1);
 struct Sources {
     driver: Mutex<Mailbox>,
     former_owners: FormerOwners,
+    stranded: watch::Receiver<Stranded>,
 }
 
-pub async fn serve(listener: TcpListener, mailbox: Mailbox, former_owners: FormerOwners) {
-    let sources = Arc::new(Sources { driver: Mutex::new(mailbox), former_owners });
+pub async fn serve(
+    listener: TcpListener,
+    mailbox: Mailbox,
+    former_owners: FormerOwners,
+    stranded: watch::Receiver<Stranded>,
+) {
+    let sources = Arc::new(Sources { driver: Mutex::new(mailbox), former_owners, stranded });
     accept_forever(TIME_LIMIT, || listener.accept(), |socket, heard| serve_one_request(socket, heard, sources.clone()))
         .await;
 }
@@ -53,7 +60,7 @@ async fn respond(request: Request<Incoming>, sources: &Sources) -> http::Result<
     let Some(snapshot) = snapshot else { return refuse(StatusCode::GONE) };
     let unfenced = sources.former_owners.unfenced(&snapshot.status.host.disks).await;
     let (mut registry, mut text) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { snapshot, unfenced }));
+    registry.register_collector(Box::new(Scrape { snapshot, unfenced, stranded: sources.stranded.borrow().clone() }));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to memory can't fail");
     Response::builder().header(header::CONTENT_TYPE, CONTENT_TYPE).body(text)
 }

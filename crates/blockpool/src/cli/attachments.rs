@@ -1,0 +1,127 @@
+//! `disk attach`, `detach`, `handover` and `run`.
+
+use super::arguments::{AttachArguments, AttachTarget, AttachmentCommand};
+use super::print;
+use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
+use crate::config::Config;
+use anyhow::{Context, Result, bail};
+use futures::stream::{self, Stream, StreamExt};
+use rustix::process::{Pid, Signal, kill_process};
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::process::ExitStatusExt;
+use std::pin::pin;
+use std::process::ExitCode;
+use std::time::Duration;
+use tokio::process::Command;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+/// Those that are sent to a program on purpose, and would end this one before it has detached.
+const PASSED_ON: [Signal; 6] = [Signal::HUP, Signal::INT, Signal::QUIT, Signal::TERM, Signal::USR1, Signal::USR2];
+/// After a signal, an attach that is under way gets this long to finish, so that its token can be detached.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
+/// Shells add this to the number of the signal that has ended a command.
+const SIGNALLED: i32 = 128;
+
+pub async fn run(operator: &Operator, config: &Config, command: AttachmentCommand) -> Result<ExitCode> {
+    match command {
+        AttachmentCommand::Attach(arguments) => attach(operator, config, arguments).await?,
+        AttachmentCommand::Detach { disk, token } => operator.detach(&disk, token).await?,
+        AttachmentCommand::Handover { disk, token, to } => {
+            let handover = token.map(Handover::From).or(to.map(Handover::To)).expect("the grammar requires one");
+            operator.handover(&disk, handover).await?
+        }
+        AttachmentCommand::Run { target, command } => {
+            let options = AttachOptions { multi_conn: true, ..options_for(&target, config)? };
+            return run_attached(operator, &target.disk, options, &command).await;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn options_for(target: &AttachTarget, config: &Config) -> Result<AttachOptions> {
+    let host = target.host.as_ref().or(config.host.as_ref().map(|host| &host.name));
+    let host = host.context("this machine's configuration has no [host] section; say where with --host")?;
+    Ok(AttachOptions { host: host.clone(), force: target.force, ..AttachOptions::default() })
+}
+
+async fn attach(operator: &Operator, config: &Config, arguments: AttachArguments) -> Result<()> {
+    let AttachArguments { target, name, incoming, from, after, multi_conn, json } = arguments;
+    let mode = match after {
+        Some(after) => AttachMode::Resume { after },
+        None if incoming => AttachMode::Incoming { from },
+        None => AttachMode::Start,
+    };
+    let options = AttachOptions { name, mode, multi_conn, ..options_for(&target, config)? };
+    let attached = operator.attach(&target.disk, options).await?;
+    if !if json { print::json(&attached) } else { print::text(&attached.uri) } {
+        bail!("disk {} is attached as {}, but its URI can't be printed", target.disk, attached.token);
+    }
+    Ok(())
+}
+
+async fn run_attached(
+    operator: &Operator,
+    disk: &str,
+    options: AttachOptions,
+    command: &[OsString],
+) -> Result<ExitCode> {
+    let mut signals = catch_signals()?;
+    let mut attach = pin!(operator.attach(disk, options));
+    let (attached, status) = tokio::select! {
+        attached = &mut attach => {
+            let attached = attached?;
+            let status = supervise(command, &attached.uri, signals).await;
+            (Some(attached), status)
+        }
+        Some(signal) = signals.next() => {
+            (timeout(LAST_CHANCE, attach).await.ok().and_then(Result::ok), Ok(SIGNALLED + signal.as_raw()))
+        }
+    };
+    if let Some(token) = attached.map(|attached| attached.token) {
+        let detached = operator.detach(disk, token).await;
+        detached
+            .with_context(|| format!("the command has ended; finish with `blockpool disk detach {disk} {token}`"))?;
+    }
+    Ok(ExitCode::from(status? as u8))
+}
+
+/// From now on, none of them ends this process.
+fn catch_signals() -> Result<impl Stream<Item = Signal> + Unpin> {
+    let catch = |kind: Signal| {
+        let mut caught = signal(SignalKind::from_raw(kind.as_raw()))?;
+        anyhow::Ok(stream::poll_fn(move |context| caught.poll_recv(context).map(|it| it.map(|()| kind))))
+    };
+    // To catch a signal that the caller has had ignored, as nohup does, would let it end the command.
+    let ignored = procfs::process::Process::myself().and_then(|me| me.status()).map_or(0, |status| status.sigign);
+    let wanted = PASSED_ON.into_iter().filter(|kind| ignored >> (kind.as_raw() - 1) & 1 == 0);
+    Ok(stream::select_all(wanted.map(catch).collect::<Result<Vec<_>>>()?))
+}
+
+/// Gives the command's status, as a shell would.
+async fn supervise(command: &[OsString], uri: &str, mut signals: impl Stream<Item = Signal> + Unpin) -> Result<i32> {
+    let (program, arguments) = command.split_first().expect("the grammar requires one");
+    let child = Command::new(program).args(arguments.iter().map(|argument| with_uri(argument, uri))).spawn();
+    let mut child = child.with_context(|| format!("can't run {}", program.display()))?;
+    let pid = child.id().and_then(|id| Pid::from_raw(id.cast_signed())).expect("it has not been waited for");
+    loop {
+        tokio::select! {
+            status = child.wait() => {
+                let status = status?;
+                return Ok(status.code().unwrap_or(SIGNALLED + status.signal().unwrap_or(0)));
+            }
+            Some(signal) = signals.next() => kill_process(pid, signal).unwrap_or(()),
+        }
+    }
+}
+
+/// An argument need not be UTF-8.
+fn with_uri(argument: &OsStr, uri: &str) -> OsString {
+    let mut replaced = Vec::new();
+    for chunk in argument.as_bytes().utf8_chunks() {
+        replaced.extend(chunk.valid().replace("{}", uri).bytes());
+        replaced.extend(chunk.invalid());
+    }
+    OsString::from_vec(replaced)
+}
