@@ -3,7 +3,9 @@
 Times are seconds on one clock. `got` holds runs of values (content.py). The events that are judged:
 
     disk         a disk, its `setting`, and its first content, which is its *origin*. A linked clone's `volume` differs from that
-    request      one attempt by a guest. It has `done` and `error` if it was answered. A write keeps its `id` when it is sent again
+    attach       a run of `disk attach`. It has the `export` that it gave, or null if it failed
+    request      one attempt by a guest, through an `export`. It has `done` and `error` if it was answered.
+                 A write keeps its `id` when it is sent again. One with no `id` comes from a revoked writer, and no read may show it
     drain        a drain that succeeded
     look         what a volume held. Of its blocks, the array says that the `unlisted` are the origin's, and that those
                  `in_ring` are the volume's once they are applied
@@ -37,6 +39,7 @@ PROMISES = {
     "3": "3. The array never goes back",
     "4": "4. No write is acknowledged with too few peers",
     "5": "5. Losing clean cached data costs only speed",
+    "revoked": "An earlier attachment writes nothing after an attach",
     "errors": "No request fails",
     "recovers": "The cluster gets back to work",
     "daemons": "No daemon ends by itself",
@@ -157,7 +160,6 @@ def check(events):
         elif event["kind"] == "observation":
             verdict.judge(event["promise"], not event["held"] and f"at {event['at']}: {event['otherwise']}")
     requests = [event for event in events if event["kind"] == "request"]
-    _check_errors(verdict, requests)
     for window in (event for event in events if event["kind"] == "too-few"):
         _check_too_few_peers(verdict, window, requests)
     for end in (event["at"] for event in events if event["kind"] == "faults-over"):
@@ -167,6 +169,7 @@ def check(events):
             verdict.judge("direct", not any(since <= time <= until for time in times) and f"none from {since} to {until}")
     crashes = [event["at"] for event in events if event["kind"] == "array-crash"]
     for first, *later in by_disk.values():
+        _check_answers(verdict, later)
         start, since_reopen = first, []
         for event in later:
             since_reopen.append(event)
@@ -177,11 +180,23 @@ def check(events):
     return verdict
 
 
-def _check_errors(verdict, requests):
-    for request in requests:
-        # ESHUTDOWN is how an NBD server asks its client to reconnect.
+def _check_answers(verdict, events):
+    """A request may get EPERM once a later attach has begun. When one has succeeded, no further write may."""
+    in_force, revocable, revoked = [], {}, {}  # the exports, and the times for each
+    for attach in (event for event in events if event["kind"] == "attach"):
+        for export in in_force:
+            revocable.setdefault(export, attach["sent"])
+        if attach["export"]:
+            revoked.update(dict.fromkeys(in_force, attach["done"]))
+            in_force = [attach["export"]]
+    for request in (event for event in events if event["kind"] == "request"):
+        export = request.get("export")
+        if "value" in request and revoked.get(export, inf) < request["sent"]:
+            verdict.judge("revoked", request.get("error") == 0 and f"{request}")
         if "done" in request:
-            verdict.judge("errors", request["error"] not in (0, errno.ESHUTDOWN) and f"{request}")
+            # ESHUTDOWN is how an NBD server asks its client to reconnect.
+            allowed = [0, errno.ESHUTDOWN, *([errno.EPERM] if revocable.get(export, inf) < request["done"] else [])]
+            verdict.judge("errors", request["error"] not in allowed and f"{request}")
 
 
 def _check_too_few_peers(verdict, window, requests):

@@ -2,7 +2,8 @@
 
 A guest works in *rounds*. It sends a round's requests at once, and starts the next round when all are answered. The
 writes of a round don't overlap, so each sector's writes have one order. When its host fails, the guest sends what is
-unanswered again, through any host, as QEMU does when it reconnects.
+unanswered again, through any host, as QEMU does when it reconnects. It keeps its attachment for as long as it keeps its
+host, and gets a new one on any other.
 """
 
 import collections
@@ -12,7 +13,8 @@ import threading
 import time
 
 from content import BLOCK, IMAGE_VALUE, VALUES_PER_WRITE, ZEROS
-from nbd_client import Connection
+from lab import CommandFailed
+from nbd_client import Connection, ExportRefused
 
 SECTORS = 16384  # of every disk, and of the image
 HOT_SECTORS = 512
@@ -25,15 +27,16 @@ _serials = itertools.count(2)
 class Guest(threading.Thread):
     REST_SECONDS = 0.01  # between rounds, on average
 
-    def __init__(self, disk, hosts, absent_hosts, record, seed, read_only=False):
-        """`hosts` maps each host's name to its NBD address. The guest leaves a host as soon as it is in the set `absent_hosts`."""
+    def __init__(self, disk, lab, absent_hosts, record, seed, read_only=False):
+        """The guest leaves a host as soon as it is in the set `absent_hosts`."""
         super().__init__(daemon=True)
         self.disk, self.read_only = disk, read_only
         self.host = None
         self.rounds = 0  # finished, and with a write unless the guest is read-only
         self.move_chance = MOVE_CHANCE  # with 0, the guest keeps to its host even if that fails
-        self._hosts, self._absent_hosts = hosts, absent_hosts
+        self._lab, self._absent_hosts = lab, absent_hosts
         self._record, self._random = record, random.Random(f"{seed} {disk}")
+        self._export = None  # by which it may write on that host
         self._connection = None
         self._former = None  # the host that the guest last left in good order, and its connection there
         self._abandoned = collections.deque()  # left open, so that their writes can still land as ghosts
@@ -51,7 +54,7 @@ class Guest(threading.Thread):
         for connection in [self._connection, self._former and self._former[1], *self._abandoned]:
             if connection:
                 connection.close()
-        self._connection = self._former = None
+        self._export = self._connection = self._former = None
         self._abandoned.clear()
         self._busy.release()
         return True
@@ -70,11 +73,12 @@ class Guest(threading.Thread):
 
     def _play_round(self):
         if self.move_chance and self._former and self._random.random() < LOOK_BACK_CHANCE:
-            self._read_through_former_host()
+            self._look_back()
         if self._connection and self._random.random() < self.move_chance:
             if self._former:
                 self._former[1].close()
-            self._former, self._connection, self.host = (self.host, self._connection), None, None
+            self._former = self.host, self._connection
+            self.host = self._export = self._connection = None
         requests = unanswered = self._draw_round()
         while unanswered and not self._powered_off:
             unanswered = self._attempt(unanswered)
@@ -86,33 +90,47 @@ class Guest(threading.Thread):
         patience = self._random.choice([1, 3, 10])
         attempts = [dict(request) for request in requests]
         try:
-            self.host = self.host or self._random.choice(sorted(self._hosts.keys() - self._absent_hosts))
-            self._connection = self._connection or Connection(self._hosts[self.host], self.disk, min(patience, 3))
+            self.host = self.host or self._random.choice(sorted(self._lab.hosts.keys() - self._absent_hosts))
+            self._connection = self._connection or self._connect(patience)
             self._exchange(self.host, self._connection, attempts, patience)
-        except OSError:
+        except (OSError, CommandFailed) as failure:
             if self._connection:
                 self._abandon(self._connection)
             self._connection = None
             if self.host in self._absent_hosts or self.move_chance and self._random.random() < 0.7:
-                self.host = None
+                self.host = self._export = None
+            elif isinstance(failure, ExportRefused):
+                self._export = None
         unanswered = [request for request, attempt in zip(requests, attempts) if attempt.get("error") != 0]
         if unanswered:
             time.sleep(0.05)
         return unanswered
 
-    def _read_through_former_host(self):
+    def _connect(self, patience):
+        if not self._export:
+            self._export = self.disk if self.read_only else self._lab.attach(self.disk, self.host, patience, lambda: self._must_leave(self.host))
+        return Connection(self._lab.hosts[self.host], self._export, min(patience, 3))
+
+    def _must_leave(self, host):
+        return self._powered_off or host == self.host and host in self._absent_hosts
+
+    def _look_back(self):
+        """Reads through the former host. Once it has a new attachment it also writes there, which nobody may ever see."""
+        requests = [{"op": "read", "sector": 0, "count": HOT_SECTORS}]
+        if self._export and not self.read_only:
+            requests.append({"op": "write", "sector": 0, "count": BLOCK, "value": next(_serials) * VALUES_PER_WRITE})
         try:
-            self._exchange(*self._former, [{"op": "read", "sector": 0, "count": HOT_SECTORS}], 2)
+            self._exchange(*self._former, requests, 2)
         except OSError:
             self._former[1].close()
             self._former = None
 
     def _exchange(self, host, connection, requests, patience):
         try:
-            connection.exchange(requests, patience, lambda: self._powered_off or host == self.host and host in self._absent_hosts)
+            connection.exchange(requests, patience, lambda: self._must_leave(host))
         finally:
             for request in requests:
-                self._record.add("request", disk=self.disk, host=host, **request)
+                self._record.add("request", disk=self.disk, host=host, export=connection.export, **request)
 
     def _abandon(self, connection):
         self._abandoned.append(connection)

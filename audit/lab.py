@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 from block_map import read_block_map
 from content import SECTOR, decode, from_runs
 from nbd_client import Connection, read_once
+from record import now
 
 ETCD, ARRAY = "etcd-0", "array"
 COMMAND_SECONDS = 90
@@ -51,6 +52,20 @@ class Lab:
 
     def disks(self):
         return json.loads(self.operate("disk", "list", "--json"))
+
+    def attach(self, disk, host, timeout, give_up):
+        """Takes the disk from whoever has it, as a manager does that starts a VM. Returns the export to write to."""
+        sent, export = now(), None
+        try:
+            export = json.loads(self._run("blockpool", ["disk", "attach", disk, "--host", host, "--force", "--json"], timeout, give_up))["export"]
+        finally:
+            self._record.add("attach", disk=disk, export=export, sent=sent, done=now())
+        return export
+
+    def detach_all(self, disk):
+        """For a disk whose guest is off. An attach that has failed may have left a token that it never printed."""
+        for attachment in next(row for row in self.disks() if row["name"] == disk)["attachments"]:
+            self.operate("disk", "detach", disk, attachment["token"])
 
     def is_running(self, node):
         """Looks at the process's network namespace too, since a pid may have been used again."""
@@ -136,20 +151,27 @@ class Lab:
             lines = connection.getresponse().read().decode().splitlines()
         return entry["pid"], sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
 
-    def _run(self, program, arguments, timeout):
+    def _run(self, program, arguments, timeout, give_up=lambda: False):
         words = [str(argument) for argument in arguments]
         line = " ".join([program, *words])
         environment = {**os.environ, "BLOCKPOOL_CONFIG": str(self.folder / "blockpool.toml")}
-        try:
-            result = subprocess.run([self._programs / program, *words], env=environment, timeout=timeout, text=True, capture_output=True)
-        except subprocess.TimeoutExpired:
+        began, output = now(), None
+        with subprocess.Popen([self._programs / program, *words], env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            try:
+                while not output and not give_up() and now() < began + timeout:
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        output = process.communicate(timeout=0.1)
+            finally:
+                process.kill()
+        if not output:
             self._record.add("command", line=line, status=None)
-            raise CommandFailed(f"`{line}` didn't return in {timeout} s") from None
-        if "--json" not in words:
-            self._record.add("command", line=line, status=result.returncode, output=result.stdout + result.stderr)
-        if result.returncode != 0:
-            raise CommandFailed(f"`{line}` failed: {result.stderr.strip()}")
-        return result.stdout
+            raise CommandFailed(f"`{line}` didn't return in {now() - began:.0f} s")
+        printed, errors = output
+        if "--json" not in words or process.returncode != 0:
+            self._record.add("command", line=line, status=process.returncode, output=printed + errors)
+        if process.returncode != 0:
+            raise CommandFailed(f"`{line}` failed: {errors.strip()}")
+        return printed
 
     def _manifest(self):
         return json.loads((self.folder / "lab.json").read_text())

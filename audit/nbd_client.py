@@ -1,7 +1,5 @@
 """A small NBD client with simple replies. It raises OSError if the server hangs up, refuses or takes too long."""
 
-import contextlib
-import os
 import select
 import socket
 import struct
@@ -19,17 +17,18 @@ REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
 REPLY = struct.Struct(">IIQ")
 
 
+class ExportRefused(OSError):
+    pass
+
+
 class Connection:
     def __init__(self, uri, export, timeout):
         """`uri` is one of lab.json's, of a host or of the stand-in array."""
+        self.export = export
         parts = urlsplit(uri)
         is_local = parts.scheme == "nbd+unix"
         self._socket = socket.socket(socket.AF_UNIX if is_local else socket.AF_INET)
         self._socket.settimeout(timeout)
-        if is_local:
-            # This process plays many VMs, and the host must take each for a new one.
-            with contextlib.suppress(OSError):
-                os.remove(f"{parse_qs(parts.query)['socket'][0]}.clients/{os.getpid()}/{export}")
         try:
             self._socket.connect(parse_qs(parts.query)["socket"][0] if is_local else (parts.hostname, parts.port))
             self._negotiate(export.encode())
@@ -76,7 +75,7 @@ class Connection:
             if reply == REPLY_ACK:
                 return
             if reply != REPLY_INFO:
-                raise ConnectionRefusedError(message.decode(errors="replace"))
+                raise ExportRefused(message.decode(errors="replace"))
             if message.startswith(INFO_EXPORT):
                 self.size = int.from_bytes(message[2:10], "big")
 

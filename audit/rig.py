@@ -81,7 +81,7 @@ class Rig:
                 self.look(stream.disk)
                 self._streams.remove(stream)
                 self._guests.remove(stream)
-            self.repeat_until_done("disk", "delete", stream.disk)
+            self._remove(stream.disk, "delete")
 
     def release_a_stream(self):
         """Its volume alone must then be the disk."""
@@ -90,7 +90,7 @@ class Rig:
         with self.watching:
             self._streams.remove(stream)
             self._guests.remove(stream)
-        self.repeat_until_done("disk", "release", stream.disk)
+        self._remove(stream.disk, "release")
         sent, got = now(), to_runs(self.lab.read_volume(stream.disk, 0, SECTORS, 30))
         self.record.add("probe", promise="released", disk=stream.disk, sent=sent, got=got, done=now())
         self.renew_streams()
@@ -259,7 +259,7 @@ class Rig:
         volume = [[ZEROS if is_linked else first_value, SECTORS]]
         self.record.add("disk", disk=disk, setting=setting, got=[[first_value, SECTORS]], volume=volume)
         kind = Stream if setting == "stream" else Guest
-        guest = kind(disk, self.lab.hosts, self.absent_hosts, self.record, self._seed, setting == "read-only")
+        guest = kind(disk, self.lab, self.absent_hosts, self.record, self._seed, setting == "read-only")
         self._guests.append(guest)
         guest.start()
         return guest
@@ -267,6 +267,13 @@ class Rig:
     def _shut_down(self, guest):
         if not guest.shut_down(RECOVERY_SECONDS):
             raise Stuck(f"the guest of {guest.disk} got no answer")
+
+    def _remove(self, disk, verb):
+        def attempt():
+            self.lab.detach_all(disk)
+            self.lab.operate("disk", verb, disk)
+
+        self.wait_for(f"`disk {verb} {disk}`", attempt)
 
     def _drain_at_times(self):
         # The other disks are left alone, or drains would hide what the timer and durable flush achieve.

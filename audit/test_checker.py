@@ -32,6 +32,10 @@ def probe(values, promise):
     return {"kind": "probe", "promise": promise, "got": values and to_runs(values), "sent": 20, "done": 21}
 
 
+def attach(export, sent):
+    return {"kind": "attach", "export": export, "sent": sent, "done": sent + 1}
+
+
 def drain(sent, done):
     return {"kind": "drain", "sent": sent, "done": done}
 
@@ -54,6 +58,22 @@ LINKED_CLONE = {"got": [[100, 2]], "volume": [[0, 2]]}
 def broken(*events, setting=None, writes=WRITES, others=(), **fields):
     disk = {"kind": "disk", "setting": setting, "got": [[0, 2]], **fields}
     return sorted(check([*({"at": 0, "disk": "d", **event} for event in [disk, *writes, *events]), *others]).violations)
+
+
+class Attachments(unittest.TestCase):
+    def ghost(self, sent, error):
+        return {**flush(sent), "op": "write", "sector": 0, "count": 1, "value": 40, "export": "d@1", "error": error}
+
+    def test_a_revoked_writer_is_refused_and_never_seen(self):
+        attaches = attach("d@1", 0), attach("d@2", 7)
+        self.assertEqual(broken(*attaches, self.ghost(9, errno.EPERM), read([30, 20], 10)), [])
+        self.assertEqual(broken(*attaches, self.ghost(9, errno.EPERM), read([40, 20], 10)), ["2"])
+        self.assertEqual(broken(*attaches, self.ghost(9, 0)), ["revoked"])
+
+    def test_nobody_is_refused_before_a_later_attach_has_begun(self):
+        attaches = attach("d@1", 0), attach(None, 7)
+        self.assertEqual(broken(*attaches, self.ghost(7.5, errno.EPERM)), [])
+        self.assertEqual(broken(*attaches, self.ghost(6.5, errno.EPERM)), ["errors"])
 
 
 class Reads(unittest.TestCase):
