@@ -45,7 +45,7 @@ async fn measure(what: &str, uris: Vec<String>) -> Result<()> {
 async fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let lab = Lab::up(&dir.path().join("lab"), &LabSpec::default())?;
-    let (hosts, array) = (lab.hosts(), lab.array().context("the lab has no array")?);
+    let array = lab.array().context("the lab has no array")?;
     for guests in [1, 32] {
         let names: Vec<String> = (0..guests).map(|index| format!("vm-{guests}-{index}")).collect();
         let on_each = |verb: &str, arguments: &[&str]| {
@@ -54,8 +54,10 @@ async fn main() -> Result<()> {
         on_each("create", &["--size", &(DISK_BLOCKS * 4096).to_string()])?;
         for switch in ["on", "off"] {
             on_each("durable-flush", &[switch])?;
-            let uris = names.iter().zip(hosts.iter().cycle()).map(|(name, host)| host.nbd.replace("{disk}", name));
-            measure(&format!("durable flush {switch}"), uris.collect()).await?;
+            let attach = |(index, name): (usize, &String)| lab.attach(name, index % lab.spec().hosts, &[]);
+            let attached = names.iter().enumerate().map(attach).collect::<Result<Vec<_>>>()?;
+            measure(&format!("durable flush {switch}"), attached.iter().map(|it| it.uri.clone()).collect()).await?;
+            names.iter().zip(attached).try_for_each(|(name, attached)| lab.detach(name, attached.token))?;
         }
         on_each("release", &[])?;
         measure("bare array", names.iter().map(|name| array.nbd.replace("{disk}", name)).collect()).await?;

@@ -5,7 +5,6 @@ pub mod array;
 pub mod cluster;
 pub mod desktops;
 pub mod fleet;
-pub mod fresh_vm;
 mod json_file;
 pub mod results;
 pub mod scenario;

@@ -17,7 +17,7 @@ fn passes(arguments: &str) -> Value {
     assert_eq!(report["passed"], true);
     if report["scenario"] == "torture" {
         assert_checked(&report, &["power_cut_leaves_a_past_state", "power_cut_keeps_what_was_flushed"]);
-        assert_checked(&report, &["power_cut_costs_seconds"]);
+        assert_checked(&report, &["power_cut_costs_seconds", "only_revoked_are_refused"]);
         assert_direct_writes_throughout(&report);
         if report["backend"] != "StandIn" {
             assert_served_without_fences(&report);

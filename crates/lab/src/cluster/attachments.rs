@@ -2,24 +2,8 @@
 
 use super::{Lab, Node};
 use anyhow::{Context, Result};
+use blockpool::commands::Attached;
 use blockpool_block::Token;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer};
-
-/// What `blockpool disk attach --json` prints.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Attached {
-    pub uri: String,
-    #[serde(deserialize_with = "token_from_text")]
-    pub token: Token,
-    /// `DISK@TOKEN`.
-    pub export: String,
-    pub host: String,
-}
-
-fn token_from_text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Token, D::Error> {
-    String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
-}
 
 impl Lab {
     /// Attaches `disk` to a host. `arguments` are further options of `disk attach`, such as `--force`.

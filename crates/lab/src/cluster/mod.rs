@@ -9,6 +9,7 @@ mod configure;
 mod faults;
 mod layout;
 mod lifecycle;
+mod manager;
 mod manifest;
 mod metrics;
 mod mounts;
@@ -19,8 +20,9 @@ mod ports;
 mod process;
 mod spec;
 
-pub use attachments::Attached;
+pub use blockpool::commands::Attached;
 pub use boots::move_writers_to_earlier_boot;
+pub use manager::{Arrival, Manager, export_name};
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};
 pub use mounts::OPERATORS_MOUNT;

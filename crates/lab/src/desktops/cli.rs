@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail};
 
+use super::attacher::Attacher;
 use super::desktop::Desktop;
 use super::generator::Generator;
 use super::ledger_copy::LedgerCopy;
@@ -25,6 +26,9 @@ pub struct Desktops {
     /// A host whose desktops to run, as NUMBER=SOCKET or NUMBER=ADDRESS:PORT; may be repeated
     #[arg(long = "host", required = true, value_parser = parse_host)]
     hosts: Vec<(usize, Endpoint)>,
+    /// The folder of the lab in which to attach their disks. Without it, they open them by their plain names
+    #[arg(long)]
+    lab: Option<PathBuf>,
     /// How many processes those desktops are dealt to
     #[arg(long, default_value_t = 1)]
     shares: usize,
@@ -51,9 +55,10 @@ impl Desktops {
         let plan: Plan = json_file::read(&self.plan)?;
         std::fs::create_dir_all(&self.ledgers)?;
         let desktops = self.prepare(&plan)?;
+        let attacher = Attacher::new(self.lab.as_deref())?;
         let progress = |ready: usize| writeln!(std::io::stdout(), "{ready}");
         progress(0)?;
-        let generator = Generator::new(desktops, self.hosts.clone(), plan.outages, self.start()?)?;
+        let generator = Generator::new(desktops, attacher, self.hosts.clone(), plan.outages, self.start()?)?;
         let (desktops, outcome) = generator.run(progress)?;
         for desktop in desktops {
             desktop.ledger.save(&Ledger::path(&self.ledgers, desktop.outcome.desktop))?;

@@ -5,14 +5,19 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
+use blockpool_block::Token;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
+use super::attacher::Attacher;
 use super::connection::{Connection, Endpoint};
 use super::desktop::Desktop;
 use super::{Outage, Outcome, disk_name};
+use crate::cluster::{Arrival, export_name};
 
+/// The keys of events that are not a seat's.
 const TIMER: u64 = u64::MAX;
+const ATTACHER: u64 = u64::MAX - 1;
 /// A gap shorter than this is spent polling, since going to sleep would take longer.
 const SPIN: Duration = Duration::from_micros(15);
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -29,11 +34,21 @@ enum Alarm {
     Progress,
 }
 
+enum Plug {
+    Off,
+    Attaching { since: Duration },
+    Open(Connection),
+}
+
 /// A desktop, and how it is plugged in.
 struct Seat {
     desktop: Desktop,
     host: usize,
-    connection: Option<Connection>,
+    plug: Plug,
+    /// How its next start attaches.
+    arrival: Arrival,
+    /// Of its latest start.
+    token: Option<Token>,
     alarm: Option<Duration>,
     awaits_room: bool,
     ready: bool,
@@ -42,6 +57,7 @@ struct Seat {
 
 pub struct Generator {
     seats: Vec<Seat>,
+    attacher: Attacher,
     /// The hosts that this process can reach, by number.
     endpoints: Vec<(usize, Endpoint)>,
     outages: Vec<Outage>,
@@ -57,6 +73,7 @@ pub struct Generator {
 impl Generator {
     pub fn new(
         desktops: Vec<Desktop>,
+        attacher: Attacher,
         endpoints: Vec<(usize, Endpoint)>,
         outages: Vec<Outage>,
         start: Instant,
@@ -64,38 +81,60 @@ impl Generator {
         let poll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         epoll::add(&poll, &timer, EventData::new_u64(TIMER), EventFlags::IN | EventFlags::ET)?;
+        epoll::add(&poll, attacher.bell(), EventData::new_u64(ATTACHER), EventFlags::IN)?;
         let seat = |desktop: Desktop| {
             let (host, alarm) = (desktop.outcome.host, Some(desktop.outcome.power_on));
-            Seat { desktop, host, connection: None, alarm, awaits_room: false, ready: false, errors: 0 }
+            let (plug, arrival) = (Plug::Off, Arrival::Start);
+            Seat { desktop, host, plug, arrival, token: None, alarm, awaits_room: false, ready: false, errors: 0 }
         };
         let seats: Vec<Seat> = desktops.into_iter().map(seat).collect();
         let power_ons = seats.iter().enumerate().map(|(i, seat)| (seat.desktop.outcome.power_on, Alarm::Desktop(i)));
         let failures = outages.iter().enumerate().map(|(i, outage)| (outage.from + OUTAGE_NOTICED, Alarm::Outage(i)));
         let alarms = power_ons.chain(failures).chain([(Duration::ZERO, Alarm::Progress)]).collect();
         let outcome = Outcome::default();
-        Ok(Generator { seats, endpoints, outages, start, alarms, poll, timer, timer_set_for: None, ready: 0, outcome })
+        Ok(Generator {
+            seats,
+            attacher,
+            endpoints,
+            outages,
+            start,
+            alarms,
+            poll,
+            timer,
+            timer_set_for: None,
+            ready: 0,
+            outcome,
+        })
     }
 
-    /// Runs until every desktop is ready, now and then telling `progress` how many are.
-    pub fn run(mut self, mut progress: impl FnMut(usize) -> io::Result<()>) -> io::Result<(Vec<Desktop>, Outcome)> {
+    /// Runs until every desktop is ready, now and then telling `progress` how many are. Then stops them all.
+    pub fn run(mut self, mut progress: impl FnMut(usize) -> io::Result<()>) -> anyhow::Result<(Vec<Desktop>, Outcome)> {
         std::thread::sleep(self.start.saturating_duration_since(Instant::now()));
         let last_outage = self.outages.iter().map(|outage| outage.from + 2 * OUTAGE_NOTICED).max().unwrap_or_default();
         let (mut events, mut arrivals) = (Vec::with_capacity(256), Vec::new());
         while self.ready < self.seats.len() || self.now() < last_outage {
             self.wait(&mut events)?;
+            let has_attached = events.iter().any(|event| event.data.u64() == ATTACHER);
             // Every answer is taken and timed before any is checked, so that checking isn't counted as waiting.
-            for seat in events.drain(..).map(|event| event.data.u64()).filter(|key| *key != TIMER) {
-                let received = self.seats[seat as usize].connection.as_mut().map_or(Ok(()), Connection::receive);
+            for seat in events.drain(..).map(|event| event.data.u64()).filter(|key| *key < ATTACHER) {
+                let Plug::Open(connection) = &mut self.seats[seat as usize].plug else { continue };
+                let received = connection.receive();
                 arrivals.push((seat as usize, received, self.now()));
             }
             for (seat, received, at) in arrivals.drain(..) {
                 received.and_then(|()| self.serve(seat, Some(at))).or_else(|error| self.fail(seat, &error))?;
             }
+            for (seat, token) in if has_attached { self.attacher.answers() } else { Vec::new() } {
+                token.and_then(|token| self.connect(seat, token)).or_else(|error| self.fail(seat, &error))?;
+            }
             self.ring_alarms(&mut progress)?;
         }
         progress(self.ready)?;
         self.outcome.desktops = self.seats.iter().map(|seat| seat.desktop.outcome.clone()).collect();
-        Ok((self.seats.into_iter().map(|seat| seat.desktop).collect(), self.outcome))
+        let tokens = self.seats.iter().filter_map(|seat| Some((seat.desktop.outcome.desktop, seat.token?))).collect();
+        let desktops = self.seats.into_iter().map(|seat| seat.desktop).collect();
+        self.attacher.detach(tokens)?;
+        Ok((desktops, self.outcome))
     }
 
     fn now(&self) -> Duration {
@@ -138,10 +177,10 @@ impl Generator {
         Ok(())
     }
 
-    /// Lets a desktop do all that it can: connect, take the answers that `arrived`, and send what is due.
+    /// Lets a desktop do all that it can: power on, take the answers that `arrived`, and send what is due.
     fn serve(&mut self, index: usize, arrived: Option<Duration>) -> io::Result<()> {
         let seat = &mut self.seats[index];
-        let Some(connection) = &mut seat.connection else { return self.connect(index) };
+        let Plug::Open(connection) = &mut seat.plug else { return self.power_on(index) };
         if let Some(at) = arrived {
             seat.desktop.handle_replies(connection, at, &mut self.outcome)?;
         }
@@ -162,21 +201,36 @@ impl Generator {
         Ok(())
     }
 
-    fn connect(&mut self, index: usize) -> io::Result<()> {
+    fn power_on(&mut self, index: usize) -> io::Result<()> {
         let now = self.now();
         let up = |host: usize| !self.outages.iter().any(|outage| outage.covers(host, now));
         let choices: Vec<&(usize, Endpoint)> = self.endpoints.iter().filter(|(host, _)| up(*host)).collect();
         let seat = &mut self.seats[index];
         let number = seat.desktop.outcome.desktop;
         let elsewhere = choices.get(blockpool_block::mix(number.into()) as usize % choices.len().max(1));
-        let Some((host, endpoint)) = choices.iter().find(|(host, _)| *host == seat.host).or(elsewhere) else {
+        let Some((host, _)) = choices.iter().find(|(host, _)| *host == seat.host).or(elsewhere) else {
             self.set_alarm(index, Some(now + RECONNECT_DELAY));
             return Ok(());
         };
         seat.host = *host;
-        let connection = Connection::open(endpoint, disk_name(number))?;
+        if !self.attacher.is_needed() {
+            return self.connect(index, None);
+        }
+        seat.plug = Plug::Attaching { since: now };
+        self.attacher.begin(index, number, seat.host, std::mem::replace(&mut seat.arrival, Arrival::Restart));
+        Ok(())
+    }
+
+    fn connect(&mut self, index: usize, token: Option<Token>) -> io::Result<()> {
+        let (now, seat) = (self.now(), &mut self.seats[index]);
+        if let Plug::Attaching { since } = seat.plug {
+            self.outcome.attaches.record(now - since);
+        }
+        seat.token = token;
+        let (_, endpoint) = self.endpoints.iter().find(|(host, _)| *host == seat.host).expect("its host was a choice");
+        let connection = Connection::open(endpoint, export_name(&disk_name(seat.desktop.outcome.desktop), token))?;
         epoll::add(&self.poll, connection.socket(), EventData::new_u64(index as u64), EventFlags::IN)?;
-        seat.connection = Some(connection);
+        seat.plug = Plug::Open(connection);
         Ok(())
     }
 
@@ -199,7 +253,7 @@ impl Generator {
 
     fn evacuate(&mut self, outage: Outage) {
         for index in 0..self.seats.len() {
-            if self.seats[index].host == outage.host && self.seats[index].connection.is_some() {
+            if self.seats[index].host == outage.host && !matches!(self.seats[index].plug, Plug::Off) {
                 self.restart(index, outage.from, self.now());
             }
         }
@@ -208,7 +262,8 @@ impl Generator {
     fn restart(&mut self, index: usize, lost_at: Duration, boot_at: Duration) {
         let seat = &mut self.seats[index];
         self.ready -= usize::from(seat.ready);
-        (seat.connection, seat.awaits_room, seat.ready) = (None, false, false);
+        self.attacher.cancel(index);
+        (seat.plug, seat.awaits_room, seat.ready) = (Plug::Off, false, false);
         seat.desktop.restart(lost_at);
         self.set_alarm(index, Some(boot_at));
     }

@@ -3,6 +3,7 @@
 //! A [`Plan`] says which desktop does what, where and when. Each generator process plays its share of a plan and
 //! leaves an [`Outcome`], and a [`Ledger`] of what each disk must now hold.
 
+mod attacher;
 pub mod cli;
 mod connection;
 mod desktop;

@@ -17,6 +17,8 @@ pub struct Outcome {
     latencies: BTreeMap<Group, BTreeMap<Kind, Latencies>>,
     /// How long after they were due requests were sent, when nothing held them back: the generator's own error.
     pub lateness: Latencies,
+    /// How long each attach took, which is part of its desktop's wait.
+    pub attaches: Latencies,
     pub seconds: Vec<Second>,
     pub wrong_reads: u64,
     /// Failed requests and lost connections, except those of a host in a planned outage.
@@ -31,7 +33,7 @@ pub struct DesktopOutcome {
     pub group: Group,
     pub power_on: Duration,
     pub ready: Duration,
-    /// The time spent opening the disk or with I/O outstanding. After a restart, that of the last boot.
+    /// The time spent attaching and opening the disk, or with I/O outstanding. After a restart, that of the last boot.
     pub wait: Duration,
     /// The longest that one request, or the opening, took.
     pub longest_stall: Duration,
@@ -89,6 +91,7 @@ impl Outcome {
             kinds.iter().for_each(|(kind, latencies)| self.latencies_mut(group, *kind).merge(latencies));
         }
         self.lateness.merge(&other.lateness);
+        self.attaches.merge(&other.attaches);
         other.seconds.iter().enumerate().for_each(|(i, second)| self.second_mut(i).add(second));
         self.wrong_reads += other.wrong_reads;
         self.errors += other.errors;
@@ -127,6 +130,10 @@ impl Outcome {
 pub struct Latencies(Histogram<u64>);
 
 impl Latencies {
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     pub fn quantile(&self, quantile: f64) -> Duration {
         Duration::from_nanos(self.0.value_at_quantile(quantile))
     }

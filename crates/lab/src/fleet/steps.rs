@@ -13,7 +13,7 @@ use super::{Play, ledger_copies};
 use crate::cluster::{Lab, Node};
 use crate::desktops::{Assignment, Outcome, Plan};
 use crate::json_file;
-use crate::scenario::generators::{Generators, endpoint, ledgers};
+use crate::scenario::generators::{Generators, ledgers};
 use crate::scenario::progress::progress_bar;
 use crate::scenario::start::ArrayReads;
 use crate::scenario::volumes::Volumes;
@@ -69,12 +69,15 @@ impl Machine {
 
     fn prepare_generators(&self, play: &Play, desktops: &[Assignment]) -> Result<(Generators, usize)> {
         let hosts = (0..self.description.setup.scale.hosts).filter(|host| self.lab.is_here(Node::Host(*host)));
-        let hosts = hosts.map(|host| Ok((host, endpoint(&self.lab, host)?))).collect::<Result<Vec<_>>>()?;
-        let is_here = |desktop: &&Assignment| hosts.iter().any(|(host, _)| *host == desktop.host);
+        let hosts: Vec<usize> = hosts.collect();
+        let is_here = |desktop: &&Assignment| hosts.contains(&desktop.host);
         let desktops: Vec<Assignment> = desktops.iter().filter(is_here).cloned().collect();
         let plan = Plan { seed: self.description.setup.seed, desktops, outages: play.outages.clone() };
         let ledger_copy = self.ledger_copy_address().filter(|_| !play.earlier);
-        Ok((Generators::prepare(&plan, &hosts, play.generators.max(1), &self.work, ledger_copy)?, plan.desktops.len()))
+        Ok((
+            Generators::prepare(&plan, &self.lab, &hosts, play.generators.max(1), &self.work, ledger_copy)?,
+            plan.desktops.len(),
+        ))
     }
 
     /// Starts new hosts at `at`. Their desktops can't wait for an agreed time, so each machine takes the moment at

@@ -32,6 +32,7 @@ pub fn common(seen: &Observation, scale: &Scale) -> Findings {
     let peak_mib = all.peak(Measure::DirtyBytes) / MIB;
     findings
         .with("dirty", json!({ "peak_mib": peak_mib, "logged_s": logged_s, "drain_s": drain_s }))
+        .with("attach_us", if outcome.attaches.count() > 0 { latency_us(&outcome.attaches) } else { Value::Null })
         .with("served_mib", served(&all))
         .with("read_ahead", read_ahead(&all))
         .with("hosts", hosts(seen, &all, scale))
@@ -92,6 +93,7 @@ fn desktops(outcome: &Outcome) -> Value {
     let total = outcome.total();
     json!({
         "count": outcome.desktops.len(),
+        "attaches": outcome.attaches.count(),
         "last_ready_s": outcome.last_ready().as_secs_f64(),
         "reads": total.reads,
         "read_mib": total.read_bytes as f64 / MIB,

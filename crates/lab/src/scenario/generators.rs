@@ -25,13 +25,15 @@ impl Generators {
     /// Starts the processes, and returns when they need only to be told the start. `dir` is for their files.
     pub fn prepare(
         plan: &Plan,
-        hosts: &[(usize, Endpoint)],
+        lab: &Lab,
+        hosts: &[usize],
         count: usize,
         dir: &Path,
         ledger_copy: Option<SocketAddr>,
     ) -> Result<Generators> {
         let plan_path = dir.join("plan.json");
         json_file::write(&plan_path, plan)?;
+        let hosts = hosts.iter().map(|&host| Ok((host, endpoint(lab, host)?))).collect::<Result<Vec<_>>>()?;
         let shares = count.min(plan.desktops.len());
         let spawn = |share| {
             let out = dir.join(format!("outcome-{share}.json"));
@@ -39,6 +41,7 @@ impl Generators {
             command.arg("desktops").args([format!("--shares={shares}"), format!("--share={share}")]);
             command.args(hosts.iter().map(|(host, endpoint)| format!("--host={host}={endpoint}")));
             command.args(ledger_copy.map(|address| format!("--ledger-copy={address}")));
+            command.arg("--lab").arg(lab.dir());
             command.arg("--plan").arg(&plan_path).arg("--ledgers").arg(ledgers(dir)).arg("--out").arg(&out);
             let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
             let progress = BufReader::new(process.stdout.take().expect("it is piped"));
@@ -76,7 +79,7 @@ impl Generators {
 }
 
 /// Where a host's desktops connect to: the host or, in a lab without hosts, the array.
-pub fn endpoint(lab: &Lab, host: usize) -> Result<Endpoint> {
+fn endpoint(lab: &Lab, host: usize) -> Result<Endpoint> {
     if lab.spec().hosts == 0 {
         return Ok(Endpoint::Tcp(lab.array().context("the lab has no array")?.address));
     }

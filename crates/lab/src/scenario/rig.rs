@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::generators::{Generators, endpoint, ledgers};
+use super::generators::{Generators, ledgers};
 use super::progress::{progress_bar, spinner};
 use super::report::Findings;
 use super::start::ArrayReads;
@@ -172,9 +172,8 @@ impl Rig<'_> {
 
     /// The slow part of playing a plan.
     pub fn prepare(&self, plan: &Plan) -> Result<Generators> {
-        let endpoints = (0..self.scale().hosts).map(|host| Ok((host, endpoint(self.lab, host)?)));
-        let endpoints = endpoints.collect::<Result<Vec<_>>>()?;
-        Generators::prepare(plan, &endpoints, self.setup.generators, self.work.path(), None)
+        let hosts: Vec<usize> = (0..self.scale().hosts).collect();
+        Generators::prepare(plan, self.lab, &hosts, self.setup.generators, self.work.path(), None)
     }
 
     pub fn play_prepared<T: Send>(

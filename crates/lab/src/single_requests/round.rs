@@ -37,23 +37,29 @@ impl Round<'_> {
         let lab = self.lab("reads", 1)?;
         lab.run(&["image", "import", "image", &self.dir.join("image").to_string_lossy()])?;
         lab.run(&["disk", "clone", "vm-0", "vm-1", "vm-2", "--from", "image"])?;
-        self.check_clone(&lab, 0)?;
+        let disks = (0..3).map(|host| attach(&lab, host, &format!("vm-{host}"))).collect::<Result<Vec<_>>>()?;
+        self.check_clone(&disks[0])?;
 
         let job = Job { span_bytes: SPAN_BYTES, ..self.job(false) };
         // The first run makes the local copies.
-        Job { deep: true, ..job }.run(&uri(&lab, 0, "vm-0"), &[])?;
-        let (ours, rival) = self.read_from("local", &lab, 0, job)?;
+        Job { deep: true, ..job }.run(&disks[0], &[])?;
+        let (ours, rival) = self.read_from("local", &lab, 0, &disks[0], job)?;
         self.latency("local hit", ours, rival);
-        let (ours, rival) = self.read_from("local", &lab, 0, Job { deep: true, ..job })?;
+        let (ours, rival) = self.read_from("local", &lab, 0, &disks[0], Job { deep: true, ..job })?;
         self.throughput("local hit", ours, rival, Target::AtLeast(1.0), Target::AtMost(0.5));
 
         // Each block is read once, and few enough of them that reading ahead can't make them local.
         let job = Job { span_bytes: IMAGE_BYTES, until: Until::Requests(8000), ..job };
-        let (ours, rival) = self.read_from("remote", &lab, 1, job)?;
+        let (ours, rival) = self.read_from("remote", &lab, 1, &disks[1], job)?;
         self.latency("remote hit", ours, rival);
         let one_block = ours.p50_micros;
-        let (ours, _) =
-            self.read_from("remote", &lab, 2, Job { request_bytes: 128 << 10, until: Until::Requests(300), ..job })?;
+        let (ours, _) = self.read_from(
+            "remote",
+            &lab,
+            2,
+            &disks[2],
+            Job { request_bytes: 128 << 10, until: Until::Requests(300), ..job },
+        )?;
         self.add(
             "remote 128 KiB p50 against a round trip, µs",
             ours.p50_micros,
@@ -61,13 +67,13 @@ impl Round<'_> {
             Target::AtMost(3.0),
         );
         self.add("remote 128 KiB p50 against a remote hit, µs", ours.p50_micros, one_block, Target::None);
-        (0..3).try_for_each(|host| self.check_clone(&lab, host))
+        disks.iter().try_for_each(|disk| self.check_clone(disk))
     }
 
     pub fn writes(&mut self, replicas: usize) -> Result<()> {
         let lab = self.lab(&format!("writes-{replicas}"), replicas)?;
         lab.run(&["disk", "create", "vm", "--size", &SPAN_BYTES.to_string()])?;
-        let (name, disk, job) = (format!("write N={replicas}"), uri(&lab, 0, "vm"), self.job(true));
+        let (name, disk, job) = (format!("write N={replicas}"), attach(&lab, 0, "vm")?, self.job(true));
         let (rival, ours) = (self.nbdkit.run(job)?, job.run(&disk, &pids(&lab))?);
         self.latency(&name, ours, rival);
         let job = Job { deep: true, ..job };
@@ -104,18 +110,18 @@ impl Round<'_> {
     }
 
     /// Fails unless most blocks came from `source`, or the median would be of something else.
-    fn read_from(&self, source: &str, lab: &Lab, host: usize, job: Job) -> Result<(Timing, Timing)> {
+    fn read_from(&self, source: &str, lab: &Lab, host: usize, uri: &str, job: Job) -> Result<(Timing, Timing)> {
         let (rival, name) = (self.nbdkit.run(job)?, "blockpool_read_bytes_total");
         let before = lab.metrics(Node::Host(host))?;
-        let ours = job.run(&uri(lab, host, &format!("vm-{host}")), &pids(lab))?;
+        let ours = job.run(uri, &pids(lab))?;
         let (after, label) = (lab.metrics(Node::Host(host))?, format!("source=\"{source}\""));
         let share = (after.get(name, &label) - before.get(name, &label)) / (after.sum(name) - before.sum(name));
         ensure!(share > 0.6, "only {:.0}% of the reads were {source}", share * 100.0);
         Ok((ours, rival))
     }
 
-    fn check_clone(&self, lab: &Lab, host: usize) -> Result<()> {
-        ensure!(read_whole(&uri(lab, host, &format!("vm-{host}")))? == self.content, "host {host} gave wrong bytes");
+    fn check_clone(&self, uri: &str) -> Result<()> {
+        ensure!(read_whole(uri)? == self.content, "{uri} gave wrong bytes");
         Ok(())
     }
 
@@ -135,8 +141,9 @@ impl Round<'_> {
     }
 }
 
-fn uri(lab: &Lab, host: usize, disk: &str) -> String {
-    lab.host(host).nbd.replace("{disk}", disk)
+/// Gives the URI. fio and nbdcopy open several connections at once.
+fn attach(lab: &Lab, host: usize, disk: &str) -> Result<String> {
+    Ok(lab.attach(disk, host, &["--multi-conn"])?.uri)
 }
 
 fn pids(lab: &Lab) -> Vec<u32> {

@@ -2,10 +2,11 @@
 //! know, and is then given every opportunity to act as its owner. The guests work on meanwhile.
 
 use super::Draw;
+use super::check::Promise;
 use super::fault::Fault;
 use super::history::{Action, Via};
 use super::line::Line;
-use super::rig::Rig;
+use super::rig::{Rig, STUCK_AFTER};
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
 use super::workload::{Order, SPOT_SECTORS};
 use crate::array::{MountFault, Scope};
@@ -32,7 +33,7 @@ struct Ambush<'a> {
 pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Random) -> Result<()> {
     let victim = random.index(rig.lab.spec().hosts);
     rig.recorder.note(format!("{fault:?} {}", Node::Host(victim)));
-    let (sector, old) = (random.below(64) as u32 * SPOT_SECTORS, rig.connect(disk, Via::Host(victim))?);
+    let (sector, old) = (random.below(64) as u32 * SPOT_SECTORS, rig.start_vm(disk, victim)?);
     let mut ambush = Ambush { rig, random, disk, sector, victim, old };
     rig.perform(&ambush.old.clone(), [ambush.write()])?;
     match fault {
@@ -41,6 +42,7 @@ pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Ran
         Fault::HungWrite | Fault::DaemonCrashInWrite => ambush.hung_write(fault == Fault::DaemonCrashInWrite)?,
         _ => ambush.late_array_write()?,
     }
+    ambush.write_as_revoked();
     ambush.old.hang_up();
     let reader = rig.connect(disk, Via::Host(ambush.other_host()))?;
     rig.perform(&reader, [ambush.read()])?;
@@ -52,20 +54,30 @@ pub fn play<'a>(rig: &'a Rig<'a>, fault: Fault, disk: usize, random: &'a mut Ran
 impl Ambush<'_> {
     /// The old owner is asked for a block the moment that the new one has acknowledged a write to it.
     fn stale_owner(&mut self) -> Result<()> {
+        let onlooker = self.rig.connect(self.disk, Via::Host(self.victim))?;
         self.isolate()?;
         self.write_elsewhere()?;
         let (action, sector, sectors) = self.read();
         self.old.send(action, sector, sectors);
+        onlooker.send(action, sector, sectors);
         sleep(Duration::from_millis(300));
         self.rig.lab.heal()?;
-        self.rig.perform(&self.old, [self.read()])
+        self.rig.perform(&onlooker, [self.read()])
+    }
+
+    /// Every ambush has attached the disk elsewhere. The old VM must learn that, by an error or by losing its connection.
+    fn write_as_revoked(&mut self) {
+        let (action, sector, sectors) = self.write();
+        let answer =
+            self.rig.runtime.block_on(tokio::time::timeout(STUCK_AFTER, self.old.send(action, sector, sectors)));
+        self.rig.expect(Promise::Recovers, answer.is_ok(), || "a write of a revoked attachment hangs".to_owned());
     }
 
     /// A write lies in a paused host while its guest, restarted elsewhere, writes to the same place.
     fn ghost_write(&mut self) -> Result<()> {
         if self.random.one_in(2) {
             // Then it is a connection's first write.
-            self.old = self.rig.connect(self.disk, Via::Host(self.victim))?;
+            self.old = self.rig.start_vm(self.disk, self.victim)?;
         }
         self.rig.lab.pause_daemon(Node::Host(self.victim));
         sleep(Duration::from_millis(20));
@@ -106,7 +118,7 @@ impl Ambush<'_> {
         let drain_for = |limit| _ = rig.operate_within(limit, &["drain", &name]);
         rig.drain(&[self.disk])?;
         rig.lab.break_mount(MountFault::LateWrites, Scope { volume: Some(name.clone()), ..Scope::mount(victim) })?;
-        let (first, second, elsewhere) = (self.write(), self.write(), Via::Host(self.other_host()));
+        let (first, second, elsewhere) = (self.write(), self.write(), self.other_host());
         rig.perform(&self.old, [first])?;
         drain_for(Duration::from_millis(400));
         if daemon_crashes {
@@ -114,7 +126,7 @@ impl Ambush<'_> {
             rig.lab.kill_daemon(victim)?;
         }
         self.old.abandon();
-        let line = rig.connect(self.disk, elsewhere)?;
+        let line = rig.start_vm(self.disk, elsewhere)?;
         rig.perform(&line, [second])?;
         if daemon_crashes {
             // So far only the old writer has answered. Now its successor must not vouch for it.
@@ -134,7 +146,7 @@ impl Ambush<'_> {
 
     fn write_elsewhere(&mut self) -> Result<()> {
         self.old.abandon();
-        let line = self.rig.connect(self.disk, Via::Host(self.other_host()))?;
+        let line = self.rig.start_vm(self.disk, self.other_host())?;
         self.rig.perform(&line, [self.write()])
     }
 

@@ -5,7 +5,7 @@ use super::fleet;
 use super::guest::{Guest, Habits};
 use super::history::{Time, Via, seconds};
 use super::report::Report;
-use super::rig::{Rig, STUCK_AFTER, on_new_lab};
+use super::rig::{Managed, Rig, STUCK_AFTER, on_new_lab};
 use super::workload::Mix;
 use crate::cluster::Node;
 use crate::scenario::{Scale, Setup};
@@ -30,7 +30,7 @@ const QUIET: Habits = Habits {
 /// With N = 1 the successor dies once the copies are restored, and with N = 2 in the middle of its takeover.
 pub fn run(dir: &Path, setup: &Setup, replicas: usize) -> Result<Report> {
     let Setup { scale, seed, .. } = setup;
-    on_new_lab(dir, &fleet::lab_spec(setup, replicas), |rig, report| {
+    on_new_lab(dir, &fleet::lab_spec(setup, replicas), Managed::AsLoad, |rig, report| {
         report.figures = json!({"scenario": "backlog-crash", "seed": seed, "replicas": replicas, "scale": scale});
         let guests = start_burst(rig, setup)?;
         report.figures["seconds_to_fill"] = json!(await_backlog(rig, scale)?);

@@ -35,18 +35,17 @@ fn replace(rig: &Rig, disk: usize, image: usize) -> Result<usize> {
 
 /// Reads the disk from the array one last time first.
 pub fn delete(rig: &Rig, disk: usize) -> Result<()> {
-    let name = rig.name(disk);
     rig.recorder.history().exports[disk].is_deleted = true;
     rig.drain(&[disk])?;
     drained::read_from_array(rig, &[disk])?;
-    rig.eventually(|| rig.operate(&["disk", "delete", &name]))
+    rig.remove_disk("delete", disk)
 }
 
 /// A released volume is the disk, and may be written directly. Once it is adopted again, no host may remember it.
 fn release_and_adopt(rig: &Rig, disk: usize, random: &mut Random) -> Result<()> {
     let name = rig.name(disk);
     rig.recorder.note(format!("releasing {name}, changing it, and adopting it"));
-    rig.eventually(|| rig.operate(&["disk", "release", &name]))?;
+    rig.remove_disk("release", disk)?;
     rig.read_whole(&[disk], |_| Via::DrainedArray)?;
 
     let spots = rig.recorder.history().exports[disk].sectors / SPOT_SECTORS;

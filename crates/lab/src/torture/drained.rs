@@ -32,7 +32,7 @@ pub fn read_from_array(rig: &Rig, disks: &[usize]) -> Result<()> {
 async fn record_all(rig: &Rig<'_>, export: usize, disk: &StoredDisk) -> Result<()> {
     let connection = {
         let connections = &mut rig.recorder.history().connections;
-        connections.push(Connection { export, via: Via::DrainedDisk, abandoned: NEVER });
+        connections.push(Connection { export, via: Via::DrainedDisk, attachment: None, abandoned: NEVER });
         connections.len() - 1
     };
     for (_, sector, sectors) in rig.reads_of_all(export) {

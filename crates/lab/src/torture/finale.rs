@@ -1,6 +1,7 @@
 //! The checks that need the cluster in a known state, and so come after the faults.
 
 use super::check::Promise;
+use super::dialler::{Dialler, Grant};
 use super::drained;
 use super::guest::{Guest, Habits};
 use super::history::{Action, Via, What};
@@ -14,6 +15,8 @@ use std::time::Duration;
 
 /// Longer than any lease, and than the grace after it.
 const PAST_EVERY_LEASE: Duration = Duration::from_secs(6);
+/// For how long a command gets the chance to do wrong.
+const A_WHILE: Duration = Duration::from_secs(3);
 
 /// Guests that stay where they are must go on reading and writing for as long as etcd is down.
 pub fn outlast_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
@@ -52,7 +55,7 @@ pub fn lose_etcd(rig: &Rig, guests: &[Guest]) -> Result<()> {
 fn keep_in_place(rig: &Rig, guests: &[Guest]) -> Result<Vec<Habits>> {
     let habits: Vec<Habits> = guests.iter().map(Guest::habits).collect();
     guests.iter().for_each(|guest| guest.set_habits(Habits { stay: None, patience: None, ..guest.habits() }));
-    // Connections that they have left may still read, and so ask for their disks.
+    // A migration that has just begun still ends.
     sleep(Duration::from_secs(1));
     rig.await_guests(guests, rig.recorder.now(), Guest::working_here_since)?;
     rig.await_copies(&[]).map(|()| habits)
@@ -94,8 +97,9 @@ pub fn lose_too_many(rig: &Rig, image: usize, bystander: usize) -> Result<()> {
     rig.operate(&["drain"])?;
     let (export, careful) = (rig.clone_disk("doomed", image)?, rig.clone_disk("careful", image)?);
     rig.operate(&["disk", "write-through", "careful", "on"])?;
-    let careful_line = rig.connect(careful, Via::Host(0))?;
-    let (name, line) = (rig.name(export), rig.connect(export, Via::Host(0))?);
+    let careful_line = rig.start_vm(careful, 0)?;
+    let (name, grant) = (rig.name(export), rig.attach(export, 0)?);
+    let line = rig.open(grant)?;
     rig.perform(&line, each_block(|block| Action::Write(version(1, block))))?;
     rig.drain(&[export])?;
     rig.perform(&line, each_block(|_| Action::Read))?;
@@ -118,18 +122,18 @@ pub fn lose_too_many(rig: &Rig, image: usize, bystander: usize) -> Result<()> {
 
     let survivor = (0..rig.lab.spec().hosts).find(|host| !holders.contains(&Node::Host(*host)));
     let survivor = survivor.context("no host is left")?;
-    expect_waiting(rig, export, survivor)?;
+    expect_waiting(rig, grant, survivor)?;
     let orders = each_block(|_| Action::Read).chain(each_block(|block| Action::Write(version(6, block))));
-    rig.perform(&rig.connect(bystander, Via::Host(survivor))?, orders)?;
+    rig.perform(&rig.start_vm(bystander, survivor)?, orders)?;
     holders.iter().try_for_each(|host| rig.lab.restart(*host))?;
-    expect_waiting(rig, export, 0)?;
+    expect_waiting(rig, grant, 0)?;
     let is_refused = rig.operate(&["disk", "reopen", &name]).is_err();
     rig.expect(Promise::WaitsAfterLoss, is_refused, || "the disk was reopened without --accept-data-loss".to_owned());
 
     rig.recorder.note("accepting the loss");
     rig.operate(&["disk", "reopen", &name, "--accept-data-loss"])?;
     rig.recorder.event(at_risk_since, What::LossAccepted { export });
-    let line = rig.connect(export, Via::Host(1))?;
+    let line = rig.start_vm(export, 1)?;
     rig.perform(&line, each_block(|_| Action::Read))?;
     rig.perform(&line, each_block(|block| Action::Write(version(3, block))).step_by(2))?;
     if rig.status(careful)?.state == "waiting" {
@@ -140,22 +144,28 @@ pub fn lose_too_many(rig: &Rig, image: usize, bystander: usize) -> Result<()> {
     drained::read_from_array(rig, &[export, careful])
 }
 
-/// The disk must be listed as waiting, and no read, write or drain of it may succeed.
-fn expect_waiting(rig: &Rig, export: usize, host: usize) -> Result<()> {
-    let line = rig.runtime.block_on(rig.dialler.connect(export, Via::Host(host))).ok();
-    let requests = [Action::Read, Action::Write(version(4, 0))];
-    let answers: Vec<_> = line.iter().flat_map(|line| requests.map(|action| line.send(action, 0, BLOCK))).collect();
+/// The disk must be listed as waiting, and no read, write, attach or drain of it may succeed. Its VM had `grant`.
+fn expect_waiting(rig: &Rig, grant: Grant, host: usize) -> Result<()> {
+    let export = grant.export;
+    let onlooker = rig.runtime.block_on(rig.dialler.connect(export, Via::Host(host))).ok();
+    let vm = (grant.host == host).then(|| rig.runtime.block_on(rig.dialler.open(grant)).ok()).flatten();
+    let reads = onlooker.iter().chain(&vm).map(|line| (line, Action::Read));
+    let requests = reads.chain(vm.iter().map(|line| (line, Action::Write(version(4, 0)))));
+    let answers: Vec<_> = requests.map(|(line, action)| (action, line.send(action, 0, BLOCK))).collect();
     let is_listed = rig.eventually(|| {
         let row = rig.status(export)?;
         ensure!(row.state == "waiting", "a disk that has lost all its copies is listed as {row:?}");
         Ok(())
     });
     rig.expect(Promise::WaitsAfterLoss, is_listed.is_ok(), || format!("{is_listed:?}"));
-    let has_drained = rig.operate_within(Duration::from_secs(3), &["drain", &rig.name(export)]).is_ok();
+    let impatient = Dialler { command_limit: A_WHILE, ..rig.dialler.clone() };
+    let has_attached = rig.runtime.block_on(impatient.attach(export, host)).is_ok();
+    rig.expect(Promise::WaitsAfterLoss, !has_attached, || "an attach succeeded, though writes were lost".to_owned());
+    let has_drained = rig.operate_within(A_WHILE, &["drain", &rig.name(export)]).is_ok();
     rig.expect(Promise::WaitsAfterLoss, !has_drained, || "a drain succeeded, though writes were lost".to_owned());
     sleep(Duration::from_secs(1));
-    line.iter().for_each(|line| line.hang_up());
-    for (action, answer) in requests.into_iter().zip(answers) {
+    onlooker.iter().chain(&vm).for_each(|line| line.hang_up());
+    for (action, answer) in answers {
         let has_succeeded = rig.runtime.block_on(answer)?;
         rig.expect(Promise::WaitsAfterLoss, !has_succeeded, || format!("a waiting disk served {action:?}"));
     }

@@ -1,9 +1,13 @@
 //! A VM as its disk sees it: it works, migrates, crashes, is given up for dead and restarts elsewhere.
+//!
+//! Its manager attaches the disk for each start, hands it over after each migration, and detaches it in the end.
 
 use super::Draw;
-use super::history::{Action, Time, Via};
-use super::line::{Dialler, Line, lock};
+use super::dialler::{Dialler, Grant};
+use super::history::{Action, Time};
+use super::line::{Line, lock};
 use super::workload::{Mix, Workload};
+use crate::cluster::Manager;
 use blockpool_block::Random;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -14,6 +18,8 @@ use tokio::time::{Instant, sleep};
 /// As under QEMU.
 const DEPTH: usize = 16;
 const SHORTEST_TICK: Duration = Duration::from_millis(4);
+/// Before a manager runs a command again that has failed.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub struct Habits {
@@ -25,7 +31,7 @@ pub struct Habits {
     pub restarts: bool,
     /// After a stall this long it is restarted elsewhere. With none, it waits for its host.
     pub patience: Option<Duration>,
-    /// The longest that a connection which it has left goes on reading.
+    /// The longest that a connection which it has left goes on reading and trying to write.
     pub linger: Duration,
 }
 
@@ -54,8 +60,16 @@ struct Shared {
     /// Its host and its connection, while it is at work and no move is under way.
     at_work: Option<(usize, Line)>,
     working_since: Time,
+    /// Ends the latest migration. The guest is at work on the destination meanwhile, where its writes wait.
+    handover: Option<JoinHandle<()>>,
     migrations: u64,
     restarts: u64,
+}
+
+impl Shared {
+    fn awaits_handover(&self) -> bool {
+        self.handover.as_ref().is_some_and(|handover| !handover.is_finished())
+    }
 }
 
 enum Interruption {
@@ -72,7 +86,9 @@ struct Vm {
     random: Random,
     host: usize,
     previous_host: usize,
-    left_behind: Vec<(usize, Line)>,
+    /// What it has been started with on `host`.
+    grant: Option<Grant>,
+    left_behind: Vec<Line>,
 }
 
 impl Guest {
@@ -81,11 +97,22 @@ impl Guest {
         let mut random = Random::new(seed);
         let index = STARTED.fetch_add(1, Ordering::Relaxed);
         let workload = Workload::new(index, &dialler.recorder.history().exports[export], random.next_u64());
-        let shared = Shared { habits, is_stopping: false, at_work: None, working_since: 0, migrations: 0, restarts: 0 };
-        let (shared, dialler) = (Arc::new(Mutex::new(shared)), dialler.clone());
-        let left_behind = Vec::new();
+        let shared = Shared {
+            habits,
+            is_stopping: false,
+            at_work: None,
+            working_since: 0,
+            handover: None,
+            migrations: 0,
+            restarts: 0,
+        };
+        let (shared, mut dialler) = (Arc::new(Mutex::new(shared)), dialler.clone());
+        if habits.mix == Mix::ReadOnly {
+            dialler.manager = Arc::new(Manager::Needless);
+        }
+        let (previous_host, grant, left_behind) = (host, None, Vec::new());
         let vm =
-            Vm { dialler, export, shared: shared.clone(), workload, random, host, previous_host: host, left_behind };
+            Vm { dialler, export, shared: shared.clone(), workload, random, host, previous_host, grant, left_behind };
         Guest { export, shared, task: tokio::spawn(vm.run()) }
     }
 
@@ -115,9 +142,10 @@ impl Guest {
         lock(&self.shared).working_since
     }
 
-    /// Like `working_since`, but counting only the connection that it is at work on.
+    /// Like `working_since`, but counting only the connection that it is at work on, once that needs no command any more.
     pub fn working_here_since(&self) -> Time {
-        lock(&self.shared).at_work.as_ref().map_or(0, |(_, line)| line.working_since())
+        let shared = lock(&self.shared);
+        shared.at_work.as_ref().filter(|_| !shared.awaits_handover()).map_or(0, |(_, line)| line.working_since())
     }
 
     /// How often it has migrated, and how often it has started again with a new connection.
@@ -139,24 +167,44 @@ impl Guest {
 impl Vm {
     async fn run(mut self) {
         while !lock(&self.shared).is_stopping {
-            self.hang_up_on(self.host);
-            match self.dialler.connect(self.export, Via::Host(self.host)).await {
-                Ok(line) => self.live(line).await,
+            match self.boot().await {
+                Ok((grant, line)) => self.live(grant, line).await,
                 Err(_) => {
-                    self.host = self.other_host();
-                    sleep(SHORTEST_TICK).await;
+                    (self.host, self.grant) = (self.other_host(), None);
+                    sleep(RETRY_AFTER).await;
                 }
             }
         }
-        self.left_behind.iter().for_each(|(_, line)| line.hang_up());
+        self.left_behind.iter().for_each(Line::hang_up);
+        self.cancel_handover();
+        if let Some(grant) = self.grant {
+            // If a fault is in the way, the disk stays attached, as after a crash of the manager.
+            _ = self.dialler.detach(grant).await;
+        }
+    }
+
+    /// A VM that has only lost its connection makes a new one with the token that it has.
+    async fn boot(&mut self) -> anyhow::Result<(Grant, Line)> {
+        let grant = match self.grant {
+            Some(grant) => grant,
+            None => {
+                self.cancel_handover();
+                *self.grant.insert(self.dialler.attach(self.export, self.host).await?)
+            }
+        };
+        Ok((grant, self.dialler.open(grant).await?))
+    }
+
+    fn cancel_handover(&self) {
+        lock(&self.shared).handover.take().inspect(|handover| handover.abort());
     }
 
     /// From power-on, through any migrations, until it is down. Leaves in `host` where to start again.
-    async fn live(&mut self, mut line: Line) {
+    async fn live(&mut self, mut grant: Grant, mut line: Line) {
         let interruption = loop {
             let outcome = match self.stay(&line).await {
                 Ok(()) if self.habits().restarts && self.random.one_in(2) => return self.go_down(line).await,
-                Ok(()) => self.migrate(&mut line).await,
+                Ok(()) => self.migrate(&mut grant, &mut line).await,
                 Err(interruption) => Err(interruption),
             };
             if let Err(interruption) = outcome {
@@ -170,7 +218,7 @@ impl Vm {
                 }
                 return;
             }
-            Interruption::Stalled if self.random.one_in(2) => self.leave_behind(line),
+            Interruption::Stalled if self.random.one_in(2) => self.leave_behind(grant, line),
             Interruption::Stalled | Interruption::Lost => line.hang_up(),
         }
         lock(&self.shared).restarts += 1;
@@ -207,16 +255,18 @@ impl Vm {
     }
 
     /// As QEMU does it: the destination reads while the source still writes, and the source flushes after the switch.
-    async fn migrate(&mut self, line: &mut Line) -> Result<(), Interruption> {
-        let goes_back = self.previous_host != self.host && self.random.one_in(2);
-        let host = if goes_back { self.previous_host } else { self.other_host() };
-        self.hang_up_on(host);
-        let (dialler, export) = (self.dialler.clone(), self.export);
-        let connecting = tokio::spawn(async move { dialler.connect(export, Via::Host(host)).await });
-        while !connecting.is_finished() {
+    async fn migrate(&mut self, grant: &mut Grant, line: &mut Line) -> Result<(), Interruption> {
+        while lock(&self.shared).awaits_handover() {
             self.tick(line).await?;
         }
-        let Ok(Ok(destination)) = connecting.await else { return Ok(()) };
+        let goes_back = self.previous_host != self.host && self.random.one_in(2);
+        let host = if goes_back { self.previous_host } else { self.other_host() };
+        let (dialler, export) = (self.dialler.clone(), self.export);
+        let arriving = async move {
+            let incoming = dialler.attach_incoming(export, host).await?;
+            anyhow::Ok((incoming, dialler.open(incoming).await?))
+        };
+        let Ok((incoming, destination)) = self.work_during(line, arriving).await? else { return Ok(()) };
         for _ in 0..1 + self.random.below(8) {
             let (action, sector, sectors) = self.workload.hot_read();
             destination.send(action, sector, sectors);
@@ -226,10 +276,28 @@ impl Vm {
             sleep(Duration::from_millis(1)).await;
             self.look_at(line)?;
         }
-        self.leave_behind(std::mem::replace(line, destination));
+        let (dialler, source) = (self.dialler.clone(), std::mem::replace(grant, incoming));
+        lock(&self.shared).handover = Some(tokio::spawn(async move {
+            while dialler.handover(source, incoming).await.is_err() {
+                sleep(RETRY_AFTER).await;
+            }
+        }));
+        self.leave_behind(source, std::mem::replace(line, destination));
         self.move_to(|_| host);
+        self.grant = Some(incoming);
         lock(&self.shared).migrations += 1;
         Ok(())
+    }
+
+    /// An interruption ends the job.
+    async fn work_during<T>(&mut self, line: &Line, job: impl Future<Output = T>) -> Result<T, Interruption> {
+        let mut job = std::pin::pin!(job);
+        loop {
+            tokio::select! {
+                outcome = &mut job => return Ok(outcome),
+                ticked = self.tick(line) => ticked?,
+            }
+        }
     }
 
     async fn tick(&mut self, line: &Line) -> Result<(), Interruption> {
@@ -259,17 +327,20 @@ impl Vm {
 
     /// The connection goes on reading what the guest now overwrites elsewhere, without waiting for answers: a host
     /// that wakes from a pause then finds reads which it must not answer from what it has.
-    fn leave_behind(&mut self, line: Line) {
+    /// Once its token is gone it also tries one write, which nobody may ever see.
+    fn leave_behind(&mut self, grant: Grant, line: Line) {
         line.abandon();
-        self.left_behind.retain(|(_, line)| !line.is_lost());
-        self.left_behind.push((self.host, line.clone()));
+        self.left_behind.retain(|line| !line.is_lost());
+        self.left_behind.push(line.clone());
+        let (dialler, mut write) = (self.dialler.clone(), Some(self.workload.hot_write()));
         let end = Instant::now() + self.habits().linger.mul_f64(self.random.fraction());
         let mut workload = self.workload.clone();
         tokio::spawn(async move {
             sleep(SHORTEST_TICK).await;
             line.send(Action::Flush, 0, 0);
             while Instant::now() < end && !line.is_lost() {
-                let (action, sector, sectors) = workload.hot_read();
+                let write = write.take_if(|_| dialler.is_revoked(grant));
+                let (action, sector, sectors) = write.unwrap_or_else(|| workload.hot_read());
                 line.send(action, sector, sectors);
                 sleep(Duration::from_millis(100)).await;
             }
@@ -277,13 +348,9 @@ impl Vm {
         });
     }
 
-    /// One host never runs the same VM twice, and couldn't tell which of the two is the ghost.
-    fn hang_up_on(&mut self, host: usize) {
-        self.left_behind.extract_if(.., |(there, _)| *there == host).for_each(|(_, line)| line.hang_up());
-    }
-
+    /// The next start there needs a new attachment.
     fn move_to(&mut self, choose: impl FnOnce(&mut Vm) -> usize) {
-        (self.previous_host, self.host) = (self.host, choose(self));
+        (self.previous_host, self.host, self.grant) = (self.host, choose(self), None);
     }
 
     fn other_host(&mut self) -> usize {

@@ -23,6 +23,7 @@ pub fn seconds(time: Time) -> f64 {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     pub exports: Vec<Export>,
+    pub attachments: Vec<Attachment>,
     pub connections: Vec<Connection>,
     /// In the order of sending.
     pub requests: Vec<Request>,
@@ -39,10 +40,26 @@ pub struct Export {
     pub is_deleted: bool,
 }
 
+/// The life of a token, as its manager saw it. A command takes effect between its start and its successful return.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attachment {
+    pub export: usize,
+    /// When the first command began that was to make it current.
+    pub writable_from: Time,
+    /// From this time on, each of its connections is certain to be the current one's, and not a destination's.
+    pub current: Time,
+    /// When the first command began that was to remove it.
+    pub revocable_from: Time,
+    /// When such a command succeeded. None of its writes may take effect after that.
+    pub revoked: Time,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Connection {
     pub export: usize,
     pub via: Via,
+    /// None if it asked for the plain name.
+    pub attachment: Option<usize>,
     /// When its guest went on without it. What it had sent must not take effect after the guest's next write.
     pub abandoned: Time,
 }
@@ -85,6 +102,8 @@ pub enum Outcome {
     Unanswered,
     /// With what a read returned.
     Done(Vec<Stretch>),
+    /// With EPERM, which says that the connection's token is gone.
+    Refused,
     Failed(String),
 }
 
@@ -152,6 +171,10 @@ impl History {
         &self.connections[request.connection]
     }
 
+    pub fn attachment_of(&self, request: &Request) -> Option<&Attachment> {
+        self.connection_of(request).attachment.map(|index| &self.attachments[index])
+    }
+
     /// One request in words.
     pub fn describe(&self, request: &Request) -> String {
         let Request { connection, action, sector, sectors, .. } = request;
@@ -161,18 +184,21 @@ impl History {
                 format!("unanswered, abandoned {:.6}", seconds(self.connection_of(request).abandoned))
             }
             Outcome::Done(_) => format!("done {answered:.6}"),
+            Outcome::Refused => format!("refused {answered:.6}"),
             Outcome::Failed(error) => format!("failed {answered:.6}: {error}"),
         };
         let via = self.connection_of(request).via;
+        let revoked = self.attachment_of(request).map(|it| it.revoked).filter(|revoked| *revoked != NEVER);
+        let revoked = revoked.map_or_else(String::new, |time| format!(", revoked {:.6}", seconds(time)));
         format!(
-            "{action:x?} of sectors {sector}+{sectors} via {via:?} (connection {connection}), sent {sent:.6}, {answer}"
+            "{action:x?} of sectors {sector}+{sectors} via {via:?} (connection {connection}{revoked}), sent {sent:.6}, {answer}"
         )
     }
 
-    /// As lines of JSON: exports, connections and events first, then one line for each request.
+    /// As lines of JSON: exports, attachments, connections and events first, then one line for each request.
     pub fn save(&self, path: &Path) -> Result<()> {
         let mut out = BufWriter::new(File::create(path)?);
-        let head = serde_json::json!({"exports": self.exports, "connections": self.connections, "events": self.events});
+        let head = serde_json::json!({"exports": self.exports, "attachments": self.attachments, "connections": self.connections, "events": self.events});
         writeln!(out, "{head}")?;
         for request in &self.requests {
             serde_json::to_writer(&mut out, request)?;

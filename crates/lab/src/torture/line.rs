@@ -1,16 +1,12 @@
 //! An NBD connection that records every request and its answer.
 
-use super::history::{Action, Connection, NEVER, Outcome, Recorder, Request, Time, Via};
+use super::history::{Action, Connection, NEVER, Outcome, Recorder, Request, Time};
 use super::stamp::{SECTOR_BYTES, recognise};
-use anyhow::{Context, Result};
-use blockpool_nbd::{Client, ClientError, Command, Pending};
+use blockpool_nbd::{Client, ClientError, Command, Errno, Pending};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tokio::task::JoinHandle;
-
-/// A paused host accepts connections, and never greets them.
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Line {
@@ -29,31 +25,13 @@ struct Progress {
     written: Time,
 }
 
-/// Where a lab's exports can be reached.
-#[derive(Clone)]
-pub struct Dialler {
-    pub recorder: Recorder,
-    /// URIs in which `{disk}` stands for the export's name.
-    pub hosts: Arc<[String]>,
-    pub array: Arc<str>,
-}
-
-impl Dialler {
-    pub async fn connect(&self, export: usize, via: Via) -> Result<Line> {
-        let name = self.recorder.history().exports[export].name.clone();
-        let template = if let Via::Host(host) = via { &*self.hosts[host] } else { &*self.array };
-        let uri = template.replace("{disk}", &name).parse()?;
-        let client = tokio::time::timeout(HANDSHAKE_LIMIT, crate::fresh_vm::connect(&uri)).await;
-        let client = client.context("no handshake").and_then(|client| client);
-        let client = client.with_context(|| format!("can't open {name} via {via:?}"))?;
-        let mut history = self.recorder.history();
-        history.connections.push(Connection { export, via, abandoned: NEVER });
-        let connection = history.connections.len() - 1;
-        Ok(Line { client, connection, recorder: self.recorder.clone(), progress: Arc::default() })
-    }
-}
-
 impl Line {
+    pub fn new(client: Client, connection: Connection, recorder: &Recorder) -> Line {
+        let connections = &mut recorder.history().connections;
+        connections.push(connection);
+        Line { client, connection: connections.len() - 1, recorder: recorder.clone(), progress: Arc::default() }
+    }
+
     /// Sends at once. The handle tells whether the request succeeded, and need not be awaited.
     pub fn send(&self, action: Action, sector: u32, sectors: u32) -> JoinHandle<bool> {
         let (sent, index) = {
@@ -131,6 +109,7 @@ async fn record_answer(recorder: &Recorder, index: usize, pending: Pending) -> b
     let answered = recorder.now();
     let outcome = match answer {
         Ok(bytes) => Outcome::Done(recognise(&bytes)),
+        Err(ClientError::Server(Errno::PERMISSION)) => Outcome::Refused,
         Err(ClientError::Server(errno)) => Outcome::Failed(errno.to_string()),
         Err(ClientError::Lost(_)) => return false,
     };

@@ -1,7 +1,8 @@
 //! Faults under load on real processes, judged only by what can be seen from outside.
 //!
 //! Guests (`guest`, `workload`) use their disks through connections (`line`) that record all they send and get
-//! (`history`). Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
+//! (`history`). They attach them as a VM manager would (`dialler`).
+//! Meanwhile `episode` does harm (`fault`) and waits for the cluster to recover, and `watcher` reads the
 //! array behind its back. `finale` reads everything once more, and `check` holds the record against each promise.
 //! `streams` keep direct writes going throughout, and `drained` reads what the array holds of a disk.
 //! Then `power_cut` takes the whole site down under load, and judges what a reopen brings back.
@@ -17,6 +18,7 @@ mod chores;
 mod clerk;
 pub mod cli;
 mod crowd;
+mod dialler;
 mod drained;
 mod episode;
 mod fault;

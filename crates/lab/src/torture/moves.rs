@@ -4,7 +4,7 @@ use super::fleet;
 use super::guest::Habits;
 use super::history::{History, Time};
 use super::report::{Report, percentiles};
-use super::rig::on_new_lab;
+use super::rig::{Managed, on_new_lab};
 use super::workload::Mix;
 use crate::scenario::Setup;
 use anyhow::Result;
@@ -26,7 +26,7 @@ const HOPPING: Habits = Habits {
 
 pub fn run(dir: &Path, setup: &Setup) -> Result<Report> {
     let Setup { scale, seed, .. } = setup;
-    on_new_lab(dir, &fleet::lab_spec(setup, scale.replicas), |rig, report| {
+    on_new_lab(dir, &fleet::lab_spec(setup, scale.replicas), Managed::AsLoad, |rig, report| {
         report.figures = json!({"scenario": "move", "seed": seed, "scale": scale});
         let image = rig.import_image("image", DISK_BYTES, 0)?;
         let guests = fleet::start_desktops(rig, setup, |_, name| rig.clone_disk(name, image), |_| HOPPING)?;
@@ -39,7 +39,7 @@ pub fn run(dir: &Path, setup: &Setup) -> Result<Report> {
     })
 }
 
-/// How long the first write took on each connection but a disk's first. That is the write which moves the disk.
+/// How long the first write took on each connection but a disk's first. That write waits for the handover.
 fn first_writes(history: &History) -> Vec<Time> {
     let (mut connections, mut exports) = (HashSet::new(), HashSet::new());
     let writes = history.requests.iter().filter(|request| request.action.written().is_some());

@@ -1,21 +1,22 @@
 //! A lab with a recorder on it: what every test here starts from.
 
 use super::check::{Promise, Verdict, check};
+use super::dialler::{COMMAND_LIMIT, Dialler, Grant};
 use super::file_server::FileServer;
 use super::guest::Guest;
 use super::history::{Action, Export, Recorder, Time, Via, What};
-use super::line::{Dialler, Line, lock};
+use super::line::{Line, lock};
 use super::report::Report;
 use super::stamp::{SECTOR_BYTES, Stamp};
 use super::workload::{COMMON_CONTENT, Order};
-use crate::cluster::{Backend, DiskStatus, Lab, LabSpec, Node};
+use crate::cluster::{Backend, DiskStatus, Lab, LabSpec, Manager, Node};
 use crate::stored::{self, Rings, Storage};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::{Mutex, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
@@ -39,16 +40,26 @@ pub struct Rig<'a> {
     _files: Option<FileServer>,
 }
 
+/// How the guests' manager reaches the cluster.
+#[derive(Clone, Copy)]
+pub enum Managed {
+    /// Each command is a process, which may take this many times longer than usual. It outlives the loss of etcd.
+    ByCommands { slowdown: u32 },
+    /// For hundreds of guests.
+    AsLoad,
+}
+
 /// Runs `test` on a new lab, and judges the record even if the test got stuck. The folder is kept only if a promise
 /// was broken, and then also holds the record.
 pub fn on_new_lab(
     dir: &Path,
     spec: &LabSpec,
+    managed: Managed,
     test: impl FnOnce(&Rig, &mut Report) -> Result<()> + Send,
 ) -> Result<Report> {
     let lab = Lab::up(dir, spec)?;
     let report = lab.within_network(|| {
-        let rig = Rig::new(&lab)?;
+        let rig = Rig::new(&lab, managed)?;
         let _context = rig.runtime.enter();
         let mut report = Report::default();
         let outcome = test(&rig, &mut report);
@@ -71,14 +82,18 @@ pub fn on_new_lab(
 }
 
 impl<'a> Rig<'a> {
-    fn new(lab: &'a Lab) -> Result<Rig<'a>> {
+    fn new(lab: &'a Lab, managed: Managed) -> Result<Rig<'a>> {
         let recorder = Recorder::start();
         let hosts = lab.hosts().into_iter().map(|host| host.nbd).collect();
         let stand_in = lab.array().filter(|_| lab.spec().backend == Backend::StandIn);
         let files = stand_in.is_none().then(|| FileServer::start(lab)).transpose()?;
         let array = stand_in.map_or_else(|| FileServer::uri(lab), |array| array.nbd).into();
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let dialler = Dialler { recorder: recorder.clone(), hosts, array };
+        let (manager, command_limit) = match managed {
+            Managed::ByCommands { slowdown } => (Manager::by_commands(lab)?, COMMAND_LIMIT * slowdown),
+            Managed::AsLoad => (runtime.block_on(Manager::for_load(lab))?, COMMAND_LIMIT),
+        };
+        let dialler = Dialler { recorder: recorder.clone(), hosts, array, manager: Arc::new(manager), command_limit };
         let (fences_come, verdict) = Default::default();
         Ok(Rig { lab, recorder, dialler, runtime, fences_come, verdict, _files: files })
     }
@@ -292,6 +307,28 @@ impl<'a> Rig<'a> {
 
     pub fn connect(&self, export: usize, via: Via) -> Result<Line> {
         self.eventually(|| self.runtime.block_on(self.dialler.connect(export, via)))
+    }
+
+    /// Attaches the disk to this host, and opens it there.
+    pub fn start_vm(&self, export: usize, host: usize) -> Result<Line> {
+        self.open(self.attach(export, host)?)
+    }
+
+    pub fn attach(&self, export: usize, host: usize) -> Result<Grant> {
+        let dialler = Dialler { command_limit: STUCK_AFTER, ..self.dialler.clone() };
+        self.eventually(|| self.runtime.block_on(dialler.attach(export, host)))
+    }
+
+    pub fn open(&self, grant: Grant) -> Result<Line> {
+        self.eventually(|| self.runtime.block_on(self.dialler.open(grant)))
+    }
+
+    /// Runs `disk delete` or `disk release` until it succeeds, for a disk whose VMs have ended.
+    pub fn remove_disk(&self, verb: &str, disk: usize) -> Result<()> {
+        self.eventually(|| {
+            self.runtime.block_on(self.dialler.detach_all(disk))?;
+            self.operate(&["disk", verb, &self.name(disk)])
+        })
     }
 
     /// Sends the requests, a few at a time, and waits until all have succeeded.

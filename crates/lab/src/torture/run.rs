@@ -7,8 +7,8 @@ use super::fault::Deck;
 use super::guest::{Guest, Habits};
 use super::history::{Via, What};
 use super::report::{Report, percentiles};
-use super::rig::{Rig, on_new_lab};
-use super::streams::{Streams, count_direct_writes};
+use super::rig::{Managed, Rig, on_new_lab};
+use super::streams::{DirectWrites, Streams};
 use super::unfenced::Absences;
 use super::workload::Mix;
 use super::{Draw, ambush, chores, crowd, fence_agent, finale, power_cut, watcher};
@@ -26,6 +26,8 @@ const DISKS: usize = 10;
 const DISK_BYTES: u64 = 48 << 20;
 /// With the least that a host accepts, a takeover often finds no room.
 const MEMORY_BYTES: [u64; 3] = [16 << 20, 48 << 20, 48 << 20];
+/// How many more episodes may be played for what the others have not met. The report then shows what is missing.
+const MOST_EXTRA_EPISODES: u32 = 30;
 
 const AT_WORK: Habits = Habits {
     mix: Mix::Everything,
@@ -42,7 +44,8 @@ pub struct Plan {
     pub seed: u64,
     /// Faults go on for at least this long, and until there have been at least `faults`. On the mount they also go
     /// on until each of its own kinds has been dealt, and with the stand-in array and no crowd until a write has met a
-    /// host with too few peers. With files there are absences besides, which count for neither.
+    /// host with too few peers. With files there are absences besides, which count for neither. Then they go on
+    /// until each half of the time has had direct writes, and on the mount until commands have been killed and paused.
     pub duration: Duration,
     pub faults: u64,
     /// How often the whole site loses power under load, once the faults are over.
@@ -87,7 +90,7 @@ pub fn run(dir: &Path, plan: &Plan) -> Result<Report> {
         programs: plan.programs.clone(),
         ..LabSpec::default()
     };
-    on_new_lab(dir, &spec, |rig, report| {
+    on_new_lab(dir, &spec, Managed::ByCommands { slowdown: plan.slowdown }, |rig, report| {
         report.figures = json!({"scenario": "torture", "seed": plan.seed, "replicas": plan.replicas, "backend": plan.backend, "crowd": plan.crowd, "slowdown": plan.slowdown, "hosts": plan.hosts, "memory_bytes": spec.memory_bytes, "cuts": namespaces});
         let outcome = torture(rig, plan, &mut random, report);
         report.figures["reported_off_by_agent"] = json!(fence_agent::check_requests(rig));
@@ -124,14 +127,23 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     let extras = plan.crowd.then(|| Extras::register(rig)).transpose()?;
     let office = (plan.backend == Backend::Mount).then(|| Office::open(rig)).transpose()?;
     let mut streams = Streams::start(rig, images[1], plan.slowdown, !plan.seed)?;
+    let direct_writes = &DirectWrites::new();
+    let owes_episodes = |report: &mut Report| {
+        let halves = direct_writes.by_half();
+        report.figures["direct_blocks_by_half"] = json!(halves);
+        halves.contains(&0) || office.as_ref().is_some_and(Office::owes_interruptions)
+    };
     let outcome = std::thread::scope(|scope| {
         let clerks = office.as_ref().map(|office| scope.spawn(|| office.work(rig, seed.rotate_left(32), &is_over)));
         let splitter = extras.as_ref().map(|extras| scope.spawn(|| extras.come_and_go(rig, !seed, &is_over)));
         scope.spawn(|| watcher::operate(rig, &disks, seed, &is_over));
-        let counter = scope.spawn(|| count_direct_writes(rig, &is_over));
-        let outcome = play_episodes(rig, plan, &mut guests, &mut streams, &images, random, report);
+        for host in rig.hosts() {
+            let is_over = &is_over;
+            scope.spawn(move || direct_writes.follow(rig, host, is_over));
+        }
+        let stage = Stage { guests: &mut guests, streams: &mut streams, images: &images };
+        let outcome = play_episodes(rig, plan, stage, random, report, owes_episodes);
         is_over.store(true, Ordering::Relaxed);
-        report.figures["direct_blocks_by_half"] = json!(counter.join().ok());
         report.figures["cell_splits"] = json!(splitter.and_then(|splitter| splitter.join().ok()));
         outcome.and(clerks.map_or(Ok(()), |clerks| clerks.join().expect("the clerks don't panic")))
     });
@@ -156,14 +168,21 @@ fn torture(rig: &Rig, plan: &Plan, random: &mut Random, report: &mut Report) -> 
     if has_stand_in { finale::lose_too_many(rig, images[0], disks[1]) } else { Ok(()) }
 }
 
+/// The load that episodes strike.
+struct Stage<'a> {
+    guests: &'a mut Vec<Guest>,
+    streams: &'a mut Streams,
+    images: &'a [usize],
+}
+
+/// `owes_episodes` is asked once the plan has been met.
 fn play_episodes(
     rig: &Rig,
     plan: &Plan,
-    guests: &mut Vec<Guest>,
-    streams: &mut Streams,
-    images: &[usize],
+    Stage { guests, streams, images }: Stage,
     random: &mut Random,
     report: &mut Report,
+    owes_episodes: impl Fn(&mut Report) -> bool,
 ) -> Result<()> {
     let bait = rig.clone_disk("bait", images[0])?;
     let mut ambushes = ambush::AMBUSHES.into_iter().filter(|fault| fault.is_possible(rig.lab.spec())).cycle();
@@ -171,11 +190,13 @@ fn play_episodes(
     let (mut absences, mut recoveries) = (Absences::new(rig, images[0], plan.seed.rotate_left(16))?, Vec::new());
     let (is_plain, switched) = (plan.backend == Backend::StandIn && !plan.crowd, guests[0].export);
     let owes_starving = |faults| is_plain && faults < 5 * plan.faults && !has_written_with_too_few_peers(rig, switched);
+    let mut extra_episodes = 0..MOST_EXTRA_EPISODES;
     while Instant::now() < end
         || report.faults < plan.faults
         || deck.owes_faults()
         || absences.owes_faults()
         || owes_starving(report.faults)
+        || owes_episodes(report) && extra_episodes.next().is_some()
     {
         streams.renew_if_due(rig)?;
         let is_flood = random.one_in(4);

@@ -5,11 +5,13 @@
 
 use super::Draw;
 use super::guest::{Guest, Habits};
+use super::line::lock;
 use super::rig::Rig;
 use super::workload::Mix;
 use crate::cluster::Node;
 use anyhow::Result;
 use blockpool_block::Random;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -70,29 +72,37 @@ impl Streams {
     }
 }
 
-/// Gives how many blocks the hosts wrote directly in each half of the time until `is_over`. Faults end daemons, and
-/// their counters with them, so every host is asked each second.
-pub fn count_direct_writes(rig: &Rig, is_over: &AtomicBool) -> [u64; 2] {
-    let began = Instant::now();
-    let follow = |host: Node| {
-        let (mut last_pid, mut last_total, mut increases) = (0, 0, Vec::new());
+/// Counts the blocks that the hosts write directly.
+pub struct DirectWrites {
+    began: Instant,
+    increases: Mutex<Vec<(Duration, u64)>>,
+}
+
+impl DirectWrites {
+    pub fn new() -> DirectWrites {
+        DirectWrites { began: Instant::now(), increases: Mutex::default() }
+    }
+
+    /// Until `is_over`. Faults end daemons, and their counters with them, so every host is asked each second.
+    pub fn follow(&self, rig: &Rig, host: Node, is_over: &AtomicBool) {
+        let (mut last_pid, mut last_total) = (0, 0);
         while !is_over.load(Ordering::Relaxed) {
             let pid = rig.lab.pid(host);
             if let Some(total) = blocks_written_directly(rig, host).filter(|_| rig.lab.pid(host) == pid) {
-                increases.push((began.elapsed(), total.saturating_sub(if pid == last_pid { last_total } else { 0 })));
+                let increase = total.saturating_sub(if pid == last_pid { last_total } else { 0 });
+                lock(&self.increases).push((self.began.elapsed(), increase));
                 (last_pid, last_total) = (pid, total);
             }
             std::thread::sleep(Duration::from_secs(1));
         }
-        increases
-    };
-    let increases: Vec<(Duration, u64)> = std::thread::scope(|scope| {
-        let threads: Vec<_> = rig.hosts().into_iter().map(|host| scope.spawn(move || follow(host))).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("reading metrics doesn't panic")).collect()
-    });
-    let (middle, mut halves) = (began.elapsed() / 2, [0; 2]);
-    increases.into_iter().for_each(|(time, blocks)| halves[usize::from(time > middle)] += blocks);
-    halves
+    }
+
+    /// In each half of the time until now.
+    pub fn by_half(&self) -> [u64; 2] {
+        let (middle, mut halves) = (self.began.elapsed() / 2, [0; 2]);
+        lock(&self.increases).iter().for_each(|(time, blocks)| halves[usize::from(*time > middle)] += blocks);
+        halves
+    }
 }
 
 /// Since the host's daemon started. None if it doesn't answer.

@@ -7,7 +7,7 @@
 use super::check::Promise;
 use super::fault::Fault;
 use super::guest::{Guest, Habits};
-use super::history::{Action, Via};
+use super::history::Action;
 use super::line::Line;
 use super::rig::Rig;
 use super::stamp::{SECTORS_PER_BLOCK as BLOCK, Stamp};
@@ -80,7 +80,7 @@ impl<'a> Absences<'a> {
         let resident = &guests[self.random.index(guests.len())];
         let (habits, host) = (resident.habits(), self.keep_at_its_host(resident)?);
         let (owner, mut absent) = (Node::Host(host), vec![Node::Host(host)]);
-        let line = rig.connect(probe, Via::Host(host))?;
+        let line = rig.start_vm(probe, host)?;
         self.write(&line, 1)?;
         rig.drain(&[probe])?;
         let (probe_before, before) = (rig.rings(PROBE)?, self.generations(guests)?);
@@ -174,7 +174,7 @@ impl<'a> Absences<'a> {
     /// Moves the probe to another host, and gives that. Also waits until the guests work and all copies are restored.
     fn serve_elsewhere(&mut self, excluded: &[Node], guests: &[Guest]) -> Result<Node> {
         let (rig, since, host) = (self.rig, self.rig.recorder.now(), self.host_other_than(excluded));
-        let line = rig.connect(self.probe.context("there is no probe")?, Via::Host(host))?;
+        let line = rig.start_vm(self.probe.context("there is no probe")?, host)?;
         let mut outcome = self.write(&line, 2);
         outcome = outcome.and_then(|()| rig.perform(&line, [(Action::Read, 0, PROBE_BLOCKS * BLOCK)]));
         if !guests.is_empty() {

@@ -1,8 +1,9 @@
 //! Those who work beside the guests: one reads the array directly, and an operator drains disks.
 
 use super::Draw;
+use super::dialler::Dialler;
 use super::history::{Action, Event, Via, What};
-use super::line::{Dialler, Line};
+use super::line::Line;
 use super::rig::Rig;
 use super::workload::SPOT_SECTORS;
 use blockpool_block::Random;

@@ -145,6 +145,12 @@ impl Workload {
         (Action::Read, self.spots[self.random.index(SPOTS)], SPOT_SECTORS)
     }
 
+    /// A write of new content to where `hot_read` reads.
+    pub fn hot_write(&mut self) -> Order {
+        let (sector, sectors) = self.hot_place(BLOCK);
+        (Action::Write(self.new_content(sector, sectors)), sector, sectors)
+    }
+
     fn read(&mut self) -> Order {
         let sectors = self.length();
         let (sector, sectors) = match self.random.below(4) {

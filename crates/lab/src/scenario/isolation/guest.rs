@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep_until;
 
 use super::Schedule;
-use crate::cluster::Lab;
+use crate::cluster::{Arrival, Lab, Manager, export_name};
 use crate::content::{self, BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use crate::desktops::disk_name;
 
@@ -103,7 +103,7 @@ impl Log {
 
 impl Guest {
     pub(super) fn play(&self, lab: &Lab, schedule: Schedule) -> Result<Log> {
-        self.with_client(&lab.host(self.host).nbd, async |client| {
+        self.with_client(&lab.host(self.host).nbd, &Manager::by_commands(lab)?, async |client| {
             let logs = async {
                 let (from, end) = (schedule.trouble_from, schedule.end);
                 match self.habit {
@@ -126,7 +126,7 @@ impl Guest {
 
     /// After a drain, and past the cache.
     pub fn check_volume(&self, lab: &Lab, log: &Log) -> Result<()> {
-        self.with_client(&lab.array().context("the lab has no array")?.nbd, async |client| {
+        self.with_client(&lab.array().context("the lab has no array")?.nbd, &Manager::Needless, async |client| {
             let reads = log.written.iter().map(async |(block, content)| {
                 check(*block, *content, &client.read(block * BLOCK, BLOCK as u32).await?).context("on the array")
             });
@@ -134,11 +134,14 @@ impl Guest {
         })
     }
 
-    fn with_client<T>(&self, uri: &str, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    fn with_client<T>(&self, uri: &str, manager: &Manager, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         let disk = disk_name(self.desktop);
-        let uri = uri.replace("{disk}", &disk).parse()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { work(&Client::connect(&uri).await?).await }).context(disk)
+        let outcome = runtime.block_on(async {
+            let token = manager.attach(&disk, self.host, Arrival::Start).await?;
+            work(&Client::connect(&uri.replace("{disk}", &export_name(&disk, token)).parse()?).await?).await
+        });
+        outcome.context(disk)
     }
 
     fn random(&self, purpose: u64) -> Random {

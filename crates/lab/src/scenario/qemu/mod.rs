@@ -18,6 +18,7 @@ use serde_json::json;
 use super::progress::spinner;
 use super::rig::{Rig, Then};
 use super::{Findings, Rival, figures};
+use crate::cluster::{Arrival, Manager, export_name};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image};
 use crate::desktops::trace::{Request, touched};
 use crate::desktops::{Assignment, Group, Kind, Load, Script, disk_name};
@@ -43,7 +44,11 @@ pub(super) fn run(rig: &Rig) -> Result<Findings> {
     rig.create_disks(&[clone(0, scale.boot()), clone(1, scale.boot())])?;
     rig.play("warming the cache", vec![clone(0, scale.boot())], Then::Drain)?;
     let folder = tempfile::tempdir()?;
-    let (file, socket, disk) = (folder.path().join("disk.raw"), rig.lab.host(0).socket, disk_name(1));
+    let (file, socket) = (folder.path().join("disk.raw"), rig.lab.host(0).socket);
+    // Each QEMU has ended before the next connects, so one attachment serves them all.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let token = runtime.block_on(Manager::by_commands(rig.lab)?.attach(&disk_name(1), 0, Arrival::Start))?;
+    let disk = export_name(&disk_name(1), token);
     write_blocks_read(&file, image, &reads)?;
 
     let nbd = Storage::Nbd { socket: &socket, disk: &disk };

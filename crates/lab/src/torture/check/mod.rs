@@ -22,7 +22,10 @@ pub enum Promise {
     ArrayNeverGoesBack,
     NoUnsafeAcknowledgement,
     CleanDataIsExpendable,
+    /// Not after the guest's next write, not after its attachment has been revoked, and not before a handover.
     NoGhostWrites,
+    /// A request fails with EPERM only if its token may be gone, and no write succeeds once it is.
+    OnlyRevokedAreRefused,
     NoIoErrors,
     /// Once faults end, every disk serves again and regains its copies.
     Recovers,
@@ -132,16 +135,40 @@ impl<'a> Disk<'a> {
             let evidence = || format!("{}: {}", self.name(), self.history.describe(request));
             let has_failed = matches!(request.outcome, Outcome::Failed(_));
             verdict.expect(Promise::NoIoErrors, !has_failed || self.met_a_failing_array(request), evidence);
+            self.check_refusal(request, verdict, evidence);
             if request.action.written().is_none() || self.is_ever_written_through() {
                 continue;
             }
             for event in self.during(request.sent, What::TooFewPeers { host }) {
-                let is_unsafe = request.is_done() && request.answered < event.until;
+                let is_unsafe = request.is_done() && request.answered < event.until && !self.may_be_idle(request);
                 verdict.expect(Promise::NoUnsafeAcknowledgement, !is_unsafe, || {
                     format!("{}, though that host had too few peers since {:.6}", evidence(), seconds(event.from))
                 });
             }
         }
+    }
+
+    fn check_refusal(&self, request: &Request, verdict: &mut Verdict, evidence: impl FnOnce() -> String) {
+        let attachment = self.history.attachment_of(request);
+        if request.outcome == Outcome::Refused {
+            let may_be_gone = attachment.is_some_and(|it| it.revocable_from < request.answered);
+            verdict.expect(Promise::OnlyRevokedAreRefused, may_be_gone, evidence);
+        } else if request.action.written().is_some() && attachment.is_some_and(|it| it.revoked < request.sent) {
+            verdict.expect(Promise::OnlyRevokedAreRefused, !request.is_done(), evidence);
+        }
+    }
+
+    /// A migration's destination may be answered without any copy being made, if it writes what is there already.
+    fn may_be_idle(&self, write: &Request) -> bool {
+        let Some(stamp) = write.action.written() else { return false };
+        let brings_it = |other: &&Request| {
+            let covers = (other.sector..other.sector + other.sectors).contains(&write.sector);
+            let first = other.action.written().filter(|_| covers && other.sent < write.sent);
+            first.is_some_and(|first| first.after(write.sector - other.sector) == stamp)
+        };
+        self.history.attachment_of(write).is_some_and(|it| write.sent < it.current)
+            && (self.history.exports[self.export].initial.after(write.sector) == stamp
+                || self.requests.iter().any(brings_it))
     }
 
     fn met_a_failing_array(&self, request: &Request) -> bool {
@@ -195,10 +222,16 @@ impl<'a> Disk<'a> {
             let (via, abandoned) =
                 (self.history.connections[connection].via, self.history.connections[connection].abandoned);
             if let Some(first) = request.action.written() {
+                let attachment = self.history.attachment_of(request);
+                let (writable_from, revoked) = attachment.map_or((0, NEVER), |it| (it.writable_from, it.revoked));
                 let given_up = self.during(sent, What::LossAccepted { export: self.export }).next().is_some();
                 let acked = if request.is_done() && !given_up { answered } else { NEVER };
                 let (stamp, settled) = (first.after(sector - request.sector), self.first_acks.sent_after(abandoned));
-                register.writes.push(Write { request: Some(index), stamp, sent, acked, abandoned, settled });
+                let (sent, abandoned, settled) =
+                    (sent.max(writable_from), abandoned.min(revoked), settled.min(revoked));
+                let write = Write { request: Some(index), stamp, sent, acked, abandoned, settled };
+                let is_void = sent == NEVER || revoked < sent || request.outcome == Outcome::Refused;
+                if is_void { register.void_writes.push(write) } else { register.writes.push(write) }
             } else if let Some(stamp) = request.seen(sector) {
                 register.reads.push(Read {
                     request: index,

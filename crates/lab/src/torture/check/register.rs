@@ -11,6 +11,8 @@ use crate::torture::stamp::Stamp;
 pub(super) struct Register {
     /// The first is the initial content.
     pub writes: Vec<Write>,
+    /// Those that were refused, or that their attachment never allowed. No read may see them.
+    pub void_writes: Vec<Write>,
     /// In the order of sending.
     pub reads: Vec<Read>,
 }
@@ -20,9 +22,10 @@ pub(super) struct Write {
     pub stamp: Stamp,
     pub sent: Time,
     pub acked: Time,
-    /// When its guest left the connection. It can't take effect after any write that was sent later.
+    /// When its guest left the connection, or its attachment was revoked. It can't take effect after any write that was sent later.
     pub abandoned: Time,
-    /// When the first such write was acknowledged, anywhere on the disk. By then it took effect, or never will.
+    /// When the first such write was acknowledged, anywhere on the disk, or its attachment was revoked.
+    /// By then it took effect, or never will.
     pub settled: Time,
 }
 
@@ -65,7 +68,7 @@ impl Write {
 impl Register {
     pub fn new(initial: Stamp) -> Register {
         let initial = Write { request: None, stamp: initial, sent: 0, acked: 0, abandoned: NEVER, settled: NEVER };
-        Register { writes: vec![initial], reads: Vec::new() }
+        Register { writes: vec![initial], void_writes: Vec::new(), reads: Vec::new() }
     }
 
     pub fn count(&self, verdict: &mut Verdict) {
@@ -79,6 +82,7 @@ impl Register {
         verdict.count(Promise::WritesSurvive, reads(&|read| !served(read) && read.as_of > first_ack));
         verdict.count(Promise::ArrayNeverGoesBack, reads(&|read| !served(read) && !clean(read)));
         verdict.count(Promise::NoGhostWrites, self.writes.iter().filter(|write| write.abandoned < write.acked).count());
+        verdict.count(Promise::NoGhostWrites, self.void_writes.len());
     }
 
     pub fn check(&self) -> Vec<Breach> {
@@ -117,19 +121,22 @@ impl Register {
         let due = self.writes.iter().filter(|write| write.acked <= read.as_of);
         let newest = due.max_by_key(|write| write.sent).and_then(|write| write.request);
         let is_clean = self.writes[1..].iter().all(|write| write.sent > read.answered);
+        let void = self.void_writes.iter().find(|write| write.stamp == read.stamp).filter(|_| old.is_none());
         let promise = match read.via {
+            _ if void.is_some() => Promise::NoGhostWrites,
             _ if old.is_some_and(|write| write.abandoned < write.acked) => Promise::NoGhostWrites,
             Via::Host(_) if is_clean => Promise::CleanDataIsExpendable,
             Via::Host(_) => Promise::ReadsAreLatest,
             Via::Array | Via::DrainedArray | Via::DrainedDisk => Promise::WritesSurvive,
         };
         let why = match (old, read.stamp) {
+            _ if void.is_some() => "a read returned a write that had no right to land".to_owned(),
             (Some(_), _) => "a read returned content that had been replaced".to_owned(),
             (None, Stamp::GARBAGE) => "a read returned garbage".to_owned(),
             (None, stamp) => format!("a read returned {stamp:x?}, which was never written here"),
         };
         let mut witnesses = vec![("read", Some(read.request)), ("due", newest)];
-        witnesses.extend(old.map(|write| ("got", write.request)));
+        witnesses.extend(old.or(void).map(|write| ("got", write.request)));
         Breach { promise, why, witnesses }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Promise::*;
 use super::*;
-use crate::torture::history::{Connection, Export};
+use crate::torture::history::{Attachment, Connection, Export};
 use crate::torture::stamp::{Stamp, Stretch};
 use blockpool_block::Random;
 
@@ -24,7 +24,7 @@ fn story() -> Story {
     let ways = [Via::Host(0), Via::Host(1), Via::Array, Via::Array, Via::DrainedArray];
     Story(History {
         exports: vec![Export { name: "vm".into(), sectors: 64, initial: INITIAL, is_deleted: false }],
-        connections: ways.map(|via| Connection { export: 0, via, abandoned: NEVER }).to_vec(),
+        connections: ways.map(|via| Connection { export: 0, via, attachment: None, abandoned: NEVER }).to_vec(),
         ..History::default()
     })
 }
@@ -54,6 +54,14 @@ impl Story {
 
     fn abandon(mut self, connection: usize, time: Time) -> Story {
         self.0.connections[connection].abandoned = time;
+        self
+    }
+
+    /// The connection's token could write from the first time on. A command that removed it ran between the other two.
+    fn attached(mut self, connection: usize, writable_from: Time, [revocable_from, revoked]: [Time; 2]) -> Story {
+        self.0.connections[connection].attachment = Some(self.0.attachments.len());
+        let current = writable_from.saturating_add(10);
+        self.0.attachments.push(Attachment { export: 0, writable_from, current, revocable_from, revoked });
         self
     }
 
@@ -132,6 +140,39 @@ fn an_abandoned_write_may_not_land_after_the_guest_has_written_elsewhere() {
     let restarted = story().write(FIRST, A, 10, NEVER).abandon(FIRST, 20).write(SECOND, B, 30, 40).at(8, 8);
     assert_eq!(restarted.clone().read(SECOND, INITIAL, 25, 26).read(SECOND, A, 70, 80).broken(), []);
     assert_eq!(restarted.read(SECOND, INITIAL, 50, 60).read(SECOND, A, 70, 80).broken(), [ReadsAreLatest]);
+}
+
+#[test]
+fn an_open_write_may_not_land_after_the_next_attach_has_returned() {
+    let open = story().attached(FIRST, 0, [20, 30]).write(FIRST, A, 10, NEVER);
+    assert_eq!(open.clone().read(SECOND, INITIAL, 25, 26).read(SECOND, A, 50, 60).broken(), []);
+    assert_eq!(open.read(SECOND, INITIAL, 31, 32).read(SECOND, A, 50, 60).broken(), [ReadsAreLatest]);
+}
+
+#[test]
+fn a_write_that_is_sent_after_that_neither_succeeds_nor_lands() {
+    let revoked = story().attached(FIRST, 0, [20, 30]);
+    assert_eq!(revoked.clone().write(FIRST, A, 29, 40).read(SECOND, A, 50, 60).broken(), []);
+    assert_eq!(revoked.clone().write(FIRST, A, 31, 40).broken(), [OnlyRevokedAreRefused]);
+    assert_eq!(revoked.write(FIRST, A, 31, NEVER).read(SECOND, A, 50, 60).broken(), [NoGhostWrites]);
+}
+
+#[test]
+fn a_refusal_needs_a_command_and_is_final() {
+    let refused =
+        |at| story().attached(FIRST, 0, [20, NEVER]).request(FIRST, Action::Write(A), 10, at, Outcome::Refused);
+    assert_eq!(refused(21).read(SECOND, INITIAL, 50, 60).broken(), []);
+    assert_eq!(refused(19).broken(), [OnlyRevokedAreRefused]);
+    assert_eq!(refused(21).read(SECOND, A, 50, 60).broken(), [NoGhostWrites]);
+}
+
+#[test]
+fn a_destination_is_answered_without_peers_only_for_what_is_there_already() {
+    let cut =
+        story().attached(FIRST, 15, [NEVER; 2]).write(SECOND, A, 1, 2).event(What::TooFewPeers { host: 0 }, 10, 50);
+    assert_eq!(cut.clone().write(FIRST, A, 20, 30).broken(), []);
+    assert_eq!(cut.clone().write(FIRST, B, 20, 30).broken(), [NoUnsafeAcknowledgement]);
+    assert_eq!(cut.write(FIRST, A, 26, 30).broken(), [NoUnsafeAcknowledgement]);
 }
 
 #[test]

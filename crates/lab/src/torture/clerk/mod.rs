@@ -64,6 +64,11 @@ impl Office {
         })
     }
 
+    /// A command may end before its interruption is due, so chance alone doesn't bring both kinds about.
+    pub fn owes_interruptions(&self) -> bool {
+        [&self.counts.killed, &self.counts.paused].iter().any(|count| count.load(Ordering::Relaxed) == 0)
+    }
+
     /// Once all that the clerks made has been deleted, none of it may take up space under any name.
     pub fn close(self, rig: &Rig) -> Result<Counts> {
         for image in &self.images {

@@ -257,16 +257,21 @@ impl<'a> Clerk<'a> {
         if is_image { Ok(()) } else { self.send(export, &writes) }
     }
 
-    /// Through one host after another, until one has answered all.
+    /// Through one host after another, until one has answered all. Only writes need an attachment.
     fn send(&mut self, export: usize, orders: &[Order]) -> Result<()> {
-        let rig = self.rig;
-        rig.eventually(|| {
-            let via = Via::Host(self.random.index(rig.lab.spec().hosts));
-            let line = rig.runtime.block_on(rig.dialler.connect(export, via))?;
+        let (rig, writes) = (self.rig, orders.iter().any(|(action, ..)| action.written().is_some()));
+        let grant = rig.eventually(|| {
+            let host = self.random.index(rig.lab.spec().hosts);
+            let grant = writes.then(|| rig.runtime.block_on(rig.dialler.attach(export, host))).transpose()?;
+            let line = match grant {
+                Some(grant) => rig.runtime.block_on(rig.dialler.open(grant))?,
+                None => rig.runtime.block_on(rig.dialler.connect(export, Via::Host(host)))?,
+            };
             let outcome = rig.perform_within(PATIENCE, &line, orders.iter().copied());
             line.hang_up();
-            outcome.with_context(|| format!("{} via {via:?}", self.name))
-        })
+            outcome.map(|()| grant).with_context(|| format!("{} via host-{host}", self.name))
+        })?;
+        grant.map_or(Ok(()), |grant| rig.eventually(|| rig.runtime.block_on(rig.dialler.detach(grant))))
     }
 
     fn add_candidate(&mut self, bytes: u64, initial: Stamp) -> usize {

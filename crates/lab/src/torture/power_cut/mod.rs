@@ -64,7 +64,7 @@ pub fn play(rig: &Rig, plan: &Plan, image: usize, random: &mut Random) -> Result
             *writer = Writer::create(rig, writer.role(), image)?;
         }
         // A short rough cut may come before the streams' first batch. They must not all do so.
-        let owes_direct_writes = weathers.peek().is_none() && rough_direct_blocks == 0;
+        let owes_direct_writes = weather == Weather::Calm || weathers.peek().is_none() && rough_direct_blocks == 0;
         let cut = write_until_cut(rig, &writers, weather, owes_direct_writes, random)?;
         let Cut { at: cut_at, direct_blocks, disks_with_stretches } = cut;
         rough_direct_blocks += if weather.is_rough() { direct_blocks } else { 0 };
@@ -83,12 +83,12 @@ fn remove(rig: &Rig, writer: &Writer) -> Result<()> {
     let name = writer.name();
     if writer.role().is_stream() {
         let disk = rig.eventually(|| writer.read_through_host(rig))?;
-        rig.eventually(|| rig.operate(&["disk", "release", name]))?;
+        rig.remove_disk("release", writer.export())?;
         let is_filled = writer.read_volume(rig)? == disk;
         rig.expect(Promise::WritesSurvive, is_filled, || format!("the released volume of {name} is not the disk"));
         rig.operate(&["disk", "adopt", name])?;
     }
-    rig.eventually(|| rig.operate(&["disk", "delete", name]))
+    rig.remove_disk("delete", writer.export())
 }
 
 fn write_until_cut(

@@ -4,7 +4,9 @@ use super::timeline::{Content, Timeline};
 use crate::content::BLOCK_BYTES;
 use crate::stored::{self, Storage};
 use crate::torture::Draw;
-use crate::torture::line::{Dialler, lock};
+use crate::torture::dialler::Dialler;
+use crate::torture::history::Export;
+use crate::torture::line::lock;
 use crate::torture::rig::{Rig, STUCK_AFTER};
 use crate::torture::stamp::{SECTORS_PER_BLOCK, Stamp, Stretch, recognise};
 use anyhow::{Context, Result};
@@ -31,7 +33,7 @@ pub enum Role {
     Mover,
     /// In rough weather the operator drains it.
     Drained,
-    /// With durable flush. In rough weather it flushes through another host than it writes through.
+    /// With durable flush. In rough weather it also flushes through a migration's destination.
     Flusher,
     /// With durable flush.
     Fua,
@@ -63,6 +65,8 @@ impl Role {
 #[derive(Clone)]
 pub struct Writer {
     name: String,
+    /// The history has none of its requests.
+    export: usize,
     role: Role,
     blocks: usize,
     dialler: Dialler,
@@ -97,11 +101,17 @@ impl Writer {
         }
         let initial = Write { blocks: 0..blocks, first, is_fua: false }.stamps().map(|(_, stamp)| stamp).collect();
         let timeline = Arc::new(Mutex::new(Timeline::new(initial)));
-        Ok(Writer { name, role, blocks, dialler: rig.dialler.clone(), timeline, streamed: Arc::default() })
+        let sectors = blocks as u32 * SECTORS_PER_BLOCK;
+        let export = rig.add_export(Export { name: name.clone(), sectors, initial: first, is_deleted: false });
+        Ok(Writer { name, export, role, blocks, dialler: rig.dialler.clone(), timeline, streamed: Arc::default() })
     }
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    pub fn export(&self) -> usize {
+        self.export
     }
 
     pub fn role(&self) -> Role {
@@ -132,9 +142,7 @@ impl Writer {
             }
             lock(&self.timeline).acknowledge(self.dialler.recorder.now());
             let is_durable = match self.role {
-                Role::Flusher if is_rough && random.one_in(20) => {
-                    self.connect_from(&mut (host + 1)).await.flush().await.is_ok()
-                }
+                Role::Flusher if is_rough && random.one_in(20) => self.flush_elsewhere(host + 1).await.is_ok(),
                 Role::Flusher => random.one_in(4) && client.flush().await.is_ok(),
                 Role::Fua => writes[0].is_fua,
                 role => role == Role::WriteThrough,
@@ -176,7 +184,8 @@ impl Writer {
 
     fn read(&self, rig: &Rig, uri: &str) -> Result<Content> {
         let read = async {
-            let (client, mut content) = (self.connect(uri).await?, Content::new());
+            let (client, mut content) =
+                (Client::connect(&uri.replace("{disk}", &self.name).parse()?).await?, Content::new());
             for offset in (0..(self.blocks * BLOCK_BYTES) as u64).step_by(READ_BYTES as usize) {
                 let bytes = client.read(offset, READ_BYTES as u32).await?;
                 content.extend(stamps_in(&bytes));
@@ -187,10 +196,12 @@ impl Writer {
         content.with_context(|| format!("can't read {} at {uri}", self.name))
     }
 
-    /// To this host, or else the next one that answers.
+    /// Starts the VM on this host, or else on the next one that can.
     async fn connect_from(&self, host: &mut usize) -> Client {
         loop {
-            if let Ok(client) = self.connect(&self.dialler.hosts[*host % self.dialler.hosts.len()]).await {
+            if let Ok(grant) = self.dialler.attach(self.export, *host % self.dialler.hosts.len()).await
+                && let Ok(client) = self.dialler.open_unrecorded(grant).await
+            {
                 return client;
             }
             *host += 1;
@@ -198,8 +209,12 @@ impl Writer {
         }
     }
 
-    async fn connect(&self, uri: &str) -> Result<Client> {
-        crate::fresh_vm::connect(&uri.replace("{disk}", &self.name).parse()?).await
+    /// The migration is given up afterwards.
+    async fn flush_elsewhere(&self, host: usize) -> Result<()> {
+        let grant = self.dialler.attach_incoming(self.export, host % self.dialler.hosts.len()).await?;
+        self.dialler.open_unrecorded(grant).await?.flush().await?;
+        _ = self.dialler.detach(grant).await;
+        Ok(())
     }
 
     /// Each write has a part of the disk to itself.
