@@ -113,6 +113,7 @@ impl Attachments {
             }
             (Attach(attachment) | Resume { attachment, .. }, Standing::Revoked) => self.with_only(Some(attachment)),
             (AttachIncoming { attachment, from }, Standing::Revoked) => self.with_incoming(attachment, from)?,
+            (Detach(_), Standing::Current) if crate::planted!(DetachHandsOver) => self.with_only(self.incoming),
             (Detach(_), Standing::Current) => Attachments { current: None, ..self },
             (Detach(_), Standing::Incoming) => Attachments { incoming: None, ..self },
             (HandoverFrom(_), Standing::Current) | (HandoverTo(_), Standing::Incoming) => self.with_only(self.incoming),

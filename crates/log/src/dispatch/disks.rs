@@ -1,6 +1,7 @@
 //! The disks that a host has something to do with, and which of them need a step.
 
 use crate::interface::client::ConnectionId;
+use crate::interface::io::Io;
 use crate::policy::backpressure::memory::Memory;
 use crate::safety::disk::Disk;
 use crate::safety::metadata::record::Revised;
@@ -90,10 +91,10 @@ impl Disks {
     }
 
     /// The disk must have been added.
-    pub fn connect(&mut self, connection: ConnectionId, token: Option<Token>, disk: DiskId) {
+    pub fn connect(&mut self, io: &mut Io, connection: ConnectionId, token: Option<Token>, disk: DiskId) {
         self.by_connection.insert(connection, disk);
         if let Some(disk) = self.touch(disk) {
-            disk.connect(connection, token);
+            disk.connect(io, connection, token);
         }
     }
 
@@ -110,8 +111,9 @@ impl Disks {
         connections
     }
 
+    /// Revoked connections don't count.
     pub fn has_clients(&self) -> bool {
-        !self.by_connection.is_empty()
+        self.iter().any(|disk| disk.connections().clients() > 0)
     }
 
     pub fn begin_departure(&mut self) {
@@ -125,8 +127,9 @@ impl Disks {
 
     /// Forgets idle disks and closed connections, and gives every other disk a step.
     pub fn tick(&mut self) {
-        self.by_id.retain(|_, slot| !slot.disk.is_idle());
-        let is_open = |id, disk: &DiskId| self.by_id.get(disk).is_some_and(|slot| slot.disk.writes().is_connected(id));
+        self.by_id.retain(|_, slot| !slot.disk.may_be_forgotten());
+        let is_open =
+            |id, disk: &DiskId| self.by_id.get(disk).is_some_and(|slot| slot.disk.connections().access(id).is_some());
         self.by_connection.retain(|id, disk| is_open(*id, disk));
         self.touch_all();
         self.owners_mut().for_each(Owner::tick);

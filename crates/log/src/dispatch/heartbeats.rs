@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 /// Sends the regular heartbeats, if they are due at this tick. A host with no segments sends them less often, to keep
 /// links and credit ready. It takes 15 late ones to tell a slow peer, and the operator is to hear of that within 15 s.
 pub(crate) fn tick(shared: &mut Shared, disks: &Disks, ticks: u64) {
-    let is_in_use = disks.iter().any(|disk| !disk.is_dispensable() || disk.writes().clients() > 0);
+    let is_in_use = disks.iter().any(|disk| !disk.is_dispensable() || disk.connections().clients() > 0);
     if is_in_use || ticks.is_multiple_of(IDLE_TICKS) {
         let sent_to = send(shared, disks);
         shared.hosts.heartbeats_sent(shared.io.now(), &sent_to);

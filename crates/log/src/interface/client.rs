@@ -96,7 +96,7 @@ pub enum DrainError {
 pub enum QuiesceError {
     /// Sealing or fencing goes on, for as long as the request is repeated.
     NotYet,
-    /// The disk has a client, has been taken over, or is deleted already.
+    /// The disk is attached, has been taken over, or is deleted already.
     Interrupted,
 }
 
@@ -121,6 +121,7 @@ pub struct DiskStatus {
     pub epoch: Epoch,
     /// Otherwise it is being recovered.
     pub serving: bool,
+    /// Its connections on this host, but for the revoked.
     pub clients: usize,
     /// Not yet applied to the volume. A trim counts as one block.
     pub dirty_bytes: u64,

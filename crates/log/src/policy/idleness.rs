@@ -1,4 +1,4 @@
-//! Notices that nobody is using a disk.
+//! Notices who is using a disk, and that nobody is.
 
 use blockpool_block::Time;
 use std::time::Duration;
@@ -8,6 +8,45 @@ const KEEP_SEGMENT_FOR: Duration = Duration::from_millis(500);
 /// Nobody tells an owner that a clean disk was deleted. So it reads an unused disk's record this often, or the maps of
 /// deleted disks would take room for ever.
 const READ_RECORD_EVERY: Duration = Duration::from_secs(600);
+/// After an attach, a disk keeps its peers for this long for a VM that has yet to connect. Not for ever, since the loss
+/// of all hosts then calls for a reopen.
+const AWAIT_WRITER_FOR: Duration = Duration::from_secs(60);
+/// After a drain, readers leave the record clean for this long, so that the command can go on to release the disk.
+const REST_AFTER_DRAIN: Duration = Duration::from_secs(10);
+
+/// Decides who counts as a disk's client, and so makes its owner keep peers. Readers need those only for a lease (R9).
+#[derive(Default)]
+pub(crate) struct Audience {
+    writer_awaited_until: Time,
+    forwarded_until: Time,
+    resting_until: Time,
+}
+
+impl Audience {
+    pub fn await_writer(&mut self, now: Time) {
+        self.writer_awaited_until = now + AWAIT_WRITER_FOR;
+    }
+
+    pub fn stop_awaiting_writer(&mut self) {
+        self.writer_awaited_until = Time::default();
+    }
+
+    pub fn note_forwarded_read(&mut self, now: Time) {
+        self.forwarded_until = now + KEEP_SEGMENT_FOR;
+    }
+
+    pub fn note_drain(&mut self, now: Time) {
+        self.stop_awaiting_writer();
+        self.resting_until = now + REST_AFTER_DRAIN;
+    }
+
+    /// `writers` and `readers` count this host's connections.
+    pub fn clients(&self, now: Time, writers: usize, readers: usize, host_is_leaving: bool) -> usize {
+        let counts = |until: Time| usize::from(now < until && !host_is_leaving);
+        let readers = if now < self.resting_until { 0 } else { readers + counts(self.forwarded_until) };
+        writers + counts(self.writer_awaited_until) + readers
+    }
+}
 
 /// What clients and operators want of a disk just now.
 #[derive(Clone, Copy)]

@@ -52,7 +52,7 @@ fn a_moved_vm_that_only_reads_gets_its_disk_from_an_owner_without_the_array() {
         let (mut rig, _, source, moved) = read_from_owner_without_array();
         rig.run(1);
         if source_hangs_up {
-            rig.logs[0].handle_disconnect(source);
+            rig.disconnect(0, source);
         }
         rig.run(seconds);
         assert_eq!(rig.answered.get(&moved), Some(&1), "with the source gone: {source_hangs_up}");

@@ -436,7 +436,7 @@ fn fill_ring_behind_bad_block(pause: u64) {
         rig.run_millis(pause);
     }
     rig.run(600);
-    rig.logs[2].handle_disconnect(client);
+    rig.disconnect(2, client);
     rig.run(60);
     assert!(has_only_bad_blocks(&rig, 2));
     let acknowledged = 1 + rig.answered[&client] as u64;
@@ -817,7 +817,7 @@ fn a_drain_returns_only_once_both_notes_vouch() {
 #[test]
 fn a_record_becomes_clean_only_once_both_notes_vouch() {
     assert_overwrite_is_not_undone(|rig, disk, client| {
-        rig.logs[0].handle_disconnect(client);
+        rig.disconnect(0, client);
         rig.logs[0].handle_drain(0, &rig.records[&disk]);
         run_until(rig, |rig| rig.records[&disk].record.is_clean());
     });

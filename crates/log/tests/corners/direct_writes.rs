@@ -37,7 +37,7 @@ impl Guest {
 
     /// Through the other host, which takes the disk over and so reads the redo log.
     fn read_elsewhere(&mut self, addr: u64) -> Block {
-        self.rig.logs[0].handle_disconnect(self.client);
+        self.rig.disconnect(0, self.client);
         let client = self.rig.connect(1, self.disk);
         self.rig.request(1, client, Request::Read { offset: addr * BLOCK_BYTES as u64, length: 4096 });
         self.rig.run(5);

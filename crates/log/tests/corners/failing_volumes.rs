@@ -207,7 +207,7 @@ fn a_stranded_log_is_posted_although_a_later_write_waits_for_its_peer() {
         assert_eq!(rig.answered[&guest], 2, "a write is acknowledged that the file lacks");
 
         if !guest_stays {
-            rig.logs[0].handle_disconnect(guest);
+            rig.disconnect(0, guest);
         }
         rig.store(rig.with_parting_logs(disk));
         rig.etcd_calls_left = None;
@@ -227,7 +227,7 @@ fn a_disk_whose_stranded_log_is_posted_goes_on_once_etcd_is_back() {
             rig.store(rig.with_parting_logs(disk));
         }
         if guest_returns {
-            rig.logs[0].handle_disconnect(guest);
+            rig.disconnect(0, guest);
             rig.etcd_calls_left = None;
             rig.run(120);
             assert!(rig.records[&disk].record.is_clean());

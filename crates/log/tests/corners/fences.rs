@@ -127,7 +127,7 @@ fn moves_that_outrun_the_first_note_use_up_no_rings() {
         let (answers, client) = (rig.replies.len(), write_on(&mut rig, host, disk));
         rig.run(4);
         assert_eq!(rig.replies.len(), answers + 1);
-        rig.logs[host].handle_disconnect(client);
+        rig.disconnect(host, client);
     }
     assert_eq!(rig.records[&disk].record.rings.in_use().count(), 2);
 }
@@ -176,7 +176,7 @@ fn a_host_that_begins_to_leave_during_the_takeover_passes_the_disk_on() {
     kill(&mut rig, 0);
     let client = write_on(&mut rig, 3, disk);
     rig.run_millis(100);
-    rig.logs[3].handle_disconnect(client);
+    rig.disconnect(3, client);
     rig.logs[3].handle_leave();
     rig.run(20);
     let record = &rig.records[&disk].record;
@@ -189,7 +189,7 @@ fn the_owner_of_a_clean_record_needs_no_fence() {
     let disk = rig.create("desktop");
     let client = write_on(&mut rig, 0, disk);
     rig.run(1);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.run(60);
     kill(&mut rig, 0);
     write_on(&mut rig, 1, disk);
@@ -213,7 +213,7 @@ fn waiting_disk(is_still_a_member: bool) -> Rig {
         let client = write_on(&mut rig, host, disk);
         rig.run(40);
         if host < 4 {
-            rig.logs[host].handle_disconnect(client);
+            rig.disconnect(host, client);
         }
     }
     assert_eq!(hosts(&rig.logs[4].disks()[0].waits_to_fence), [HostId(0)]);

@@ -48,7 +48,7 @@ fn a_peer_whose_own_write_to_the_disk_may_still_land_has_another_host_take_its_o
     rig.run(1);
     rig.lingering_session = rig.sessions.first().map(|(_, session)| *session);
     rig.run(10);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.failing_volume = None;
     let client = rig.connect(1, disk);
     rig.request(1, client, write(1));
@@ -79,6 +79,6 @@ fn a_guest_is_served_on_a_host_whose_own_write_to_the_disk_may_still_land() {
         rig.request(host, client, write(addr));
         rig.run(60);
         assert!(rig.answered.contains_key(&client), "the guest on host {host} still waits");
-        rig.logs[host].handle_disconnect(client);
+        rig.disconnect(host, client);
     }
 }

@@ -1,6 +1,7 @@
 //! Corners that the simulator's small disks and short runs don't reach.
 
 mod ages;
+mod attachments;
 mod backups;
 mod damage;
 mod direct_writes;
@@ -92,7 +93,7 @@ fn an_owner_forgets_an_idle_disk_that_was_deleted() {
     let clients = disks.map(|disk| rig.connect(0, disk));
     clients.iter().for_each(|client| rig.request(0, *client, write(0)));
     rig.run(1);
-    clients.iter().for_each(|client| rig.logs[0].handle_disconnect(*client));
+    clients.iter().for_each(|client| rig.disconnect(0, *client));
     rig.run(10);
     rig.delete(disks[1]);
     rig.run(3600);

@@ -155,7 +155,7 @@ fn a_disk_whose_block_map_outgrows_its_host_waits_alone_until_it_moves_to_a_larg
     carry_out(&mut rig, neighbour, (0..2000).map(write));
     carry_out(&mut rig, guest, [read(0..1)].into_iter());
 
-    rig.logs[0].handle_disconnect(guest);
+    rig.disconnect(0, guest);
     let moved = rig.connect(1, hostile);
     (0..2000).for_each(|n| rig.request(1, moved, write(2 * n + 1)));
     rig.run(60);

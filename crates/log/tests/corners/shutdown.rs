@@ -62,7 +62,7 @@ fn nothing_is_lost_and_every_host_ends_wherever_in_a_shutdown_etcd_stops() {
             assert_eq!(rig.replies.len() as u64, 4 * BLOCKS);
             rig.etcd_calls_left = Some(calls);
             for (host, client) in clients.into_iter().enumerate() {
-                rig.logs[host].handle_disconnect(client);
+                rig.disconnect(host, client);
                 rig.leave(host);
                 rig.run_millis(millis_between);
             }
@@ -87,7 +87,7 @@ fn without_etcd_a_peer_stays_for_as_long_as_a_guest_uses_it() {
     rig.request(0, client, write(1));
     rig.run(1);
     assert_eq!((rig.replies.len(), &rig.left[..]), (2, &[][..]));
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.run(15);
     assert_eq!(rig.left, [1]);
 }
@@ -101,7 +101,7 @@ fn without_etcd_a_peer_stays_for_a_segment_that_was_finished_and_is_used_again()
     // The owner doesn't know of this change, so the swap that would drop its segment fails.
     rig.switch_durable_flush_on(disk);
     rig.etcd_calls_left = Some(0);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.run(20);
     rig.etcd_calls_left = None;
     let client = write_on(&mut rig, 0, disk, 1..2);
@@ -125,7 +125,7 @@ fn a_peer_that_cannot_save_stays_for_an_earlier_segment_if_the_last_is_used_agai
     (rig.cut_off, rig.etcd_calls_left) = (vec![first_peer], Some(0));
     rig.logs[0].handle_link_down(rig.records[&disk].record.segments[0].peers[0]);
     rig.run(2);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.run(20);
     let mut both = rig.records[&disk].clone();
     while both.record.segments.len() == 1 {
@@ -154,7 +154,7 @@ fn without_etcd_no_host_ends_that_holds_an_unlogged_write() {
     let disk = rig.create("desktop");
     let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
     rig.etcd_calls_left = Some(0);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     (0..2).for_each(|host| rig.leave(host));
     rig.run(60);
     assert_eq!(rig.left, []);
@@ -169,7 +169,7 @@ fn hosts_outwait_a_short_outage_of_etcd_and_leave_the_disk_clean() {
     let disk = rig.create("desktop");
     let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
     rig.etcd_calls_left = Some(0);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     (0..2).for_each(|host| rig.leave(host));
     rig.run(4);
     rig.etcd_calls_left = None;
@@ -201,7 +201,7 @@ fn a_drain_makes_a_disk_clean_whose_stopped_guest_has_left_a_write_that_waits_fo
     rig.request(0, client, write(BLOCKS));
     rig.run_millis(10);
     rig.set_members(0..1, 0);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.logs[0].handle_drain(1, &rig.records[&disk]);
     while rig.drains.is_empty() {
         rig.run_millis(10);
@@ -283,8 +283,8 @@ fn a_shutdown_keeps_the_writes_of_a_disk_that_was_moving_as_etcd_stopped() {
         rig.etcd_calls_left = Some(calls);
         rig.run(1);
         rig.etcd_calls_left = Some(0);
-        rig.logs[0].handle_disconnect(source);
-        rig.logs[1].handle_disconnect(target);
+        rig.disconnect(0, source);
+        rig.disconnect(1, target);
         rig.cut_off.extend(crashed);
         (0..3).for_each(|host| rig.leave(host));
         rig.run(30);
@@ -334,7 +334,7 @@ fn a_guest_that_stays_connected_makes_no_other_disk_wait_for_a_reopen() {
     let [used, other] = ["used", "other"].map(|name| rig.create(name));
     let (guest, gone) = (write_on(&mut rig, 0, used, 0..1), write_on(&mut rig, 0, other, 0..BLOCKS));
     rig.etcd_calls_left = Some(0);
-    rig.logs[0].handle_disconnect(gone);
+    rig.disconnect(0, gone);
     (0..2).for_each(|host| rig.leave(host));
     rig.run(15);
     rig.request(0, guest, write(1));
@@ -397,7 +397,7 @@ fn an_owner_that_has_posted_its_log_frees_nothing_that_its_successor_reads() {
     write_on(&mut rig, 0, other, 0..1);
     rig.run(30);
     rig.without_etcd = vec![0, 1];
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     rig.logs[0].handle_leave();
     rig.run(10);
     rig.store(rig.with_parting_logs(disk));
@@ -440,7 +440,7 @@ fn hosts_end_that_were_exchanging_disks_as_etcd_stopped() {
         rig.etcd_calls_left = Some(calls);
         rig.run(1);
         rig.etcd_calls_left = Some(0);
-        clients.into_iter().for_each(|(host, client)| rig.logs[host].handle_disconnect(client));
+        clients.into_iter().for_each(|(host, client)| rig.disconnect(host, client));
         (0..hosts).for_each(|host| rig.leave(host));
         rig.run(8);
         let scene = format!("of {hosts}, with etcd lost at call {calls}");
@@ -576,7 +576,7 @@ fn hosts_that_have_ended_without_etcd_leave_a_disk_that_needs_no_reopen() {
     let disk = rig.create("desktop");
     let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
     rig.etcd_calls_left = Some(0);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     (0..2).for_each(|host| rig.leave(host));
     rig.run(30);
     assert!(rig.left.len() == 2 && array_has(&rig, disk, BLOCKS, Record::accept_data_loss));
@@ -592,7 +592,7 @@ fn hosts_that_could_not_save_as_they_ended_leave_a_disk_that_needs_no_reopen() {
     let client = write_on(&mut rig, 0, disk, 0..BLOCKS);
     rig.run(60);
     (rig.etcd_calls_left, rig.is_full) = (Some(0), true);
-    rig.logs[0].handle_disconnect(client);
+    rig.disconnect(0, client);
     (0..2).for_each(|host| rig.leave(host));
     rig.run(30);
     assert!(rig.left.len() == 2 && array_has(&rig, disk, BLOCKS, Record::accept_data_loss));

@@ -38,7 +38,7 @@ enum Doubt {
 
 /// Counts the moments at which a host's array may have been exchanged for an earlier copy (R25).
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Attachment {
+pub(crate) struct Mount {
     pub remounts: u64,
     /// A renewal counts too if it keeps the session.
     pub sessions: u64,
@@ -46,7 +46,7 @@ pub(crate) struct Attachment {
 
 pub(crate) struct Session {
     me: Incarnation,
-    attachment: Attachment,
+    mount: Mount,
     remounted_at: Option<Time>,
     state: State,
     /// A call to etcd or the array is under way.
@@ -85,7 +85,7 @@ impl Session {
         let (in_flight, unknown, written, lingering) = Default::default();
         Session {
             me,
-            attachment: Attachment::default(),
+            mount: Mount::default(),
             remounted_at: None,
             state: State::None,
             calling: false,
@@ -107,12 +107,12 @@ impl Session {
         if let State::Usable(session) = self.state { Some(session) } else { None }
     }
 
-    pub fn attachment(&self) -> Attachment {
-        self.attachment
+    pub fn mount(&self) -> Mount {
+        self.mount
     }
 
     pub fn handle_remount(&mut self, now: Time) {
-        self.attachment.remounts += 1;
+        self.mount.remounts += 1;
         self.remounted_at = Some(now);
     }
 
@@ -255,7 +255,7 @@ impl Session {
         self.has_failed_write = false;
         match self.usable().filter(|_| self.is_spoiled()) {
             Some(session) => self.give_up(session),
-            None => self.attachment.sessions += 1,
+            None => self.mount.sessions += 1,
         }
     }
 
@@ -315,7 +315,7 @@ impl Session {
         match (self.state, result) {
             (State::None, Ok(ArrayReply::Session(session))) => {
                 self.state = State::Recording(session);
-                self.attachment.sessions += 1;
+                self.mount.sessions += 1;
                 if planted!(SessionNotRecorded) {
                     self.state = State::Usable(session);
                 }

@@ -3,6 +3,7 @@
 use crate::interface::io::Io;
 use crate::interface::message::Message;
 use crate::policy::backpressure::limits::MESSAGE_BLOCKS;
+use crate::safety::metadata::record::Record;
 use crate::safety::requests::read::Read;
 use blockpool_block::{Block, DiskId, Incarnation, Time};
 use std::collections::BTreeMap;
@@ -58,15 +59,24 @@ impl Forwards {
         self.0.retain(|_, forward| wanted(&forward.read));
     }
 
+    pub fn take_where(&mut self, is_meant: impl Fn(&Read) -> bool) -> Vec<Read> {
+        self.0.extract_if(.., |_, forward| is_meant(&forward.read)).map(|(_, forward)| forward.read).collect()
+    }
+
+    pub fn send_again(&mut self, tag: u64) {
+        self.0.entry(tag).and_modify(|forward| forward.sent = None);
+    }
+
     /// Sends those that are new or overdue. True if one was overdue, which is a reason to doubt who the owner is.
-    pub fn send(&mut self, io: &mut Io, disk: DiskId, owner: Incarnation) -> bool {
+    pub fn send(&mut self, io: &mut Io, record: &Record, owner: Incarnation) -> bool {
+        let (disk, attachment_changes) = (record.id, record.attachment_changes);
         let mut repeated = false;
         for (&tag, forward) in &mut self.0 {
             let last = forward.sent.filter(|(to, _)| *to == owner);
             if last.is_none_or(|(_, at)| io.now().since(at) >= RESEND) {
                 repeated |= last.is_some();
                 forward.sent = Some((owner, io.now()));
-                io.send(owner, Message::Read { disk, tag, range: forward.next_range() });
+                io.send(owner, Message::Read { disk, tag, range: forward.next_range(), attachment_changes });
             }
         }
         repeated

@@ -35,7 +35,7 @@ impl Quiesce {
         self.0.is_some()
     }
 
-    /// `seen` is the epoch at which the operator found that the disk has no client. `takeover` is this host's, if it is
+    /// `seen` is the epoch at which the operator found that the disk has no attachment. `takeover` is this host's, if it is
     /// quiescing the disk already.
     pub fn request(&mut self, now: Time, tag: u64, seen: Epoch, takeover: Option<&Takeover>) {
         let is_begun = takeover.is_some_and(|takeover| takeover.epoch() == seen);
@@ -51,9 +51,9 @@ impl Quiesce {
     }
 
     /// Answers the requests that are due. True if the epoch must be raised, to begin the standstill or to end it.
-    pub fn step(&mut self, io: &mut Io, record: &Record, takeover: Option<&Takeover>, clients: usize) -> bool {
+    pub fn step(&mut self, io: &mut Io, record: &Record, takeover: Option<&Takeover>) -> bool {
         if let Some(hold) = &mut self.0 {
-            let (now, result) = (io.now(), hold.progress(record, takeover, clients));
+            let (now, result) = (io.now(), hold.progress(record, takeover));
             let is_pending = result == Err(QuiesceError::NotYet);
             let is_due = |(_, asked_at): &mut (u64, Time)| !is_pending || now.since(*asked_at) >= ANSWER_WITHIN;
             for (tag, _) in hold.requests.extract_if(.., is_due) {
@@ -72,8 +72,8 @@ impl Quiesce {
 }
 
 impl Hold {
-    fn progress(&self, record: &Record, takeover: Option<&Takeover>, clients: usize) -> Result<Epoch, QuiesceError> {
-        if clients > 0 || record.deleted {
+    fn progress(&self, record: &Record, takeover: Option<&Takeover>) -> Result<Epoch, QuiesceError> {
+        if !record.attachments.is_empty() || record.deleted {
             return Err(QuiesceError::Interrupted);
         }
         match takeover.filter(|takeover| takeover.epoch() == self.epoch) {

@@ -62,6 +62,12 @@ impl<T> OwnershipCheck<T> {
         self.waiting.retain(|(item, _)| is_wanted(item));
     }
 
+    pub fn take_where(&mut self, is_meant: impl Fn(&T) -> bool) -> Vec<T> {
+        let (taken, kept) = self.waiting.drain(..).partition(|(item, _)| is_meant(item));
+        self.waiting = kept;
+        VecDeque::into_iter(taken).map(|(item, _)| item).collect()
+    }
+
     pub fn drain(&mut self) -> impl Iterator<Item = T> {
         self.waiting.drain(..).map(|(item, _)| item)
     }

@@ -117,6 +117,15 @@ impl RecordView {
         self.proposal.is_none()
     }
 
+    pub fn proposal(&self) -> Option<&Record> {
+        self.proposal.as_ref()
+    }
+
+    /// The proposal, for as long as it can still be changed.
+    pub fn unsent_proposal(&mut self) -> Option<&mut Record> {
+        self.proposal.as_mut().filter(|_| self.first_sent_in.is_none())
+    }
+
     pub fn propose(&mut self, change: impl FnOnce(&mut Record)) {
         assert!(self.is_settled(), "one proposal at a time");
         self.first_sent_in = None;

@@ -2,12 +2,11 @@
 
 use super::commit::CommitQueue;
 use super::merge::{Base, MergeBases};
-use crate::interface::client::{ClientId, ConnectionId, RequestId};
+use crate::interface::client::{ConnectionId, Request, RequestId};
 use crate::interface::ids::Epoch;
 use crate::interface::io::Io;
 use crate::interface::output::Output;
 use crate::policy::backpressure::usage::Usage;
-use crate::safety::metadata::record::FirstWrites;
 use crate::safety::requests::writes::{ClientWrites, NextWrite};
 use blockpool_block::{BLOCK_BYTES, Block, HostId, Incarnation, Store, Time};
 
@@ -16,13 +15,10 @@ const ME: Incarnation = Incarnation { host: HostId(0), run: 1 };
 /// Writes with cookies 0 and 1, numbered and sent to two peers.
 fn two_writes() -> (Io, ClientWrites, CommitQueue) {
     let (mut io, mut writes) = (Io::new(ME, Time::default(), 0), ClientWrites::default());
-    let (connection, mut first_writes) = (ConnectionId(1), FirstWrites::default());
-    writes.connect(connection, ClientId(0), 0, 0);
     for cookie in 0..2 {
-        writes.push(RequestId { connection, cookie }, io.serial(), 0, BLOCK_BYTES as u64, None);
+        let request = Request::Zero { offset: 0, length: BLOCK_BYTES as u32 };
+        writes.push(RequestId { connection: ConnectionId(1), cookie }, io.serial(), request);
     }
-    writes.count(ME, &mut first_writes);
-    writes.observe(ME, &first_writes);
     let (store, mut queue) = (Store::new(1 << 20), CommitQueue::new(Epoch(1), &Usage::default()));
     while let Some(NextWrite::Piece(piece)) = writes.pop(1 << 20) {
         queue.number(&mut io, &store, piece).await_all(2);

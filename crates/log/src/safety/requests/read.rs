@@ -21,6 +21,11 @@ pub(crate) enum Reader {
         host: Incarnation,
         tag: u64,
     },
+    /// This host, to see whether a write of this incoming connection would change the disk (A5).
+    Comparison {
+        connection: ConnectionId,
+        tag: u64,
+    },
     /// The owner itself, for the old content of a block that is written in part.
     Merge,
 }
@@ -36,7 +41,10 @@ impl Read {
 
     /// The connection that it came by, if that is on this host.
     pub fn connection(&self) -> Option<ConnectionId> {
-        if let Reader::Client(id) = self.reader { Some(id.connection) } else { None }
+        match self.reader {
+            Reader::Client(RequestId { connection, .. }) | Reader::Comparison { connection, .. } => Some(connection),
+            Reader::Host { .. } | Reader::Merge => None,
+        }
     }
 
     /// `blocks` is None if they could not be read.
@@ -46,11 +54,13 @@ impl Read {
                 io.output(Output::Reply { id, reply: Reply::Written });
             }
             Reader::Client(id) => io.output(Output::Reply { id, reply: blocks.map_or(Reply::Failed, Reply::Blocks) }),
-            Reader::Host { host, tag } => {
-                let reply = blocks.map_or(Forwarded::Failed, Forwarded::Blocks);
-                io.send(host, Message::ReadReply { disk, tag, reply });
-            }
+            Reader::Host { host, tag } => io.send(host, read_reply(disk, tag, blocks)),
+            Reader::Comparison { tag, .. } => io.send(io.me(), read_reply(disk, tag, blocks)),
             Reader::Merge => {}
         }
     }
+}
+
+fn read_reply(disk: DiskId, tag: u64, blocks: Option<Vec<Block>>) -> Message {
+    Message::ReadReply { disk, tag, reply: blocks.map_or(Forwarded::Failed, Forwarded::Blocks) }
 }

@@ -1,15 +1,11 @@
-//! A disk's connections, and their writes until these are numbered.
-//!
-//! It keeps out *ghost* writes: those that lay in a paused host while their guest was started elsewhere. The record
-//! counts each connection's first write, and a connection may write only if no other host was counted since its
-//! handshake (R10). No connection outlasts a reopen (R28).
+//! The writes of the current attachment's connections, until they are numbered and answered.
 
-use crate::interface::client::{ConnectionId, Reply, RequestId};
+use crate::interface::client::{ConnectionId, Reply, Request, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map, Time};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -85,25 +81,13 @@ struct Unanswered {
     /// How many of its parts are not done yet.
     parts: usize,
     failed: bool,
-}
-
-struct Connection {
-    has_written: bool,
-    /// When its last request of any kind came.
-    heard_at: Time,
-    unanswered: Map<u64, Unanswered>,
-}
-
-impl Connection {
-    fn accept(&mut self, part: WritePart, queue: &mut VecDeque<WritePart>) {
-        self.has_written = true;
-        queue.push_back(part)
-    }
+    /// Some of it has left the queue, and so may land.
+    is_begun: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct ClientWrites {
-    connections: BTreeMap<ConnectionId, Connection>,
+    unanswered: Map<WriteId, Unanswered>,
     /// The parts that are ready to be numbered.
     queue: VecDeque<WritePart>,
     /// Partial blocks whose old content is being read.
@@ -111,17 +95,9 @@ pub(crate) struct ClientWrites {
 }
 
 impl ClientWrites {
-    pub fn clients(&self) -> usize {
-        self.connections.len()
-    }
-
-    pub fn connect(&mut self, id: ConnectionId) {
-        self.connections
-            .insert(id, Connection { has_written: false, heard_at: Time::default(), unanswered: Map::default() });
-    }
-
+    /// Drops those of its writes that are not numbered. The others get no answer.
     pub fn disconnect(&mut self, id: ConnectionId) {
-        self.connections.remove(&id);
+        self.unanswered.retain(|write, _| write.connection != id);
         self.parked.retain(|part| part.write.connection != id);
         if planted!(HungUpWritesStay) {
             return;
@@ -129,42 +105,46 @@ impl ClientWrites {
         self.queue.retain(|part| part.write.connection != id);
     }
 
-    pub fn is_connected(&self, id: ConnectionId) -> bool {
-        self.connections.contains_key(&id)
+    /// Whether an unanswered write of the connection may have landed, or may yet.
+    pub fn has_begun(&self, id: ConnectionId) -> bool {
+        self.unanswered.iter().any(|(write, unanswered)| write.connection == id && unanswered.is_begun)
     }
 
-    pub fn note_request(&mut self, id: ConnectionId, now: Time) {
-        self.connections.entry(id).and_modify(|connection| connection.heard_at = now);
-    }
-
-    /// When a connection that has ever written last sent a request.
-    pub fn writer_heard_at(&self) -> Option<Time> {
-        self.connections.values().filter(|it| it.has_written).map(|it| it.heard_at).max()
+    /// Fails the writes of a connection whose token is gone (A4).
+    pub fn revoke(&mut self, io: &mut Io, connection: ConnectionId) {
+        assert!(!self.has_begun(connection), "a write that is refused never lands");
+        let mut refused = Vec::from_iter(self.unanswered.iter().filter(|(write, _)| write.connection == connection));
+        refused.sort_by_key(|(write, _)| write.serial);
+        for (_, Unanswered { cookie, .. }) in refused {
+            io.output(Output::Reply { id: RequestId { connection, cookie: *cookie }, reply: Reply::Revoked });
+        }
+        self.disconnect(connection);
     }
 
     /// Whether any write is unanswered, at whatever stage.
     pub fn are_pending(&self) -> bool {
-        self.connections.values().any(|connection| !connection.unanswered.is_empty())
+        !self.unanswered.is_empty()
     }
 
-    /// Queues a write of whole blocks, which is one part.
-    pub fn push_blocks(&mut self, id: RequestId, serial: u64, offset: u64, blocks: Vec<Block>) {
-        self.push_one_part(id, serial, offset / BLOCK, PartData::Whole(blocks.into_iter()));
-    }
-
-    fn push_one_part(&mut self, id: RequestId, serial: u64, start: BlockAddr, data: PartData) {
-        let Some(connection) = self.connections.get_mut(&id.connection) else { return };
+    pub fn push(&mut self, id: RequestId, serial: u64, request: Request) {
         let write = WriteId { connection: id.connection, serial };
-        let part = WritePart { write, start, data };
-        connection.accept(part, &mut self.queue);
-        connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts: 1, failed: false });
+        let queued_before = self.queue.len();
+        match request {
+            Request::WriteBlocks { offset, blocks } => {
+                let data = PartData::Whole(blocks.into_iter());
+                self.queue.push_back(WritePart { write, start: offset / BLOCK, data });
+            }
+            Request::Write { offset, data } => self.push_parts(write, offset, data.len() as u64, Some(data)),
+            Request::Zero { offset, length } => self.push_parts(write, offset, length.into(), None),
+            Request::Read { .. } | Request::Flush => unreachable!("only writes are queued"),
+        }
+        let parts = self.queue.len() - queued_before;
+        self.unanswered.insert(write, Unanswered { cookie: id.cookie, parts, failed: false, is_begun: false });
     }
 
     /// Cuts a write into parts, and queues them. `bytes` is None for zeros.
-    pub fn push(&mut self, id: RequestId, serial: u64, offset: u64, length: u64, mut bytes: Option<Bytes>) {
-        let Some(connection) = self.connections.get_mut(&id.connection) else { return };
-        let write = WriteId { connection: id.connection, serial };
-        let (mut at, end, mut parts) = (offset, offset + length, 0);
+    fn push_parts(&mut self, write: WriteId, offset: u64, length: u64, mut bytes: Option<Bytes>) {
+        let (mut at, end) = (offset, offset + length);
         while at < end {
             let is_whole = at.is_multiple_of(BLOCK) && end - at >= BLOCK;
             let length = if is_whole { (end - at) / BLOCK * BLOCK } else { (end - at).min(BLOCK - at % BLOCK) };
@@ -176,11 +156,9 @@ impl ClientWrites {
                     bytes: bytes.unwrap_or_else(|| Bytes::from_static(&ZEROS[..length as usize])),
                 },
             };
-            let part = WritePart { write, start: at / BLOCK, data };
-            connection.accept(part, &mut self.queue);
-            (at, parts) = (at + length, parts + 1);
+            self.queue.push_back(WritePart { write, start: at / BLOCK, data });
+            at += length;
         }
-        connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts, failed: false });
     }
 
     pub fn has_queued(&self) -> bool {
@@ -200,6 +178,7 @@ impl ClientWrites {
     /// Takes up to this many entries from the head of the queue.
     pub fn pop(&mut self, most_entries: usize) -> Option<NextWrite> {
         let WritePart { write, start, data } = self.queue.pop_front()?;
+        self.unanswered.entry(write).and_modify(|unanswered| unanswered.is_begun = true);
         let (changes, rest) = match data {
             PartData::Partial { offset, bytes } => {
                 return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
@@ -223,8 +202,7 @@ impl ClientWrites {
 
     /// Puts back what is left of a part whose beginning has been taken.
     fn push_rest(&mut self, rest: WritePart) {
-        let connection = self.connections.get_mut(&rest.write.connection);
-        if let Some(unanswered) = connection.and_then(|connection| connection.unanswered.get_mut(&rest.write.serial)) {
+        if let Some(unanswered) = self.unanswered.get_mut(&rest.write) {
             unanswered.parts += 1;
             self.queue.push_front(rest);
         }
@@ -233,7 +211,7 @@ impl ClientWrites {
     /// Queues pieces that an ended ownership had numbered, ahead of all else. Those of closed connections are dropped.
     pub fn push_again(&mut self, pieces: Vec<Piece>) {
         for piece in pieces.into_iter().rev() {
-            if self.is_connected(piece.write.connection) {
+            if self.unanswered.contains_key(&piece.write) {
                 let (write, start) = (piece.write, piece.range().start);
                 self.queue.push_front(WritePart { write, start, data: PartData::Again(piece.changes.into_iter()) });
             }
@@ -268,14 +246,13 @@ impl ClientWrites {
 
     /// Answers the write, if this was the last of its parts.
     pub fn part_done(&mut self, io: &mut Io, write: WriteId, succeeded: bool) {
-        let Some(connection) = self.connections.get_mut(&write.connection) else { return };
-        let Some(unanswered) = connection.unanswered.get_mut(&write.serial) else { return };
+        let Some(unanswered) = self.unanswered.get_mut(&write) else { return };
         unanswered.parts -= 1;
         unanswered.failed |= !succeeded;
         if unanswered.parts == 0 {
             let id = RequestId { connection: write.connection, cookie: unanswered.cookie };
             io.output(Output::Reply { id, reply: if unanswered.failed { Reply::Failed } else { Reply::Written } });
-            connection.unanswered.remove(&write.serial);
+            self.unanswered.remove(&write);
         }
     }
 }
