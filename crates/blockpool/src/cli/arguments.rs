@@ -69,6 +69,11 @@ pub enum Command {
     },
     #[command(flatten)]
     Cluster(ClusterCommand),
+    /// Give disks to libvirt's VMs
+    ///
+    /// The package's hook attaches, hands over and detaches them as the VMs start, migrate and stop.
+    #[command(subcommand)]
+    Libvirt(crate::libvirt::Command),
     /// Make the cluster's certificates
     #[command(subcommand)]
     Ca(CaCommand),

@@ -1,0 +1,27 @@
+//! Processes that outlive the hook, and the log that they write to.
+
+use super::site::Site;
+use anyhow::{Context, Result};
+use std::ffi::CString;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+/// Runs that subcommand of `libvirt`. It gets none of the hook's pipes, since libvirt waits until those are closed.
+pub fn spawn(site: &Site, subcommand: &str, arguments: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("--config").arg(&site.config_path).args(["libvirt", subcommand]).args(arguments);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    command.spawn().map(drop).with_context(|| format!("can't start the hook's process `{subcommand}`"))
+}
+
+/// To the system's log, since libvirt drops what a hook that succeeds has printed.
+pub fn log(text: &str) {
+    let text = CString::new(text.replace('\0', " ")).expect("it has no zero byte");
+    // SAFETY: the format takes one string, and both outlive the call.
+    unsafe { libc::syslog(libc::LOG_DAEMON | libc::LOG_WARNING, c"%s".as_ptr(), text.as_ptr()) };
+}
+
+/// Nobody reads such a process's standard error.
+pub fn logged(outcome: Result<()>) -> Result<()> {
+    outcome.inspect_err(|error| log(&format!("{error:#}")))
+}

@@ -1,0 +1,146 @@
+//! What the hook needs of a VM's XML.
+
+use super::stamp::Stamp;
+use anyhow::{Context, Result, ensure};
+use blockpool_block::AttachmentName;
+use roxmltree::{Document, Node};
+use std::fmt;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+/// A VM goes by this and not by its name, which may be any text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Uuid(String);
+
+pub struct Domain {
+    pub uuid: Uuid,
+    pub sources: Vec<Source>,
+    pub stamp: Stamp,
+    /// Where the stamp is in the XML.
+    pub stamp_bytes: Option<Range<usize>>,
+}
+
+/// An NBD export at a Unix socket, which may be another server's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub socket: PathBuf,
+    pub disk: String,
+    pub access: Access,
+    pub layer: Layer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// `DISK`, which is read-only.
+    Plain,
+    /// `DISK@NAME`, which the hook attaches.
+    Named(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layer {
+    Raw,
+    Qcow2,
+    /// A backing store, a CD, or a disk with `<readonly/>`.
+    ReadOnly,
+}
+
+impl Domain {
+    pub fn parse(xml: &str) -> Result<Domain> {
+        let document = Document::parse(xml).context("can't read the VM's XML")?;
+        let root = document.root_element();
+        let uuid = child(root, "uuid").and_then(|uuid| uuid.text()).context("the VM's XML has no UUID")?.parse()?;
+        let parts = root.children().filter(|part| part.has_tag_name("devices") || part.has_tag_name("os"));
+        let sources = parts.flat_map(|part| part.descendants()).filter_map(Source::of).collect();
+        let stamp = child(root, "metadata").and_then(|metadata| metadata.children().find(Stamp::is_element));
+        let stamp_bytes = stamp.map(|stamp| stamp.range());
+        Ok(Domain { uuid, sources, stamp: stamp.map(Stamp::of).transpose()?.unwrap_or_default(), stamp_bytes })
+    }
+}
+
+impl Source {
+    /// None also for `DISK@TOKEN`, which is the operator's own attachment, and for an image's pinned name.
+    fn of(node: Node) -> Option<Source> {
+        let is_nbd = node.has_tag_name("source") && node.attribute("protocol") == Some("nbd");
+        let host = child(node, "host").filter(|host| is_nbd && host.attribute("transport") == Some("unix"))?;
+        let export = node.attribute("name")?;
+        let (disk, access) = match export.split_once('@') {
+            None => (export, Access::Plain),
+            Some((disk, name)) => (disk, name.parse::<AttachmentName>().ok().map(|_| Access::Named(name.into()))?),
+        };
+        let layer = Layer::of(node.parent_element()?);
+        Some(Source { socket: host.attribute("socket")?.into(), disk: disk.into(), access, layer })
+    }
+}
+
+impl Layer {
+    fn of(holder: Node) -> Layer {
+        let is_backing = holder.ancestors().any(|node| node.has_tag_name("backingStore"));
+        let format = child(holder, "driver").and_then(|driver| driver.attribute("type")).or(holder.attribute("format"));
+        match format {
+            _ if is_backing || child(holder, "readonly").is_some() => Layer::ReadOnly,
+            Some("qcow2") => Layer::Qcow2,
+            _ => Layer::Raw,
+        }
+    }
+}
+
+fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
+    node.children().find(|child| child.has_tag_name(name))
+}
+
+impl FromStr for Uuid {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Uuid> {
+        let has_form = text.split('-').map(str::len).eq([8, 4, 4, 4, 12]);
+        ensure!(has_form && text.chars().all(|c| c == '-' || c.is_ascii_hexdigit()), "{text:?} is not a UUID");
+        Ok(Uuid(text.to_ascii_lowercase()))
+    }
+}
+
+impl fmt::Display for Uuid {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn source(export: &str) -> String {
+        format!("<source protocol='nbd' name='{export}'><host transport='unix' socket='/a&amp;b'/></source>")
+    }
+
+    #[test]
+    fn exports_are_found_wherever_qemu_opens_them_and_nowhere_else() {
+        let [store, top, base, image, token, cd, noted] =
+            ["vars@x", "007@1e3", "base@x", "gold", "own@00000000000000ab", "cd", "noted@x"].map(source);
+        let xml = format!(
+            "<domain><uuid>11111111-2222-3333-4444-555555555555</uuid><metadata>{noted}</metadata>
+             <os><nvram type='network'>{store}</nvram></os><devices>
+             <disk><driver type='qcow2'/>{top}<backingStore>{base}<backingStore>{image}</backingStore></backingStore></disk>
+             <disk>{token}</disk><disk>{cd}<readonly/></disk><!-- <disk>{noted}</disk> -->
+             <disk><source protocol='nbd' name='far@x'><host name='far'/></source></disk></devices></domain>"
+        );
+        let named = |name: &str| Access::Named(name.into());
+        let expected = [
+            ("vars", named("x"), Layer::Raw),
+            ("007", named("1e3"), Layer::Qcow2),
+            ("base", named("x"), Layer::ReadOnly),
+            ("gold", Access::Plain, Layer::ReadOnly),
+            ("cd", Access::Plain, Layer::ReadOnly),
+        ];
+        let expected = expected.map(|(disk, access, layer)| Source { socket: "/a&b".into(), disk: disk.into(), access, layer });
+        assert_eq!(Domain::parse(&xml).unwrap().sources, expected);
+    }
+
+    #[test]
+    fn a_uuid_cannot_lead_out_of_a_folder() {
+        for text in ["", "../../../-2222-3333-4444-555555555555", "../../..-2222-3333-4444-555555555555"] {
+            assert!(text.parse::<Uuid>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Attaching, handing over and detaching disks as libvirt starts, migrates and stops their VMs (docs/libvirt.md).
+//!
+//! libvirt runs the hook while it holds the VM's lock, so the hook must neither call libvirt about that VM nor wait for
+//! long. What needs either is left to two processes that outlive it: `watch` and `retry`.
+
+mod arrival;
+mod background;
+mod disk_xml;
+mod domain;
+mod ending;
+mod hook;
+mod ledger;
+mod plug;
+mod site;
+mod stamp;
+mod virsh;
+mod watch;
+
+use anyhow::Result;
+use background::logged;
+use clap::Subcommand;
+use disk_xml::DiskXml;
+use domain::Uuid;
+use std::path::Path;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a disk's <disk> element, for a VM's definition
+    Xml(DiskXml),
+    /// Add a disk to a VM that is running on this host
+    Plug {
+        /// The VM's name or UUID
+        vm: String,
+        #[command(flatten)]
+        disk: DiskXml,
+        /// Also add it to the VM's definition
+        // Keeps the disk after the VM's next stop. Off as in virsh, since a transient VM has no definition. Use it
+        // unless the disk is only lent (journal/libvirt-hook.md).
+        #[arg(long)]
+        persistent: bool,
+    },
+    /// Answer a call of libvirt's QEMU hook, with the VM's XML on standard input
+    #[command(hide = true)]
+    Hook { vm: String, operation: String, phase: String, reason: String },
+    /// Note a VM's tokens in its metadata, and end a migration that can't finish
+    #[command(hide = true)]
+    Watch {
+        vm: Uuid,
+        #[arg(long)]
+        incoming: bool,
+        #[arg(long = "overlay")]
+        overlays: Vec<String>,
+    },
+    /// Repeat the handovers and detaches that have failed, until they succeed
+    #[command(hide = true)]
+    Retry,
+}
+
+impl Command {
+    /// Gives what is to be printed.
+    pub async fn run(self, config: &Path) -> Result<Option<String>> {
+        match self {
+            Command::Xml(disk) => return disk_xml::xml(config, &disk).await.map(Some),
+            Command::Hook { operation, reason, .. } => return hook::hook(config, &operation, &reason).await,
+            Command::Plug { vm, disk, persistent } => plug::plug(config, &vm, &disk, persistent).await?,
+            Command::Watch { vm, incoming, overlays } => logged(watch::watch(config, &vm, incoming, &overlays).await)?,
+            Command::Retry => logged(ending::retry(config).await)?,
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,60 @@
+//! Calls to this machine's libvirt. Only `version` may be made from the hook itself.
+
+use super::domain::Uuid;
+use super::stamp::NAMESPACE;
+use std::io::{self, Write};
+use std::process::{Command, Stdio};
+
+#[derive(Debug, thiserror::Error)]
+pub enum VirshError {
+    #[error("can't run virsh, which is in the package libvirt-clients: {0}")]
+    Missing(#[from] io::Error),
+    #[error("virsh: {0}")]
+    Failed(String),
+}
+
+pub fn version() -> Option<(u32, u32)> {
+    let text = run(&["--version"], "").ok()?;
+    let mut numbers = text.split('.').map(|number| number.parse().ok());
+    numbers.next()?.zip(numbers.next()?)
+}
+
+pub fn uuid_of(vm: &str) -> anyhow::Result<Uuid> {
+    vm.parse().or_else(|_| run(&["domuuid", "--domain", vm], "")?.parse())
+}
+
+/// Paused counts as running.
+pub fn is_running(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(!state(vm)?.starts_with("shut off"))
+}
+
+/// For a migration's destination, whether that has yet to finish.
+pub fn is_arriving(vm: &Uuid) -> Result<bool, VirshError> {
+    Ok(matches!(&*state(vm)?, "paused (starting up)" | "paused (migrating)"))
+}
+
+fn state(vm: &Uuid) -> Result<String, VirshError> {
+    run(&["domstate", "--reason", "--domain", &vm.to_string()], "")
+}
+
+pub fn set_stamp(vm: &Uuid, xml: &str) -> Result<(), VirshError> {
+    let vm = vm.to_string();
+    run(&["metadata", "--live", "--domain", &vm, "--uri", NAMESPACE, "--key", "blockpool", "--set", xml], "").map(drop)
+}
+
+/// With `is_persistent` the VM's definition gets the device too.
+pub fn attach_device(vm: &Uuid, xml: &str, is_persistent: bool) -> Result<(), VirshError> {
+    let scope = if is_persistent { "--persistent" } else { "--live" };
+    run(&["attach-device", scope, "--domain", &vm.to_string(), "--file", "/dev/stdin"], xml).map(drop)
+}
+
+fn run(words: &[&str], input: &str) -> Result<String, VirshError> {
+    let mut command = Command::new("virsh");
+    command.args(["--connect", "qemu:///system"]).args(words).env("LC_ALL", "C");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    // If it has ended without reading, it says why.
+    _ = child.stdin.take().map(|mut stdin| stdin.write_all(input.as_bytes()));
+    let output = child.wait_with_output()?;
+    let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(VirshError::Failed(text(&output.stderr))) }
+}
