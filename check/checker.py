@@ -64,6 +64,11 @@ class Disk:
                 return place
         return None
 
+    def rule_out(self, given_up_before, line):
+        """Such writes can't land after that line."""
+        while self.loose and self.loose[0][0] < given_up_before:
+            self.loose.pop(0)[1].over = line
+
     def describe(self, cell, value, oldest):
         expected = self.writes[cell][oldest]
         return f"{self.name}, block {cell // CELLS}, cell {cell % CELLS}: {_name(value)} in the place of {_name(expected.value)} (line {expected.number})"
@@ -81,7 +86,7 @@ class Checker:
     def __init__(self):
         self.verdicts, self._disks, self._requests, self._times = Verdicts(), {}, {}, [0]
         self._on_trial, self._errors_allowed_until, self._too_few = [], 0, None
-        self._timed, self._bystanders_now = {}, []
+        self._timed, self._bystanders_now, self._strays = {}, [], set()
 
     def judge(self, events):
         for self._line, event in enumerate(events, 1):
@@ -141,6 +146,19 @@ class Checker:
         self.verdicts.figures["moves of guests"] += disk.host not in (None, event["host"])
         disk.host = event["host"]
 
+    def _attached(self, event):
+        """What was given up before that command began belongs to an earlier attachment."""
+        self.verdicts.figures["attaches"] += 1
+        self._disks[event["disk"]].rule_out(event["of"], self._line)
+
+    def _stray(self, event):
+        self._strays.add(self._line)
+        self.verdicts.figures["writes of copies with no right to the disk"] += 1
+        self._add([P.UNANSWERED])
+
+    def _stray_acknowledged(self, event):
+        self._add([P.UNANSWERED], f"{event['host']} acknowledged write {event['of']}, of a copy with no right to the disk")
+
     def _write(self, event):
         disk, cell, count = self._disks[event["disk"]], event["cell"], event["count"]
         value = self._line if event["value"] is None else event["value"]
@@ -197,8 +215,7 @@ class Checker:
             disk.newest[cell] = max(disk.newest[cell], place)
             if is_through:
                 disk.flushed[cell] = max(disk.flushed[cell], place)
-        while disk.loose and disk.loose[0][0] < write.number:
-            disk.loose.pop(0)[1].over = self._line
+        disk.rule_out(write.number, self._line)
 
     def _judge_read(self, began, request, disk, marks, values):
         promises, complaint, blamed = {P.LATEST, P.OWN_CONTENT, *self._on_trial}, None, set()
@@ -215,7 +232,7 @@ class Checker:
                 complaint = complaint or f"a read through {request['host']} (line {began}) has {disk.describe(cell, value, oldest)}"
                 earlier = [write for write in writes if write.value == value]
                 blamed |= {P.LATEST if earlier else P.OWN_CONTENT, *common}
-                if earlier and earlier[-1].given_up or writes[oldest].acknowledged == NEVER:
+                if value in self._strays or earlier and earlier[-1].given_up or writes[oldest].acknowledged == NEVER:
                     blamed.add(P.UNANSWERED)
                 elif not earlier:
                     blamed.update(kinds)

@@ -6,6 +6,7 @@ import concurrent.futures
 import contextlib
 import glob
 import os
+import random
 import re
 import shutil
 import signal
@@ -17,6 +18,7 @@ import nbd_wire as wire
 import promises as P
 import strangers as outsiders
 from content import BLOCK, CELLS, Shape, block_written_by, encode, image_value
+from guest import read, stray_write
 from lab import SceneFailed
 from rig import Stuck, copy
 
@@ -772,6 +774,7 @@ def holders_lost(rig):
     for turn in range(2):
         rig.hold_still()
         disk = rig.draw.choice(rig.disks)
+        guest = rig.guests[disk]
         if turn:
             former = rig.draw.choice(rig.holders(disk))
             rig.set_habits(patience=3)
@@ -789,6 +792,7 @@ def holders_lost(rig):
             others = _disks_apart_from(rig, holders)
             since = rig.record.count
             rig.lab.power_off(*holders)
+        attachment = guest.attachment
         rig.put_on_trial(P.WAITS)
         rig.set_habits(patience=3, moves=0.15)
         time.sleep(8)
@@ -800,6 +804,8 @@ def holders_lost(rig):
         usual = dict(vars(rig.guests[disk].habits))
         rig.stop_guests([disk], grace=0)
         rig.set_habits([disk], kind="heavy", workers=100, patience=None, moves=0, crashes=0)  # It is stopped with a deep queue.
+        if attachment:  # A disk that waits can't be attached, so it reconnects.
+            guest.attachment, guest.host = attachment, attachment.host
         rig.start_guests([disk])
         time.sleep(2)
         rig.stop_guests([disk], grace=0)
@@ -1385,8 +1391,6 @@ def _lose_etcd(rig, promise):
 def etcd_lost(rig):
     """etcd is down, and then comes back empty."""
     _before_etcd_is_lost(rig)
-    for _ in range(3):  # A connection's first write needs etcd.
-        rig.await_guests([P.RECOVERS])
     rig.put_on_trial(P.ETCD_DOWN)
     rig.lab.kill(*rig.lab.etcd)
     time.sleep(10)
@@ -1483,6 +1487,7 @@ def etcd_lost_after_killed_deletes(rig):
     disks = ["blank", "clone", "tiny"]
     for disk, removal in zip(disks, rig.draw.sample([1, 1, rig.draw.randint(2, 4)], 3)):
         rig.stop_guests([disk])
+        rig.detach(disk)
         rig.insist([P.DELETE], "a delete to begin", lambda: not rig.lab.interrupt(removal, "disk", "delete", disk) and disk, 30)
     time.sleep(rig.draw.choice([0, 1, 5]))
     _recover(rig, P.INTERRUPTED, _lose_etcd(rig, P.INTERRUPTED), may_be_gone=disks)
@@ -2262,7 +2267,8 @@ def forgeries(rig):
             data = b"".join(blocks)
             offset = draw.randrange((size - len(data)) // BLOCK) * BLOCK
             expected[offset : offset + len(data)] = data
-            if not rig.ask("forger", draw.choice(lab.hosts), [(wire.WRITE, offset, len(data), data), (wire.FLUSH,)]):
+            attachment = rig.attach("forger", draw.choice(lab.hosts))
+            if not rig.ask(attachment.export, attachment.host, [(wire.WRITE, offset, len(data), data), (wire.FLUSH,)]):
                 raise SceneFailed("the forger couldn't write")
         _power_cut_at_once(rig)
         for host in lab.hosts:
@@ -2287,7 +2293,7 @@ def _power_cut_at_once(rig):
 
 @episode(ANY)
 def two_programs(rig):
-    """Two programs write to each disk, on one host or on two, and reconnect when they are closed. Hosts are delayed and crash."""
+    """Two programs write to each disk, on one host or on two, and take it back by force when they have lost it. Hosts are delayed and crash."""
     lab, draw = rig.lab, rig.draw
     rig.up(settings=['redo.interval="1s"'])
     rig.image("gold", Shape.whole(4))
@@ -2304,6 +2310,108 @@ def two_programs(rig):
         lab.start(*victims)
         rig.settle()
         rig.must_drain([P.DRAINED], [draw.choice(rig.disks)])
+    rig.finish()
+
+
+class _SecondCopy:
+    """A copy of a disk's VM that must never write. It keeps trying, and reconnects with its token."""
+
+    def __init__(self, rig, attachment):
+        self._rig, self.attachment, self._draw = rig, attachment, random.Random(rig.draw.random())
+        self.may_try, self._connection = False, None
+        self._running = rig.begin(self._run())
+        rig.insist([P.RECOVERS], "a copy to connect", lambda: not self._connection and attachment)
+
+    def destroy(self):
+        self._running.cancel()
+
+    async def _run(self):
+        rig, disk, host, draw = self._rig, self.attachment.disk, self.attachment.host, self._draw
+        while True:
+            with contextlib.suppress(OSError, asyncio.TimeoutError):
+                connection = self._connection = await asyncio.wait_for(wire.Connection.open(rig.lab.sockets[host], self.attachment.export), 10)
+                connection.may_be_revoked = True
+                with contextlib.closing(connection):
+                    while not connection.is_closed:
+                        place = (rig.record, connection, host, disk, rig.shapes[disk], draw.randrange(32 * CELLS), draw.choice([1, CELLS]))
+                        if self.may_try and draw.random() < 0.5:
+                            stray_write(*place)
+                        else:
+                            read(*place, moved=True)
+                        await asyncio.sleep(0.1)
+            await asyncio.sleep(0.2)
+
+
+def _trouble_for_copies(rig, copies, crashes):
+    """The guests stay where they are, and get no command unless they have several connections."""
+    lab, draw = rig.lab, rig.draw
+    for other in copies:
+        other.may_try = True
+    time.sleep(1)
+    suspects = {host for other in copies for host in (other.attachment.host, rig.guests[other.attachment.disk].host)}
+    victims = draw.sample(sorted(suspects), min(rig.replicas, len(suspects))) if crashes else []
+    with _delays(rig, draw.randint(0, 2), [host for host in lab.hosts if host not in victims]):
+        _crash(rig, victims)
+        time.sleep(draw.uniform(1, 4))
+    lab.start(*victims)
+    rig.settle()
+
+
+@episode(ANY)
+def failed_migrations(rig):
+    """Migrations never get their handover, and their destinations run all the same. Hosts are delayed and crash, and the sources go on."""
+    lab, draw = rig.lab, rig.draw
+    rig.up()
+    rig.usual_disks(moves=0.5)
+    rig.boot()
+    rig.put_on_trial(P.UNANSWERED, P.ONLY_TIME)
+    for turn in range(4):
+        rig.hold_still()
+        copies = []
+        for disk in rig.disks:
+            rig.detach(disk, "incoming")
+            host = draw.choice([host for host in lab.hosts if host != rig.guests[disk].host])
+            copies.append(_SecondCopy(rig, rig.attach(disk, host, incoming=True)))
+        _trouble_for_copies(rig, copies, crashes=turn % 2)
+        for other in copies:  # The destination's hook may be early or late, or never run.
+            for step in draw.sample(["destroy", "detach"], 2):
+                if step == "destroy":
+                    other.destroy()
+                elif draw.random() < 0.8:
+                    rig.must_run([P.RECOVERS], "disk", "detach", other.attachment.disk, other.attachment.token)
+        rig.set_habits(moves=0.5, crashes=0.05, patience=5)
+        time.sleep(3)
+    rig.finish()
+
+
+@episode(ANY)
+def vms_run_twice(rig):
+    """VMs are started again while their first copies live, on the same host or on one that is away. Those write on, and their hooks come late."""
+    lab, draw = rig.lab, rig.draw
+    rig.up()
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.UNANSWERED, P.ONLY_TIME)
+    for turn in range(4):
+        rig.hold_still()
+        rig.stop_guests(rig.disks)
+        old_host = draw.choice(lab.hosts)
+        copies = [_SecondCopy(rig, rig.attach(disk, old_host)) for disk in rig.disks]
+        fault = [lab.paused, lab.cut, None, draw.choice([lab.paused, lab.cut])][turn]
+        with fault(old_host) if fault else contextlib.nullcontext():
+            for disk in rig.disks:
+                rig.guests[disk].host = draw.choice([host for host in lab.hosts if (host == old_host) == (not fault)])
+            rig.start_guests()
+            rig.await_guests([P.FAILOVER], rig.disks, seconds=30)
+            for other in copies:
+                other.may_try = True
+            time.sleep(2)
+        _trouble_for_copies(rig, copies, crashes=turn % 2)
+        for other in copies:
+            rig.must_run([P.RECOVERS], "disk", draw.choice(["detach", "handover"]), other.attachment.disk, other.attachment.token)
+            other.destroy()
+        rig.await_guests([P.UNANSWERED, P.RECOVERS])
+    rig.set_habits(moves=0.15, patience=5)
     rig.finish()
 
 

@@ -2,6 +2,9 @@
 
 It never has two writes to one cell open at once, so a cell's writes have an order. Other cells of that block are written meanwhile, through
 up to three connections. Like QEMU it sends unanswered writes again when it reconnects. When it leaves a host it leaves its connections open.
+
+Its manager attaches when it starts or restarts, and attaches `--incoming` and hands over when it migrates. It reconnects with no command,
+unless it has several connections: nothing is promised to a client that repeats writes under such a token, so it gets a new one.
 """
 
 import asyncio
@@ -26,10 +29,13 @@ class Habits:
     flushes: float = 0.04  # the share of flushes among its requests
 
 
+HANDOVER_SECONDS, DETACH_SECONDS = 300, 5  # for how long the manager tries
+
+
 class Link:
-    def __init__(self, host, connections, has_moved):
-        self.host, self.connections, self.has_moved = host, connections, has_moved
-        self.in_turn = itertools.cycle(connections)  # for writes, so that each soon has its first
+    def __init__(self, host, attachment, has_moved):
+        self.host, self.attachment, self.connections, self.has_moved = host, attachment, [], has_moved
+        self.in_turn = itertools.cycle(self.connections)
         self.left = asyncio.get_running_loop().create_future()
 
     def close(self):
@@ -38,19 +44,21 @@ class Link:
 
 
 class Guest:
-    def __init__(self, disk, shape, habits, host, sockets, record, draw):
+    def __init__(self, disk, shape, habits, host, sockets, manager, record, draw):
         self.disk, self.shape, self.habits, self.host = disk, shape, habits, host
-        self._sockets, self._record, self._draw = sockets, record, draw
+        self._sockets, self._manager, self._record, self._draw = sockets, manager, record, draw
+        self.attachment = None  # A guest that starts as a reader has none, and uses the plain name.
         self.avoided = set()  # hosts that it doesn't move to
         self.newest_answered = 0  # the number of its newest write that was acknowledged, or of a reader's read
         self._link, self._former_host, self._ghosts, self._tasks, self._writing = None, None, [], [], {}
         self._lately_written = collections.deque(maxlen=300)
         self._cursor, self._heard, self._waiting, self._is_held = 0, time.monotonic(), 0, False
-        self._program = None
+        self._handover, self._has_rival = None, False
 
     def share_disk_with(self, other):
-        """To the hosts it is another program. The two never have writes to one cell open at once either."""
-        self._program, self._writing, self._lately_written = wire.Program(), other._writing, other._lately_written
+        """The two take the disk from each other. They never have writes to one cell open at once either."""
+        self._writing, self._lately_written = other._writing, other._lately_written
+        self._has_rival = other._has_rival = True
 
     @property
     def is_running(self):
@@ -63,7 +71,7 @@ class Guest:
             self._tasks = [asyncio.create_task(self._keep_linked()), asyncio.create_task(self._look_back())]
 
     async def stop(self, grace=0):
-        """Waits that long for open requests, and hangs up everywhere."""
+        """Waits that long for open requests, hangs up everywhere, and detaches. With no grace it doesn't wait for that either."""
         if self._tasks:
             self._is_held, deadline = True, time.monotonic() + grace
             while self._writing and time.monotonic() < deadline:
@@ -75,6 +83,9 @@ class Guest:
             while self._ghosts:
                 self._ghosts.pop().close()
             self._is_held = False
+            attachment, self.attachment = self.attachment, None
+            if attachment:
+                await asyncio.wait([self._manager.end_later("detach", attachment, DETACH_SECONDS)], timeout=grace and DETACH_SECONDS)
 
     async def write_a_last_time(self, cell, count):
         """And flushes. It then stays connected and silent until it is stopped. Returns the number of the write."""
@@ -98,66 +109,103 @@ class Guest:
                 self._heard = time.monotonic()
             if not link:
                 continue
-            if any(connection.is_closed for connection in link.connections):
+            if any(connection.is_revoked for connection in link.connections):
+                self._leave(keep_token=False)
+                await asyncio.sleep(draw.uniform(0.2, 1))  # Its rival gets a turn.
+            elif any(connection.is_closed for connection in link.connections):
+                self._leave(keep_token=len(link.connections) == 1)
+            elif not link.attachment and habits.kind != "reader":
                 self._leave()
             elif habits.patience and time.monotonic() - self._heard > habits.patience:
-                self._leave(move=True)
+                self._restart_elsewhere()
             elif not self._is_held and draw.random() < habits.moves * 0.05:
-                self._is_held = True
-                for _ in range(100):
-                    await asyncio.sleep(0.01 if self._waiting else 0)
-                self._is_held = False
-                self._leave(move=True)
+                await self._migrate()
             elif not self._is_held and draw.random() < habits.crashes * 0.05:
                 await _cancel(self._workers)
-                self._leave(move=draw.random() < 0.7)
+                if draw.random() < 0.7:
+                    self._restart_elsewhere()
+                else:
+                    self._leave(keep_token=False)
                 self._workers = self._start_workers()
 
-    def _leave(self, move=False):
+    async def _migrate(self):
+        """It runs on the destination before the handover, as under libvirt. If it can't migrate, the disk is taken there by force."""
+        source, host, incoming = self.attachment, self._other_host(), None
+        if source and not self._has_rival and host != self.host:
+            if self._handover and not self._handover.done():
+                return
+            incoming = await self._manager.attach_incoming(self.disk, host, self._connection_count(), self.habits.patience or 10)
+        self._is_held = True
+        for _ in range(100):
+            await asyncio.sleep(0.01 if self._waiting else 0)
+        self._is_held = False
+        self._leave()
+        self._former_host, self.host, self.attachment = self.host, host, incoming
+        if incoming:
+            self._handover = self._manager.end_later("handover", source, HANDOVER_SECONDS)
+
+    def _restart_elsewhere(self):
+        self._leave(keep_token=False)
+        self._former_host, self.host = self.host, self._other_host()
+
+    def _other_host(self):
+        return self._draw.choice([host for host in self._sockets if host != self.host and host not in self.avoided] or [self.host])
+
+    def _connection_count(self):
+        return self._draw.choice([1, 1, 2, 3])
+
+    def _leave(self, keep_token=True):
         if self._link:
             self._link.left.set_result(None)
+            for connection in self._link.connections:
+                connection.may_be_revoked = True
             self._ghosts.append(self._link)
             self._link = None
             self._ready.clear()
-        if move:
-            others = [host for host in self._sockets if host != self.host and host not in self.avoided]
-            self._former_host, self.host = self.host, self._draw.choice(others or [self.host])
+        if not keep_token:
+            self.attachment = None
 
     async def _connect(self):
-        # An open connection to the same host is no ghost, but one more of this guest's.
-        for ghost in [ghost for ghost in self._ghosts if ghost.host == self.host] + self._ghosts[:-4]:
+        for ghost in self._ghosts[:-4]:
             ghost.close()
-        self._ghosts = [ghost for ghost in self._ghosts[-4:] if ghost.host != self.host]
-        link = Link(self.host, [], self._former_host is not None)
+        del self._ghosts[:-4]
+        link, patience = Link(self.host, None, self._former_host is not None), self.habits.patience or 10
         try:
-            for _ in range(self._draw.choice([1, 1, 2, 3])):
-                opening = wire.Connection.open(self._sockets[link.host], self.disk, self._draw.random() < 0.7, self._program)
-                link.connections.append(await asyncio.wait_for(opening, self.habits.patience or 10))
+            if not self.attachment and self.habits.kind != "reader":
+                self.attachment = await self._manager.attach(self.disk, self.host, self._connection_count(), patience)
+                if not self.attachment:
+                    raise OSError("not attached")
+            link.attachment = attachment = self.attachment
+            for _ in range(attachment.connections if attachment else self._connection_count()):
+                opening = wire.Connection.open(self._sockets[link.host], attachment.export if attachment else self.disk, self._draw.random() < 0.7)
+                link.connections.append(await asyncio.wait_for(opening, patience))
+                link.connections[-1].may_be_revoked = self._has_rival
             self._link, self._heard = link, time.monotonic()
             self._record.add("connected", disk=self.disk, host=link.host, connections=len(link.connections))
             self._ready.set()
         except (OSError, asyncio.TimeoutError):
-            self._leave(move=bool(self.habits.patience))
+            if self.habits.patience:
+                self._restart_elsewhere()
             await asyncio.sleep(0.2)
         finally:
             if self._link is not link:
                 link.close()
 
     async def _look_back(self):
-        """The disk is also read through the host that the guest has left, on a connection from before if one is still open."""
+        """The disk is also read through the host that the guest has left, on a connection from before until that is revoked."""
         while True:
             await asyncio.sleep(0.1)
             host = self._former_host
             if not host or not self._link or not self.habits.patience:
                 continue
-            old = [connection for link in self._ghosts if link.host == host for connection in link.connections if not connection.is_closed]
+            old = [connection for link in self._ghosts if link.host == host for connection in link.connections if _is_usable(connection)]
             try:
-                connection = old[0] if old else await asyncio.wait_for(wire.Connection.open(self._sockets[host], self.disk, program=self._program), 2)
+                connection = old[0] if old else await asyncio.wait_for(wire.Connection.open(self._sockets[host], self.disk), 2)
             except (OSError, asyncio.TimeoutError):
                 await asyncio.sleep(0.5)
                 continue
             try:
-                while host == self._former_host and self.habits.patience and not connection.is_closed:
+                while host == self._former_host and self.habits.patience and _is_usable(connection):
                     await asyncio.wait([read(self._record, connection, host, self.disk, self.shape, *self._range_to_read(), moved=True)], timeout=0.5)
                     await asyncio.sleep(0.05)
             finally:
@@ -212,13 +260,14 @@ class Guest:
             else:
                 await self._change(wire.WRITE, *self._range(draw.choice([8, 16, 64]) if kind == "heavy" and draw.random() < 0.8 else None))
 
-    async def _wait(self, link, answer):
+    async def _wait(self, link, connection, answer):
+        """Gives None if the request has to be repeated."""
         self._waiting += 1
         try:
             await asyncio.wait([answer, link.left], return_when=asyncio.FIRST_COMPLETED)
         finally:
             self._waiting -= 1
-        if answer.done() and answer.result():
+        if answer.done() and answer.result() and not _notice_revocation(connection, answer):
             self._heard = time.monotonic()
             return answer.result()
         await asyncio.sleep(0.05)
@@ -231,8 +280,9 @@ class Guest:
     async def _read(self, cell, count):
         link = await self._current_link()
         since = self._record.count
-        answer = read(self._record, self._draw.choice(link.connections), link.host, self.disk, self.shape, cell, count, link.has_moved)
-        result = await self._wait(link, answer)
+        connection = self._draw.choice(link.connections)
+        answer = read(self._record, connection, link.host, self.disk, self.shape, cell, count, link.has_moved)
+        result = await self._wait(link, connection, answer)
         if result and not result[0] and self.habits.kind == "reader":
             self.newest_answered = max(self.newest_answered, since)
 
@@ -255,9 +305,13 @@ class Guest:
         try:
             while not result:
                 link = await self._current_link()
-                answer = (next(link.in_turn) if count else draw.choice(link.connections)).ask(command, *extent, data, flags)
-                answer.add_done_callback(_noting_answer(record, number, link.host))
-                result = await self._wait(link, answer)
+                if not link.attachment:
+                    await asyncio.wait([link.left])
+                    continue
+                connection = next(link.in_turn) if count else draw.choice(link.connections)
+                answer = connection.ask(command, *extent, data, flags)
+                answer.add_done_callback(_noting_answer(record, number, link.host, connection))
+                result = await self._wait(link, connection, answer)
             if count and not result[0]:
                 self.newest_answered = max(self.newest_answered, number)
                 self._lately_written.append((cell, count))
@@ -268,11 +322,22 @@ class Guest:
                 record.add("abandoned", of=number)
 
 
-def _noting_answer(record, number, host):
+def _is_usable(connection):
+    return not connection.is_closed and not connection.is_revoked
+
+
+def _notice_revocation(connection, answer):
+    """EPERM is no error on a connection that the guest has left, or whose disk a rival may take. Anywhere else it is one."""
+    is_revoked = connection.may_be_revoked and answer.result()[0] == wire.EPERM
+    connection.is_revoked |= is_revoked
+    return is_revoked
+
+
+def _noting_answer(record, number, host, connection):
     sent = record.count
 
     def note(answer):
-        if not answer.cancelled() and answer.result():
+        if not answer.cancelled() and answer.result() and not _notice_revocation(connection, answer):
             record.add("answer", of=number, host=host, sent=sent, error=answer.result()[0])
 
     return note
@@ -286,8 +351,19 @@ def change(record, connection, host, disk, shape, command, offset, length):
     cell, count, is_write = first * shape.island_cells, (end - first) * shape.island_cells, command == wire.WRITE
     number = record.add("write", disk=disk, cell=cell, count=count, value=None if is_write else 0, fua=False, command=command)
     answer = connection.ask(command, offset, length, encode(disk, cell, [number] * count) if is_write else b"")
-    answer.add_done_callback(_noting_answer(record, number, host))
+    answer.add_done_callback(_noting_answer(record, number, host, connection))
     return answer
+
+
+def stray_write(record, connection, host, disk, shape, cell, count):
+    """From a copy of the VM that has no right to the disk. It must never be acknowledged, and never be seen."""
+    number = record.add("stray", disk=disk, cell=cell, count=count, host=host)
+
+    def note(answer):
+        if not answer.cancelled() and answer.result() and not answer.result()[0]:
+            record.add("stray-acknowledged", of=number, host=host)
+
+    connection.ask(wire.WRITE, *shape.extent(cell, count), encode(disk, cell, [number] * count)).add_done_callback(note)
 
 
 def read(record, connection, host, disk, shape, cell, count, moved=False):
@@ -295,7 +371,7 @@ def read(record, connection, host, disk, shape, cell, count, moved=False):
     number = record.add("read", disk=disk, cell=cell, count=count, host=host, moved=moved)
 
     def note(answer):
-        if not answer.cancelled() and answer.result():
+        if not answer.cancelled() and answer.result() and not _notice_revocation(connection, answer):
             error, data = answer.result()
             record.add("answer", of=number, error=error, got=None if error else decode(disk, cell, count, data))
 

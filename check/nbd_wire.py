@@ -1,56 +1,24 @@
 """An NBD client that does nothing by itself: no retries, and no checks before it sends."""
 
 import asyncio
-import contextlib
 import itertools
-import os
-import socket
 import struct
-import subprocess
-import sys
 
 READ, WRITE, FLUSH, TRIM, ZERO = 0, 1, 3, 4, 6
 FUA, NO_HOLE = 1, 2
 OPTION_GO, OPTION_STRUCTURED = 7, 8
 SIMPLE_REPLY = 0x67446698
-
-
-CONNECTOR = """
-import socket
-parent = socket.socket(fileno=0)
-while path := parent.recv(4096):
-    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as connection:
-        socket.send_fds(parent, [b"."], [] if connection.connect_ex(path) else [connection.fileno()])
-"""
-
-
-class Program:
-    """A process that connects for this one and hands the socket over. So a host sees another client, and no relay holds any writes."""
-
-    def __init__(self):
-        self._child, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with theirs:
-            self.pid = subprocess.Popen([sys.executable, "-c", CONNECTOR], stdin=theirs).pid
-
-    def connect(self, path):
-        self._child.send(path.encode())
-        for descriptor in socket.recv_fds(self._child, 1, 1)[1]:
-            return socket.socket(fileno=descriptor)
-        raise OSError(f"can't connect to {path}")
+EPERM = 1
 
 
 class Connection:
     """`ask` gives a future of (error, data), or of None if the connection ends first."""
 
     @classmethod
-    async def open(cls, address, export, structured=False, program=None):
+    async def open(cls, address, export, structured=False):
         """The address is a socket's path, or (host, port). Raises OSError."""
         if isinstance(address, str):
-            # This process plays many VMs, and the host must take each for a new one.
-            with contextlib.suppress(OSError, ValueError):
-                os.remove(f"{address}.clients/{program.pid if program else os.getpid()}/{export.replace('/', '')}")
-            where = {"sock": program.connect(address)} if program else {"path": address}
-            reader, writer = await asyncio.open_unix_connection(**where, limit=1 << 21)
+            reader, writer = await asyncio.open_unix_connection(address, limit=1 << 21)
         else:
             reader, writer = await asyncio.open_connection(*address, limit=1 << 21)
         connection = cls(reader, writer)
@@ -69,6 +37,7 @@ class Connection:
     def __init__(self, reader, writer):
         self._reader, self._writer, self._open, self._cookies = reader, writer, {}, itertools.count(1)
         self.is_closed = False
+        self.may_be_revoked = self.is_revoked = False  # Its user sets these.
 
     def ask(self, command, offset=0, length=0, data=b"", flags=0):
         answer, cookie = asyncio.get_running_loop().create_future(), next(self._cookies)

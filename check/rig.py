@@ -19,6 +19,7 @@ import promises as P
 from content import Shape, decode, encode, image_value
 from guest import Guest, Habits, change, read
 from lab import Lab, SceneFailed
+from manager import Manager
 
 RECOVERY_SECONDS = 120
 
@@ -56,12 +57,16 @@ class Rig:
     def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5):
         self._memory_mib = memory_mib
         self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms)
+        self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
         self._loop = asyncio.new_event_loop()
         for work in [self._loop.run_forever, self._watch_processes, self._watch_volumes]:
             threading.Thread(target=work, daemon=True).start()
 
+    def begin(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
     def call(self, coroutine):
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+        return self.begin(coroutine).result()
 
     def image(self, name, shape):
         with open(self.folder / "image", "wb") as file:
@@ -88,11 +93,11 @@ class Rig:
 
     def guest(self, name, host=None, **habits):
         host = host or self.lab.hosts[len(self.guests) % len(self.lab.hosts)]
-        self.guests[name] = Guest(name, self.shapes[name], Habits(**habits), host, self.lab.sockets, self.record, random.Random(self.draw.random()))
+        self.guests[name] = Guest(name, self.shapes[name], Habits(**habits), host, self.lab.sockets, self.manager, self.record, random.Random(self.draw.random()))
 
     def second_program(self, disk, **habits):
         first = self.guests[disk]
-        second = Guest(disk, first.shape, Habits(**habits), first.host, self.lab.sockets, self.record, random.Random(self.draw.random()))
+        second = Guest(disk, first.shape, Habits(**habits), first.host, self.lab.sockets, self.manager, self.record, random.Random(self.draw.random()))
         second.share_disk_with(first)
         self.guests[f"{disk}, second program"] = second
 
@@ -207,6 +212,30 @@ class Rig:
 
         self.insist(promises, f"`{' '.join(words)}`", attempt)
 
+    def attach(self, disk, host, incoming=False):
+        """For a client that is none of the guests."""
+        got = []
+
+        def attempt():
+            got[:] = [self.call((self.manager.attach_incoming if incoming else self.manager.attach)(disk, host))]
+            return not got[0] and disk
+
+        self.insist([P.RECOVERS], "a disk to be attached", attempt)
+        return got[0]
+
+    def detach(self, disk, state=None):
+        """What its guest's manager has left, as when it was killed in the middle of a command."""
+        for attachment in self.row(disk)["attachments"]:
+            if state in (None, attachment["state"]):
+                self.must_run([P.RECOVERS], "disk", "detach", disk, attachment["token"])
+
+    @contextlib.contextmanager
+    def attached(self, disk, host):
+        """Gives the export."""
+        attachment = self.attach(disk, host)
+        yield attachment.export
+        self.must_run([P.RECOVERS], "disk", "detach", disk, attachment.token)
+
     def idle_guests(self, since, names=None):
         return [name for name in names or self.guests if self.guests[name].is_running and self.guests[name].newest_answered <= since]
 
@@ -250,7 +279,8 @@ class Rig:
             return True
 
         self.figure("requests in floods", len(changes))
-        is_answered = self._connected(self.lab.sockets[host], disk, RECOVERY_SECONDS, send_all)
+        with self.attached(disk, host) as export:
+            is_answered = self._connected(self.lab.sockets[host], export, RECOVERY_SECONDS, send_all)
         if not self.observe([P.NO_ERRORS], is_answered, f"a flood of {len(changes)} requests to {disk} failed, or had no end in {RECOVERY_SECONDS} s"):
             raise Stuck
 
@@ -288,14 +318,14 @@ class Rig:
 
         return self._connected(address or self.lab.sockets[self._some_host()], export or disk, limit, read_all)
 
-    def ask(self, disk, host, requests, limit=60):
+    def ask(self, export, host, requests, limit=60):
         """Sends (command, offset, length, data) in turn, past the record. Returns the answers' data, or None unless all succeed."""
 
         async def send_all(connection):
             answers = [await connection.ask(*request) for request in requests]
             return [answer[1] for answer in answers] if all(answer and not answer[0] for answer in answers) else None
 
-        return self._connected(self.lab.sockets[host], disk, limit, send_all)
+        return self._connected(self.lab.sockets[host], export, limit, send_all)
 
     def look(self, disk, released=False, unfenced_since=None):
         with self._looking:
@@ -414,6 +444,7 @@ class Rig:
         self.must_read([P.CLEAN], [*self.disks, *self._images])
         self.put_on_trial()
         for disk in self.disks:
+            self.detach(disk)
             self.must_run([P.RELEASED], "disk", "release", disk)
             self.look(disk, released=True)
 
@@ -437,6 +468,8 @@ class Rig:
             panics = re.findall(r".*panicked at.*\n.*", log.read_text(errors="replace"))
             self.observe([P.NO_CRASH], not panics, f"{log.stem}: {panics[:1]}")
         self.lab.stop_waiting()
+        if self._loop:
+            self.call(self.manager.close())
         self.record.flush()
 
     def _watch_processes(self):

@@ -87,6 +87,29 @@ def ghost_lands_after_a_write_elsewhere(story, is_wrong):
     return {P.LATEST, P.UNANSWERED}
 
 
+def ghost_lands_after_an_attach(story, is_wrong):
+    ghost = story.send()
+    story.add("abandoned", of=ghost)
+    began = story.add("attach")
+    if is_wrong:
+        story.add("attached", of=began)
+    story.read(0), story.read(ghost)
+    return {P.LATEST, P.UNANSWERED}
+
+
+def second_copy_is_acknowledged(story, is_wrong):
+    stray = story.add("stray")
+    if is_wrong:
+        story.add("stray-acknowledged", of=stray, host="h")
+    return {P.UNANSWERED}
+
+
+def second_copy_is_seen(story, is_wrong):
+    number, stray = story.write(), story.add("stray")
+    story.read(stray if is_wrong else number)
+    return {P.OWN_CONTENT, P.UNANSWERED}
+
+
 def acknowledged_alone(story, is_wrong):
     story.add("too-few-peers", hosts=["h"])
     number = story.send()
@@ -235,7 +258,7 @@ STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__"
 
 class Test(unittest.TestCase):
     def test_each_violation_is_found_and_its_twin_passes(self):
-        self.assertEqual(len(STORIES), 26)
+        self.assertEqual(len(STORIES), 29)
         for tell in STORIES:
             for is_wrong in [False, True]:
                 with self.subTest(story=tell.__name__, is_wrong=is_wrong):

@@ -59,7 +59,7 @@ impl DiskXml {
         let driver = [("name", "qemu"), ("type", format), ("cache", "none"), ("discard", "unmap")];
         let on_errors = [("error_policy", "stop"), ("rerror_policy", "stop")];
 
-        let mut writer = Writer::new_with_indent(Vec::new(), b' ', 2);
+        let mut writer = Writer::new_with_indent(Vec::new(), ' ', 2);
         let disk = writer.create_element("disk").with_attributes([("type", "network"), ("device", "disk")]);
         disk.write_inner_content(|writer| {
             writer.create_element("driver").with_attributes(driver).with_attributes(on_errors).write_empty()?;
