@@ -64,7 +64,9 @@ class Manager:
         await asyncio.gather(*self._owed, return_exceptions=True)
 
     async def _add(self, disk: str, host: str, connections: int, limit: float, how: str) -> Attachment | None:
-        output = await self._run(limit, "attach", disk, "--host", host, how, "--json", *["--multi-conn"] * (connections > 1))
+        output = await self._run(
+            limit, "attach", disk, "--host", host, how, "--json", *["--multi-conn"] * (connections > 1)
+        )
         return Attachment(disk, host, json.loads(output.splitlines()[0])["token"], connections) if output else None
 
     async def _run(self, limit: float, *words: str) -> str | None:

@@ -35,7 +35,9 @@ def wait_until(what: str, has_happened: Callable[[], object]) -> None:
 class Command:
     def __init__(self, words: list[str]) -> None:
         self._line = " ".join(words)
-        self._process = subprocess.Popen(words, env=ENVIRONMENT, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self._process = subprocess.Popen(
+            words, env=ENVIRONMENT, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
 
     def finish(self) -> tuple[bool, str]:
         try:
@@ -52,7 +54,9 @@ class Command:
 
     def fails(self, reason: str = "") -> str:
         succeeded, output = self.finish()
-        expect(not succeeded and reason in output, f"`{self._line}` should have failed with {reason!r}, and said: {output}")
+        expect(
+            not succeeded and reason in output, f"`{self._line}` should have failed with {reason!r}, and said: {output}"
+        )
         return output
 
 
@@ -67,7 +71,17 @@ class Hypervisor:
         self.name, self.address, self.folder = name, address, work / name
         self.socket = self.folder / "run" / "libvirt-sock"
         script, config = Path(__file__).with_name("boot-host"), work / "lab" / "config" / f"{name}.toml"
-        namespaces = ["nsenter", f"--net={network}", "unshare", "--mount", "--uts", "--ipc", "--pid", "--fork", "--kill-child"]
+        namespaces = [
+            "nsenter",
+            f"--net={network}",
+            "unshare",
+            "--mount",
+            "--uts",
+            "--ipc",
+            "--pid",
+            "--fork",
+            "--kill-child",
+        ]
         self._boot = [*namespaces, *map(str, [script, root, work, self.folder, name, config, programs / "blockpool"])]
         self._outermost: subprocess.Popen[bytes] | None = None
         self._first = 0
@@ -77,7 +91,8 @@ class Hypervisor:
 
     def boot(self) -> None:
         shutil.rmtree(self.folder / "run", ignore_errors=True)
-        outermost = self._outermost = subprocess.Popen(self._boot, env=ENVIRONMENT)
+        with open(self.folder / "boot.log", "a") as log:
+            outermost = self._outermost = subprocess.Popen(self._boot, env=ENVIRONMENT, stdout=log, stderr=log)
         wait_until(f"{self.name} is up", lambda: outermost.poll() is not None or (self.folder / "run" / "up").exists())
         expect(outermost.poll() is None, f"{self.name} didn't boot")
         self._first = int(Path(f"/proc/{outermost.pid}/task/{outermost.pid}/children").read_text())
@@ -90,7 +105,20 @@ class Hypervisor:
         self._first = 0
 
     def run(self, *words: object) -> Command:
-        return Command(["nsenter", f"--target={self._first}", "--mount", "--uts", "--ipc", "--net", "--pid", "--root", "--wd", *map(str, words)])
+        return Command(
+            [
+                "nsenter",
+                f"--target={self._first}",
+                "--mount",
+                "--uts",
+                "--ipc",
+                "--net",
+                "--pid",
+                "--root",
+                "--wd",
+                *map(str, words),
+            ]
+        )
 
     def virsh(self, *words: object) -> Command:
         return self.run("virsh", "--quiet", "--connect", "qemu:///system", *words)

@@ -212,10 +212,15 @@ def other_vm(stage: Stage) -> None:
     saved, destination = stage.work / "saved", f"qemu+unix:///system?socket={stage.there.socket}"
     with stage.paused("etcd-0"):
         stage.here.virsh("create", stage.write_domain("other", "")).succeeds()
-        stage.here.virsh("migrate", "--live", "--migrateuri", f"tcp://{stage.there.address}", "other", destination).succeeds()
+        stage.here.virsh(
+            "migrate", "--live", "--migrateuri", f"tcp://{stage.there.address}", "other", destination
+        ).succeeds()
         stage.there.virsh("save", "other", saved).succeeds()
         stage.there.virsh("restore", saved).succeeds()
-        expect("blockpool" not in stage.there.virsh("dumpxml", "other").succeeds().replace(str(stage.work), ""), "its XML was changed")
+        expect(
+            "blockpool" not in stage.there.virsh("dumpxml", "other").succeeds().replace(str(stage.work), ""),
+            "its XML was changed",
+        )
         stage.there.virsh("destroy", "other").succeeds()
 
 

@@ -47,20 +47,44 @@ class Stage:
 
     def set_up(self) -> None:
         self._build_guest()
-        self.lab("up", "--hosts", "3", "--memory", "256MiB", "--backend", "files", "--namespaces", "--programs", self._programs)
+        self.lab(
+            "up",
+            "--hosts",
+            "3",
+            "--memory",
+            "256MiB",
+            "--backend",
+            "files",
+            "--namespaces",
+            "--programs",
+            self._programs,
+        )
         manifest = json.loads((self.work / "lab" / "lab.json").read_text())
         for host in manifest["hosts"]:
             network = "/run/netns/" + manifest["namespace"].removesuffix("hub") + host["name"]
-            self.hosts.append(Hypervisor(host["name"], host["address"].split(":")[0], network, self._cache / "root", self.work, self._programs))
+            self.hosts.append(
+                Hypervisor(
+                    host["name"],
+                    host["address"].split(":")[0],
+                    network,
+                    self._cache / "root",
+                    self.work,
+                    self._programs,
+                )
+            )
             self.hosts[-1].boot()
         (self.work / "gold").write_bytes(os.urandom(16 << 20))
         self.blockpool("image", "import", "gold", self.work / "gold")
         self.blockpool("disk", "clone", "raw", "--from", "gold")
         self.blockpool("disk", "create", "overlay", "--size", "32MiB")
         pinned_name = json.loads(self.blockpool("image", "list", "--json"))[0]["pinned_name"]
-        devices = self.blockpool("libvirt", "xml", "raw") + self.blockpool("libvirt", "xml", "overlay", "--target", "vdb", "--backing", "gold")
+        devices = self.blockpool("libvirt", "xml", "raw") + self.blockpool(
+            "libvirt", "xml", "overlay", "--target", "vdb", "--backing", "gold"
+        )
         backing = f"nbd+unix:///{pinned_name}?socket=/run/blockpool/nbd.sock"
-        self.blockpool("disk", "run", "overlay", "--", "qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", backing, "{}")
+        self.blockpool(
+            "disk", "run", "overlay", "--", "qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", backing, "{}"
+        )
         self.write_domain(VM, devices + CONSOLE)
         for host in self.hosts:
             self.define(host)
@@ -96,17 +120,24 @@ class Stage:
 
     def attachments(self) -> dict[str, list[tuple[str, str]]]:
         rows = json.loads(self.blockpool("disk", "list", "--json"))
-        return {row["name"]: [(it["state"], it["host"]) for it in row["attachments"]] for row in rows if row["attachments"]}
+        return {
+            row["name"]: [(it["state"], it["host"]) for it in row["attachments"]] for row in rows if row["attachments"]
+        }
 
     def migration(self, *options: object, socket: Path | None = None) -> Command:
         destination = f"qemu+unix:///system?socket={socket or self.there.socket}"
-        return self.here.virsh("migrate", "--live", *options, "--migrateuri", f"tcp://{self.there.address}", VM, destination)
+        return self.here.virsh(
+            "migrate", "--live", *options, "--migrateuri", f"tcp://{self.there.address}", VM, destination
+        )
 
     def slow_migration(self) -> Command:
         """Returns while it is under way. It takes minutes, unless its speed is raised."""
         self.here.virsh("migrate-setspeed", VM, 1).succeeds()
         migration = self.migration()
-        wait_until("memory is being sent", lambda: re.search(r"Memory processed: +[1-9]", self.here.virsh("domjobinfo", VM).succeeds()))
+        wait_until(
+            "memory is being sent",
+            lambda: re.search(r"Memory processed: +[1-9]", self.here.virsh("domjobinfo", VM).succeeds()),
+        )
         return migration
 
     def full_speed(self) -> None:
@@ -129,7 +160,9 @@ class Stage:
 
         def has_swept() -> bool:
             ticks = [tick for tick in self.here.ticks()[seen:] if len(tick.sweeps) == len(self.disks)]
-            return bool(ticks) and all(now > first + 1 for first, now in zip(ticks[0].sweeps, ticks[-1].sweeps, strict=True))
+            return bool(ticks) and all(
+                now > first + 1 for first, now in zip(ticks[0].sweeps, ticks[-1].sweeps, strict=True)
+            )
 
         wait_until(f"the guest on {self.here.name} has read its disks through", has_swept)
 
@@ -144,9 +177,18 @@ class Stage:
         """The kernel unpacks a second archive over the first."""
         folder = self.work / "initrd"
         folder.mkdir()
-        subprocess.run(["cc", "-O2", "-static", "-pthread", "-o", folder / "guest", Path(__file__).with_name("guest.c")], check=True)
+        subprocess.run(
+            ["cc", "-O2", "-static", "-pthread", "-o", folder / "guest", Path(__file__).with_name("guest.c")],
+            check=True,
+        )
         (folder / "start").write_text(START)
         (folder / "start").chmod(0o755)
-        archive = subprocess.run(["cpio", "--quiet", "-o", "-H", "newc"], input=b"guest\nstart\n", cwd=folder, check=True, capture_output=True).stdout
+        archive = subprocess.run(
+            ["cpio", "--quiet", "-o", "-H", "newc"],
+            input=b"guest\nstart\n",
+            cwd=folder,
+            check=True,
+            capture_output=True,
+        ).stdout
         (self.work / "initrd.img").write_bytes((self._cache / "guest" / "initrd.img").read_bytes() + archive)
         shutil.copy(self._cache / "guest" / "vmlinuz", self.work)

@@ -65,11 +65,13 @@ impl DiskXml {
             writer.create_element("driver").with_attributes(driver).with_attributes(on_errors).write_empty()?;
             write_source(writer, &format!("{}@{name}", self.disk), socket)?;
             if let Some(image) = &backing {
-                writer.create_element("backingStore").with_attribute(("type", "network")).write_inner_content(|writer| {
-                    writer.create_element("format").with_attribute(("type", "raw")).write_empty()?;
-                    write_source(writer, image, socket)?;
-                    writer.create_element("backingStore").write_empty().map(drop)
-                })?;
+                writer.create_element("backingStore").with_attribute(("type", "network")).write_inner_content(
+                    |writer| {
+                        writer.create_element("format").with_attribute(("type", "raw")).write_empty()?;
+                        write_source(writer, image, socket)?;
+                        writer.create_element("backingStore").write_empty().map(drop)
+                    },
+                )?;
             }
             let target = [("dev", &*self.target), ("bus", "virtio")];
             writer.create_element("target").with_attributes(target).write_empty().map(drop)

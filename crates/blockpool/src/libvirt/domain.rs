@@ -133,7 +133,8 @@ mod tests {
             ("gold", Access::Plain, Layer::ReadOnly),
             ("cd", Access::Plain, Layer::ReadOnly),
         ];
-        let expected = expected.map(|(disk, access, layer)| Source { socket: "/a&b".into(), disk: disk.into(), access, layer });
+        let expected =
+            expected.map(|(disk, access, layer)| Source { socket: "/a&b".into(), disk: disk.into(), access, layer });
         assert_eq!(Domain::parse(&xml).unwrap().sources, expected);
     }
 

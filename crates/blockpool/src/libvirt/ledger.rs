@@ -27,8 +27,13 @@ pub struct Ledger(PathBuf);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Announcement {
     /// `at` is the machine's uptime.
-    Migration { source: Stamp, at: Duration },
-    Restore { saved: Stamp },
+    Migration {
+        source: Stamp,
+        at: Duration,
+    },
+    Restore {
+        saved: Stamp,
+    },
 }
 
 /// A restore replaces the saved token before QEMU starts. If the guest then never runs, the disk is still as it was
@@ -139,7 +144,9 @@ impl Ledger {
 fn put(path: &Path, value: &impl Serialize) -> Result<()> {
     make_folder_of(path)?;
     let partial = path.with_added_extension("partial");
-    fs::write(&partial, serde_json::to_vec(value)?).and_then(|()| fs::rename(partial, path)).with_context(|| trouble(path))
+    fs::write(&partial, serde_json::to_vec(value)?)
+        .and_then(|()| fs::rename(partial, path))
+        .with_context(|| trouble(path))
 }
 
 fn get<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {

@@ -28,5 +28,7 @@ pub async fn plug(config: &Path, vm: &str, request: &DiskXml, is_persistent: boo
         return Err(error.into());
     }
     let stamped = virsh::set_stamp(&uuid, &site.ledger.stamp(&uuid)?.to_xml()?);
-    stamped.with_context(|| format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored"))
+    stamped.with_context(|| {
+        format!("{vm} has disk {disk}, but if it is saved before its next start, it can't be restored")
+    })
 }

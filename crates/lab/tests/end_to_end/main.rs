@@ -25,6 +25,7 @@ mod identity;
 mod in_and_out;
 mod indexes;
 mod interface;
+mod libvirt_hook;
 mod linked_clones;
 mod long_reads;
 mod membership_costs;

@@ -1,0 +1,409 @@
+//! The packaged hook, called as libvirt calls it, on a real cluster. `make check-libvirt` has the real libvirt.
+
+use crate::harness::{Cluster, MIB, Run, nbd, program, repository, tool, wait_until};
+use blockpool_lab::cluster::Node;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+const UUID: &str = "0f5a1c52-7d3e-4b8a-9c41-6e2d8b7f3a90";
+/// Looks like an option, and needs quoting everywhere.
+const VM: &str = "--it's <007>";
+const EPERM: u32 = 1;
+const CHANGED: &str = "has had another writer since this memory was saved";
+
+/// Keeps the VM's state and metadata in files beside itself.
+const VIRSH: &str = r#"#!/bin/sh
+cd "$(dirname "$0")" || exit
+for last; do :; done
+case $3 in
+    --version) cat version ;;
+    domuuid) cat uuid ;;
+    domstate) cat state ;;
+    metadata) echo "$last" | sed 's|<attachments|& xmlns="urn:blockpool:libvirt:1"|' >next.$$ && mv next.$$ metadata ;;
+    attach-device) [ ! -e device ] || { echo 'error: the target is in use' >&2; exit 1; }; cat >device ;;
+esac
+"#;
+
+/// One host's libvirt, with one VM.
+struct Libvirt<'a> {
+    cluster: &'a Cluster,
+    host: usize,
+    folder: PathBuf,
+    disks: Vec<String>,
+    devices: String,
+}
+
+impl<'a> Libvirt<'a> {
+    fn new(cluster: &'a Cluster, host: usize, disks: &[&str]) -> Libvirt<'a> {
+        let folder = PathBuf::from(cluster.path(&format!("libvirt-{host}")));
+        let mut libvirt = Libvirt { cluster, host, folder, disks: Vec::new(), devices: String::new() };
+        fs::create_dir_all(&libvirt.folder).unwrap();
+        for (file, text) in [("virsh", VIRSH), ("version", "11.3.0"), ("uuid", UUID), ("state", "running (booted)")] {
+            libvirt.put(file, text);
+        }
+        fs::set_permissions(libvirt.folder.join("virsh"), fs::Permissions::from_mode(0o755)).unwrap();
+        disks.iter().for_each(|disk| libvirt.add_disk(disk, &[]));
+        libvirt
+    }
+
+    fn add_disk(&mut self, disk: &str, options: &[&str]) {
+        self.devices += &self.blockpool(&["xml", disk, "--as", "vm"]).args(options).succeeds();
+        self.disks.push(disk.into());
+    }
+
+    fn put(&self, file: &str, text: &str) {
+        let next = self.folder.join("next");
+        fs::write(&next, text).and_then(|()| fs::rename(next, self.folder.join(file))).unwrap();
+    }
+
+    fn command(&self, path: impl AsRef<std::ffi::OsStr>) -> Command {
+        let mut command = Command::new(path);
+        let programs = program("blockpool").with_file_name("");
+        command.env("PATH", format!("{}:{}:/usr/bin:/bin", self.folder.display(), programs.display()));
+        command.env("BLOCKPOOL_CONFIG", self.cluster.dir().join(format!("config/host-{}.toml", self.host)));
+        command
+    }
+
+    fn blockpool(&self, words: &[&str]) -> Command {
+        let mut command = self.command(program("blockpool"));
+        command.arg("libvirt").args(words);
+        command
+    }
+
+    fn xml(&self, metadata: &str) -> String {
+        let devices = &self.devices;
+        format!("<domain><uuid>{UUID}</uuid><metadata>{metadata}</metadata><devices>{devices}</devices></domain>")
+    }
+
+    fn call(&self, xml: &str, operation: &str, reason: &str) -> Command {
+        self.put("input", xml);
+        let mut command = self.command("/bin/sh");
+        command.args(["-c", r#"exec "$@" <"$0""#]).arg(self.folder.join("input"));
+        let phase = if ["stopped", "release"].contains(&operation) { "end" } else { "begin" };
+        command.arg(repository().join("packaging/libvirt-hook")).args([VM, operation, phase, reason]);
+        command
+    }
+
+    /// The calls of a start, after `first` if that is `migrate` or `restore`. Gives the hook's complaint.
+    fn launch(&self, first: Option<&str>, metadata: &str) -> Result<(), String> {
+        let mut xml = self.xml(metadata);
+        _ = fs::remove_file(self.folder.join("metadata"));
+        self.put("state", if first == Some("migrate") { "paused (migrating)" } else { "running (booted)" });
+        for operation in first.into_iter().chain(["prepare", "start", "started"]) {
+            let answer = self.call(&xml, operation, "-").start().finish();
+            if !answer.status.success() {
+                assert_eq!(answer.stderr.lines().count(), 1, "{answer:?}");
+                return Err(answer.stderr);
+            }
+            xml = if answer.stdout.is_empty() { xml } else { answer.stdout };
+        }
+        Ok(())
+    }
+
+    /// Gives the metadata, as a save file or a migration would carry it.
+    fn start(&self) -> String {
+        self.launch(None, "").unwrap();
+        self.metadata()
+    }
+
+    fn finish_migration(&self) -> String {
+        self.put("state", "running (migrated)");
+        self.metadata()
+    }
+
+    fn metadata(&self) -> String {
+        wait_until("the VM has its stamp", || self.folder.join("metadata").exists());
+        fs::read_to_string(self.folder.join("metadata")).unwrap()
+    }
+
+    fn release(&self, reason: &str) {
+        for (operation, reason) in [("stopped", "-"), ("release", reason)] {
+            assert_eq!(self.call(&self.xml(""), operation, reason).succeeds(), "");
+        }
+    }
+
+    fn connect(&self, disk: &str) -> nbd::Client {
+        self.cluster.connect(self.host, &format!("{disk}@vm"))
+    }
+
+    fn assert_writes(&self, byte: u8) {
+        for disk in &self.disks {
+            self.connect(disk).write(MIB / 2, &[byte; 4096]);
+            assert_eq!(self.cluster.connect(2, disk).read(MIB / 2, 4096), [byte; 4096]);
+            assert_eq!(attachments(self.cluster, disk), [format!("current on host-{}", self.host)]);
+        }
+    }
+}
+
+/// Ends the hook's processes that watch the VM.
+impl Drop for Libvirt<'_> {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(self.cluster.socket(self.host).with_added_extension("libvirt"));
+    }
+}
+
+/// Their names would be numbers to a careless reader.
+const DISKS: [&str; 2] = ["007", "1e3"];
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::start();
+    DISKS.iter().for_each(|disk| drop(cluster.ok(&format!("disk create {disk} --size 1MiB"))));
+    cluster
+}
+
+fn attachments(cluster: &Cluster, disk: &str) -> Vec<String> {
+    let row = cluster.disk(disk);
+    let words =
+        |it: &serde_json::Value| format!("{} on {}", it["state"].as_str().unwrap(), it["host"].as_str().unwrap());
+    row["attachments"].as_array().unwrap().iter().map(words).collect()
+}
+
+fn is_detached(cluster: &Cluster) -> bool {
+    DISKS.iter().all(|disk| attachments(cluster, disk).is_empty())
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<(), String>, reason: &str) {
+    assert!(outcome.as_ref().is_err_and(|complaint| complaint.contains(reason)), "{outcome:?}");
+}
+
+#[test]
+fn a_vm_with_two_disks_starts_migrates_there_and_back_and_stops() {
+    let cluster = cluster();
+    let hosts = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let mut metadata = hosts[0].start();
+    hosts[0].assert_writes(1);
+    for (source, destination, byte) in [(&hosts[0], &hosts[1], 2), (&hosts[1], &hosts[0], 4)] {
+        destination.launch(Some("migrate"), &metadata).unwrap();
+        let mut arrived = destination.connect(DISKS[1]);
+        arrived.start_write(0, &[byte; 4096]);
+        source.connect(DISKS[1]).write(0, &[9; 4096]);
+        assert_eq!(cluster.connect(2, DISKS[1]).read(0, 4096), [9; 4096]);
+        metadata = destination.finish_migration();
+        source.release("migrated");
+        assert_eq!(arrived.reply().unwrap(), 0);
+        assert_eq!(arrived.read(0, 4096), [byte; 4096]);
+        destination.assert_writes(byte + 1);
+    }
+    hosts[0].release("shutdown");
+    assert!(is_detached(&cluster));
+}
+
+#[test]
+fn a_migration_that_fails_leaves_the_disks_with_the_source() {
+    let cluster = cluster();
+    let [source, destination, third] = [0, 1, 2].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let metadata = source.start();
+    destination.launch(Some("migrate"), &metadata).unwrap();
+    let mut arrived = destination.connect(DISKS[0]);
+    arrived.start_write(0, &[1; 4096]);
+    destination.release("failed");
+    assert_eq!(arrived.reply().unwrap(), EPERM);
+    source.assert_writes(2);
+
+    // This destination's host dies, so that its hook is never called again.
+    destination.launch(Some("migrate"), &metadata).unwrap();
+    third.launch(Some("migrate"), &metadata).unwrap();
+    source.release("migrated");
+    third.assert_writes(3);
+    // A copy that has lost the disks can't get them by migrating.
+    assert_refused(source.launch(Some("migrate"), &metadata), "is not the current one");
+    third.assert_writes(4);
+}
+
+#[test]
+fn a_source_that_ends_for_another_reason_hands_nothing_over() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    source.release("unknown");
+    assert_eq!(attachments(&cluster, DISKS[0]), ["incoming on host-1"]);
+}
+
+#[test]
+fn a_vm_starts_after_an_offline_migration_and_an_old_libvirt_migrates_none() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    libvirt.call(&libvirt.xml(""), "migrate", "-").succeeds();
+    libvirt.start();
+    libvirt.assert_writes(1);
+
+    let old = Libvirt::new(&cluster, 1, &DISKS);
+    old.put("version", "9.10.0");
+    assert_refused(old.launch(Some("migrate"), &libvirt.metadata()), "before 10.5");
+}
+
+#[test]
+fn saved_memory_is_restored_only_onto_the_disks_as_it_has_left_them() {
+    let cluster = cluster();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let [older, newer] = [1, 2].map(|byte| {
+        let saved = first.start();
+        first.assert_writes(byte);
+        first.release("saved");
+        saved
+    });
+    for libvirt in [&first, &second] {
+        assert_refused(libvirt.launch(Some("restore"), &older), CHANGED);
+        assert_refused(libvirt.launch(Some("restore"), ""), "names no token");
+    }
+    second.launch(Some("restore"), &newer).unwrap();
+    let newest = second.metadata();
+    second.assert_writes(3);
+    second.release("saved");
+    assert_refused(second.launch(Some("restore"), &newer), CHANGED);
+
+    cluster.write(2, DISKS[1], 0, &[4; 512]);
+    assert_refused(second.launch(Some("restore"), &newest), &format!("disk {} {CHANGED}", DISKS[1]));
+    assert!(is_detached(&cluster));
+    // As after `virsh dumpxml` and `virsh define`.
+    second.launch(None, &newest).unwrap();
+    second.assert_writes(5);
+}
+
+#[test]
+fn a_restore_whose_qemu_fails_to_start_can_be_repeated() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    let saved = libvirt.start();
+    libvirt.release("saved");
+    for _ in 0..2 {
+        for operation in ["restore", "prepare"] {
+            libvirt.call(&libvirt.xml(&saved), operation, "-").succeeds();
+        }
+        libvirt.release("failed");
+    }
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.assert_writes(1);
+    libvirt.release("destroyed");
+    assert_refused(libvirt.launch(Some("restore"), &saved), CHANGED);
+}
+
+#[test]
+fn a_failed_prepare_leaves_nothing_attached() {
+    let cluster = cluster();
+    let mut user = cluster.start_guest(1, DISKS[1]);
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS);
+    assert_refused(libvirt.launch(None, ""), "in use on host-1");
+    assert!(attachments(&cluster, DISKS[0]).is_empty());
+    libvirt.release("failed");
+    user.write(0, &[1; 512]);
+}
+
+#[test]
+fn a_handover_and_a_detach_are_retried_until_etcd_is_back() {
+    let cluster = cluster();
+    let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS[..1]));
+    let stopping = Libvirt::new(&cluster, 2, &DISKS[1..]);
+    stopping.start();
+    destination.launch(Some("migrate"), &source.start()).unwrap();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    source.release("migrated");
+    stopping.release("shutdown");
+    cluster.start(Node::Etcd(0)).unwrap();
+    destination.connect(DISKS[0]).write(0, &[1; 512]);
+    wait_until("the stopped VM's disk is detached", || attachments(&cluster, DISKS[1]).is_empty());
+}
+
+#[test]
+fn other_vms_are_left_alone_with_no_cluster_and_with_no_configuration() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let ours = libvirt.devices.clone();
+    cluster.kill(Node::Etcd(0)).unwrap();
+    let (plain, foreign) = (ours.replace("@vm", ""), ours.replace(".sock", ".other"));
+    let devices = [
+        ("<disk type='file'><source file='/vm@vm'/></disk>".to_owned(), true),
+        (plain.replace("</disk>", "<readonly/></disk>"), true),
+        (ours.replace("@vm", "@00000000000000ab"), true),
+        (foreign, false),
+    ];
+    for (device, needs_no_configuration) in devices {
+        libvirt.devices = device;
+        for operation in ["migrate", "restore", "prepare", "start", "started", "reconnect", "stopped", "release"] {
+            let mut call = libvirt.call(&libvirt.xml(""), operation, "-");
+            assert_eq!(call.succeeds(), "");
+            if needs_no_configuration {
+                assert_eq!(call.env("BLOCKPOOL_CONFIG", cluster.path("missing")).succeeds(), "");
+            }
+        }
+    }
+    assert!(!cluster.socket(0).with_added_extension("libvirt").exists());
+}
+
+#[test]
+fn bad_xml_is_refused_in_a_line_but_never_kills_a_running_vm() {
+    let cluster = cluster();
+    let libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    let xml = libvirt.xml("");
+    for (bad, reason) in [
+        (xml.replace("@vm", ""), "blockpool libvirt xml 007"),
+        (xml.replace("007@", "008@"), "no disk named \"008\""),
+        (xml.replace("</devices>", &format!("{}</devices>", libvirt.devices)), "twice"),
+        (xml.replace(UUID, "../vm"), "is not a UUID"),
+        (xml.replace("</domain>", ""), "can't read the VM's XML"),
+    ] {
+        assert!(libvirt.call(&bad, "prepare", "-").fails().contains(reason), "{bad}");
+        libvirt.call(&bad, "reconnect", "-").succeeds();
+    }
+    assert!(is_detached(&cluster));
+    assert!(libvirt.blockpool(&["xml", "008"]).fails().contains("no disk named"));
+    assert!(libvirt.blockpool(&["xml", "007", "--as", "a b"]).fails().contains("--as"));
+    assert!(libvirt.blockpool(&["xml", "007", "--backing", "1e3"]).fails().contains("not an image"));
+}
+
+#[test]
+fn a_plugged_disk_is_treated_like_the_others() {
+    let cluster = cluster();
+    let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
+    libvirt.start();
+    let mut plug = libvirt.blockpool(&["plug", "--target", "vdb", "--as", "vm", "--", VM, DISKS[1]]);
+    libvirt.put("device", "");
+    assert!(plug.fails().contains("the target is in use"));
+    assert!(attachments(&cluster, DISKS[1]).is_empty());
+    fs::remove_file(libvirt.folder.join("device")).unwrap();
+    plug.succeeds();
+    libvirt.devices += &fs::read_to_string(libvirt.folder.join("device")).unwrap();
+    libvirt.disks.push(DISKS[1].into());
+    libvirt.assert_writes(1);
+
+    let saved = libvirt.metadata();
+    libvirt.release("saved");
+    assert!(is_detached(&cluster));
+    libvirt.put("state", "shut off (saved)");
+    assert!(plug.fails().contains("is not running"));
+    libvirt.launch(Some("restore"), &saved).unwrap();
+    libvirt.assert_writes(2);
+}
+
+#[test]
+fn an_overlay_migrates_unless_it_has_a_persistent_bitmap() {
+    let cluster = cluster();
+    cluster.import("gold", &[7; MIB / 2]);
+    let [source, destination] = [0, 1].map(|host| {
+        let mut libvirt = Libvirt::new(&cluster, host, &[]);
+        libvirt.add_disk(DISKS[0], &["--backing", "gold"]);
+        libvirt
+    });
+    assert!(source.devices.contains(&cluster.pinned_name("gold")), "{}", source.devices);
+    let (metadata, overlay) = (source.start(), cluster.uri(0, "007@vm"));
+    let backing = cluster.uri(0, &cluster.pinned_name("gold"));
+    tool("qemu-img").args(["create", "-f", "qcow2", "-F", "raw", "-b", &backing, &overlay]).succeeds();
+
+    // The source stores its bitmap in the last step, and the destination then marks it as in use.
+    destination.launch(Some("migrate"), &metadata).unwrap();
+    tool("qemu-img").args(["bitmap", "--add", &overlay, "backup"]).succeeds();
+    let mut arrived = destination.connect(DISKS[0]);
+    arrived.start_write(0, &[1; 512]);
+    assert_eq!(arrived.reply().unwrap(), EPERM);
+    destination.release("failed");
+    assert_refused(destination.launch(Some("migrate"), &metadata), "has a persistent bitmap");
+    assert_eq!(attachments(&cluster, DISKS[0]), ["current on host-0"]);
+
+    tool("qemu-img").args(["bitmap", "--remove", &overlay, "backup"]).succeeds();
+    destination.launch(Some("migrate"), &metadata).unwrap();
+    source.release("migrated");
+    destination.assert_writes(1);
+}
