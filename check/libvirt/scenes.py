@@ -136,7 +136,7 @@ def save_and_restore(stage: Stage) -> None:
 
 @scene
 def stale_memory(stage: Stage) -> None:
-    """An older save file is refused on every host, also one of a run that has left no other mark. The newest still works."""
+    """Older save files are refused on every host, though their XML differs only in the tokens. The newest works."""
     files = [stage.work / f"saved-{number}" for number in range(3)]
     stage.here.virsh("save", VM, files[0]).succeeds()
     for file in files[1:]:
