@@ -48,6 +48,40 @@ tests:
           - exp_labels: {severity: warning, job: blockpool, instance: a}
             exp_annotations: {summary: "a finds another host slow"}
 
+  # The handover of vm2 comes in time.
+  - interval: 2s
+    input_series:
+      - {series: 'blockpool_handover_wait_seconds{job="blockpool", instance="a", disk="vm1", token="00c0ffee00c0ffee"}', values: 0+2x9}
+      - {series: 'blockpool_handover_wait_seconds{job="blockpool", instance="a", disk="vm2", token="0123456789abcdef"}', values: 0+2x4 stale}
+    alert_rule_test:
+      - {alertname: BlockpoolHandoverOverdue, eval_time: 8s, exp_alerts: []}
+      - alertname: BlockpoolHandoverOverdue
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: {severity: critical, job: blockpool, instance: a, disk: vm1, token: 00c0ffee00c0ffee}
+            exp_annotations:
+              summary: "Writes to vm1 on a wait for a migration's handover"
+              description: >-
+                If the source has not run since it sent its memory, end it and run
+                `blockpool disk handover vm1 --to 00c0ffee00c0ffee`. Otherwise end the destination and run
+                `blockpool disk detach vm1 00c0ffee00c0ffee`.
+
+  # Two cells report c. The daemon of d only restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="a", attached_host="c"}', values: 3x5}
+      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="b", attached_host="c"}', values: 3x5}
+      - {series: 'blockpool_stranded_attachments{job="blockpool", instance="a", attached_host="d"}', values: 5 stale}
+    alert_rule_test:
+      - {alertname: BlockpoolAttachedHostGone, eval_time: 1m, exp_alerts: []}
+      - alertname: BlockpoolAttachedHostGone
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: blockpool, attached_host: c}
+            exp_annotations:
+              summary: "c is gone, and has 3 attachments"
+              description: Start its daemon, or start its VMs elsewhere, or detach the disks that `blockpool status` names.
+
   - interval: 1m
     input_series:
       - {series: 'blockpool_disks{job="blockpool", instance="a", state="waiting"}', values: 0 0 1x9}

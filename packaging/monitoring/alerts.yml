@@ -28,6 +28,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} finds another host slow"
 
+      - alert: BlockpoolHandoverOverdue
+        expr: blockpool_handover_wait_seconds >= 10
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes to {{ $labels.disk }} on {{ $labels.instance }} wait for a migration's handover"
+          description: >-
+            If the source has not run since it sent its memory, end it and run
+            `blockpool disk handover {{$labels.disk}} --to {{$labels.token}}`. Otherwise end the destination and run
+            `blockpool disk detach {{$labels.disk}} {{$labels.token}}`.
+
   - name: blockpool
     rules:
       - alert: BlockpoolDiskWaiting
@@ -88,6 +98,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} doesn't answer"
+
+      - alert: BlockpoolAttachedHostGone
+        expr: max by (job, attached_host) (blockpool_stranded_attachments) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.attached_host }} is gone, and has {{ $value }} attachments"
+          description: >-
+            Start its daemon, or start its VMs elsewhere, or detach the disks that `blockpool status` names.
 
       - alert: BlockpoolEtcdUnreachable
         expr: rate(blockpool_etcd_failures_total[1m]) > 0

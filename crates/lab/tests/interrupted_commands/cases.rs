@@ -2,7 +2,7 @@
 
 use crate::site::{HOSTS, Site, wait_until};
 use crate::state::{Kind, Listing, SIZE_BYTES, content};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use blockpool_array::{RedoLogName, identity_link};
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, VolumeId};
 use blockpool_lab::array::{MountFault, Scope};
@@ -10,6 +10,7 @@ use blockpool_lab::cluster::Node;
 use blockpool_lab::stored::{self, Storage};
 use blockpool_log::Version;
 use blockpool_log::redo::{Chain, Ending, Layout, read_chain};
+use blockpool_nbd::Client;
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -36,7 +37,7 @@ pub const NOT_STOPPED: &[&str] = &[
 ];
 
 pub struct Case {
-    /// `NAME` stands for the subject, which is a new name in each trial.
+    /// `NAME` stands for the subject, which is a new name in each trial, and `TOKEN` for its current token.
     pub command: &'static str,
     /// What sets this case apart from others with the same command.
     pub remark: &'static str,
@@ -168,6 +169,16 @@ pub const CASES: &[Case] = &[
         ..case("disk durable-flush NAME on", disk_in_use, Kind::DISK, Kind::DURABLE)
     },
     Case { conclude: volume_has_every_write, ..case("drain NAME", disk_in_use, Kind::DISK, Kind::DISK) },
+    Case {
+        conclude: first_host_has_the_only_token,
+        ..case("disk attach NAME --host host-0 --force", disk_in_use, Kind::DISK, Kind::DISK)
+    },
+    Case {
+        conclude: first_host_has_the_only_token,
+        ..case("disk handover NAME TOKEN", disk_amid_migration, Kind::DISK, Kind::DISK)
+    },
+    Case { conclude: is_detached, ..case("disk detach NAME TOKEN", disk_in_use, Kind::DISK, Kind::DISK) },
+    Case { conclude: is_detached, ..case("disk run NAME --host host-0 -- true", dirty_clone, Kind::CLONE, Kind::CLONE) },
 ];
 
 pub fn volume(site: &Site, name: &str) -> Result<()> {
@@ -202,6 +213,22 @@ fn disk_in_use(site: &Site, name: &str) -> Result<()> {
     site.write(LAST_HOST, name, &content(name)).map(|guest| site.keep(guest))
 }
 
+fn disk_amid_migration(site: &Site, name: &str) -> Result<()> {
+    disk_in_use(site, name)?;
+    site.attach(0, name, "--incoming").map(drop)
+}
+
+fn first_host_has_the_only_token(site: &Site, name: &str) -> Result<()> {
+    let tokens = site.tokens(name)?;
+    let [token] = &tokens[..] else { bail!("{name} has the tokens {tokens:?}") };
+    site.write_as(0, &format!("{name}@{token}"), &content(name)).map(drop)
+}
+
+fn is_detached(site: &Site, name: &str) -> Result<()> {
+    ensure!(site.tokens(name)?.is_empty(), "{name} is still attached");
+    Ok(())
+}
+
 pub fn dirty_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
     write_and_hang_up(site, name)
@@ -215,6 +242,7 @@ fn half_written(name: &str) -> Vec<u8> {
 fn half_written_clone(site: &Site, name: &str) -> Result<()> {
     site.run(&format!("disk clone {name} --from {GOLDEN}"))?;
     drop(site.write(LAST_HOST, name, &content(name)[..SIZE_BYTES / 2])?);
+    site.detach(name)?;
     wait_until("the disk is clean", || {
         site.run(&format!("drain {name}"))?;
         Ok(row(site, name)?["state"] == "clean")
@@ -241,7 +269,7 @@ fn clone_with_damaged_chain(site: &Site, name: &str) -> Result<()> {
     write(ring.next_note_address(), &ring.next_note(Version::default(), &listed).0.encode()[..])?;
     // A header that is lost alone would be rebuilt.
     (batch.start..batch.end.position).try_for_each(|position| write(layout.address(position), &[0; BLOCK_BYTES]))?;
-    bring_damage_to_light(site, name, &half_written(name)[..BLOCK_BYTES])
+    bring_damage_to_light(site, name)
 }
 
 fn snapshot_of_deleted_clone(site: &Site, name: &str) -> Result<()> {
@@ -265,7 +293,13 @@ fn clone_of_version_0_1_0(site: &Site, name: &str) -> Result<()> {
 
 fn write_and_hang_up(site: &Site, name: &str) -> Result<()> {
     drop(site.write(LAST_HOST, name, &content(name))?);
+    site.detach(name)?;
     wait_until("the guest has gone", || Ok(row(site, name)?["clients"] == 0))
+}
+
+/// The disk's guest reconnects, and writes the subject's content.
+fn write_again(site: &Site, name: &str) -> Result<Client> {
+    site.write_as(LAST_HOST, &format!("{name}@{}", site.tokens(name)?[0]), &content(name))
 }
 
 /// Leaves the disk's content in its redo log alone, and its owner unable to apply it until the mounts are healed.
@@ -274,7 +308,7 @@ fn logged_disk(site: &Site, name: &str) -> Result<()> {
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run(&format!("disk durable-flush {name} on"))?;
     site.lab.break_mount(MountFault::Fail, Scope::volume(name))?;
-    site.write(LAST_HOST, name, &content(name)).map(drop)
+    write_again(site, name).map(drop)
 }
 
 fn disk_after_power_cut(site: &Site, name: &str) -> Result<()> {
@@ -291,7 +325,7 @@ fn disk_with_damaged_redo_log(site: &Site, name: &str) -> Result<()> {
     clean_disk(site, name)?;
     let redo_log = site.volume(row(site, name)?["redo_log"].as_str().context("no redo log is listed")?);
     fs::File::options().write(true).open(redo_log)?.write_all_at(&[0xee; 1 << 16], 0)?;
-    bring_damage_to_light(site, name, &content(name))
+    bring_damage_to_light(site, name)
 }
 
 /// Copies the array to `NAME.snapshot` while a disk's content is in its redo log alone, and deletes that disk.
@@ -299,6 +333,7 @@ fn snapshot_of_deleted_disk(site: &Site, name: &str) -> Result<()> {
     logged_disk(site, name)?;
     copy(&site.volume("."), &site.path(&format!("{name}.snapshot")))?;
     site.lab.heal_mounts(None)?;
+    site.detach(name)?;
     site.run(&format!("disk delete {name}"))
 }
 
@@ -319,7 +354,7 @@ fn disk_of_dead_host(site: &Site, name: &str) -> Result<()> {
     // The drain makes the host open a session, which must be fenced before another host may drain.
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
-    let _second = site.write(LAST_HOST, name, &content(name))?;
+    let _second = write_again(site, name)?;
     let generation = || anyhow::Ok(stored::read_rings(&Storage::of_lab(&site.lab), name)?.generation);
     let before = generation()?;
     site.lab.kill(Node::Host(LAST_HOST))?;
@@ -354,7 +389,7 @@ fn clone_in_use_and_no_etcd(site: &Site, name: &str) -> Result<()> {
     // A host can't open a session without etcd, and the drain makes it open one.
     let _first = site.write(LAST_HOST, name, &content(DRAINED))?;
     site.run("drain")?;
-    site.keep(site.write(LAST_HOST, name, &content(name))?);
+    site.keep(write_again(site, name)?);
     site.lose_etcd()
 }
 
@@ -395,10 +430,10 @@ pub fn drain_dirty_disks(site: &Site) -> Result<()> {
     dirty.try_for_each(|row| site.attempt(&format!("drain {}", row["name"].as_str().unwrap())).map(drop))
 }
 
-/// A host finds it when it takes the disk over for this write, and the first reopen only tells of it.
-fn bring_damage_to_light(site: &Site, name: &str, write: &[u8]) -> Result<()> {
-    let guest = site.start_write(name, write)?;
-    wait_until_waiting(site, name).map(|()| guest.abort())?;
+/// A host finds it when it takes the disk over for this attach, and the first reopen only tells of it.
+fn bring_damage_to_light(site: &Site, name: &str) -> Result<()> {
+    ensure!(!site.attempt(&format!("disk attach {name} --host host-0"))?.succeeded, "a damaged disk was attached");
+    wait_until_waiting(site, name)?;
     let first = site.attempt(&format!("disk reopen {name} --accept-data-loss"))?;
     ensure!(!first.succeeded, "damage was given up before any command had told of it");
     ensure!(first.said.contains("to give that up run this again"), "the first reopen says: {}", first.said);

@@ -5,7 +5,7 @@ use crate::inventory::{Inventory, paths_under};
 use crate::relay;
 use crate::state::SIZE_BYTES;
 use anyhow::{Context, Result, anyhow, ensure};
-use blockpool::commands::{Companions, Content, Indexing, Operator};
+use blockpool::commands::{Attached, Companions, Content, Indexing, Operator};
 use blockpool::config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_lab::array::{Loss, Lost};
@@ -14,6 +14,7 @@ use blockpool_lab::stored::{Storage, read_drained};
 use blockpool_nbd::Client;
 use etcd_client::{Certificate, ConnectOptions, GetOptions, Identity, TlsOptions};
 use rustix::process::{Pid, Signal};
+use serde_json::Value;
 use std::cell::{Cell, RefCell};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -161,7 +162,7 @@ impl Site {
         Ok(GatedRun { site: self, command: command.to_owned(), pid, gate: gate.clone(), output, relay })
     }
 
-    /// None if there is no answer in time. It then hangs up, since a disk with a client can't be reopened.
+    /// None if there is no answer in time. It then hangs up.
     pub fn read(&self, name: &str, limit: Duration) -> Result<Option<Vec<u8>>> {
         let mut client = None;
         let read = async {
@@ -172,9 +173,15 @@ impl Site {
         content.transpose().with_context(|| format!("can't read {name}"))
     }
 
-    /// Writes the whole disk through a host, and flushes as a guest would. The disk stays dirty for as long as the
-    /// client is kept.
+    /// Attaches the disk, writes all of it through a host, and flushes as a guest would. The disk stays dirty for as long
+    /// as the client is kept, and attached until [`Site::detach`].
     pub fn write(&self, host: usize, name: &str, content: &[u8]) -> Result<Client> {
+        let export = self.attach(host, name, "--force")?.export;
+        self.write_as(host, &export, content)
+    }
+
+    /// The same with an attachment that there is.
+    pub fn write_as(&self, host: usize, name: &str, content: &[u8]) -> Result<Client> {
         self.note(format!("a guest on host-{host} writes {name}"));
         let write = async {
             let client = self.connect(host, name).await?;
@@ -185,6 +192,21 @@ impl Site {
         self.within(PATIENCE, write).with_context(|| format!("a write to {name} is never answered"))?
     }
 
+    pub fn attach(&self, host: usize, name: &str, option: &str) -> Result<Attached> {
+        Ok(serde_json::from_str(&self.query(&format!("disk attach {name} --host host-{host} --json {option}"))?)?)
+    }
+
+    /// The current one first.
+    pub fn tokens(&self, name: &str) -> Result<Vec<String>> {
+        let rows: Vec<Value> = serde_json::from_str(&self.query("disk list --json")?)?;
+        let attachments = rows.iter().filter(|row| row["name"] == name).flat_map(|row| row["attachments"].as_array());
+        Ok(attachments.flatten().flat_map(|it| it["token"].as_str()).map(str::to_owned).collect())
+    }
+
+    pub fn detach(&self, name: &str) -> Result<()> {
+        self.tokens(name)?.iter().try_for_each(|token| self.run(&format!("disk detach {name} {token}")))
+    }
+
     pub fn keep(&self, guest: Client) {
         self.guests.borrow_mut().push(guest);
     }
@@ -193,12 +215,6 @@ impl Site {
         self.guests.take();
     }
 
-    /// Sends a write that is not expected to be answered.
-    pub fn start_write(&self, name: &str, content: &[u8]) -> Result<Client> {
-        let client = self.runtime.block_on(self.connect(0, name))?;
-        drop(client.write(0, content));
-        Ok(client)
-    }
 
     pub fn cut_power(&self, loss: Loss) -> Result<Lost> {
         let lost = self.lab.cut_mounts_power(loss.clone())?;
@@ -254,7 +270,7 @@ impl Site {
     }
 
     async fn connect(&self, host: usize, name: &str) -> Result<Client> {
-        blockpool_lab::fresh_vm::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await
+        Ok(Client::connect(&self.lab.host(host).nbd.replace("{disk}", name).parse()?).await?)
     }
 
     fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {

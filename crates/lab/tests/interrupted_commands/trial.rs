@@ -203,7 +203,11 @@ impl<'a> Bench<'a> {
         (case.prepare)(self.site, &name).context("can't prepare the case")?;
         let content = (case.content)(&name);
         let (before, after) = (case.before.holding(content.clone()), case.after.holding(content));
-        Ok(Subject { command: case.command.replace("NAME", &name), name, before, after })
+        let mut command = case.command.replace("NAME", &name);
+        if command.contains("TOKEN") {
+            command = command.replace("TOKEN", self.site.tokens(&name)?.first().context("it is not attached")?);
+        }
+        Ok(Subject { command, name, before, after })
     }
 
     fn after_whole_run(&self, subject: &Subject, ending: Ending) -> Result<State> {
@@ -293,6 +297,7 @@ impl<'a> Bench<'a> {
             _ => return Ok(after.clone()),
         }
         site.write(0, name, &newer)?;
+        site.detach(name)?;
         site.run(&format!("drain {name}"))?;
         if let Some(opposite) = self.case.opposite {
             site.run(&opposite.replace("NAME", name))?;
@@ -413,6 +418,7 @@ impl<'a> Bench<'a> {
             if matches!(state.kind, Kind::Disk { .. }) {
                 state.content = content(&format!("{name}, at the end"));
                 self.site.write(1, name, &state.content)?;
+                self.site.detach(name)?;
             }
         }
         self.site.run("drain")?;

@@ -70,16 +70,17 @@ pub struct Guest {
 }
 
 impl Guest {
-    /// `content` is what the disk must hold now. Returns once the guest has written for a while.
+    /// Attaches the disk, which must hold `content` now. Returns once the guest has written for a while.
     #[track_caller]
     pub fn start(site: &Site, host: &str, disk: &str, content: Vec<u8>) -> Guest {
         let example = Procedure::read(super::OPERATIONS, &["QEMU"]).next("nbd=").text;
         let options = example.lines().find(|line| line.starts_with("nbd=")).unwrap();
+        let export = site.attach(host, disk);
         let script = format!(
             "{options}; install -d -o libvirt-qemu /run/guests
             exec setpriv --reuid=libvirt-qemu --regid=nogroup --init-groups \
                 qemu-nbd --socket /run/guests/{disk} --pid-file /run/guests/{disk}.pid \
-                --image-opts driver=raw,$nbd,file.export={disk}"
+                --image-opts driver=raw,$nbd,file.export={export}"
         );
         let (mut qemu, socket) = (site.start(host, &script), site.path(&format!("{host}/run/guests/{disk}")));
         wait_for_file(&mut qemu, &socket.with_added_extension("pid"));
@@ -111,7 +112,7 @@ impl Guest {
         });
     }
 
-    /// Gives the disk's name and what it must now hold. No request may have failed.
+    /// Gives the disk's name and what it must now hold. No request may have failed. The disk stays attached.
     #[track_caller]
     pub fn stop(mut self) -> (String, Vec<u8>) {
         self.goes_on();
@@ -204,6 +205,7 @@ pub fn restart_guests(site: &Site, disks: [(String, Vec<u8>); 3]) -> [Guest; 3] 
 pub fn assert_nothing_lost(site: &Site, array: &str, guests: impl IntoIterator<Item = Guest>) {
     for (disk, content) in guests.into_iter().map(Guest::stop) {
         site.assert_holds(ANY, &disk, &content);
+        site.detach(&disk);
         site.sh(ANY, &format!("blockpool disk release {disk}"));
         site.assert_file_holds(&format!("{array}/{disk}"), &content);
     }

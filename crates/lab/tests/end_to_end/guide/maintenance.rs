@@ -34,6 +34,7 @@ pub fn a_cluster_of_0_1_0_is_upgraded(guide: &Procedure) {
     let overlay = make_overlay(&site, "overlay", "desktop");
     site.sh(ANY, "blockpool disk write-through vm2 on");
     let disks = guests.map(Guest::stop);
+    disks.iter().for_each(|(disk, _)| site.detach(disk));
 
     site.run(guide.next("blockpool drain"));
     if old_package.is_none() {

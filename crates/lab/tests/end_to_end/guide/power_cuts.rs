@@ -62,6 +62,7 @@ pub fn snapshots_are_taken_and_restored(guide: &Procedure) {
     assert!(history.assert_had("the restored disk", &restored, drained) <= in_flight, "the disk has not gone back");
     let beside = Guest::start(&site, "hv3", "vm1-old", restored.clone());
     site.assert_holds("hv3", "vm1", &vm1.stop().1);
+    site.detach("vm1");
 
     // A snapshot that turns out to be unusable must not cost the disk.
     let (in_place, now) = (guide.next("disk delete vm1"), site.content("hv3", "vm1"));
@@ -76,6 +77,7 @@ pub fn damaged_and_old_redo_logs_are_given_up(guide: &Procedure) {
     let site = Site::install();
     let earlier = start_guests(&site).map(Guest::stop);
     // The first row of the table is for a volume that holds the whole disk, which a linked clone's doesn't.
+    site.detach("vm1");
     site.sh(ANY, "blockpool disk release vm1; blockpool disk adopt vm1");
     site.sh(ANY, "blockpool drain");
     site.snapshot_array();

@@ -5,7 +5,6 @@ use super::page::Procedure;
 use super::site::{ANY, FenceAgent, HOSTS, INSTALLING, Site};
 use super::trouble::{reopen_in_vain, start_afresh, vouch_for};
 use super::{OPERATIONS, RECOVERY};
-use crate::harness::wait_until;
 
 pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     let site = Site::install();
@@ -17,12 +16,15 @@ pub fn etcd_is_lost_under_running_guests(guide: &Procedure) {
     let (_, content) = vm3.stop();
     site.run(guide.next("blockpool recover"));
     site.wait_until_serving(&HOSTS);
-    let reopen = guide.next("disk reopen");
-    wait_until("the VMs have reconnected", || ["vm1", "vm2"].iter().all(|disk| site.disk(disk)["clients"] == 1));
-    let refused = site.start(ANY, reopen.script()).finish();
-    assert!(!refused.status.success() && refused.stderr.contains("stop its VM first"), "{refused:?}");
+    let before = [&vm1, &vm2].map(Guest::acknowledged);
+    site.run(guide.next("disk reopen"));
+    // Their tokens are lost with etcd, so they try to reconnect in vain.
+    for host in ["hv1", "hv2"] {
+        let refusal = "refusing a client: .* has no such attachment";
+        site.sh(host, &format!("until grep -q '{refusal}' /site/$HOSTNAME/blockpool.log; do sleep 0.2; done"));
+    }
+    assert_eq!([&vm1, &vm2].map(Guest::acknowledged), before);
     let dead = [vm1.destroy(&site, "hv1"), vm2.destroy(&site, "hv2")];
-    site.run(reopen);
     let [vm1, vm2] = dead.each_ref().map(|dead| start_afresh(&site, "hv1", dead, dead.acknowledged));
 
     assert!(HOSTS.iter().all(|host| site.is_on(host)));

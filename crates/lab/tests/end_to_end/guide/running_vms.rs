@@ -73,6 +73,54 @@ pub fn a_vm_on_an_overlay_outlives_a_restart(guide: &Procedure) {
     site.assert_holds("hv1", "desktop", &fs::read(guest_file("disk.raw")).unwrap());
 }
 
+/// Quoted for the shell.
+fn uri(export: &str) -> String {
+    format!("'nbd+unix:///{export}?socket=/run/blockpool/nbd.sock'")
+}
+
+pub fn a_disk_follows_its_vm_through_starts_and_migrations(guide: &Procedure) {
+    let site = Site::install();
+    site.sh(ANY, &format!("blockpool disk create vm --size {DISK_BYTES}"));
+    let command = |words: &str| guide.quoted(words).with("DISK", "vm");
+    let attach = |host, code: Code| {
+        let uri = site.sh(host, code.script());
+        uri.split(['@', '?']).nth(1).expect("the URI should have a token").to_owned()
+    };
+    let finish = |words, token: &str| site.run(command(words).with("TOKEN", token));
+    let migrate = |from, to| attach(to, command("--incoming").with("HOST", from));
+    let write = |host, token: &str, byte: u8| {
+        site.start(host, &format!("qemu-io -f raw -c 'write -P {byte} 0 {DISK_BYTES}' {}", uri(&format!("vm@{token}"))))
+    };
+    let assert_is_filled_with = |byte| site.assert_holds("hv3", "vm", &vec![byte; DISK_BYTES]);
+
+    let first = attach("hv1", command("disk attach DISK"));
+    write("hv1", &first, 1).succeeds();
+    finish("disk detach", &migrate("hv1", "hv2"));
+    write("hv1", &first, 2).succeeds();
+
+    let second = migrate("hv1", "hv2");
+    let mut waiting = write("hv2", &second, 3);
+    assert_is_filled_with(2);
+    finish("handover DISK TOKEN", &first);
+    waiting.succeeds();
+
+    let third = migrate("hv2", "hv3");
+    let mut waiting = write("hv3", &third, 4);
+    assert_is_filled_with(3);
+    finish("--to", &third);
+    waiting.succeeds();
+
+    finish("disk detach", &third);
+    let resumed = attach("hv1", command("--after").with("TOKEN", &third));
+    assert_is_filled_with(4);
+    finish("disk detach", &resumed);
+
+    fs::write(site.home(ANY).join("new.raw"), desktop_image()).unwrap();
+    site.run(command("disk run").with("FILE", "new.raw"));
+    site.sh(ANY, "blockpool disk release vm");
+    site.assert_file_holds("array/vm", &desktop_image());
+}
+
 /// Writes a file into the array's folder, as whatever used the array before blockpool would.
 fn put_on_array(site: &Site, name: &str, content: &[u8]) {
     fs::write(site.home(ANY).join("file"), content).unwrap();
@@ -109,11 +157,12 @@ pub fn disks_are_deleted_and_their_neighbours_spared(guide: &Procedure) {
     let neighbour = Guest::start(&site, "hv1", "vm1.data", desktop_image());
     let delete = guide.next("disk delete");
 
-    // "A disk that has a client is refused, and the others are deleted."
-    _ = (vm1.stop(), vm3.stop());
-    assert!(site.start(ANY, delete.script()).finish().stderr.contains("vm2"));
+    // "A disk that is attached is refused, with the command that detaches it, and the others are deleted."
+    [vm1, vm3].into_iter().for_each(|guest| site.detach(&guest.stop().0));
+    assert!(site.start(ANY, delete.script()).finish().stderr.contains("blockpool disk detach vm2"));
     assert!(site.listed("disk", "vm1").is_none() && site.listed("disk", "vm3").is_none());
     site.assert_holds("hv3", "vm2", &vm2.stop().1);
+    site.detach("vm2");
 
     site.run(delete);
     assert_nothing_lost(&site, "array", [neighbour]);
@@ -137,6 +186,7 @@ pub fn files_are_adopted_backed_up_and_released(guide: &Procedure) {
         assert_same("the backup", &fs::read(site.home(ANY).join("backup")).unwrap(), &written);
 
         let (_, written) = Guest::start(&site, "hv3", disk, written).stop();
+        site.detach(disk);
         site.run(guide.quoted("disk release NAME").with("NAME", disk));
         site.assert_file_holds(&format!("array/{disk}"), &written);
     }
@@ -181,9 +231,10 @@ async fn blockpool_is_not_taken_out_beside_a_disk_that_is_half_released() {
 
 /// Makes the disk `name` a qcow2 overlay on `backing`, an export of the image `desktop`. Gives what a guest sees.
 pub fn make_overlay(site: &Site, name: &str, backing: &str) -> Vec<u8> {
-    let [image, disk] = [backing, name].map(|export| format!("'nbd+unix:///{export}?socket=/run/blockpool/nbd.sock'"));
     site.sh(ANY, &format!("blockpool disk create {name} --size {} --reuse-name", 2 * DISK_BYTES));
+    let [image, disk] = [backing, &site.attach(ANY, name)].map(uri);
     site.sh(ANY, &format!("qemu-img create -f qcow2 -F raw -b {image} {disk}; qemu-io -c 'write -P 7 0 1M' {disk}"));
+    site.detach(name);
     let mut content = desktop_image();
     content[..1 << 20].fill(7);
     content
@@ -198,10 +249,11 @@ pub fn assert_overlay_shows(site: &Site, overlay: &str, expected: &[u8]) {
 pub fn blockpool_is_taken_out(guide: &Procedure) {
     let site = Site::install();
     let [vm1, vm2, vm3] = start_guests(&site);
-    vm2.stop();
+    site.detach(&vm2.stop().0);
     site.sh(ANY, "blockpool disk delete vm2");
     let overlay = make_overlay(&site, "vm2", &pinned_name(&site));
     let disks = [vm1.stop(), vm3.stop()];
+    disks.iter().for_each(|(disk, _)| site.detach(disk));
 
     site.run(guide.next("disk release"));
     site.run(guide.next("apt remove"));

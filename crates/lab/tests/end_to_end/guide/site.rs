@@ -313,6 +313,24 @@ impl Site {
         self.listed("disk", name).expect("the disk should be listed")
     }
 
+    /// Gives the export to write to. Version 0.1.0 has no attachments, and takes writes by the plain name.
+    #[track_caller]
+    pub fn attach(&self, host: &str, disk: &str) -> String {
+        let script = format!(
+            "if blockpool disk attach --help &>/dev/null; then blockpool disk attach {disk} --json | jq -j .export
+            else echo -n {disk}; fi"
+        );
+        self.sh(host, &script)
+    }
+
+    /// For a disk whose VM has stopped.
+    #[track_caller]
+    pub fn detach(&self, disk: &str) {
+        for attachment in self.disk(disk)["attachments"].as_array().into_iter().flatten() {
+            self.sh(ANY, &format!("blockpool disk detach {disk} {}", attachment["token"]));
+        }
+    }
+
     /// All of a disk or an image, read through a host.
     #[track_caller]
     pub fn content(&self, host: &str, export: &str) -> Vec<u8> {
