@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod attachments;
 mod bad_input;
 mod boot_traces;
 mod cached_names;

@@ -178,7 +178,10 @@ pub const CASES: &[Case] = &[
         ..case("disk handover NAME TOKEN", disk_amid_migration, Kind::DISK, Kind::DISK)
     },
     Case { conclude: is_detached, ..case("disk detach NAME TOKEN", disk_in_use, Kind::DISK, Kind::DISK) },
-    Case { conclude: is_detached, ..case("disk run NAME --host host-0 -- true", dirty_clone, Kind::CLONE, Kind::CLONE) },
+    Case {
+        conclude: is_detached,
+        ..case("disk run NAME --host host-0 -- true", dirty_clone, Kind::CLONE, Kind::CLONE)
+    },
 ];
 
 pub fn volume(site: &Site, name: &str) -> Result<()> {

@@ -215,7 +215,6 @@ impl Site {
         self.guests.take();
     }
 
-
     pub fn cut_power(&self, loss: Loss) -> Result<Lost> {
         let lost = self.lab.cut_mounts_power(loss.clone())?;
         self.note(format!("the array loses power: {loss:?} {lost:?}"));

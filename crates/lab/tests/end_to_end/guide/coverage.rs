@@ -74,7 +74,9 @@ fn invocations(text: &str) -> Vec<Vec<&str>> {
             words[start..].iter().take_while(|word| !word.starts_with(['>', '#', '\\']) && !word.starts_with("${"));
         // A token has a fixed form, which its placeholders lack.
         let is_token = |word: &str| word.to_lowercase().contains("token");
-        Some(words.map(|word| if is_token(word) { "0123456789abcdef" } else { word.trim_matches(['[', ']']) }).collect())
+        Some(
+            words.map(|word| if is_token(word) { "0123456789abcdef" } else { word.trim_matches(['[', ']']) }).collect(),
+        )
     };
     text.split(['\n', ';', '|', '&', '(', ')']).filter_map(arguments).collect()
 }
