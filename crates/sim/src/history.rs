@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 /// Orders all that clients see. Finer than time, since much happens in one instant.
 pub type Moment = u64;
 
-/// Counts a guest's restarts, reconnections and moves. No write may follow one of a later life (R10).
+/// Counts a guest's restarts, reconnections and moves. No write may follow one of a later life (A2, A3).
 pub type Life = u32;
 
 /// What a state may have of a write that was never answered, and that a later read has shown to be gone.
@@ -60,7 +60,8 @@ impl Version {
 #[derive(Default)]
 pub struct History {
     cells: Map<Cell, Vec<Version>>,
-    latest_acknowledged_life: Life,
+    /// Every write of an earlier one has taken effect, or never will.
+    latest_life: Life,
     unordered_blocks: Set<BlockAddr>,
 }
 
@@ -75,13 +76,30 @@ impl History {
         self.cells.get_mut(&cell).expect("guests write only cells with a first value").push(version);
     }
 
-    pub fn acknowledge(&mut self, cell: Cell, life: Life, sent: Moment, now: Moment) {
-        if life > self.latest_acknowledged_life {
-            self.latest_acknowledged_life = life;
+    pub fn end_lives_before(&mut self, life: Life, now: Moment) {
+        if life > self.latest_life {
+            self.latest_life = life;
             for ghost in self.cells.values_mut().flatten().filter(|version| version.life < life) {
                 ghost.effective_by = ghost.effective_by.min(now);
             }
         }
+    }
+
+    pub fn has_ended_lives_before(&self, life: Life) -> bool {
+        life <= self.latest_life
+    }
+
+    /// The write was refused, so it must never take effect.
+    pub fn retract(&mut self, cell: Cell, sent: Moment) -> Result<(), String> {
+        let versions = self.cells.get_mut(&cell).expect("guests write only cells with a first value");
+        match versions.extract_if(.., |version| version.sent == sent).any(|version| version.took_effect) {
+            true => Err(format!("a write of cell {cell} was read, and then refused")),
+            false => Ok(()),
+        }
+    }
+
+    pub fn acknowledge(&mut self, cell: Cell, life: Life, sent: Moment, now: Moment) {
+        self.end_lives_before(life, now);
         for version in self.cells.get_mut(&cell).into_iter().flatten().filter(|version| version.sent == sent) {
             *version = version.acknowledged(now);
         }
@@ -211,8 +229,7 @@ impl History {
     /// A write that is still open may later bring back the lost rest of its block, so such blocks keep no order.
     pub fn accept_loss(&mut self, drained: Moment, now: Moment) {
         for (cell, versions) in &mut self.cells {
-            if versions.iter().any(|version| !version.is_acknowledged && version.life >= self.latest_acknowledged_life)
-            {
+            if versions.iter().any(|version| !version.is_acknowledged && version.life >= self.latest_life) {
                 self.unordered_blocks.insert(cell / CELLS_PER_BLOCK);
             }
             loosen(versions, drained, now);

@@ -9,8 +9,8 @@ use crate::queue::{MICROSECOND, MILLISECOND, Nanos, Queue, SECOND};
 use blockpool_block::{
     BLOCK_BYTES, Block, BlockAddr, CELL_HOSTS, DiskId, Image, ImageId, Incarnation, Map, Volume, VolumeId, mix,
 };
-use blockpool_host::{Export, Input};
-use blockpool_log::{CloneOrigin, ConnectionId, Record, Reply, Request, RequestId, redo};
+use blockpool_host::Input;
+use blockpool_log::{CloneOrigin, ConnectionId, Record, Reply, Request, RequestId, Revised, redo};
 use std::rc::Rc;
 
 const DESKTOPS_PER_HOST: usize = 33;
@@ -66,6 +66,8 @@ enum Step {
 #[derive(Default)]
 struct Desktop {
     socket: Option<(Incarnation, ConnectionId)>,
+    /// The host that has yet to answer its attach.
+    attaching_on: Option<Incarnation>,
     answered: u64,
     expected: Vec<Block>,
     waiting_since: Option<Nanos>,
@@ -156,6 +158,8 @@ impl Fleet {
             match self.cluster.run_until(self.steps.next_time()) {
                 Some(Notice::Reply { id, reply }) => self.handle_reply(id.connection, reply)?,
                 Some(Notice::Closed(connection)) => self.handle_closed(connection),
+                Some(Notice::AttachmentsChanged { tag, result: Ok(known) }) => self.boot(tag as usize, known),
+                Some(Notice::AttachmentsChanged { tag, .. }) => self.attach(tag as usize),
                 Some(Notice::Misuse(what)) => return Err(what),
                 Some(_) => {}
                 None => self.take_step(),
@@ -169,7 +173,13 @@ impl Fleet {
         match self.steps.pop().expect("there is always a next sample") {
             Step::Request { desktop } => self.request(desktop),
             Step::Crash { machine } if self.cluster.can_lose(machine) => {
+                let host = self.cluster.machines[machine].incarnation();
                 self.cluster.crash(machine);
+                for desktop in 0..self.desktops.len() {
+                    if self.desktops[desktop].attaching_on.take_if(|it| Some(*it) == host).is_some() {
+                        self.attach(desktop);
+                    }
+                }
                 self.steps.push(now + 5 * SECOND, Step::Start { machine });
             }
             Step::Crash { machine } => self.steps.push(now + SECOND, Step::Crash { machine }),
@@ -190,7 +200,8 @@ impl Fleet {
     }
 
     fn request(&mut self, desktop: usize) {
-        let (host, connection) = self.desktops[desktop].socket.unwrap_or_else(|| self.connect(desktop));
+        self.desktops[desktop].waiting_since.get_or_insert(self.cluster.now);
+        let Some((host, connection)) = self.desktops[desktop].socket else { return self.attach(desktop) };
         let (number, state) = (desktop as u64, &mut self.desktops[desktop]);
         // Writes go between the runs, a few blocks apart.
         let own_offset = |request: u64| (RUN_STRIDE_BLOCKS / 2 + request) * BLOCK_BYTES as u64;
@@ -208,12 +219,11 @@ impl Fleet {
             let length = (RUN_BLOCKS * BLOCK_BYTES as u64) as u32;
             Request::Read { offset: run_of(first).start * BLOCK_BYTES as u64, length }
         };
-        state.waiting_since = Some(self.cluster.now);
         self.cluster.tell(host, Input::Request { id: RequestId { connection, cookie: state.answered }, request });
     }
 
     /// To the desktop's own host, or to any other while that is down.
-    fn connect(&mut self, desktop: usize) -> (Incarnation, ConnectionId) {
+    fn attach(&mut self, desktop: usize) {
         let mut host = self.cluster.machines[desktop / DESKTOPS_PER_HOST].incarnation();
         let host = loop {
             match host {
@@ -221,9 +231,16 @@ impl Fleet {
                 None => host = self.cluster.machines[self.cluster.dice.index(self.cluster.setup.hosts)].incarnation(),
             }
         };
-        let connection = self.cluster.connect(host, Export::Disk(self.cluster.etcd.get(DiskId(desktop as u64))));
+        self.desktops[desktop].attaching_on = Some(host);
+        self.cluster.attach(host, DiskId(desktop as u64));
+    }
+
+    fn boot(&mut self, desktop: usize, known: Box<Revised>) {
+        let host = self.desktops[desktop].attaching_on.take().expect("its attach was under way");
+        let connection = self.cluster.connect_writer(host, known);
         self.by_connection.insert(connection, desktop);
-        *self.desktops[desktop].socket.insert((host, connection))
+        self.desktops[desktop].socket = Some((host, connection));
+        self.request(desktop);
     }
 
     fn handle_reply(&mut self, connection: ConnectionId, reply: Reply) -> Result<(), String> {

@@ -27,6 +27,10 @@ impl Audience {
         self.writer_awaited_until = now + AWAIT_WRITER_FOR;
     }
 
+    pub fn awaits_writer(&self, now: Time) -> bool {
+        now < self.writer_awaited_until
+    }
+
     pub fn stop_awaiting_writer(&mut self) {
         self.writer_awaited_until = Time::default();
     }

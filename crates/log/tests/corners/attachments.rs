@@ -45,6 +45,13 @@ pub fn attach_incoming(rig: &mut Rig, host: usize, disk: DiskId) -> Token {
     attachment.token
 }
 
+/// Connects a migration's destination, and asks for the handover without waiting for it.
+pub fn migrate_to(rig: &mut Rig, host: usize, disk: DiskId) -> ConnectionId {
+    let incoming = attach_incoming(rig, host, disk);
+    rig.command(host, disk, AttachmentChange::HandoverTo(incoming));
+    rig.connect_with(host, disk, Some(incoming))
+}
+
 /// A guest on host 0 of three, which has filled the first block with ones.
 fn running_guest() -> (Rig, DiskId, Token, ConnectionId) {
     let mut rig = Rig::new(3, MEMORY);

@@ -1,5 +1,6 @@
 //! A client that only reads, on a host that doesn't own the disk: a backup, or a VM that has moved.
 
+use crate::attachments::migrate_to;
 use crate::rig::Rig;
 use crate::{MEMORY, READ, write};
 use blockpool_block::DiskId;
@@ -15,7 +16,7 @@ fn read_from_owner_without_array() -> (Rig, DiskId, ConnectionId, ConnectionId) 
     rig.run(1);
     rig.hung_host = Some(0);
     rig.logs[0].handle_array_reachable(false);
-    let reader = rig.connect(1, disk);
+    let reader = rig.connect_reader(1, disk);
     rig.request(1, reader, READ);
     (rig, disk, guest, reader)
 }
@@ -49,7 +50,9 @@ fn a_backups_host_that_wakes_from_a_pause_leaves_the_disk_with_an_active_guest()
 #[test]
 fn a_moved_vm_that_only_reads_gets_its_disk_from_an_owner_without_the_array() {
     for (source_hangs_up, seconds) in [(true, 3), (false, 32)] {
-        let (mut rig, _, source, moved) = read_from_owner_without_array();
+        let (mut rig, disk, source, _) = read_from_owner_without_array();
+        let moved = migrate_to(&mut rig, 1, disk);
+        rig.request(1, moved, READ);
         rig.run(1);
         if source_hangs_up {
             rig.disconnect(0, source);
@@ -59,9 +62,16 @@ fn a_moved_vm_that_only_reads_gets_its_disk_from_an_owner_without_the_array() {
     }
 }
 
-/// A known issue (see the README), so this is expected to fail.
 #[test]
-#[should_panic(expected = "the guest's write waits")]
+fn a_backup_gets_the_disk_from_an_owner_without_the_array_once_its_guest_has_gone() {
+    let (mut rig, _, guest, backup) = read_from_owner_without_array();
+    rig.run(1);
+    rig.disconnect(0, guest);
+    rig.run(3);
+    assert_eq!(rig.answered.get(&backup), Some(&1));
+}
+
+#[test]
 fn a_backup_leaves_the_disk_with_a_silent_guest() {
     let (mut rig, _, guest, _) = read_from_owner_without_array();
     rig.run(60);

@@ -18,7 +18,7 @@ fn disk_in_use(splits: u32) -> (Rig, DiskId, ConnectionId) {
     let writer = rig.connect(OWNER, disk);
     rig.request(OWNER, writer, write(0));
     rig.run(1);
-    let reader = rig.connect(READER, disk);
+    let reader = rig.connect_reader(READER, disk);
     (rig, disk, reader)
 }
 

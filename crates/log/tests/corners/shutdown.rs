@@ -1,5 +1,6 @@
 //! Hosts are stopped in good order, while etcd stops too or a former owner can't be fenced (R29).
 
+use crate::attachments::migrate_to;
 use crate::rig::{Network, Rig};
 use crate::write;
 use blockpool_block::{Block, DiskId};
@@ -277,7 +278,7 @@ fn a_shutdown_keeps_the_writes_of_a_disk_that_was_moving_as_etcd_stopped() {
         let mut rig = slow_rig(3);
         let disk = rig.create("desktop");
         let source = write_on(&mut rig, 0, disk, 0..BLOCKS);
-        let target = rig.connect(1, disk);
+        let target = migrate_to(&mut rig, 1, disk);
         rig.request(1, target, write(0));
         rig.run_millis(10);
         rig.etcd_calls_left = Some(calls);
@@ -298,7 +299,7 @@ fn a_shutdown_keeps_the_writes_of_a_disk_that_was_moving_as_etcd_stopped() {
 fn shut_down_under_a_moving_guest(rig: &mut Rig, calls: usize) -> (DiskId, ConnectionId) {
     let disk = rig.create("desktop");
     write_on(rig, 0, disk, 0..BLOCKS);
-    let target = rig.connect(1, disk);
+    let target = migrate_to(rig, 1, disk);
     rig.request(1, target, write(0));
     rig.etcd_calls_left = Some(calls);
     rig.run(1);
@@ -369,7 +370,7 @@ fn a_peer_that_has_posted_its_mirror_in_a_partition_takes_no_write_and_ends_once
     let mut rig = slow_rig(2);
     let [disk, other] = ["desktop", "other"].map(|name| rig.create(name));
     let guest = write_on(&mut rig, 0, disk, 0..BLOCKS);
-    rig.connect(1, other);
+    rig.connect_reader(1, other);
     (rig.etcd_calls_left, rig.cut_off) = (Some(0), vec![0]);
     rig.leave(1);
     rig.run(15);

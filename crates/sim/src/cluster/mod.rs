@@ -28,7 +28,9 @@ use crate::dice::Dice;
 use crate::queue::{Nanos, Queue};
 use blockpool_block::{BlockAddr, BlockRange, DiskId, Incarnation, Map, VolumeName};
 use blockpool_host::Input;
-use blockpool_log::{ConnectionId, DrainError, Epoch, QuiesceError, Record, Reply, RequestId, Version};
+use blockpool_log::{
+    AttachError, ConnectionId, DrainError, Epoch, QuiesceError, Record, Reply, RequestId, Revised, Version,
+};
 use std::collections::VecDeque;
 use std::fmt::Write;
 
@@ -113,6 +115,10 @@ pub enum Notice {
     Quiesced {
         tag: u64,
         result: Result<Epoch, QuiesceError>,
+    },
+    AttachmentsChanged {
+        tag: u64,
+        result: Result<Box<Revised>, AttachError>,
     },
     Left(usize),
     ArrayChanged {

@@ -14,11 +14,13 @@ impl Trial {
         let checked = match (&open.write, &reply) {
             (None, Reply::Written) if open.is_flush() => self.check_flush(&open),
             (None, Reply::Blocks(blocks)) if !open.is_flush() => {
-                self.check_not_deleted(&open).and_then(|()| self.check_read(&open, blocks))
+                let is_allowed = self.check_not_deleted(&open).and_then(|()| self.check_not_revoked(&open));
+                is_allowed.and_then(|()| self.check_read(&open, blocks))
             }
             (Some(write), Reply::Written) => {
                 self.check_not_deleted(&open).and_then(|()| self.check_acknowledgement(&open, write))
             }
+            (_, Reply::Revoked) => self.check_revoked(&open),
             (_, Reply::Failed) if open.may_fail || self.going_back.has_overwritten_ring() && open.may_read_ring() => {
                 self.guests[open.disk].errands.extend(open.errand.clone());
                 Ok(())
@@ -27,7 +29,7 @@ impl Trial {
             _ => Err(Symptom::WrongReply.because(format!("{reply:?}"))),
         };
         self.answered += 1;
-        if open.write.is_some() {
+        if open.write.is_some() && !matches!(reply, Reply::Revoked) {
             self.end_outage(open.disk, open.socket.host, open.sent);
             self.read_after_write(open.disk, open.cells.clone());
         }
@@ -80,8 +82,9 @@ impl Trial {
     }
 
     fn check_acknowledgement(&mut self, open: &Open, write: &OpenWrite) -> Checked {
+        let life = write.life.ok_or_else(|| Symptom::GhostWrite.because("a write without the current token"))?;
         let now = self.next_moment();
-        open.cells.clone().for_each(|cell| self.disks[open.disk].history.acknowledge(cell, write.life, open.sent, now));
+        open.cells.clone().for_each(|cell| self.disks[open.disk].history.acknowledge(cell, life, open.sent, now));
         let disk = &self.disks[open.disk];
         let volume = &self.cluster.array.volumes[&disk.volume];
         let is_write_through = disk.write_through_known.is_some_and(|known| known < open.sent);

@@ -26,21 +26,17 @@ pub struct Deletion {
     /// The tag of its latest request to a host.
     asked: Moment,
     refusals: u32,
-    /// The hosts that didn't answer the latest check for clients.
-    silent: Vec<Incarnation>,
-    /// One that did answer has acknowledged a write since.
-    has_missed_a_client: bool,
+    /// The operator detaches a VM that runs, too.
+    is_ruthless: bool,
 }
 
 enum Next {
     ReadRecord,
-    CheckClients(Box<Revised>),
     Act(Box<Revised>),
 }
 
 pub struct Deleted {
     at: Moment,
-    silent: Vec<Incarnation>,
     /// Holders that were enough to stop the writer never looked dead, so they must have been sealed.
     was_sealable: bool,
 }
@@ -58,26 +54,25 @@ impl Trial {
             self.after(downtime, Step::PowerOn { disk });
             self.after(downtime + 1, Step::Burst { disk, requests: 4 });
         }
-        let (next, silent) = (Next::ReadRecord, Vec::new());
-        self.disks[disk].deletion =
-            Some(Deletion { next, quiesced: None, asked: 0, refusals: 0, silent, has_missed_a_client: false });
+        let (next, is_ruthless) = (Next::ReadRecord, !may_stop_guest);
+        self.disks[disk].deletion = Some(Deletion { next, quiesced: None, asked: 0, refusals: 0, is_ruthless });
         self.after(0, Step::Delete { disk });
     }
 
-    pub(super) fn continue_delete(&mut self, disk: usize) -> Checked {
-        let Some(mut deletion) = self.disks[disk].deletion.take() else { return Ok(()) };
+    pub(super) fn continue_delete(&mut self, disk: usize) {
+        let Some(mut deletion) = self.disks[disk].deletion.take() else { return };
         let id = self.disks[disk].id;
         let is_slow = self.cluster.dice.percent(self.plan.slow_command_percent);
         let mut pause = self.cluster.dice.span(100 * MICROSECOND, if is_slow { 4 * SECOND } else { 20 * MILLISECOND });
         match std::mem::replace(&mut deletion.next, Next::ReadRecord) {
-            Next::ReadRecord => deletion.next = Next::CheckClients(self.cluster.etcd.get(id)),
-            Next::CheckClients(known) => match self.cluster.hosts_silent_on_clients(id) {
-                Some(silent) => {
-                    (deletion.silent, deletion.has_missed_a_client) = (silent, false);
-                    (deletion.next, deletion.refusals) = (Next::Act(known), 0);
+            Next::ReadRecord => deletion.next = Next::Act(self.cluster.etcd.get(id)),
+            Next::Act(known) if !known.record.attachments.is_empty() => {
+                (deletion.refusals, pause) = (deletion.refusals + 1, pause + 100 * MILLISECOND);
+                if deletion.is_ruthless || self.guests[disk].is_off {
+                    self.disks[disk].resets += 1;
+                    known.record.attachments.iter().for_each(|attachment| self.detach(disk, attachment.token));
                 }
-                None => (deletion.refusals, pause) = (deletion.refusals + 1, pause + 100 * MILLISECOND),
-            },
+            }
             Next::Act(known) if !known.record.may_be_retired(deletion.quiesced) => {
                 deletion.asked = self.next_moment();
                 if let Some(host) = self.choose_host(&known) {
@@ -85,7 +80,10 @@ impl Trial {
                 }
                 pause += self.cluster.dice.span(10 * MILLISECOND, 1500 * MILLISECOND);
             }
-            Next::Act(known) if known == self.cluster.etcd.get(id) => return self.retire(disk, deletion, &known),
+            Next::Act(known) if known == self.cluster.etcd.get(id) => {
+                self.retire(disk, &known);
+                return;
+            }
             Next::Act(_) => {}
         }
         let is_interrupted = self.phase == Phase::Faults && self.cluster.dice.percent(4);
@@ -93,7 +91,6 @@ impl Trial {
             self.disks[disk].deletion = Some(deletion);
             self.after(pause, Step::Delete { disk });
         }
-        Ok(())
     }
 
     fn choose_host(&mut self, known: &Revised) -> Option<Incarnation> {
@@ -114,11 +111,8 @@ impl Trial {
         }
     }
 
-    fn retire(&mut self, disk: usize, deletion: Deletion, known: &Revised) -> Checked {
+    fn retire(&mut self, disk: usize, known: &Revised) {
         self.cluster.note(format_args!("the operator deletes {known:?}"));
-        if deletion.has_missed_a_client {
-            return Err(Symptom::ServedAfterDelete.because(format!("disk {disk} was deleted under a writer")));
-        }
         self.cluster.etcd.put(known.record.tombstone());
         let never_looked_dead = |host: &Incarnation| self.cluster.has_always_been_member(*host);
         let was_sealable = known.record.writer.is_some_and(|writer| never_looked_dead(&writer.host))
@@ -129,19 +123,16 @@ impl Trial {
         if self.plan.reuses_names {
             self.cluster.reuse_name(&self.disks[disk].volume, None);
         }
-        self.disks[disk].deleted = Some(Deleted { at: self.next_moment(), silent: deletion.silent, was_sealable });
-        Ok(())
+        self.disks[disk].deleted = Some(Deleted { at: self.next_moment(), was_sealable });
     }
 
     /// For a request that has just succeeded.
-    pub(super) fn check_not_deleted(&mut self, open: &Open) -> Checked {
-        let (disk, host) = (&mut self.disks[open.disk], open.socket.host);
-        if let Some(deletion) = &mut disk.deletion {
-            deletion.has_missed_a_client |= open.write.is_some() && !deletion.silent.contains(&host);
-        }
-        let Some(deleted) = disk.deleted.as_ref().filter(|_| !open.socket.is_to_image) else { return Ok(()) };
-        let is_missed_writer = open.write.is_some() && !deleted.silent.contains(&host);
-        if is_missed_writer || deleted.was_sealable && open.sent > deleted.at {
+    pub(super) fn check_not_deleted(&self, open: &Open) -> Checked {
+        let host = open.socket.host;
+        let Some(deleted) = self.disks[open.disk].deleted.as_ref().filter(|_| !open.socket.is_to_image) else {
+            return Ok(());
+        };
+        if open.sent > deleted.at && (open.write.is_some() || deleted.was_sealable) {
             return Err(Symptom::ServedAfterDelete.because(format!("by machine {}", machine_of(host))));
         }
         Ok(())

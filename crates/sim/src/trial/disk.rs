@@ -74,6 +74,8 @@ pub struct Disk {
     pub logged: Moment,
     pub remains: Option<Remains>,
     pub is_reopening: bool,
+    /// How often the operator has taken it from its VM, by a reopen or a detach.
+    pub resets: u32,
     /// The newest that a recovery has made, which the next one finds again.
     pub saved_log: Option<SavedLog>,
     /// Each block that was ever written to the redo log, with its place there.
@@ -232,6 +234,7 @@ impl Disk {
             logged: 0,
             remains: None,
             is_reopening: false,
+            resets: 0,
             saved_log: None,
             ever_logged: Vec::new(),
             write_through_asked: None,

@@ -70,6 +70,8 @@ impl Trial {
             return (self.cluster.now + SECOND < self.plan.last_fence).then_some("strays remain");
         } else if !self.open.is_empty() || self.guests.iter().any(|guest| !guest.errands.is_empty()) {
             return Some("a request is not answered");
+        } else if !self.commands.is_empty() {
+            return Some("a change of attachments is not answered");
         } else if !self.drains.is_empty() {
             return Some("a drain is not answered");
         } else if self.disks.iter().any(|disk| disk.deletion.is_some()) {

@@ -112,7 +112,9 @@ impl Trial {
             self.disks[disk].last_excused = now;
         }
         let is_overdue = |sent_at: Nanos| sent_at.max(self.disks[disk].last_excused) + FAILOVER_TIME < now;
-        if self.open.values().any(|open| open.disk == disk && open.errand.is_some() && is_overdue(open.sent_at)) {
+        if self.open.values().any(|open| open.disk == disk && open.errand.is_some() && is_overdue(open.sent_at))
+            || self.commands.values().any(|it| it.disk == disk && it.starts_vm() && is_overdue(it.began))
+        {
             return Err(Symptom::Stuck.because(format!("disk {disk} waits for a fence{}", self.describe_state())));
         }
         Ok(())

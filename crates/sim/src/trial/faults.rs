@@ -198,9 +198,14 @@ impl Trial {
             PowerCut => self.after(0, Step::CutPower { downtime: span }),
             GoBack => self.go_back(),
             Migrate => self.begin_migration(disk),
-            RestartGuest => self.restart_guest(disk),
+            RestartGuest => self.restart_guest_carelessly(disk),
             StopGuest => {
-                self.close_all(disk);
+                if self.cluster.dice.percent(50) {
+                    self.kill_guest(disk);
+                    self.detach_vm(disk);
+                } else {
+                    self.close_all(disk);
+                }
                 self.guests[disk].is_off = true;
                 self.after(span, Step::PowerOn { disk });
             }

@@ -101,6 +101,7 @@ impl Trial {
     /// Stores a record that has given up its segments.
     pub(super) fn accept_loss(&mut self, disk: usize, record: Record) {
         let remains = self.disks[disk].remains.take();
+        self.disks[disk].resets += 1;
         self.going_back.loss_accepted();
         self.cluster.note(format_args!("the operator accepts a loss: {record:?}"));
         self.cluster.etcd.put(record);

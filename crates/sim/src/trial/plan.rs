@@ -57,6 +57,8 @@ pub struct Plan {
     pub drain_percent: u64,
     /// How often a handshake has only an old reading of the record.
     pub old_handshake_percent: u64,
+    /// How often each of the manager's steps goes wrong.
+    pub mishap_percent: u64,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
     /// How often `disk delete` stands still between two of its steps.
@@ -141,6 +143,7 @@ impl Plan {
             follow_up_percent: dice.pick(&[0, 40, 65]),
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
+            mishap_percent: dice.pick(&[0, 10, 30]),
             reuses_names: false,
             slow_command_percent: 15,
             visit_percent: 0,

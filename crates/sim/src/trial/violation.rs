@@ -9,6 +9,10 @@ pub enum Symptom {
     WrongRead,
     /// A request failed without cause, or its reply had the wrong shape.
     WrongReply,
+    /// A write without the current token was acknowledged, or one that was refused has landed.
+    GhostWrite,
+    /// The VM that was started or migrated last was told that its token is gone.
+    LostAttachment,
     /// A write was acknowledged before it was safe.
     EarlyAcknowledgement,
     /// The array holds what was never written there, or has gone back to an older version.

@@ -23,7 +23,8 @@ impl Disk {
         if let Some(token) = token.filter(|_| !planted!(OlderConnectionStays)) {
             self.connections.superseded_by(token, &attachments).into_iter().for_each(|older| self.close(io, older));
         }
-        if self.connections.clients() == 0 {
+        // An attach has had the array checked for the VM that it starts.
+        if self.connections.clients() == 0 && !self.audience.awaits_writer(io.now()) {
             self.check_array_again();
         }
         self.connections.set(connection, Access::of(token, &attachments));
