@@ -37,6 +37,7 @@ fn a_storm_reads_less_from_the_array_with_a_cache_and_least_with_a_pool() {
         let report = run(&format!("storm-small --desktops 36 --against {rival}"));
         assert!(report.scaled);
         assert_eq!((report.figure("desktops/count"), report.figure("desktops/errors")), (Some(36.0), Some(0.0)));
+        assert_eq!(report.figure("desktops/attaches"), Some(if rival == "array" { 0.0 } else { 36.0 }));
         report
     });
     let read_ops = |report: &Report| report.figure("array/read_ops").unwrap();
@@ -69,6 +70,7 @@ fn another_builds_programs_are_driven_through_their_own_commands() {
     let programs = Path::new(LAB).parent().unwrap().display();
     let report = run(&format!("login --desktops 6 --start rollout --programs {programs}"));
     assert_eq!(report.figure("desktops/errors"), Some(0.0));
+    assert_eq!(report.figure("desktops/attaches"), Some(6.0));
     assert_eq!(report.index, Some(Coverage::None));
     assert!(report.figure("dirty/logged_s").unwrap() <= report.figure("dirty/drain_s").unwrap());
 }
