@@ -4,22 +4,16 @@
 //! and its hosts, and never touch the array.
 
 use super::Operator;
-use super::drain::{Since, choose_host};
-use super::list::Wait;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use blockpool_block::{Attachment, AttachmentChange, HostId, Incarnation, Refusal, Token};
-use blockpool_cluster::etcd::{EtcdError, LiveHost};
-use blockpool_log::{AttachError, Record, Revised};
+use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
+use blockpool_cluster::etcd::EtcdError;
+use blockpool_log::AttachError;
 use blockpool_nbd::{Address, Uri};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
-use tokio::time::sleep;
 
 /// Outlasts a restart of a daemon, an election in etcd and a takeover, one after the other.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
-/// A host that takes this long to answer is asked what it waits for.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub struct AttachOptions {
@@ -61,12 +55,6 @@ pub enum Handover {
     From(Token),
     /// Names the destination's.
     To(Token),
-}
-
-/// Why a change has not been made yet.
-enum Setback {
-    Waiting(Wait),
-    Unanswered(String),
 }
 
 impl Operator {
@@ -139,146 +127,6 @@ impl Operator {
             Ok(()) | Err(AttachError::Deleted) => Ok(()),
             Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
         }
-    }
-
-    /// Repeats the request until a host answers it. Each repeat has the record that the change was decided on, so that a
-    /// token which has been added and revoked meanwhile is not added again.
-    async fn change_attachments(
-        &self,
-        decided_on: &Revised,
-        change: AttachmentChange,
-        deadline: Instant,
-    ) -> Result<Result<(), AttachError>> {
-        let (name, mut now, mut waiting) = (&decided_on.record.volume.name, decided_on.clone(), Since::default());
-        loop {
-            let setback = match self.host_to_ask(&now.record, change).await? {
-                Ok(host) => match self.ask_host(&host, decided_on, change, deadline).await? {
-                    Ok(Err(AttachError::NotYet)) => Setback::Unanswered(format!("{} can't serve it yet", host.name)),
-                    Ok(answer) => return Ok(answer),
-                    Err(setback) => setback,
-                },
-                Err(setback) => setback,
-            };
-            let waited = waiting.note(matches!(setback, Setback::Waiting(_)));
-            now = self.read_again(&now).await?;
-            if now.record.deleted {
-                return Ok(Err(AttachError::Deleted));
-            }
-            if self.try_without_host(&now, change, &setback).await? {
-                return Ok(Ok(()));
-            }
-            let is_late = Instant::now() >= deadline;
-            match setback {
-                Setback::Waiting(wait)
-                    if is_late || waited >= wait.patience() || now.record.relies_on(Incarnation::LOST) =>
-                {
-                    bail!("disk {name} is {}", wait.explain(name, &self.contacts.survey().await?))
-                }
-                Setback::Unanswered(why) if is_late => {
-                    bail!(
-                        "can't change the attachments of disk {name}: {why}; see `blockpool status`, and run this again"
-                    )
-                }
-                _ => sleep(RETRY_PAUSE).await,
-            }
-        }
-    }
-
-    /// The host of a token that becomes current is asked, which makes it the owner. Otherwise the disk stays where it is.
-    async fn host_to_ask(&self, record: &Record, change: AttachmentChange) -> Result<Result<LiveHost, Setback>> {
-        let owner = match record.owner {
-            Some(owner) => self.etcd.member(owner.host).await?.filter(|live| live.member.id == owner),
-            None => None,
-        };
-        if owner.is_none() && !record.segments.is_empty() {
-            let members = self.contacts.members().await?;
-            let lost = record.waits_for(|host| members.contains_key(&host));
-            if !lost.is_empty() {
-                return Ok(Err(Setback::Waiting(Wait::ToSeal(lost))));
-            }
-        }
-        let heir = match change {
-            AttachmentChange::Attach(attachment) | AttachmentChange::Resume { attachment, .. } => {
-                let host = self.staying_member(attachment.host).await?;
-                return Ok(host.ok_or_else(|| Setback::Unanswered("the daemon of its new host isn't running".into())));
-            }
-            AttachmentChange::HandoverFrom(_) | AttachmentChange::HandoverTo(_) => {
-                let after = record.attachments.after(change).ok().and_then(|after| after.current);
-                after.filter(|heir| Some(*heir) == record.attachments.incoming)
-            }
-            AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) => None,
-        };
-        let heirs_host = match heir {
-            Some(heir) => self.staying_member(heir.host).await?,
-            None => None,
-        };
-        if let Some(host) = heirs_host.or(owner) {
-            return Ok(Ok(host));
-        }
-        let members = self.contacts.members().await?;
-        Ok(choose_host(record, None, &members).cloned().ok_or_else(|| Setback::Unanswered("no host is running".into())))
-    }
-
-    async fn staying_member(&self, host: HostId) -> Result<Option<LiveHost>> {
-        Ok(self.etcd.member(host).await?.filter(|live| !live.member.leaving))
-    }
-
-    async fn ask_host(
-        &self,
-        host: &LiveHost,
-        disk: &Revised,
-        change: AttachmentChange,
-        deadline: Instant,
-    ) -> Result<Result<Result<(), AttachError>, Setback>> {
-        let silent = |why| Setback::Unanswered(format!("{} doesn't answer at {} ({why})", host.name, host.address));
-        let ask = async {
-            let client = self.contacts.client(host.address).await?;
-            client.change_attachments(disk.clone(), change).await.map_err(|error| error.to_string())
-        };
-        let watch = async {
-            while Instant::now() < deadline {
-                sleep(LOOK_EVERY).await;
-                if !self.etcd.is_member(host.member.id).await? {
-                    return Ok(silent("it is no longer a member".into()));
-                }
-                let Ok(status) = self.contacts.status(host.address).await else { continue };
-                if let Some(wait) = status.host.disks.iter().find(|it| it.id == disk.record.id).and_then(Wait::reported)
-                {
-                    return Ok(Setback::Waiting(wait));
-                }
-            }
-            anyhow::Ok(Setback::Unanswered(format!("{} can't serve it yet", host.name)))
-        };
-        tokio::select! {
-            setback = watch => Ok(Err(setback?)),
-            answer = ask => {
-                if answer.is_err() {
-                    self.contacts.hang_up(host.address).await;
-                }
-                Ok(answer.map_err(silent))
-            }
-        }
-    }
-
-    /// A disk that no host can serve must still be detached, or it could never be deleted. The record is then swapped
-    /// from here. Whoever attaches or deletes the disk next still has to stop its last owner, as after any crash.
-    async fn try_without_host(&self, disk: &Revised, change: AttachmentChange, setback: &Setback) -> Result<bool> {
-        let AttachmentChange::Detach(_) = change else { return Ok(false) };
-        if matches!(setback, Setback::Unanswered(_)) && !self.contacts.members().await?.is_empty() {
-            return Ok(false);
-        }
-        let mut record = disk.record.clone();
-        let after = record.attachments.after(change)?;
-        if after == record.attachments {
-            return Ok(true);
-        }
-        record.set_attachments(after);
-        Ok(self.etcd.swap(disk.revision, &record).await?.is_some_and(|now| now.record == record))
-    }
-
-    async fn read_again(&self, disk: &Revised) -> Result<Revised> {
-        let stored = self.etcd.record(disk.record.id).await?;
-        stored.with_context(|| format!("the record of disk {} has gone from etcd", disk.record.volume))
     }
 }
 

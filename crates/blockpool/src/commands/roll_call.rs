@@ -63,6 +63,17 @@ impl Operator {
         }
     }
 
+    /// Whether a reopen would take all these hosts for gone. Only they are asked.
+    pub(super) async fn are_gone(&self, holders: &[Incarnation]) -> Result<bool> {
+        let (mut entries, members) = (Vec::new(), self.contacts.members().await?);
+        for holder in holders {
+            let Some(entry) = self.etcd.host(holder.host).await? else { continue };
+            entries.extend(entry.predecessors().chain([entry.clone()]).filter(|entry| entry.id == *holder));
+        }
+        let calls = Vec::from_iter(entries.into_iter().map(|entry| self.call(members.contains_key(&entry.id), entry)));
+        Ok(RollCall(join_all(calls).await).ensure_gone(holders).is_ok())
+    }
+
     async fn call(&self, is_member: bool, entry: HostEntry) -> Called {
         let why = match self.contacts.status_now(entry.address).await {
             Ok(status) => {
