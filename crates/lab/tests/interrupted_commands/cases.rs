@@ -27,11 +27,13 @@ const LAST_HOST: usize = HOSTS - 1;
 #[rustfmt::skip]
 pub const NOT_STOPPED: &[&str] = &[
     // These only read.
-    "status", "image list", "disk list", "completions",
+    "status", "image list", "disk list", "completions", "libvirt xml",
     // These write only to a local folder.
     "ca create", "ca enrol", "manual",
     // This writes only a boot trace, which is a hint: no read can be wrong for it.
     "image warm",
+    // These change the cluster only as `disk attach`, `detach` and `handover` do, and need libvirt.
+    "libvirt plug", "libvirt hook", "libvirt watch", "libvirt retry",
     // These are the daemon, which `torture` stops.
     "host", "writer",
 ];

@@ -73,7 +73,10 @@ impl Series {
             None => (0..case.labs).map(|first| (first..MOST_STEPS).step_by(case.labs)).collect(),
         };
         // A command about a host, or one that makes the cluster, has no second run once etcd is lost.
-        let applies = |way: &Way| *way != Way::KilledWithEtcd || matches!(case.reach, Reach::Subject | Reach::Recovery);
+        // Nor has a handover, since its migration's tokens are lost too.
+        let outlives_etcd =
+            matches!(case.reach, Reach::Subject | Reach::Recovery) && !case.command.starts_with("disk handover");
+        let applies = |way: &Way| *way != Way::KilledWithEtcd || outlives_etcd;
         let ways = Way::ALL.into_iter().filter(applies);
         ways.flat_map(|way| shares.iter().map(move |steps| Series { case, way, steps: steps.clone() })).collect()
     }

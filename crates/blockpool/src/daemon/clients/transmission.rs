@@ -104,8 +104,8 @@ pub struct Transmission {
     style: ReplyStyle,
     step: Step,
     access: Access,
-    /// How many reads it has been sent.
-    read_count: u64,
+    /// What its client has asked to read, in all.
+    read_bytes: u64,
     has_refused_write: bool,
     open: Slab<Open>,
     /// Those that the host has not answered. Their keys are the cookies that it is given.
@@ -129,7 +129,7 @@ impl Transmission {
             style,
             step: Step::Header,
             access,
-            read_count: 0,
+            read_bytes: 0,
             has_refused_write: false,
             open: Slab::new(),
             pieces: Slab::new(),
@@ -159,7 +159,7 @@ impl Transmission {
 
     /// Whether the client has read no more than it takes to probe the format.
     pub fn is_unused(&self) -> bool {
-        self.read_count <= 1
+        self.read_bytes < BLOCK_BYTES as u64
     }
 
     fn is_amid_reply(&self) -> bool {
@@ -417,7 +417,7 @@ impl Transmission {
     }
 
     fn open(&mut self, request: Request, arrived: Time) -> Piece {
-        self.read_count += u64::from(request.command == Command::Read);
+        self.read_bytes += if request.command == Command::Read { request.length.into() } else { 0 };
         let open = self.open.insert(Open { request, arrived, unanswered_bytes: request.length, failure: None });
         Piece { open, offset: request.offset, length: request.length }
     }
