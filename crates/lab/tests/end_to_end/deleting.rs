@@ -96,12 +96,16 @@ fn a_command_that_is_killed_at_any_point_leaves_each_disk_whole_or_gone() {
 fn a_command_that_wakes_late_spares_the_next_disk_of_that_name() {
     let cluster = on_files();
     ["idle", "vm"].iter().for_each(|name| drop(cluster.ok(&format!("disk create {name} --size 1MiB"))));
-    let client = cluster.start_guest(0, "vm");
-    let mut late = cluster.command(&["disk", "delete", "idle", "vm"]).start();
-    wait_until("it has only the client's disk left", || !cluster.volumes_dir().join("idle").exists());
-    late.signal(Signal::STOP);
-
+    let mut client = cluster.start_guest(0, "vm");
+    client.write(0, &[1; 4096]);
+    cluster.pause(Node::Host(0));
+    wait_until("another host has the disk", || cluster.disk("vm")["owner"] != "host-0");
     cluster.stop_guest(client, "vm");
+    let mut late = cluster.command(&["disk", "delete", "idle", "vm"]).start();
+    wait_until("it has only the disk left that waits for a fence", || !cluster.volumes_dir().join("idle").exists());
+    late.signal(Signal::STOP);
+    assert!(late.is_running());
+    cluster.resume(Node::Host(0));
     cluster.ok("disk delete vm");
     cluster.ok("disk create vm --size 1MiB --reuse-name");
     cluster.write(0, "vm", 0, &[7; 4096]);

@@ -11,8 +11,8 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     let (content, file) = (random_bytes(1, MIB), cluster.volumes_dir().join("vm"));
     cluster.import("golden", &content);
-    cluster.ok("disk clone vm other --from golden");
-    let (snapshot, attached) = (snapshot(&cluster), cluster.attach_on(0, "vm"));
+    cluster.ok("disk clone vm --from golden");
+    let attached = cluster.attach_on(0, "vm");
     let _quiet = cluster.connect(0, &attached.export);
     cluster.kill(Node::Host(0)).unwrap();
     cluster.start(Node::Host(0)).unwrap();
@@ -30,8 +30,7 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
     assert_refused("disk create vm --size 1MiB");
     assert_refused("disk clone vm --from golden");
     assert_refused(&format!("image import vm {}", cluster.path("golden.raw")));
-    assert_refused(&format!("disk restore vm --from {snapshot}"));
-    assert_refused(&format!("disk restore other --from {snapshot} --as vm"));
+
     assert!(!file.exists());
     fs::write(&file, &content).unwrap();
     ["disk adopt vm", "image adopt vm"].into_iter().for_each(assert_refused);
@@ -48,16 +47,28 @@ async fn the_name_of_a_disk_that_was_deleted_under_a_quiet_vm_is_given_to_nothin
 }
 
 #[test]
-fn a_disk_that_was_deleted_while_a_host_was_cut_off_is_not_restored_in_place_unasked() {
+fn a_vm_that_was_cut_off_while_its_disk_was_deleted_does_not_get_the_restored_disk() {
     let cluster = Cluster::with(|spec| spec.backend = Backend::Files);
     cluster.ok("disk create vm --size 1MiB");
-    let restore = format!("disk restore vm --from {}", snapshot(&cluster));
-    let _unseen = cluster.connect(2, "vm");
+    cluster.ok("disk create other --size 1MiB");
+    let (snapshot, attached) = (snapshot(&cluster), cluster.attach_on(2, "vm"));
+    let mut unseen = cluster.connect(2, &attached.export);
     cluster.pause(Node::Host(2));
     wait_until("it has expired", || cluster.metrics(0).sum("blockpool_members") == 2.0);
+    assert!(cluster.fails("disk delete vm").contains("disk detach vm"));
+    cluster.detach("vm", attached.token).unwrap();
+    cluster.ok("fence host-2 --powered-off");
     cluster.ok("disk delete vm");
-    assert!(cluster.fails(&restore).contains("--reuse-name"));
-    cluster.ok(&format!("{restore} --reuse-name"));
+    cluster.ok(&format!("disk restore vm --from {snapshot}"));
+    unseen.start_write(0, &[7; 4096]);
+    cluster.resume(Node::Host(2));
+    assert!(unseen.is_refused(), "a guest of the deleted disk was answered");
+    assert!(!cluster.is_exported(2, &attached.export));
+    cluster.assert_holds(2, "vm", &[0; MIB]);
+
+    cluster.ok("disk delete vm");
+    cluster.ok(&format!("disk restore other --from {snapshot} --as vm"));
+    assert!(!cluster.is_exported(2, &attached.export));
 }
 
 #[test]

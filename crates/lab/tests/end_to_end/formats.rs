@@ -168,7 +168,7 @@ fn an_overlay_that_is_kept_elsewhere_never_gets_a_new_image_of_the_same_name() {
     cluster.ok("image delete golden");
     cluster.import_anew("golden", &random_bytes(2, MIB));
     let attempt = compare(&cluster, &overlay).start().finish();
-    assert!(!attempt.status.success() && attempt.stderr.contains("another image"), "{attempt:?}");
+    assert!(!attempt.status.success() && attempt.stderr.contains("is gone, and an image has its name"), "{attempt:?}");
     assert_eq!(cluster.connect(0, "golden").read(0, MIB), random_bytes(2, MIB));
 }
 

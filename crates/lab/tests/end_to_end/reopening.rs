@@ -142,20 +142,16 @@ fn a_disk_is_not_reopened_under_a_guest_that_has_outlived_the_loss() {
 }
 
 #[test]
-fn reopen_gives_a_guest_that_has_outlived_its_daemon_time_to_reconnect() {
+fn a_guest_that_has_outlived_its_daemon_and_reconnects_late_misses_the_reopened_disk() {
     let cluster = cluster_with_disk(Backend::Files, false);
     let content = lose_a_write(&cluster, cluster.start_guest(0, "vm"));
     let export = cluster.attached_export("vm");
     cluster.restart_daemon(Node::Host(0)).unwrap();
-    let mut reopen = cluster.command(&Vec::from_iter(REOPEN.split(' '))).start();
-    // As QEMU pauses between its tries.
-    std::thread::sleep(Duration::from_secs(4));
-    let mut guest = cluster.connect(0, &export);
-    guest.start_write(MIB, &[3; 4096]);
-    let refusal = reopen.finish();
-    assert!(!refusal.status.success() && refusal.stderr.contains("in use on host-0"), "{refusal:?}");
-    drop(guest);
+    assert!(cluster.is_exported(0, &export));
+    // QEMU pauses between its tries, so nothing shows that the guest still runs.
+    wait_until("the disk has no client", || cluster.disk("vm")["clients"] == 0);
     cluster.ok(REOPEN);
+    assert!(!cluster.is_exported(0, &export));
     assert_holds(&cluster, 1, &content);
 }
 
@@ -194,7 +190,7 @@ fn a_host_that_missed_the_reopen_serves_no_connection_from_before() {
     cluster.resume(Node::Host(3));
 
     for guest in [&mut writer, &mut reader] {
-        assert!(matches!(guest.reply(), Err(_) | Ok(nbd::EPERM)), "a guest from before the loss was answered");
+        assert!(guest.is_refused(), "a guest from before the loss was answered");
     }
     assert_holds(&cluster, 1, &content);
 }
@@ -288,16 +284,19 @@ fn paused_hosts_keep_their_log() {
 }
 
 #[test]
-fn a_member_that_the_operator_cannot_reach_may_have_a_guest() {
+fn a_guest_on_a_member_that_the_operator_cannot_reach_misses_the_reopened_disk() {
     if !Ability::Namespaces.is_here_or_skip() {
         return;
     }
     let cluster = cluster_with_disk(Backend::Files, true);
     let content = lose_a_write(&cluster, cluster.start_guest(0, "vm"));
+    let mut guest = cluster.connect(0, &cluster.attached_export("vm"));
+    guest.start_write(MIB, &[3; 4096]);
     route_from_operator(&cluster, "add", &[Node::Host(0)]);
-    assert!(cluster.fails(REOPEN).contains("can't tell whether"));
+    let mut reopen = cluster.command(&Vec::from_iter(REOPEN.split(' '))).start();
+    assert!(guest.is_refused(), "a guest from before the loss was answered");
     route_from_operator(&cluster, "delete", &[Node::Host(0)]);
-    cluster.ok(REOPEN);
+    reopen.succeeds();
     assert_holds(&cluster, 1, &content);
 }
 

@@ -99,6 +99,14 @@ impl Client {
         Ok(number(&header[4..]))
     }
 
+    /// Whether the next request is turned away as a revoked attachment's is: with EPERM, or by a hang-up if it may have landed.
+    pub fn is_refused(&mut self) -> bool {
+        match self.reply() {
+            Ok(error) => error == EPERM,
+            Err(error) => matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset),
+        }
+    }
+
     /// Whether the server hangs up, whatever it says first.
     pub fn is_hung_up_on(&mut self) -> bool {
         match io::copy(&mut self.stream, &mut io::sink()) {

@@ -1,10 +1,10 @@
 //! Runs of `blockpool recover`, and commands of the old cluster, that are paused, killed or overtaken.
 
-use super::{REOPEN, SpareEtcd, keys, never_logging, on_mount, stop_site};
+use super::{REOPEN, SpareEtcd, keys, on_mount, stop_site};
 use crate::harness::{Background, Cluster, Held, MIB, Run, random_bytes, tool, wait_until};
 use crate::linked_clones::on_host;
 use blockpool_lab::array::{MountFault, Scope};
-use blockpool_lab::cluster::{Backend, Node, OPERATORS_MOUNT};
+use blockpool_lab::cluster::{Node, OPERATORS_MOUNT};
 use rustix::process::Signal;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -94,14 +94,19 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
 
 #[test]
 fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
-    let cluster = never_logging(Backend::Files);
+    let Some(cluster) = on_mount() else { return };
     cluster.ok("disk create vm --size 1MiB");
     let (spare, hosts) = (SpareEtcd::start(&cluster), [0, 1, 2].map(Node::Host));
-    // The command finds the array, and then waits for these hosts to say that they have no clients.
-    hosts.iter().for_each(|host| cluster.pause_daemon(*host));
+    // The command finds the array, and then waits for a look at the volume.
+    cluster
+        .break_mount(MountFault::Hang, Scope { volume: Some("vm".into()), ..Scope::mount(OPERATORS_MOUNT) })
+        .unwrap();
     let mut delete = cluster.command(&["disk", "delete", "vm"]).start();
     std::thread::sleep(std::time::Duration::from_secs(1));
     delete.signal(Signal::STOP);
+    cluster.heal_mounts(None).unwrap();
+    assert_eq!(cluster.disk("vm")["state"], "clean");
+    hosts.iter().for_each(|host| cluster.pause_daemon(*host));
     assert!(cluster.ok(&spare.command("recover --abandon-hosts")).contains("disks: 1."));
     cluster.kill_all_hosts().unwrap();
 
