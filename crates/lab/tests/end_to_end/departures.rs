@@ -239,6 +239,7 @@ fn a_host_that_a_guest_keeps_saves_the_writes_of_a_dead_owner() {
     cluster.signal_daemon(Node::Host(1), libc::SIGTERM);
     let log = cluster.dir().join("logs/host-1.log");
     wait_until("the logs are saved", || std::fs::read_to_string(&log).unwrap().contains("are saved on the array"));
+    assert!(cluster.is_running(Node::Host(1)));
     cluster.cut_power();
     assert_same("the disk", &cluster.connect(1, "vm").read(0, content.len()), &content);
 }

@@ -79,10 +79,13 @@ fn a_vm_that_starts_while_etcd_is_briefly_away_waits_for_its_disk() {
     cluster.write(0, "vm", 0, &[7; MIB]);
     cluster.pause(Node::Etcd(0));
     let mut read = tool("qemu-io").args(["-r", "-f", "raw", "-c", "read -P 7 0 1M", &cluster.uri(1, "vm")]).start();
+    let run = ["disk", "run", "vm", "--host", "host-2", "--", "qemu-io", "-fraw", "-c", "read -P 7 0 1M", "{}"];
+    let mut vm = cluster.command(&run).start();
     // Longer than a host waits for one answer.
     std::thread::sleep(std::time::Duration::from_secs(6));
     cluster.resume(Node::Etcd(0));
     read.succeeds();
+    vm.succeeds();
 }
 
 #[test]

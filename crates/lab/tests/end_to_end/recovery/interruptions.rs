@@ -95,12 +95,15 @@ fn a_clone_that_was_paused_across_a_recovery_harms_no_disk_of_the_new_cluster() 
 #[test]
 fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
     let Some(cluster) = on_mount() else { return };
-    cluster.ok("disk create vm --size 1MiB");
-    let (spare, hosts) = (SpareEtcd::start(&cluster), [0, 1, 2].map(Node::Host));
-    // The command finds the array, and then waits for a look at the volume.
-    cluster
-        .break_mount(MountFault::Hang, Scope { volume: Some("vm".into()), ..Scope::mount(OPERATORS_MOUNT) })
+    let detour = Node::Host(2);
+    fs::create_dir(cluster.volumes_dir().join("kept")).unwrap();
+    fs::write(cluster.volumes_dir().join("kept/vm"), vec![0; MIB]).unwrap();
+    std::os::unix::fs::symlink(cluster.mount_point(Some(detour)).join("kept/vm"), cluster.volumes_dir().join("vm"))
         .unwrap();
+    cluster.ok("disk adopt vm");
+    let (spare, hosts) = (SpareEtcd::start(&cluster), [0, 1, 2].map(Node::Host));
+    // The command finds the array, and then waits to see where the link leads.
+    cluster.break_mount(MountFault::Hang, Scope::mount(detour)).unwrap();
     let mut delete = cluster.command(&["disk", "delete", "vm"]).start();
     std::thread::sleep(std::time::Duration::from_secs(1));
     delete.signal(Signal::STOP);
@@ -113,6 +116,7 @@ fn a_delete_that_was_paused_across_a_recovery_removes_nothing() {
     delete.signal(Signal::CONT);
     assert!(delete.finish().stderr.contains("another cluster"));
     cluster.lose_etcd();
+    assert!(cluster.volumes_dir().join("vm").exists());
     let said = cluster.ok("recover");
     assert!(said.contains("disks: 1.") && !said.contains("Warning"), "{said}");
 }
