@@ -62,8 +62,8 @@ current() { echo "$1@$(<"$W/$1.current")"; }
 detach() { within 90 disk detach "$1" "$(<"$W/$1.${2:-current}")" >/dev/null; }
 # hand_over DISK: ends a migration. As with a real manager, the destination doesn't wait for the command, but its writes do.
 hand_over() {
-  ${NS:+nsenter "--net=$NS-hub"} "$BIN/blockpool" disk handover "$1" "$(<"$W/$1.current")" >/dev/null & guests+=($!); disown
-  mv "$W/$1.incoming" "$W/$1.current"
+  local source; source=$(<"$W/$1.current") && mv "$W/$1.incoming" "$W/$1.current" || exit 2
+  ${NS:+nsenter "--net=$NS-hub"} "$BIN/blockpool" disk handover "$1" "$source" >/dev/null & guests+=($!); disown
 }
 # A scene in Python calls these through `bash -c`.
 export -f attach hand_over within; export BIN W NS
