@@ -14,6 +14,7 @@ use blockpool_block::{BLOCK_BYTES, Random};
 use blockpool_log::redo::Layout;
 use round::Clerk;
 use serde::Serialize;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -22,6 +23,7 @@ const CLERKS: u64 = 2;
 /// A round can then tell its clones apart by their images' sizes.
 const IMAGES: usize = 5;
 const SMALLEST_BYTES: u64 = 3 << 20;
+const SAVED_LOGS: &str = "_blockpool-saved-";
 
 /// What the clerks share.
 pub struct Office {
@@ -76,7 +78,12 @@ impl Office {
         }
         let sizes = SMALLEST_BYTES..self.new_size();
         let mut left = files_below(&rig.lab.volumes_dir());
-        left.retain(|path| path.metadata().is_ok_and(|metadata| sizes.contains(&metadata.len())));
+        // The logs that a host saves while it is cut off may have any size, and have a pin as a volume has.
+        let is_saved = |path: &&PathBuf| path.file_name().unwrap_or_default().to_string_lossy().starts_with(SAVED_LOGS);
+        let saved = Vec::from_iter(left.iter().filter(is_saved).filter_map(|path| Some(path.metadata().ok()?.ino())));
+        left.retain(|path| {
+            path.metadata().is_ok_and(|file| sizes.contains(&file.len()) && !saved.contains(&file.ino()))
+        });
         rig.expect(Promise::NothingIsLeftBehind, left.is_empty(), || format!("deleted volumes remain as {left:?}"));
         let in_use: Vec<String> = rig.lab.disks()?.into_iter().filter_map(|row| row.redo_log).collect();
         let redo_log_sizes = [sizes.start, u64::MAX].map(|disk_bytes| Layout::for_disk(disk_bytes).volume_bytes());
