@@ -196,12 +196,15 @@ impl<'a> Rig<'a> {
         let log = self.lab.dir().join("logs/operator.log");
         let errors = File::options().create(true).append(true).open(&log)?;
         let mut child = self.lab.command(arguments).stdout(Stdio::null()).stderr(errors).spawn()?;
-        let deadline = Instant::now() + limit;
-        while child.try_wait()?.is_none() && Instant::now() < deadline {
+        let began = Instant::now();
+        while child.try_wait()?.is_none() && began.elapsed() < limit {
             std::thread::sleep(Duration::from_millis(2));
         }
         let _ = child.kill();
         let (status, command) = (child.wait()?, arguments[..arguments.len().min(5)].join(" "));
+        if began.elapsed() > NOTE_EVERY {
+            self.recorder.note(format!("`{command}` took {:.1?}", began.elapsed()));
+        }
         ensure!(status.success(), "`blockpool {command}` failed or hung ({status}; see {})", log.display());
         Ok(())
     }
