@@ -24,7 +24,7 @@ const ORIGINAL: u8 = 1;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NameReuse {
     Refuse,
-    /// The operator's word that no overlay uses the plain name, and that no VM of an earlier disk is left.
+    /// The operator's word that no overlay uses the plain name, and that no reader of an earlier disk is left.
     Allow,
 }
 
