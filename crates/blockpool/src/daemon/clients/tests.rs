@@ -233,6 +233,24 @@ fn a_revoked_connection_gets_eperm_for_requests_of_any_length_and_stays_open() {
 }
 
 #[test]
+fn a_write_gets_eperm_only_if_none_of_its_pieces_has_landed() {
+    for (first_lands, is_first_answered_last) in [(false, false), (true, false), (true, true)] {
+        let mut bench = Bench::new();
+        let mut guest = bench.connect(1);
+        ask(&mut guest, Command::Write, PIECE_BYTES as u64 - 512, PIECE_BYTES);
+        let [(first, _), (second, _)] = bench.requests()[..] else { panic!("the write should have two pieces") };
+        let mut replies =
+            [(first, if first_lands { Reply::Written } else { Reply::Revoked }), (second, Reply::Revoked)];
+        replies.rotate_left(usize::from(is_first_answered_last));
+        replies.into_iter().for_each(|(id, reply)| bench.clients.handle_reply(id, reply));
+        assert_eq!(matches!(bench.inputs()[..], [Input::Disconnect { .. }]), first_lands);
+        let mut header = [0; SimpleReply::BYTES];
+        let error = guest.read_exact(&mut header).ok().and_then(|()| SimpleReply::decode(&header).unwrap().error);
+        assert_eq!(error, (!first_lands).then_some(Errno::PERMISSION));
+    }
+}
+
+#[test]
 fn a_client_that_has_gone_no_longer_counts_although_its_writes_wait() {
     for says_goodbye in [false, true] {
         let mut bench = Bench::new();

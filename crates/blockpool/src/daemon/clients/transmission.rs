@@ -65,6 +65,8 @@ struct Open {
     request: Request,
     arrived: Time,
     unanswered_bytes: u32,
+    /// Of a write: how many bytes have been acknowledged by the host.
+    written_bytes: u32,
     failure: Option<Failure>,
 }
 
@@ -258,8 +260,7 @@ impl Transmission {
         if piece.length == 0 {
             self.open_flushes -= 1;
             self.open[piece.open].failure = unless_written;
-            self.finish(now, piece.open, &mut shared.stats);
-            return Ok(());
+            return self.finish_answered(now, piece.open, &mut shared.stats);
         }
         let blocks = match reply {
             Reply::Blocks(blocks) if blocks.len() * BLOCK_BYTES == piece.cost() => Some(blocks),
@@ -290,6 +291,7 @@ impl Transmission {
             (command, _) => {
                 let taken_bytes = if command == Command::Write { piece.cost() } else { BLOCK_BYTES };
                 shared.writes_of(self.access).give_back(&mut self.writes, taken_bytes);
+                open.written_bytes += if unless_written.is_none() { piece.length } else { 0 };
                 open.failure = unless_written.or(open.failure);
             }
         }
@@ -298,8 +300,17 @@ impl Transmission {
         if open.unanswered_bytes == 0 && is_fua && open.failure.is_none() {
             self.submit_flush(piece.open, shared);
         } else if open.unanswered_bytes == 0 {
-            self.finish(now, piece.open, &mut shared.stats);
+            self.finish_answered(now, piece.open, &mut shared.stats)?;
         }
+        Ok(())
+    }
+
+    /// EPERM says that nothing of a write has landed (A4). If the token ended between its pieces, no answer is true.
+    fn finish_answered(&mut self, now: Time, open: usize, stats: &mut RequestStats) -> Result<(), ProtocolError> {
+        if let Open { failure: Some(Failure::Revoked), written_bytes: 1.., .. } = self.open[open] {
+            return Err(ProtocolError("its attachment has ended in the middle of a write"));
+        }
+        self.finish(now, open, stats);
         Ok(())
     }
 
@@ -418,7 +429,13 @@ impl Transmission {
 
     fn open(&mut self, request: Request, arrived: Time) -> Piece {
         self.read_bytes += if request.command == Command::Read { request.length.into() } else { 0 };
-        let open = self.open.insert(Open { request, arrived, unanswered_bytes: request.length, failure: None });
+        let open = self.open.insert(Open {
+            request,
+            arrived,
+            unanswered_bytes: request.length,
+            written_bytes: 0,
+            failure: None,
+        });
         Piece { open, offset: request.offset, length: request.length }
     }
 
