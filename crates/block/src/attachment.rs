@@ -170,3 +170,115 @@ impl FromStr for AttachmentName {
         Ok(AttachmentName(u64::from_le_bytes(blake3::hash(text.as_bytes()).as_bytes().as_chunks().0[0])))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::AttachmentChange::*;
+    use super::*;
+
+    const SOURCE: Attachment = on_host(1);
+    const DESTINATION: Attachment = on_host(2);
+    const OTHER: Attachment = on_host(3);
+    const INCOMING: AttachmentChange = AttachIncoming { attachment: DESTINATION, from: None };
+
+    const fn on_host(number: u32) -> Attachment {
+        Attachment { token: Token(number as u64), host: HostId(number), name: None, multi_conn: false }
+    }
+
+    fn after(changes: &[AttachmentChange]) -> Result<Attachments, Refusal> {
+        changes.iter().try_fold(Attachments::default(), |attachments, change| attachments.after(*change))
+    }
+
+    /// The current and the incoming attachment, after these changes of a disk that is being migrated.
+    fn migrating_and_then(changes: &[AttachmentChange]) -> (Option<Attachment>, Option<Attachment>) {
+        let attachments = after(&[&[Attach(SOURCE), INCOMING], changes].concat()).unwrap();
+        (attachments.current, attachments.incoming)
+    }
+
+    #[test]
+    fn an_attach_removes_all_other_tokens() {
+        let attachments = after(&[Attach(SOURCE), INCOMING, Attach(OTHER)]).unwrap();
+        let standings = [SOURCE, DESTINATION, OTHER].map(|attachment| attachments.standing(attachment.token));
+        assert_eq!(standings, [Standing::Revoked, Standing::Revoked, Standing::Current]);
+    }
+
+    #[test]
+    fn either_handover_makes_the_incoming_token_current() {
+        for handover in [HandoverFrom(SOURCE.token), HandoverTo(DESTINATION.token)] {
+            assert_eq!(migrating_and_then(&[handover]), (Some(DESTINATION), None));
+        }
+        assert!(after(&[Attach(SOURCE), HandoverFrom(SOURCE.token)]).unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_detach_removes_one_token_and_promotes_none() {
+        assert_eq!(migrating_and_then(&[Detach(DESTINATION.token)]), (Some(SOURCE), None));
+        assert_eq!(migrating_and_then(&[Detach(SOURCE.token)]), (None, Some(DESTINATION)));
+        assert_eq!(migrating_and_then(&[Detach(SOURCE.token), HandoverFrom(SOURCE.token)]), (None, Some(DESTINATION)));
+        assert_eq!(
+            migrating_and_then(&[Detach(SOURCE.token), HandoverTo(DESTINATION.token)]),
+            (Some(DESTINATION), None)
+        );
+    }
+
+    #[test]
+    fn a_command_for_a_token_in_another_role_does_nothing() {
+        for change in [HandoverFrom(DESTINATION.token), HandoverTo(SOURCE.token), Detach(OTHER.token)] {
+            assert_eq!(migrating_and_then(&[change]), (Some(SOURCE), Some(DESTINATION)));
+        }
+    }
+
+    #[test]
+    fn a_repeated_command_leaves_the_next_migration_alone() {
+        let next = AttachIncoming { attachment: OTHER, from: None };
+        for late in [HandoverFrom(SOURCE.token), HandoverTo(DESTINATION.token), Detach(SOURCE.token), INCOMING, next] {
+            assert_eq!(migrating_and_then(&[HandoverFrom(SOURCE.token), next, late]), (Some(DESTINATION), Some(OTHER)));
+        }
+        assert_eq!(migrating_and_then(&[Attach(SOURCE)]), (Some(SOURCE), Some(DESTINATION)));
+    }
+
+    #[test]
+    fn an_incoming_token_needs_its_source_and_a_free_place_and_an_export_of_its_own() {
+        let incoming = |attachment, from| AttachIncoming { attachment, from };
+        assert_eq!(after(&[INCOMING]), Err(Refusal::NothingCurrent));
+        assert_eq!(
+            after(&[Attach(SOURCE), INCOMING, incoming(OTHER, None)]),
+            Err(Refusal::AlreadyIncoming(DESTINATION))
+        );
+        assert_eq!(
+            after(&[Attach(SOURCE), incoming(DESTINATION, Some(OTHER.host))]),
+            Err(Refusal::OtherSource(SOURCE))
+        );
+        assert!(after(&[Attach(SOURCE), incoming(DESTINATION, Some(SOURCE.host))]).is_ok());
+
+        let beside = Attachment { host: SOURCE.host, ..DESTINATION };
+        let named = |attachment, name: &str| Attachment { name: name.parse().ok(), ..attachment };
+        let source = Attach(named(SOURCE, "vm"));
+        assert_eq!(after(&[source, incoming(named(beside, "vm"), None)]), Err(Refusal::SameExport));
+        assert!(after(&[source, incoming(named(beside, "other"), None)]).is_ok());
+        assert!(after(&[source, incoming(named(DESTINATION, "vm"), None)]).is_ok());
+        assert!(after(&[Attach(SOURCE), incoming(beside, None)]).is_ok());
+    }
+
+    #[test]
+    fn saved_memory_is_resumed_only_after_the_disks_last_writer() {
+        let resume = Resume { attachment: OTHER, after: SOURCE.token };
+        assert_eq!(migrating_and_then(&[Detach(SOURCE.token), resume, resume]), (Some(OTHER), None));
+        assert_eq!(after(&[resume]), Err(Refusal::ChangedSince));
+        let written_since = [Attach(SOURCE), Attach(DESTINATION), Detach(DESTINATION.token), resume];
+        assert_eq!(after(&written_since), Err(Refusal::ChangedSince));
+    }
+
+    #[test]
+    fn no_text_is_both_a_token_and_a_name() {
+        let token = Token(0xab).to_string();
+        assert_eq!((token.as_str(), token.parse()), ("00000000000000ab", Ok(Token(0xab))));
+        for text in ["ab", "+0000000000000ab", "00000000000000ag", "000000000000000ab"] {
+            assert!(text.parse::<Token>().is_err(), "{text}");
+        }
+        for text in ["", &token, "a@b", "a/b", "\u{e9}", &"n".repeat(LONGEST_NAME + 1)] {
+            assert!(text.parse::<AttachmentName>().is_err(), "{text}");
+        }
+        assert_ne!("vm-1.a_b".parse::<AttachmentName>().unwrap(), "n".repeat(LONGEST_NAME).parse().unwrap());
+    }
+}
