@@ -3,6 +3,7 @@
 //! In a plan with mishaps its commands are late or repeated, migrations fail, and VMs run twice. The VM that was started
 //! or migrated last must keep its disk through all that, and no other copy may write.
 
+use super::faults::Fault;
 use super::guest::{Open, Socket};
 use super::{Checked, Phase, Step, Symptom, Trial};
 use crate::cluster::machine_of;
@@ -287,6 +288,9 @@ impl Trial {
             self.cluster.note(format_args!("guest {disk} is resumed at its source"));
             self.add_ghost(disk, Ghost { grant, socket: destination, fate: Fate::Twin });
             let noticed_after = self.cluster.dice.span(10 * MILLISECOND, 4 * SECOND);
+            if self.has_mishap() {
+                self.after(noticed_after / 2, Step::Strike { fault: Fault::StopGuest, disk });
+            }
             return self.command(disk, Detach(incoming), noticed_after);
         }
         self.cluster.note(format_args!("guest {disk} has migrated to {destination:?}"));
