@@ -13,7 +13,7 @@ from pathlib import Path
 
 from hypervisor import Command, Hypervisor, expect, wait_until
 
-VM = "it's 007"
+VM = "007 vm"
 DOMAIN = """<domain type='qemu'><name>{name}</name><uuid>{uuid}</uuid><memory unit='MiB'>160</memory><vcpu>1</vcpu>
   <os><type arch='x86_64' machine='pc'>hvm</type><kernel>{work}/vmlinuz</kernel><initrd>{work}/initrd.img</initrd>
     <cmdline>console=ttyS0 quiet rdinit=/start</cmdline></os>
