@@ -9,7 +9,7 @@ from stage import VM, Stage
 
 MIGRATIONS = 20
 LONGEST_HOLD_MS = 500
-CHANGED = "has had another writer since this memory was saved"
+CHANGED = "has been in use since this memory was saved"
 
 Scene = Callable[[Stage], str | None]
 SCENES: dict[str, Scene] = {}
@@ -160,8 +160,33 @@ def stale_memory(stage: Stage) -> None:
 
 
 @scene
+def memory_snapshot(stage: Stage) -> None:
+    """Its file is a save file, but the VM has run on."""
+    memory, no_disks = stage.work / "memory", ["--diskspec", "vda,snapshot=no", "--diskspec", "vdb,snapshot=no"]
+    stage.here.virsh("snapshot-create-as", VM, "--no-metadata", "--memspec", memory, *no_disks).succeeds()
+    stage.assert_works()
+    stage.there.virsh("restore", memory).fails("is still attached")
+    stage.here.virsh("destroy", VM).succeeds()
+    stage.here.virsh("restore", memory).fails(CHANGED)
+    stage.here.virsh("start", VM).succeeds()
+
+
+@scene
+def source_libvirt_dies(stage: Stage) -> None:
+    """In the middle of a migration, which its successor then gives up."""
+    migration = stage.slow_migration()
+    stage.here.kill("/run/libvirtd.pid")
+    stage.here.run("libvirtd", "-d").succeeds()
+    migration.fails()
+    stage.assert_works()
+    stage.assert_attached_here()
+    stage.full_speed()
+    stage.migrate()
+
+
+@scene
 def started_twice(stage: Stage) -> None:
-    stage.there.virsh("start", VM).fails("blockpool: ")
+    stage.there.virsh("start", VM).fails("is in use on")
 
 
 @scene
@@ -195,7 +220,7 @@ def hot_plug(stage: Stage) -> None:
 @scene
 def persistent_bitmap(stage: Stage) -> None:
     """The first migration meets a bitmap that is only in QEMU's memory, and the second one that is on the disk."""
-    stage.here.virsh("checkpoint-create-as", VM, "backup", "--diskspec", "vda,checkpoint=no").succeeds()
+    stage.here.virsh("checkpoint-create-as", VM, "backup", "--diskspec", "vdb,checkpoint=bitmap").succeeds()
     stage.migration().fails()
     expect("persistent bitmap" in stage.there.syslog(), "the destination's log doesn't say why")
     stage.assert_works()

@@ -119,7 +119,12 @@ impl Arrival {
                 let after = stand_ins.get(disk).filter(|it| it.saved == saved).map_or(saved, |it| it.token);
                 ensure!(
                     attachments.last_writer == Some(after),
-                    "disk {disk} has had another writer since this memory was saved, and resuming would corrupt it; {BOOT}"
+                    "disk {disk} has been in use since this memory was saved, and resuming could corrupt it; {BOOT}"
+                );
+                ensure!(
+                    attachments.current.is_none(),
+                    "disk {disk} is still attached, so its VM may have run on since this memory was saved; if it has not, \
+                     run `blockpool disk detach {disk} {after}`, and otherwise {BOOT}"
                 );
                 Ok(AttachMode::Resume { after })
             }

@@ -4,8 +4,9 @@ use super::background::{log, spawn};
 use super::domain::Uuid;
 use super::ledger::{Held, Step};
 use super::site::Site;
-use crate::commands::{Handover, Operator};
+use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
 use anyhow::{Context, Result, anyhow};
+use blockpool_block::Standing;
 use futures::future::join_all;
 use std::path::Path;
 use std::time::Duration;
@@ -17,6 +18,34 @@ const IN_THE_HOOK: Duration = Duration::from_secs(5);
 const EACH_RETRY: Duration = Duration::from_secs(10);
 /// A migrated guest may be waiting, so this doesn't grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// A snapshot of the VM's memory has the same stamp as a save would, though the VM has run on. So each token is first
+/// replaced by one that no memory names. That is not retried: it must not keep a disk that can't be served attached.
+pub async fn stop(site: &Site, vm: &Uuid) -> Result<()> {
+    let tokens = site.ledger.held(vm)?;
+    if tokens.is_empty() {
+        return Ok(());
+    }
+    let supersede_all = async {
+        let operator = site.operator().await?;
+        join_all(tokens.iter().map(|held| supersede(site, &operator, vm, held))).await.into_iter().collect()
+    };
+    if let Err(error) = within(IN_THE_HOOK, supersede_all).await {
+        log(&format!("{error:#}; a snapshot of the memory of VM {vm} may be restored, though its disks have changed"));
+    }
+    end_all(site, vm, Step::Detach).await
+}
+
+async fn supersede(site: &Site, operator: &Operator, vm: &Uuid, Held { disk, token }: &Held) -> Result<()> {
+    let attachments = operator.attachments_of(disk).await?;
+    // An incoming token would be removed, and the operator may be about to hand the disk to it.
+    if attachments.standing(*token) != Standing::Current || attachments.incoming.is_some() {
+        return Ok(());
+    }
+    // Forced, since the daemon may not have seen QEMU hang up yet. It can displace no token but this one.
+    let options = AttachOptions { mode: AttachMode::Resume { after: *token }, force: true, ..site.attach_options() };
+    site.ledger.hold(vm, &Held { disk: disk.clone(), token: operator.attach(disk, options).await?.token })
+}
 
 pub async fn end_all(site: &Site, vm: &Uuid, step: Step) -> Result<()> {
     end(site, vm, site.ledger.held(vm)?, step).await
@@ -66,8 +95,11 @@ async fn attempt(site: &Site, owed: &[(Step, Held)], limit: Duration) -> Result<
         join_all(owed.iter().map(one)).await.into_iter().collect::<Result<()>>()
     };
     let steps = Vec::from_iter(owed.iter().map(|(step, held)| format!("{} {} {}", step.word(), held.disk, held.token)));
-    let outcome = timeout(limit, all).await.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}")));
-    outcome.with_context(|| format!("can't {}", steps.join(", ")))
+    within(limit, all).await.with_context(|| format!("can't {}", steps.join(", ")))
+}
+
+async fn within(limit: Duration, work: impl Future<Output = Result<()>>) -> Result<()> {
+    timeout(limit, work).await.unwrap_or_else(|_| Err(anyhow!("no answer in {limit:?}")))
 }
 
 async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> Result<()> {

@@ -3,7 +3,7 @@
 use super::arrival;
 use super::background::log;
 use super::domain::{Access, Domain};
-use super::ending::{end_all, resume_retries};
+use super::ending::{end_all, resume_retries, stop};
 use super::ledger::Step;
 use super::site::Site;
 use anyhow::{Context, Result};
@@ -16,6 +16,8 @@ enum Call {
     Prepare,
     Started,
     Release(Step),
+    /// A release whose VM has stopped with no save.
+    Stop,
     Reconnect,
 }
 
@@ -29,6 +31,7 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
         ("started", _) => Call::Started,
         // Only this reason says that the source has not run since it sent its memory (A6).
         ("release", "migrated") => Call::Release(Step::Handover),
+        ("release", "shutdown" | "destroyed" | "crashed") => Call::Stop,
         ("release", _) => Call::Release(Step::Detach),
         ("reconnect", _) => Call::Reconnect,
         _ => return Ok(None),
@@ -58,6 +61,7 @@ async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> 
         // A restored guest runs only after this call.
         Call::Started => site.ledger.drop_stand_ins(&domain.uuid)?,
         Call::Release(step) => end_all(&site, &domain.uuid, step).await?,
+        Call::Stop => stop(&site, &domain.uuid).await?,
         Call::Reconnect => {
             resume_retries(&site)?;
             arrival::resume_watch(&site, &domain)?;

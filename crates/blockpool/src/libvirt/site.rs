@@ -37,9 +37,12 @@ impl Site {
     }
 
     pub async fn attach(&self, operator: &Operator, disk: &str, name: &str, mode: AttachMode) -> Result<Token> {
-        let (host, name) = (self.host.clone(), Some(name.to_owned()));
-        let options = AttachOptions { host, name, mode, multi_conn: false, force: false };
+        let options = AttachOptions { name: Some(name.to_owned()), mode, ..self.attach_options() };
         Ok(operator.attach(disk, options).await?.token)
+    }
+
+    pub fn attach_options(&self) -> AttachOptions {
+        AttachOptions { host: self.host.clone(), ..AttachOptions::default() }
     }
 
     /// Fails for XML with which QEMU could not work.

@@ -11,7 +11,7 @@ const UUID: &str = "0f5a1c52-7d3e-4b8a-9c41-6e2d8b7f3a90";
 /// Looks like an option, and needs quoting everywhere.
 const VM: &str = "--it's <007>";
 const EPERM: u32 = 1;
-const CHANGED: &str = "has had another writer since this memory was saved";
+const CHANGED: &str = "has been in use since this memory was saved";
 
 /// Keeps the VM's state and metadata in files beside itself.
 const VIRSH: &str = r#"#!/bin/sh
@@ -217,9 +217,11 @@ fn a_migration_that_fails_leaves_the_disks_with_the_source() {
 fn a_source_that_ends_for_another_reason_hands_nothing_over() {
     let cluster = cluster();
     let [source, destination] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
-    destination.launch(Some("migrate"), &source.start()).unwrap();
-    source.release("unknown");
-    assert_eq!(attachments(&cluster, DISKS[0]), ["incoming on host-1"]);
+    for reason in ["unknown", "destroyed", "-"] {
+        destination.launch(Some("migrate"), &source.start()).unwrap();
+        source.release(reason);
+        assert_eq!(attachments(&cluster, DISKS[0]), ["incoming on host-1"]);
+    }
 }
 
 #[test]
@@ -261,6 +263,19 @@ fn saved_memory_is_restored_only_onto_the_disks_as_it_has_left_them() {
     // As after `virsh dumpxml` and `virsh define`.
     second.launch(None, &newest).unwrap();
     second.assert_writes(5);
+}
+
+#[test]
+fn a_snapshot_of_the_memory_of_a_vm_that_ran_on_is_not_restored() {
+    let cluster = cluster();
+    let [first, second] = [0, 1].map(|host| Libvirt::new(&cluster, host, &DISKS));
+    let snapshot = first.start();
+    first.assert_writes(1);
+    // As if its host had died.
+    assert_refused(second.launch(Some("restore"), &snapshot), "is still attached");
+    first.release("shutdown");
+    assert!(is_detached(&cluster));
+    assert_refused(second.launch(Some("restore"), &snapshot), CHANGED);
 }
 
 #[test]
