@@ -28,9 +28,6 @@ enum Arrival {
 
 /// Gives the XML without the source's stamp, so that it never passes for the destination's.
 pub fn announce_migration(site: &Site, domain: &Domain, xml: &str) -> Result<Option<String>> {
-    if site.wanted_by(domain)?.is_empty() {
-        return Ok(None);
-    }
     ensure!(
         virsh::version().is_none_or(|version| version >= FIRST_WITH_REASONS),
         "libvirt before 10.5 doesn't tell its hooks that a VM has migrated, so the disks would never be handed over; \
@@ -40,25 +37,17 @@ pub fn announce_migration(site: &Site, domain: &Domain, xml: &str) -> Result<Opt
     Ok(domain.stamp_bytes.clone().map(|stamp| [&xml[..stamp.start], &xml[stamp.end..]].concat()))
 }
 
-pub fn announce_restore(site: &Site, domain: &Domain) -> Result<()> {
-    let wanted = site.wanted_by(domain)?;
-    if wanted.is_empty() {
-        return Ok(());
-    }
+pub fn announce_restore(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<()> {
     wanted.iter().try_for_each(|wanted| saved_token(&domain.stamp, &wanted.disk).map(drop))?;
-    site.ledger.announce(&domain.uuid, &Announcement::Restore { saved: domain.stamp.clone() })
+    site.ledger.announce(&domain.uuid, &Announcement::Restore)
 }
 
 /// Attaches all of the VM's disks, or none.
-pub async fn prepare(site: &Site, domain: &Domain) -> Result<()> {
+pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<()> {
     let vm = &domain.uuid;
     let arrival = Arrival::of(site, domain)?;
     // An earlier run has left tokens if libvirt was not running when it ended.
     end_all(site, vm, Step::Detach).await?;
-    let wanted = site.wanted_by(domain)?;
-    if wanted.is_empty() {
-        return Ok(());
-    }
     resume_retries(site)?;
     let operator = site.operator().await?;
     // Every disk is judged before the first is attached, so that such a refusal changes nothing.
@@ -70,7 +59,7 @@ pub async fn prepare(site: &Site, domain: &Domain) -> Result<()> {
     let attached: Result<()> = join_all(wanted.iter().zip(modes).map(attach)).await.into_iter().collect();
     let is_incoming = matches!(arrival, Arrival::Migration { .. });
     let noted = arrival.keep_stand_ins(site, vm).and(attached);
-    let prepared = noted.and_then(|()| start_watch(site, vm, &wanted, is_incoming));
+    let prepared = noted.and_then(|()| start_watch(site, vm, wanted, is_incoming));
     if prepared.is_err()
         && let Err(error) = end_all(site, vm, Step::Detach).await
     {
@@ -80,12 +69,12 @@ pub async fn prepare(site: &Site, domain: &Domain) -> Result<()> {
 }
 
 /// After a restart of libvirt, for a VM that has not got its stamp.
-pub fn resume_watch(site: &Site, domain: &Domain) -> Result<()> {
+pub fn resume_watch(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<()> {
     let stamp = site.ledger.stamp(&domain.uuid)?;
     if stamp.0.is_empty() || stamp == domain.stamp {
         return Ok(());
     }
-    start_watch(site, &domain.uuid, &site.wanted_by(domain)?, true)
+    start_watch(site, &domain.uuid, wanted, true)
 }
 
 fn start_watch(site: &Site, vm: &Uuid, wanted: &[Wanted], is_incoming: bool) -> Result<()> {
@@ -100,9 +89,9 @@ impl Arrival {
             Some(Announcement::Migration { source, at }) if uptime() < at + MIGRATION_PREPARED_WITHIN => {
                 Arrival::Migration { source }
             }
-            // With another stamp, libvirt gave that restore up before `prepare`.
-            Some(Announcement::Restore { saved }) if saved == domain.stamp => {
-                Arrival::Restore { saved, stand_ins: site.ledger.stand_ins(&domain.uuid)? }
+            // Without a stamp it is a start, after a restore that libvirt gave up before `prepare`.
+            Some(Announcement::Restore) if !domain.stamp.0.is_empty() => {
+                Arrival::Restore { saved: domain.stamp.clone(), stand_ins: site.ledger.stand_ins(&domain.uuid)? }
             }
             _ => Arrival::Start,
         })
@@ -124,7 +113,7 @@ impl Arrival {
                 ensure!(
                     attachments.current.is_none(),
                     "disk {disk} is still attached, so its VM may have run on since this memory was saved; if it has not, \
-                     run `blockpool disk detach {disk} {after}`, and otherwise {BOOT}"
+                     end the attachment {after} with `blockpool disk detach`, and otherwise {BOOT}"
                 );
                 Ok(AttachMode::Resume { after })
             }

@@ -19,21 +19,39 @@ const EACH_RETRY: Duration = Duration::from_secs(10);
 /// A migrated guest may be waiting, so this doesn't grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// A snapshot of the VM's memory has the same stamp as a save would, though the VM has run on. So each token is first
+/// Why libvirt has released a VM.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    /// Only this says that the source has not run since it sent its memory (A6).
+    Migrated,
+    /// With no save.
+    Stopped,
+    /// It was saved or has failed to start, or libvirt doesn't know.
+    Other,
+}
+
+pub async fn release(site: &Site, vm: &Uuid, end: End) -> Result<()> {
+    if end == End::Stopped {
+        supersede_all(site, vm).await?;
+    }
+    end_all(site, vm, if end == End::Migrated { Step::Handover } else { Step::Detach }).await
+}
+
+/// A snapshot of the VM's memory has the same stamp as a save would, though the VM has run on. So each token is
 /// replaced by one that no memory names. That is not retried: it must not keep a disk that can't be served attached.
-pub async fn stop(site: &Site, vm: &Uuid) -> Result<()> {
+async fn supersede_all(site: &Site, vm: &Uuid) -> Result<()> {
     let tokens = site.ledger.held(vm)?;
     if tokens.is_empty() {
         return Ok(());
     }
-    let supersede_all = async {
+    let all = async {
         let operator = site.operator().await?;
         join_all(tokens.iter().map(|held| supersede(site, &operator, vm, held))).await.into_iter().collect()
     };
-    if let Err(error) = within(IN_THE_HOOK, supersede_all).await {
+    if let Err(error) = within(IN_THE_HOOK, all).await {
         log(&format!("{error:#}; a snapshot of the memory of VM {vm} may be restored, though its disks have changed"));
     }
-    end_all(site, vm, Step::Detach).await
+    Ok(())
 }
 
 async fn supersede(site: &Site, operator: &Operator, vm: &Uuid, Held { disk, token }: &Held) -> Result<()> {

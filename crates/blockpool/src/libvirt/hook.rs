@@ -3,8 +3,7 @@
 use super::arrival;
 use super::background::log;
 use super::domain::{Access, Domain};
-use super::ending::{end_all, resume_retries, stop};
-use super::ledger::Step;
+use super::ending::{End, release, resume_retries};
 use super::site::Site;
 use anyhow::{Context, Result};
 use std::path::Path;
@@ -15,9 +14,7 @@ enum Call {
     Restore,
     Prepare,
     Started,
-    Release(Step),
-    /// A release whose VM has stopped with no save.
-    Stop,
+    Release(End),
     Reconnect,
 }
 
@@ -29,10 +26,9 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
         ("restore", _) => Call::Restore,
         ("prepare", _) => Call::Prepare,
         ("started", _) => Call::Started,
-        // Only this reason says that the source has not run since it sent its memory (A6).
-        ("release", "migrated") => Call::Release(Step::Handover),
-        ("release", "shutdown" | "destroyed" | "crashed") => Call::Stop,
-        ("release", _) => Call::Release(Step::Detach),
+        ("release", "migrated") => Call::Release(End::Migrated),
+        ("release", "shutdown" | "destroyed" | "crashed") => Call::Release(End::Stopped),
+        ("release", _) => Call::Release(End::Other),
         ("reconnect", _) => Call::Reconnect,
         _ => return Ok(None),
     };
@@ -46,6 +42,8 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
     }
 }
 
+/// No trouble of blockpool's may fail a call for a VM that doesn't use it. That includes the VMs of a user's own
+/// libvirt, which runs the same hooks with no access to the ledger.
 async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> {
     let domain = Domain::parse(xml)?;
     let may_be_ours = domain.sources.iter().any(|source| source.access != Access::Plain);
@@ -54,17 +52,23 @@ async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> 
         Err(error) if may_be_ours => return Err(error),
         Err(_) => return Ok(None),
     };
+    let wanted = site.wanted_by(&domain);
+    let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
     match call {
-        Call::Migrate => return arrival::announce_migration(&site, &domain, xml),
-        Call::Restore => arrival::announce_restore(&site, &domain)?,
-        Call::Prepare => arrival::prepare(&site, &domain).await?,
+        // It may have had a disk that was unplugged.
+        Call::Release(end) => match release(&site, &domain.uuid, end).await {
+            Err(error) if !is_other_vm => return Err(error),
+            _ => {}
+        },
+        _ if is_other_vm => {}
+        Call::Migrate => return wanted.and_then(|_| arrival::announce_migration(&site, &domain, xml)),
+        Call::Restore => arrival::announce_restore(&site, &domain, &wanted?)?,
+        Call::Prepare => arrival::prepare(&site, &domain, &wanted?).await?,
         // A restored guest runs only after this call.
         Call::Started => site.ledger.drop_stand_ins(&domain.uuid)?,
-        Call::Release(step) => end_all(&site, &domain.uuid, step).await?,
-        Call::Stop => stop(&site, &domain.uuid).await?,
         Call::Reconnect => {
             resume_retries(&site)?;
-            arrival::resume_watch(&site, &domain)?;
+            arrival::resume_watch(&site, &domain, &wanted?)?;
         }
     }
     Ok(None)

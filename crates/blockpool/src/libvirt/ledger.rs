@@ -31,9 +31,7 @@ pub enum Announcement {
         source: Stamp,
         at: Duration,
     },
-    Restore {
-        saved: Stamp,
-    },
+    Restore,
 }
 
 /// A restore replaces the saved token before QEMU starts. If the guest then never runs, the disk is still as it was

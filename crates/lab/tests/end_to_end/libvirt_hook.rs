@@ -263,6 +263,11 @@ fn saved_memory_is_restored_only_onto_the_disks_as_it_has_left_them() {
     // As after `virsh dumpxml` and `virsh define`.
     second.launch(None, &newest).unwrap();
     second.assert_writes(5);
+
+    // libvirt gives up the restore of a VM that is running only after it has called the hook.
+    second.call(&second.xml(&newest), "restore", "-").succeeds();
+    second.release("shutdown");
+    second.start();
 }
 
 #[test]
@@ -328,6 +333,8 @@ fn other_vms_are_left_alone_with_no_cluster_and_with_no_configuration() {
     let mut libvirt = Libvirt::new(&cluster, 0, &DISKS[..1]);
     let ours = libvirt.devices.clone();
     cluster.kill(Node::Etcd(0)).unwrap();
+    // A user's own libvirt runs the hook too, and can't open that folder.
+    fs::write(cluster.socket(0).with_added_extension("libvirt"), "").unwrap();
     let (plain, foreign) = (ours.replace("@vm", ""), ours.replace(".sock", ".other"));
     let devices = [
         ("<disk type='file'><source file='/vm@vm'/></disk>".to_owned(), true),
@@ -345,7 +352,6 @@ fn other_vms_are_left_alone_with_no_cluster_and_with_no_configuration() {
             }
         }
     }
-    assert!(!cluster.socket(0).with_added_extension("libvirt").exists());
 }
 
 #[test]

@@ -25,6 +25,10 @@ fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
 
     assert!(text("usr/lib/systemd/system/blockpool.service").contains("ExecStart=/usr/bin/blockpool host\n"));
     assert!(text("usr/share/doc/blockpool/operations.md").contains("systemctl"));
+    let hook = "etc/libvirt/hooks/qemu.d/blockpool";
+    assert!(text(hook).contains("blockpool libvirt hook") && text("DEBIAN/conffiles").contains(hook));
+    // It stays when the package is removed.
+    Command::new(root.join(hook)).env("PATH", dir.path()).args(["vm", "prepare", "begin", "-"]).succeeds();
     assert!(text("usr/share/zsh/vendor-completions/_blockpool").contains("drain"));
     assert!(tool("zcat").arg(root.join("usr/share/man/man1/blockpool.1.gz")).succeeds().contains("drain"));
     let complete = ". usr/share/bash-completion/completions/blockpool; \
