@@ -149,7 +149,8 @@ class Checker:
     def _attached(self, event):
         """What was given up before that command began belongs to an earlier attachment."""
         self.verdicts.figures["attaches"] += 1
-        self._disks[event["disk"]].rule_out(event["of"], self._line)
+        if disk := self._disks.get(event["disk"]):  # The forger's is judged by its episode.
+            disk.rule_out(event["of"], self._line)
 
     def _stray(self, event):
         self._strays.add(self._line)

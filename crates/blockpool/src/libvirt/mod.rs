@@ -25,7 +25,7 @@ use std::path::Path;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Print a disk's <disk> element, for a VM's definition
+    /// Print a disk's XML, for a VM's definition
     Xml(DiskXml),
     /// Add a disk to a VM that is running on this host
     Plug {
