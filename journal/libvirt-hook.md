@@ -67,7 +67,9 @@ On 32 cores that others kept busy (a load of 50 to 140), with programs built for
 
 | | Median | Longest |
 |---|--:|--:|
-FIGURES
+| The guest's longest write, in the first run of 20 migrations | 309 ms | 390 ms |
+| The same in a second run | 336 ms | 385 ms |
+| In 10 more, at a load of up to 140 and with a shell round the hook to time it | 375 ms | 405 ms |
 | The hook's `release … migrated`, 34 calls | 114 ms | 226 ms |
 | `prepare`, 48 calls | 77 ms | 217 ms |
 | `migrate`, which runs `virsh --version`, 36 calls | 32 ms | 54 ms |
