@@ -6,6 +6,7 @@ hash that precedes it.
 """
 
 import collections
+import functools
 import io
 import struct
 
@@ -20,6 +21,8 @@ HASH_BYTES = 32
 DATA_ENTRY, ZEROS_ENTRY, IN_PLACE_ENTRY = range(3)
 ROARING_WITH_RUNS = 12347
 LONGEST_ROARING_ARRAY = 4096
+# With a request for each header, a reader on a busy machine never reaches the end of a chain that keeps growing.
+READ_AHEAD_BLOCKS = 256
 
 # `listed` and `in_ring` are sets of blocks. One that has an entry in a ring is on the volume only once it has been applied,
 # as by a drain. `stretches` counts the parts of the chain that lie in earlier rings.
@@ -88,9 +91,14 @@ def _follow(note, read_blocks, size_blocks):
     slot_blocks = (size_blocks - RING_START - sum(note.ring_blocks)) // (2 * RINGS)
     ring_starts = [RING_START + sum(note.ring_blocks[:ring]) + 2 * ring * slot_blocks for ring in range(RINGS)]
 
+    @functools.cache
+    def read_ahead(ring, first):
+        return read_blocks(ring_starts[ring] + first, min(READ_AHEAD_BLOCKS, note.ring_blocks[ring] - first))
+
     def read_header(position):
         ring, offset = divmod(position, POSITIONS_PER_RING)
-        return _Fields(read_blocks(ring_starts[ring] + offset % note.ring_blocks[ring], 1))
+        part, block = divmod(offset % note.ring_blocks[ring], READ_AHEAD_BLOCKS)
+        return _Fields(read_ahead(ring, part * READ_AHEAD_BLOCKS)[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES])
 
     found = BlockMap(_roaring(note.additions) if note.additions else set(), set(), len(note.stretches))
     ring = note.start[0] // POSITIONS_PER_RING
