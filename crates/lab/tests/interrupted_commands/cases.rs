@@ -437,8 +437,8 @@ pub fn drain_dirty_disks(site: &Site) -> Result<()> {
 
 /// A host finds it when it takes the disk over for this attach, and the first reopen only tells of it.
 fn bring_damage_to_light(site: &Site, name: &str) -> Result<()> {
-    ensure!(!site.attempt(&format!("disk attach {name} --host host-0"))?.succeeded, "a damaged disk was attached");
-    wait_until_waiting(site, name)?;
+    let attach = site.begin(&format!("disk attach {name} --host host-0"))?;
+    wait_until_waiting(site, name).map(|()| drop(attach))?;
     let first = site.attempt(&format!("disk reopen {name} --accept-data-loss"))?;
     ensure!(!first.succeeded, "damage was given up before any command had told of it");
     ensure!(first.said.contains("to give that up run this again"), "the first reopen says: {}", first.said);

@@ -130,6 +130,12 @@ impl Site {
         Ok(())
     }
 
+    /// For a command that is not expected to succeed. It is killed when the result is dropped.
+    pub fn begin(&self, command: &str) -> Result<tokio::process::Child> {
+        let _context = self.runtime.enter();
+        self.spawn(command, &self.lab.config_path())
+    }
+
     /// As the lab does. No command does this on files.
     pub fn adopt_without_index(&self, name: &str) -> Result<()> {
         let config = Config::load(&self.lab.config_path())?;
