@@ -13,7 +13,7 @@ Now a command names the writer (A1 to A6 in [the design](../docs/design.md)). Th
 | | Before | After |
 |---|--:|--:|
 | Fields of `Connection` | 28 | 13 |
-| Lines of `clients/{mod,connection,transmission}.rs` | 1,465 | 970 |
+| Lines of `clients/{mod,connection,transmission}.rs` | 1,465 | 975 |
 | `plain_names.rs`, `arrivals.rs`, `backlogs.rs` | 434 | 0 |
 
 The commit that made the switch deleted 2,095 lines and added 1,331, the four commands included. In the daemon, without the tests of its clients, it deleted 1,193 and added 461.
