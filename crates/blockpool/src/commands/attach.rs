@@ -1,9 +1,19 @@
 //! `disk attach`, `detach` and `handover`: the commands that say who may write to a disk (A1 to A6).
+//!
+//! They are on the path of every VM's start. So unless a host is slow or gone, they read only the keys of their own disk
+//! and its hosts, and never touch the array.
 
 use super::Operator;
-use anyhow::{Result, bail};
-use blockpool_block::Token;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
+use blockpool_cluster::etcd::EtcdError;
+use blockpool_log::AttachError;
+use blockpool_nbd::{Address, Uri};
 use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+/// Outlasts a restart of a daemon, an election in etcd and a takeover, one after the other.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub struct AttachOptions {
@@ -48,17 +58,89 @@ pub enum Handover {
 }
 
 impl Operator {
-    pub async fn attach(&self, _disk: &str, _options: AttachOptions) -> Result<Attached> {
-        bail!("the hosts don't know attachments yet")
+    /// Unless it is incoming, no write of an earlier attachment lands after this has returned (A2).
+    pub async fn attach(&self, disk: &str, options: AttachOptions) -> Result<Attached> {
+        let deadline = Instant::now() + GIVE_UP_AFTER;
+        let name = options.name.as_deref().map(str::parse).transpose().map_err(|why| anyhow!("bad --as: {why}"))?;
+        let (mut stored, host) = tokio::try_join!(self.disk(disk), self.host(&options.host))?;
+        ensure!(!host.retired, "{} has been forgotten; start its daemon, or choose another host", host.name);
+        let socket = host.nbd_socket.with_context(|| format!("{} runs an older version; upgrade it", host.name))?;
+        let source = match &options.mode {
+            AttachMode::Incoming { from: Some(source) } => Some(self.host(source).await?.id.host),
+            _ => None,
+        };
+        let token = loop {
+            let token = Token(rand::random());
+            let attachment = Attachment { token, host: host.id.host, name, multi_conn: options.multi_conn };
+            let change = match options.mode {
+                AttachMode::Start => AttachmentChange::Attach(attachment),
+                AttachMode::Resume { after } => AttachmentChange::Resume { attachment, after },
+                AttachMode::Incoming { .. } => AttachmentChange::AttachIncoming { attachment, from: source },
+            };
+            let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
+            if revokes
+                && !options.force
+                && let Some(user) = self.host_with_client(&stored.record).await?
+            {
+                bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
+            }
+            match self.change_attachments(&stored, change, deadline).await? {
+                Ok(()) => break token,
+                Err(AttachError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
+                Err(AttachError::Deleted) => bail!("disk {disk} has just been deleted"),
+                Err(AttachError::Overtaken | AttachError::NotYet) => {
+                    ensure!(Instant::now() < deadline, "other commands keep attaching disk {disk}; end those first");
+                    stored = self.read_again(&stored).await?;
+                }
+            }
+        };
+        let export = format!("{disk}@{token}");
+        let named = options.name.map(|name| format!("{disk}@{name}"));
+        let uri = Uri { address: Address::Unix(socket.into()), export: named.unwrap_or(export.clone()) };
+        Ok(Attached { uri: uri.to_string(), token, export, host: host.name })
     }
 
-    pub async fn detach(&self, _disk: &str, _token: Token) -> Result<()> {
-        bail!("the hosts don't know attachments yet")
+    /// Does nothing if the token is gone (A6).
+    pub async fn detach(&self, disk: &str, token: Token) -> Result<()> {
+        self.revoke(disk, AttachmentChange::Detach(token)).await
     }
 
-    pub async fn handover(&self, _disk: &str, _handover: Handover) -> Result<()> {
-        bail!("the hosts don't know attachments yet")
+    /// Does nothing if the token is gone (A6).
+    pub async fn handover(&self, disk: &str, handover: Handover) -> Result<()> {
+        let change = match handover {
+            Handover::From(token) => AttachmentChange::HandoverFrom(token),
+            Handover::To(token) => AttachmentChange::HandoverTo(token),
+        };
+        self.revoke(disk, change).await
     }
+
+    /// A host is asked even if the record shows the change, since the run that made it may have ended before it took effect.
+    async fn revoke(&self, disk: &str, change: AttachmentChange) -> Result<()> {
+        let deadline = Instant::now() + GIVE_UP_AFTER;
+        let stored = match self.disk(disk).await {
+            Ok(stored) => stored,
+            // The token has gone with its disk.
+            Err(error) if !error.is::<EtcdError>() && self.etcd.has_tombstone(disk).await? => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        match self.change_attachments(&stored, change, deadline).await? {
+            Ok(()) | Err(AttachError::Deleted) => Ok(()),
+            Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
+        }
+    }
+}
+
+fn explain(disk: &str, refusal: Refusal) -> String {
+    let remedy = match refusal {
+        Refusal::AlreadyIncoming(Attachment { token, .. }) => {
+            format!("if that migration is over, end its destination and run `blockpool disk detach {disk} {token}`")
+        }
+        Refusal::NothingCurrent => "to start a VM, leave out --incoming".into(),
+        Refusal::SameExport => "give the destination another name with --as".into(),
+        Refusal::OtherSource(_) => "that copy has lost the disk, so see `blockpool disk list` and end it".into(),
+        Refusal::ChangedSince => "discard that memory, and start the VM afresh".into(),
+    };
+    format!("{refusal}; {remedy}")
 }
 
 pub(super) mod token_as_text {

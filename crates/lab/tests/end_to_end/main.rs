@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod attachments;
 mod bad_input;
 mod boot_traces;
 mod cached_names;
@@ -26,6 +27,7 @@ mod identity;
 mod in_and_out;
 mod indexes;
 mod interface;
+mod libvirt_hook;
 mod linked_clones;
 mod long_reads;
 mod membership_costs;

@@ -9,6 +9,7 @@ pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
 pub const DISCONNECT: u16 = 2;
 pub const FLUSH: u16 = 3;
+pub const EPERM: u32 = 1;
 const FUA: u8 = 1;
 pub const OPTION_GO: u32 = 7;
 pub const REPLY_ACK: u32 = 1;
@@ -96,6 +97,14 @@ impl Client {
         let header = self.take(16)?;
         assert_eq!(number(&header), 0x6744_6698, "the magic number of a reply");
         Ok(number(&header[4..]))
+    }
+
+    /// Whether the next request is turned away as a revoked attachment's is: with EPERM, or by a hang-up if it may have landed.
+    pub fn is_refused(&mut self) -> bool {
+        match self.reply() {
+            Ok(error) => error == EPERM,
+            Err(error) => matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset),
+        }
     }
 
     /// Whether the server hangs up, whatever it says first.

@@ -1,16 +1,11 @@
-//! A disk's connections, and their writes until these are numbered.
-//!
-//! It keeps out *ghost* writes: those that lay in a paused host while their guest was started elsewhere. The record
-//! counts each connection's first write, and a connection may write only if no other host was counted since its
-//! handshake (R10). No connection outlasts a reopen (R28).
+//! The writes of the current attachment's connections, until they are numbered and answered.
 
-use crate::interface::client::{ClientId, ConnectionId, Reply, RequestId};
+use crate::interface::client::{ConnectionId, Reply, Request, RequestId};
 use crate::interface::io::Io;
 use crate::interface::output::Output;
-use crate::safety::metadata::record::{FirstWrites, Record};
-use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Incarnation, Map, Time};
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map};
 use bytes::Bytes;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -33,7 +28,6 @@ enum PartData {
     },
     /// Numbered under an ownership that has ended, and to be numbered again.
     Again(std::vec::IntoIter<Change>),
-    Empty,
 }
 
 /// The new content of one block, or a range of zeros.
@@ -74,7 +68,6 @@ impl PartialBlock {
 pub(crate) enum NextWrite {
     Piece(Piece),
     Partial(PartialBlock),
-    Empty(WriteId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -88,63 +81,23 @@ struct Unanswered {
     /// How many of its parts are not done yet.
     parts: usize,
     failed: bool,
-}
-
-struct Connection {
-    client: ClientId,
-    count_at_handshake: u64,
-    reopen_token: u32,
-    counted: bool,
-    has_written: bool,
-    /// When its last request of any kind came.
-    heard_at: Time,
-    /// Its writes wait here until it is counted, so that they hold up no other connection.
-    uncounted: Vec<WritePart>,
-    unanswered: Map<u64, Unanswered>,
-}
-
-impl Connection {
-    fn accept(&mut self, part: WritePart, queue: &mut VecDeque<WritePart>) {
-        self.has_written = true;
-        if self.counted || planted!(FirstWriteNotCounted) { queue.push_back(part) } else { self.uncounted.push(part) }
-    }
+    /// Some of it has left the queue, and so may land.
+    is_begun: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct ClientWrites {
-    connections: BTreeMap<ConnectionId, Connection>,
+    unanswered: Map<WriteId, Unanswered>,
     /// The parts that are ready to be numbered.
     queue: VecDeque<WritePart>,
     /// Partial blocks whose old content is being read.
     parked: Vec<WritePart>,
-    /// The count that was proposed, and for whom.
-    counting: Option<(u64, Vec<ConnectionId>)>,
 }
 
 impl ClientWrites {
-    pub fn clients(&self) -> usize {
-        self.connections.len()
-    }
-
-    pub fn connect(&mut self, id: ConnectionId, client: ClientId, count_at_handshake: u64, reopen_token: u32) {
-        let (counted, has_written, heard_at, uncounted, unanswered) = Default::default();
-        let connection = Connection {
-            client,
-            count_at_handshake,
-            reopen_token,
-            counted,
-            has_written,
-            heard_at,
-            uncounted,
-            unanswered,
-        };
-        self.connections.insert(id, connection);
-    }
-
+    /// Drops those of its writes that are not numbered. The others get no answer.
     pub fn disconnect(&mut self, id: ConnectionId) {
-        if let Some(writer) = self.connections.remove(&id).filter(|connection| connection.has_written) {
-            self.uncount_idle(writer.client);
-        }
+        self.unanswered.retain(|write, _| write.connection != id);
         self.parked.retain(|part| part.write.connection != id);
         if planted!(HungUpWritesStay) {
             return;
@@ -152,57 +105,46 @@ impl ClientWrites {
         self.queue.retain(|part| part.write.connection != id);
     }
 
-    /// A writer that has gone may have been started again on another host. Only a new count closes that successor, so
-    /// its client's connections that have yet to write lose their share in earlier counts, and in one that is on its way.
-    fn uncount_idle(&mut self, client: ClientId) {
-        for (id, connection) in self.connections.iter_mut().filter(|(_, it)| it.client == client && !it.has_written) {
-            connection.counted = false;
-            if let Some((_, ids)) = &mut self.counting {
-                ids.retain(|counted| counted != id);
-            }
+    /// Whether an unanswered write of the connection may have landed, or may yet.
+    pub fn has_begun(&self, id: ConnectionId) -> bool {
+        self.unanswered.iter().any(|(write, unanswered)| write.connection == id && unanswered.is_begun)
+    }
+
+    /// Fails the writes of a connection whose token is gone (A4).
+    pub fn revoke(&mut self, io: &mut Io, connection: ConnectionId) {
+        assert!(!self.has_begun(connection), "a write that is refused never lands");
+        let mut refused = Vec::from_iter(self.unanswered.iter().filter(|(write, _)| write.connection == connection));
+        refused.sort_by_key(|(write, _)| write.serial);
+        for (_, Unanswered { cookie, .. }) in refused {
+            io.output(Output::Reply { id: RequestId { connection, cookie: *cookie }, reply: Reply::Revoked });
         }
-    }
-
-    pub fn is_connected(&self, id: ConnectionId) -> bool {
-        self.connections.contains_key(&id)
-    }
-
-    pub fn note_request(&mut self, id: ConnectionId, now: Time) {
-        self.connections.entry(id).and_modify(|connection| connection.heard_at = now);
-    }
-
-    /// When a connection that has ever written last sent a request.
-    pub fn writer_heard_at(&self) -> Option<Time> {
-        self.connections.values().filter(|it| it.has_written).map(|it| it.heard_at).max()
+        self.disconnect(connection);
     }
 
     /// Whether any write is unanswered, at whatever stage.
     pub fn are_pending(&self) -> bool {
-        self.connections.values().any(|connection| !connection.unanswered.is_empty())
+        !self.unanswered.is_empty()
     }
 
-    /// Queues a write of whole blocks, which is one part.
-    pub fn push_blocks(&mut self, id: RequestId, serial: u64, offset: u64, blocks: Vec<Block>) {
-        self.push_one_part(id, serial, offset / BLOCK, PartData::Whole(blocks.into_iter()));
-    }
-
-    pub fn push_empty(&mut self, id: RequestId, serial: u64) {
-        self.push_one_part(id, serial, 0, PartData::Empty);
-    }
-
-    fn push_one_part(&mut self, id: RequestId, serial: u64, start: BlockAddr, data: PartData) {
-        let Some(connection) = self.connections.get_mut(&id.connection) else { return };
+    pub fn push(&mut self, id: RequestId, serial: u64, request: Request) {
         let write = WriteId { connection: id.connection, serial };
-        let part = WritePart { write, start, data };
-        connection.accept(part, &mut self.queue);
-        connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts: 1, failed: false });
+        let queued_before = self.queue.len();
+        match request {
+            Request::WriteBlocks { offset, blocks } => {
+                let data = PartData::Whole(blocks.into_iter());
+                self.queue.push_back(WritePart { write, start: offset / BLOCK, data });
+            }
+            Request::Write { offset, data } => self.push_parts(write, offset, data.len() as u64, Some(data)),
+            Request::Zero { offset, length } => self.push_parts(write, offset, length.into(), None),
+            Request::Read { .. } | Request::Flush => unreachable!("only writes are queued"),
+        }
+        let parts = self.queue.len() - queued_before;
+        self.unanswered.insert(write, Unanswered { cookie: id.cookie, parts, failed: false, is_begun: false });
     }
 
     /// Cuts a write into parts, and queues them. `bytes` is None for zeros.
-    pub fn push(&mut self, id: RequestId, serial: u64, offset: u64, length: u64, mut bytes: Option<Bytes>) {
-        let Some(connection) = self.connections.get_mut(&id.connection) else { return };
-        let write = WriteId { connection: id.connection, serial };
-        let (mut at, end, mut parts) = (offset, offset + length, 0);
+    fn push_parts(&mut self, write: WriteId, offset: u64, length: u64, mut bytes: Option<Bytes>) {
+        let (mut at, end) = (offset, offset + length);
         while at < end {
             let is_whole = at.is_multiple_of(BLOCK) && end - at >= BLOCK;
             let length = if is_whole { (end - at) / BLOCK * BLOCK } else { (end - at).min(BLOCK - at % BLOCK) };
@@ -214,11 +156,9 @@ impl ClientWrites {
                     bytes: bytes.unwrap_or_else(|| Bytes::from_static(&ZEROS[..length as usize])),
                 },
             };
-            let part = WritePart { write, start: at / BLOCK, data };
-            connection.accept(part, &mut self.queue);
-            (at, parts) = (at + length, parts + 1);
+            self.queue.push_back(WritePart { write, start: at / BLOCK, data });
+            at += length;
         }
-        connection.unanswered.insert(serial, Unanswered { cookie: id.cookie, parts, failed: false });
     }
 
     pub fn has_queued(&self) -> bool {
@@ -238,11 +178,11 @@ impl ClientWrites {
     /// Takes up to this many entries from the head of the queue.
     pub fn pop(&mut self, most_entries: usize) -> Option<NextWrite> {
         let WritePart { write, start, data } = self.queue.pop_front()?;
+        self.unanswered.entry(write).and_modify(|unanswered| unanswered.is_begun = true);
         let (changes, rest) = match data {
             PartData::Partial { offset, bytes } => {
                 return Some(NextWrite::Partial(PartialBlock { write, addr: start, offset, bytes }));
             }
-            PartData::Empty => return Some(NextWrite::Empty(write)),
             PartData::Again(mut changes) => {
                 let piece = changes.by_ref().take(most_entries).collect();
                 (piece, (changes.len() > 0).then_some(PartData::Again(changes)))
@@ -262,8 +202,7 @@ impl ClientWrites {
 
     /// Puts back what is left of a part whose beginning has been taken.
     fn push_rest(&mut self, rest: WritePart) {
-        let connection = self.connections.get_mut(&rest.write.connection);
-        if let Some(unanswered) = connection.and_then(|connection| connection.unanswered.get_mut(&rest.write.serial)) {
+        if let Some(unanswered) = self.unanswered.get_mut(&rest.write) {
             unanswered.parts += 1;
             self.queue.push_front(rest);
         }
@@ -272,7 +211,7 @@ impl ClientWrites {
     /// Queues pieces that an ended ownership had numbered, ahead of all else. Those of closed connections are dropped.
     pub fn push_again(&mut self, pieces: Vec<Piece>) {
         for piece in pieces.into_iter().rev() {
-            if self.is_connected(piece.write.connection) {
+            if self.unanswered.contains_key(&piece.write) {
                 let (write, start) = (piece.write, piece.range().start);
                 self.queue.push_front(WritePart { write, start, data: PartData::Again(piece.changes.into_iter()) });
             }
@@ -307,58 +246,13 @@ impl ClientWrites {
 
     /// Answers the write, if this was the last of its parts.
     pub fn part_done(&mut self, io: &mut Io, write: WriteId, succeeded: bool) {
-        let Some(connection) = self.connections.get_mut(&write.connection) else { return };
-        let Some(unanswered) = connection.unanswered.get_mut(&write.serial) else { return };
+        let Some(unanswered) = self.unanswered.get_mut(&write) else { return };
         unanswered.parts -= 1;
         unanswered.failed |= !succeeded;
         if unanswered.parts == 0 {
             let id = RequestId { connection: write.connection, cookie: unanswered.cookie };
             io.output(Output::Reply { id, reply: if unanswered.failed { Reply::Failed } else { Reply::Written } });
-            connection.unanswered.remove(&write.serial);
-        }
-    }
-
-    /// Closes the connections that want to write although another host has been counted since their handshake.
-    /// If the disk has been deleted or reopened since, they are closed whatever they want.
-    pub fn close_ghosts(&mut self, io: &mut Io, me: Incarnation, record: &Record) {
-        let is_ghost = |connection: &Connection| {
-            let wants_to_write = !connection.unanswered.is_empty();
-            record.deleted
-                || record.reopen_token != connection.reopen_token
-                || wants_to_write && !record.first_writes.allows(me, connection.count_at_handshake)
-        };
-        while let Some((&id, _)) = self.connections.iter().find(|(_, connection)| is_ghost(connection)) {
-            self.disconnect(id);
-            io.output(Output::Close { connection: id });
-        }
-    }
-
-    /// Whether a connection waits for its first write to be counted.
-    pub fn need_counting(&self) -> bool {
-        self.connections.values().any(|connection| !connection.uncounted.is_empty())
-    }
-
-    /// Adds a count to a proposal if a connection waits with its first write. It stands for all that its client has open,
-    /// since it follows their handshakes too. So a guest's other connections need no etcd for their first writes, until a
-    /// writer hangs up.
-    pub fn count(&mut self, me: Incarnation, first_writes: &mut FirstWrites) {
-        if self.need_counting() {
-            first_writes.add(me);
-            let waiting = self.connections.values().filter(|connection| !connection.uncounted.is_empty());
-            let clients: BTreeSet<_> = waiting.map(|connection| connection.client).collect();
-            let sharing = self.connections.iter().filter(|(_, connection)| clients.contains(&connection.client));
-            self.counting = Some((first_writes.count, sharing.map(|(id, _)| *id).collect()));
-        }
-    }
-
-    /// Call when the record's revision changes, which shows whether a proposed count was applied.
-    pub fn observe(&mut self, me: Incarnation, first_writes: &FirstWrites) {
-        let Some((count, ids)) = self.counting.take() else { return };
-        if first_writes.count == count && first_writes.last_host == Some(me) {
-            for (_, connection) in self.connections.iter_mut().filter(|(id, _)| ids.contains(id)) {
-                connection.counted = true;
-                self.queue.extend(connection.uncounted.drain(..));
-            }
+            self.unanswered.remove(&write);
         }
     }
 }
