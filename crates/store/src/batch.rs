@@ -3,7 +3,7 @@
 use crate::blocks;
 use crate::error::{Error, Result, unless_damaged};
 use crate::extent::Extent;
-use crate::file::FileId;
+use crate::file::{File, FileId};
 use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding};
 use crate::header::{Body, Header, Preamble};
 use crate::io::Io;
@@ -26,10 +26,21 @@ pub(crate) struct Batch {
     data: Range<u64>,
 }
 
+/// Where a copy of a header is (D3).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Side {
     Front,
     Back,
+    /// In a file of its own. The whole disk rests on a checkpoint or a rescue, so those have one.
+    Apart,
+}
+
+impl Side {
+    pub const ALL: [Side; 3] = [Side::Front, Side::Back, Side::Apart];
+
+    pub fn file(self, position: Position) -> File {
+        if self == Side::Apart { File::Header(position) } else { FileId::of(position).into() }
+    }
 }
 
 impl Batch {
@@ -43,39 +54,50 @@ impl Batch {
         Some(Batch { position, header, extents, data })
     }
 
-    /// From either copy of the header (D3).
+    /// From any copy of the header (D3).
     pub async fn read(files: Files<'_, impl Io>, position: Position) -> Result<Batch> {
-        match Batch::read_side(files, position, Side::Front).await {
-            Err(front) if !planted!(OneHeader) => match Batch::read_side(files, position, Side::Back).await {
-                // It is damage only if both copies were seen.
-                Err(Error::Damaged(_)) => Err(front),
-                back => back,
-            },
-            front => front,
+        Batch::read_any(files, position, if planted!(OneHeader) { &[Side::Front] } else { &Side::ALL }).await
+    }
+
+    /// It is damage only if every copy was seen.
+    async fn read_any(files: Files<'_, impl Io>, position: Position, sides: &[Side]) -> Result<Batch> {
+        let mut failure = Error::Damaged(FileId::of(position).name());
+        for side in sides {
+            match Batch::read_side(files, position, *side).await {
+                Err(Error::Damaged(_)) => {}
+                Err(error @ Error::Array(_)) => failure = error,
+                result => return result,
+            }
         }
+        Err(failure)
     }
 
     pub async fn read_side(files: Files<'_, impl Io>, position: Position, side: Side) -> Result<Batch> {
-        let (file, Range { start, end }) = (FileId::of(position), position.bytes());
+        let (file, Range { start, end }) = (side.file(position), position.bytes());
         let damaged = || Error::Damaged(file.name());
-        // The bytes at these distances from this side's end of the batch.
+        // The bytes at these distances from this side's end.
         let read = |from: u64, to: u64| {
-            files.read(
-                file,
-                if side == Side::Front { start + from..start + to } else { end - to..end - from },
-                Freshness::Current,
-            )
+            let bytes = match side {
+                Side::Front => start + from..start + to,
+                Side::Back => end - to..end - from,
+                Side::Apart => from..to,
+            };
+            files.read(file, bytes, Freshness::Current)
         };
-        let near = read(0, OP_BYTES.min(end - start)).await?;
-        let preamble = if side == Side::Front { Preamble::at_start(&near) } else { Preamble::at_end(&near) };
+        let near = match read(0, OP_BYTES.min(end - start)).await {
+            // A bad sector beside the header must not hide it.
+            Err(Error::Array(_)) => read(0, PREAMBLE_BYTES.min(end - start)).await?,
+            near => near?,
+        };
+        let preamble = if side == Side::Back { Preamble::at_end(&near) } else { Preamble::at_start(&near) };
         let preamble = preamble.filter(|preamble| preamble.position == position).ok_or_else(damaged)?;
         preamble.check_version()?;
 
         let (got, framed) = (near.len() as u64, PREAMBLE_BYTES + u64::from(preamble.header_bytes));
         let far = if framed > got { read(got, framed).await? } else { Bytes::new() };
-        let bytes = if side == Side::Front { [near, far] } else { [far, near] }.concat();
+        let bytes = if side == Side::Back { [far, near] } else { [near, far] }.concat();
         let header = match side {
-            Side::Front => bytes.get(Preamble::BYTES..framed as usize),
+            Side::Front | Side::Apart => bytes.get(Preamble::BYTES..framed as usize),
             Side::Back => bytes.len().checked_sub(framed as usize).map(|at| &bytes[at..bytes.len() - Preamble::BYTES]),
         };
         header.and_then(|header| Batch::new(&preamble, Header::decode(&preamble, header)?)).ok_or_else(damaged)
@@ -89,9 +111,7 @@ impl Batch {
 
     /// Whether its segment ends before its blocks do.
     pub async fn is_cut_short(&self, files: Files<'_, impl Io>) -> Result<bool> {
-        let last_byte = self.data.end - 1..self.data.end;
-        Ok(!self.data.is_empty()
-            && files.read(FileId::of(self.position), last_byte, Freshness::Current).await?.is_empty())
+        Ok(!self.data.is_empty() && files.length(FileId::of(self.position)).await? < self.data.end)
     }
 }
 
@@ -113,29 +133,53 @@ impl Draft {
         Preamble::new(file, offset, &self.encoded, self.data_bytes)
     }
 
-    /// Writes without flushing. The header goes first and its copy last, so that a file which is rolled back meanwhile
-    /// loses the header, and reading that back shows it (D2).
-    pub async fn write(self, files: Files<'_, impl Io>, preamble: &Preamble, write_bytes: u32) -> Result<Batch> {
-        let (file, offset) = (FileId::of(preamble.position), preamble.position.bytes().start);
-        let front = [preamble.to_bytes().into(), self.encoded.clone()].map(Payload::Bytes);
-        let front = front.into_iter().chain([padding(Preamble::BYTES + self.encoded.len())]);
-        let parts = front.clone().chain(self.data).chain([padding(self.data_bytes)]).chain(front.rev());
+    fn frame(&self, preamble: &Preamble) -> [Payload; 3] {
+        let padding = padding(Preamble::BYTES + self.encoded.len());
+        [Payload::Bytes(preamble.to_bytes().into()), Payload::Bytes(self.encoded.clone()), padding]
+    }
+
+    /// Writes it durably. If that fails, any part of it may have landed, or may still.
+    ///
+    /// The header goes first and its copy last, so that a file which is rolled back meanwhile loses the header. After
+    /// the flush, the place where it meets the batch `before` must read back (D2).
+    pub async fn write(
+        mut self,
+        files: Files<'_, impl Io>,
+        preamble: &Preamble,
+        before: Option<Position>,
+        write_bytes: u32,
+    ) -> Result<Batch> {
+        let (position, frame) = (preamble.position, self.frame(preamble));
+        let (file, offset) = (FileId::of(position), position.bytes().start);
+        let data = self.data.drain(..).chain([padding(self.data_bytes)]);
+        let parts = frame.iter().cloned().chain(data).chain(frame.iter().rev().cloned());
         let writes = Write::split(offset, parts, write_bytes);
         let (first, rest) = writes.split_at(1);
         let (middle, last) = rest.split_at(rest.len().saturating_sub(1));
 
         if offset == 0 {
-            files.create(file.name()).await?;
+            files.create(file).await?;
         }
         for writes in [first, middle, last] {
             files.write(file, writes).await?;
+        }
+        if !planted!(BatchNotFlushed) {
+            files.flush(file).await?;
+        }
+        if !planted!(NoReadBack) {
+            read_back(files, before, position).await?;
+        }
+        if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
+            let apart = File::Header(position);
+            files.create(apart).await?;
+            files.write(apart, &Write::split(0, frame, write_bytes)).await?;
+            files.flush(apart).await?;
         }
         Ok(Batch::new(preamble, self.header).expect("a batch's own contents make sense"))
     }
 }
 
-/// D2: the place where a flushed batch meets the one before it must read back from the array.
-pub(crate) async fn read_back(files: Files<'_, impl Io>, before: Option<Position>, new: Position) -> Result<()> {
+async fn read_back(files: Files<'_, impl Io>, before: Option<Position>, new: Position) -> Result<()> {
     let (file, start) = (FileId::of(new), new.bytes().start);
     let seam =
         files.read(file, start.saturating_sub(PREAMBLE_BYTES)..start + PREAMBLE_BYTES, Freshness::Current).await?;
@@ -150,16 +194,19 @@ pub(crate) async fn read_back(files: Files<'_, impl Io>, before: Option<Position
     }
 }
 
-/// Fails unless the array has this position now. One damaged copy of its header doesn't stop the disk. Damaged blocks
-/// beside that do if the position `is_own`, since the file may have been rolled back to the middle of the batch.
+/// Fails unless the array has this position now (D2). An earlier epoch's needs only some copy of its header, since the
+/// disk may have been reopened after damage. One that `is_own` must be whole in its segment, but for one such copy.
 pub(crate) async fn confirm(files: Files<'_, impl Io>, position: Position, is_own: bool) -> Result<()> {
     let (file, end) = (FileId::of(position), position.bytes().end);
     let last_bytes = files.read(file, end.saturating_sub(PREAMBLE_BYTES)..end, Freshness::Current).await;
     if last_bytes.ok().and_then(|bytes| Preamble::at_end(&bytes)).is_some_and(|found| found.position == position) {
         return Ok(());
     }
-    let batch = Batch::read(files, position).await?;
-    if !is_own || batch.is_whole(files).await? { Ok(()) } else { Err(Error::Damaged(file.name())) }
+    if !is_own {
+        return Batch::read(files, position).await.map(drop);
+    }
+    let batch = Batch::read_any(files, position, &[Side::Front, Side::Back]).await?;
+    if batch.is_whole(files).await? { Ok(()) } else { Err(Error::Damaged(file.name())) }
 }
 
 /// The batches of a segment from this offset on, whole or not, of which either preamble is intact.

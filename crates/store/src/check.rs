@@ -54,7 +54,7 @@ impl Report {
     }
 }
 
-/// Reads both copies of the headers and of the map, and every live block, of the view and of its snapshots. It also
+/// Reads all copies of the headers and of the map, and every live block, of the view and of its snapshots. It also
 /// compares a home volume with the map (D13). A read that the array fails counts as damage, as a bad sector must.
 pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
     let files = view.files(io, Purpose::Upkeep);
@@ -77,11 +77,11 @@ pub async fn check(io: &impl Io, view: &View) -> Result<Report> {
 async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
     let mut report = Report::default();
     for position in &view.0.trail {
-        let (front, back) = futures::join!(
-            Batch::read_side(files, *position, Side::Front),
-            Batch::read_side(files, *position, Side::Back)
-        );
-        report.damaged_files.extend(front.and(back).is_err().then(|| FileId::of(*position).name()));
+        let is_batch = *position != view.checkpoint() && !position.is_rescue();
+        for side in Side::ALL.into_iter().filter(|side| !(is_batch && *side == Side::Apart)) {
+            let is_damaged = Batch::read_side(files, *position, side).await.is_err();
+            report.damaged_files.extend(is_damaged.then(|| side.file(*position).name()));
+        }
     }
     for source in &view.0.map.sources {
         if let Source::Layer(layer) = source {

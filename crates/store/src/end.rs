@@ -1,11 +1,11 @@
 //! Where a folder ends, when no holder is left to say (S10), and whether it should go on beyond that (D3).
 //!
-//! A position is *proven* if it is known to have been whole: it is the base, or a record names it, or a later header
-//! does. What is wrong with a proven one is damage. Any other batch that isn't whole was torn, and never counted.
+//! A position is *proven* if it is known to have been whole: it is the base, or a file's name or a later header
+//! holds it. What is wrong with a proven one is damage. Any other batch that isn't whole was torn, and never counted.
 
 use crate::batch::{self, Batch};
 use crate::error::{Error, Result, unless_damaged};
-use crate::file::{FileId, Kind, parse_record};
+use crate::file::{File, FileId, Kind};
 use crate::files::Files;
 use crate::io::{Io, Purpose};
 use crate::map::PageCache;
@@ -29,13 +29,21 @@ pub struct End {
 /// A whole rescue file of this epoch (S6, step 1).
 pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
-    for file in logs(&files.list().await?).into_iter().rev().filter(|file| file.number >= FIRST_RESCUE_NUMBER) {
-        if file.epoch != epoch && !planted!(OldRescueStandsIn) {
-            continue;
-        }
-        for position in batch::find_all(files, file, 0).await? {
+    let is_wanted =
+        |file: FileId| file.number >= FIRST_RESCUE_NUMBER && (file.epoch == epoch || planted!(OldRescueStandsIn));
+    for file in files.list().await?.into_iter().rev() {
+        let positions = match file {
+            File::Header(position) if is_wanted(FileId::of(position)) => vec![position],
+            File::Numbered(log) if log.kind == Kind::Log && is_wanted(log) => batch::find_all(files, log, 0).await?,
+            _ => continue,
+        };
+        for position in positions {
             if unless_damaged(Batch::read(files, position).await)?.is_some() {
-                return files.flush(file).await.map(|()| Some(position));
+                // Unless it is proven, its holder may have ended before the flush.
+                if let File::Numbered(log) = file {
+                    files.flush(log).await?;
+                }
+                return Ok(Some(position));
             }
         }
     }
@@ -46,6 +54,9 @@ pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Opt
 /// that, it gives the latest position that can be opened, and fails if there is none.
 ///
 /// `epoch` and `base` are the head's. `recorded` is a position that was noted elsewhere, as in etcd.
+///
+/// A read that the array fails says nothing, so it is an error here. To get past bad sectors, see
+/// [`Salvage`](crate::Salvage).
 pub async fn find_end(
     io: &impl Io,
     cache: &PageCache,
@@ -55,15 +66,23 @@ pub async fn find_end(
     recorded: Option<Position>,
 ) -> Result<End> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
-    let names = files.list().await?;
-    let records = names.iter().filter_map(|name| parse_record(name)).filter(|record| record.epoch == epoch);
-    let records = records.chain(recorded.filter(|recorded| recorded.epoch.number >= epoch.number));
-    let proven: BTreeSet<Position> = records.filter(|_| !planted!(RecordIgnored)).chain([base]).collect();
+    let listed = files.list().await?;
+    // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
+    let is_history = |log: FileId| log.epoch == epoch || (log <= FileId::of(base) && log.number < FIRST_RESCUE_NUMBER);
+    let (mut logs, mut proven) = (Vec::new(), BTreeSet::from([base]));
+    for file in listed.iter().copied() {
+        match file {
+            File::Numbered(log) if log.kind == Kind::Log && is_history(log) => logs.push(log),
+            File::Header(_) | File::Record(_) if planted!(RecordIgnored) => {}
+            File::Header(at) | File::Record(at) if is_history(FileId::of(at)) && (at.epoch == epoch || at <= base) => {
+                proven.insert(at);
+            }
+            _ => {}
+        }
+    }
+    proven.extend(recorded.filter(|recorded| recorded.epoch.number >= epoch.number));
     let floor = proven.last().copied().unwrap_or(base);
 
-    // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
-    let is_history = |file: &FileId| *file <= FileId::of(base) && file.number < FIRST_RESCUE_NUMBER;
-    let logs: Vec<FileId> = logs(&names).into_iter().filter(|file| file.epoch == epoch || is_history(file)).collect();
     let mut search = Search { files, cache, disk, epoch, base, proven, lost: None, torn: BTreeSet::new() };
     let view = match search.latest(&logs, Some(floor)).await? {
         Some(view) => view,
@@ -76,15 +95,10 @@ pub async fn find_end(
     let given_up = match lost {
         _ if planted!(NothingGivenUp) => Vec::new(),
         // What the lost position needs is unknown, and the next owner would delete it.
-        Some(_) => names.into_iter().filter(|name| FileId::parse(name).is_some()).collect(),
+        Some(_) => listed.into_iter().filter(|file| !matches!(file, File::Record(_))).map(File::name).collect(),
         None => search.torn.into_iter().map(FileId::name).collect(),
     };
     Ok(End { view, lost, given_up })
-}
-
-/// In order.
-fn logs(names: &[FileName]) -> Vec<FileId> {
-    names.iter().filter_map(|name| FileId::parse(name)).filter(|file| file.kind == Kind::Log).collect()
 }
 
 struct Search<'a, I> {

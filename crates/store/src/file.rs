@@ -18,7 +18,6 @@ pub(crate) enum Kind {
 
 const SUFFIXES: [(Kind, &str); 4] =
     [(Kind::Log, "log"), (Kind::Data, "data"), (Kind::Map, "map"), (Kind::MapCopy, "map2")];
-const RECORD_SUFFIX: &str = ".counted";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId {
@@ -43,21 +42,49 @@ impl FileId {
         format!("{:08x}-{:016x}-{number:08x}.{}", epoch.number, epoch.nonce, SUFFIXES[kind as usize].1).into()
     }
 
-    pub fn parse(name: &str) -> Option<FileId> {
-        let (stem, suffix) = name.split_once('.')?;
+    fn parse(stem: &str, suffix: &str) -> Option<FileId> {
         let mut fields = stem.split('-').map(|field| u64::from_str_radix(field, 16).ok());
         let epoch = Epoch { number: fields.next()??.try_into().ok()?, nonce: fields.next()?? };
         let (kind, _) = SUFFIXES.into_iter().find(|(_, known)| *known == suffix)?;
-        let file = FileId { epoch, number: fields.next()??.try_into().ok()?, kind };
+        Some(FileId { epoch, number: fields.next()??.try_into().ok()?, kind })
+    }
+}
+
+/// Any file that the store makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum File {
+    Numbered(FileId),
+    /// The header of a checkpoint or a rescue, once more (D3). It is made after that is flushed, so its name alone
+    /// shows that the position was whole.
+    Header(Position),
+    /// It is empty, and its name says that the position has counted (D3).
+    Record(Position),
+}
+
+impl File {
+    pub fn name(self) -> FileName {
+        let hex = |position: Position| blake3::Hash::from(position.to_bytes()).to_hex();
+        match self {
+            File::Numbered(file) => file.name(),
+            File::Header(position) => format!("{}.header", hex(position)).into(),
+            File::Record(position) => format!("{}.counted", hex(position)).into(),
+        }
+    }
+
+    pub fn parse(name: &str) -> Option<File> {
+        let (stem, suffix) = name.split_once('.')?;
+        let position = || Position::from_bytes(blake3::Hash::from_hex(stem).ok()?.as_bytes());
+        let file = match suffix {
+            "header" => File::Header(position()?),
+            "counted" => File::Record(position()?),
+            _ => File::Numbered(FileId::parse(stem, suffix)?),
+        };
         (*file.name() == *name).then_some(file)
     }
 }
 
-/// A record is an empty file whose name says that a position has counted (D3).
-pub(crate) fn record_name(position: Position) -> FileName {
-    format!("{}{RECORD_SUFFIX}", blake3::Hash::from(position.to_bytes())).into()
-}
-
-pub(crate) fn parse_record(name: &str) -> Option<Position> {
-    Position::from_bytes(blake3::Hash::from_hex(name.strip_suffix(RECORD_SUFFIX)?).ok()?.as_bytes())
+impl From<FileId> for File {
+    fn from(file: FileId) -> File {
+        File::Numbered(file)
+    }
 }

@@ -1,11 +1,12 @@
 //! Typed operations on the files of one folder.
 
 use crate::error::{Error, Result};
-use crate::file::FileId;
+use crate::file::File;
 use crate::io::{Io, Purpose};
 use blockpool_block::{BLOCK_BYTES, FileName, Folder, FolderError, FolderOp, FolderReply, Payload};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// How many operations one step of a procedure has under way. With 1 MiB and 5 ms each, that is 3 GB a second.
@@ -55,12 +56,10 @@ impl<I: Io> Files<'_, I> {
         })
     }
 
-    pub async fn list(self) -> Result<Vec<FileName>> {
+    /// In order. Files with names that the store doesn't know are left out, and so are left alone.
+    pub async fn list(self) -> Result<BTreeSet<File>> {
         match self.ask("the disk's folder".into(), |folder, _| FolderOp::ListFiles { folder }).await? {
-            FolderReply::Files(mut names) => {
-                names.sort();
-                Ok(names)
-            }
+            FolderReply::Files(names) => Ok(names.iter().filter_map(|name| File::parse(name)).collect()),
             _ => Err(Error::Array("a listing has got the wrong kind of answer".into())),
         }
     }
@@ -70,34 +69,42 @@ impl<I: Io> Files<'_, I> {
         self.ask("the folder for new disks".into(), |_, _| FolderOp::MakeDraft { disk }).await.map(drop)
     }
 
-    pub async fn create(self, name: FileName) -> Result<()> {
-        self.ask(name, |folder, file| FolderOp::Create { folder, file }).await.map(drop)
+    pub async fn create(self, file: impl Into<File>) -> Result<()> {
+        self.ask(file.into().name(), |folder, file| FolderOp::Create { folder, file }).await.map(drop)
     }
 
-    pub async fn delete(self, name: FileName) -> Result<()> {
-        self.ask(name, |folder, file| FolderOp::Delete { folder, file }).await.map(drop)
+    pub async fn delete(self, file: impl Into<File>) -> Result<()> {
+        self.ask(file.into().name(), |folder, file| FolderOp::Delete { folder, file }).await.map(drop)
     }
 
-    pub async fn flush(self, file: FileId) -> Result<()> {
-        self.ask(file.name(), |folder, file| FolderOp::Flush { folder, file }).await.map(drop)
+    pub async fn flush(self, file: impl Into<File>) -> Result<()> {
+        self.ask(file.into().name(), |folder, file| FolderOp::Flush { folder, file }).await.map(drop)
     }
 
     /// Gives fewer bytes where the file ends.
-    pub async fn read(self, file: FileId, bytes: Range<u64>, freshness: Freshness) -> Result<Bytes> {
+    pub async fn read(self, file: impl Into<File>, bytes: Range<u64>, freshness: Freshness) -> Result<Bytes> {
         let op = |folder, file| match freshness {
             Freshness::Any => FolderOp::Read { folder, file, bytes },
             Freshness::Current => FolderOp::ReadBack { folder, file, bytes },
         };
-        match self.ask(file.name(), op).await? {
+        match self.ask(file.into().name(), op).await? {
             FolderReply::Bytes(bytes) => Ok(bytes),
             _ => Err(Error::Array("a read has got the wrong kind of answer".into())),
         }
     }
 
-    pub async fn write(self, file: FileId, writes: &[Write]) -> Result<()> {
+    pub async fn length(self, file: impl Into<File>) -> Result<u64> {
+        match self.ask(file.into().name(), |folder, file| FolderOp::Length { folder, file }).await? {
+            FolderReply::Length(bytes) => Ok(bytes),
+            _ => Err(Error::Array("asking for a length has got the wrong kind of answer".into())),
+        }
+    }
+
+    pub async fn write(self, file: impl Into<File>, writes: &[Write]) -> Result<()> {
+        let name = file.into().name();
         let results = side_by_side(writes.iter().map(|Write { offset, payload }| {
             let (offset, payload) = (*offset, payload.clone());
-            self.ask(file.name(), move |folder, file| FolderOp::Write { folder, file, offset, payload })
+            self.ask(name.clone(), move |folder, file| FolderOp::Write { folder, file, offset, payload })
         }));
         results.await.into_iter().try_for_each(|result| result.map(drop))
     }

@@ -1,6 +1,6 @@
 //! Where an epoch's next batch goes. No place is ever given other bytes than it may already have (S3).
 
-use crate::batch::{self, Batch, Draft};
+use crate::batch::{Batch, Draft};
 use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::Files;
@@ -41,21 +41,15 @@ impl Log {
         }
 
         self.next = Next::Again(position);
-        let batch = draft.write(files, &preamble, self.settings.write_bytes).await?;
-        if !planted!(BatchNotFlushed)
-            && let Err(error) = files.flush(FileId::of(position)).await
-        {
-            // A file that may have lost a write can fail every later flush. A full one is worth trying again.
-            if error != Error::Full {
-                self.next = Next::NewSegment;
-            }
-            return Err(error);
+        let result = draft.write(files, &preamble, before, self.settings.write_bytes).await;
+        match result {
+            Ok(_) => self.next = Next::After(position),
+            // A bad sector, or a file that may have lost a write, can fail for ever.
+            Err(Error::Array(_)) => self.next = Next::NewSegment,
+            // On a full array, each new segment would use up whatever room appears.
+            Err(_) => {}
         }
-        if !planted!(NoReadBack) {
-            batch::read_back(files, before, position).await?;
-        }
-        self.next = Next::After(position);
-        Ok(batch)
+        result
     }
 
     fn place(&self, draft: &Draft) -> Result<Preamble> {

@@ -68,7 +68,7 @@ impl<'a, I: Io> Output<'a, I> {
         let id = self.numbers.take(kind)?;
         let copies = if kind == Kind::Map { id.map_copies().to_vec() } else { vec![id] };
         self.made.lock().expect("nothing panics under this lock").extend(&copies);
-        let created = side_by_side(copies.iter().map(|copy| self.files.create(copy.name()))).await;
+        let created = side_by_side(copies.iter().map(|copy| self.files.create(*copy))).await;
         created.into_iter().collect::<Result<()>>()?;
         let (files, write_bytes) = (self.files, self.settings.write_bytes);
         Ok(NewFile { files, write_bytes, copies, first_bytes: None, written: 0, length: 0, buffer: Vec::new() })
@@ -79,7 +79,7 @@ impl<'a, I: Io> Output<'a, I> {
     pub async fn discard_on_error<T>(&self, result: Result<T>) -> Result<T> {
         let made = std::mem::take(&mut *self.made.lock().expect("nothing panics under this lock"));
         if result.is_err() {
-            side_by_side(made.iter().map(|file| self.files.delete(file.name()))).await;
+            side_by_side(made.iter().map(|file| self.files.delete(*file))).await;
         }
         result
     }

@@ -9,7 +9,7 @@ blockpool_block::plantable_bugs! { &str;
     "S13": WritesBackUncounted, HomeNotFlushed;
     "D1": BlockUnchecked, PageUnchecked, OlderLayerExposed, DamagedSegmentDropped;
     "D2": NoReadBack, DeletesAfterRollback;
-    "D3": RecordIgnored, OneHeader, OneMap;
+    "D3": RecordIgnored, OneHeader, CheckpointInOneFile, OneMap;
     "D4": NothingGivenUp;
     "D5": TailUnbounded, CacheUnbounded;
     "D6": NeverCleans;

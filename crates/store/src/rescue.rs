@@ -1,9 +1,9 @@
 //! A holder's log, written to files of its own (S9).
 
-use crate::batch::{self, Draft};
+use crate::batch::Draft;
 use crate::cut::Cut;
 use crate::error::{Error, Result};
-use crate::file::{Kind, record_name};
+use crate::file::Kind;
 use crate::files::Files;
 use crate::header::{Body, Header, Rescued};
 use crate::io::{Io, Purpose};
@@ -46,10 +46,5 @@ pub async fn rescue(
 
     let draft = Draft::new(Header { sequence: log.sequence, trail: vec![mark], body }, Vec::new());
     let preamble = draft.place(file, 0)?;
-    draft.write(files, &preamble, settings.write_bytes).await?;
-    files.flush(file).await?;
-    batch::read_back(files, None, preamble.position).await?;
-    // Its holder may end now, so the loss of this file must not look like a rescue that never finished (D3).
-    files.create(record_name(preamble.position)).await?;
-    Ok(preamble.position)
+    Ok(draft.write(files, &preamble, None, settings.write_bytes).await?.position)
 }

@@ -6,7 +6,7 @@ use crate::codec::Codec;
 pub struct Settings {
     /// For new blocks. Each block names its own, so this may change at any time.
     pub codec: Codec,
-    /// The longest write, which must not exceed the mount's `wsize` (D2). It is rounded down to whole blocks.
+    /// The longest write that is asked for. It is rounded down to whole blocks.
     pub write_bytes: u32,
     /// A segment takes no more once it is this long.
     pub segment_bytes: u32,

@@ -6,7 +6,7 @@ use crate::checkpoint::Checkpoint;
 use crate::description::{Description, Snapshot};
 use crate::error::{Error, Result};
 use crate::extent::{Content, Extent, overlap};
-use crate::file::FileId;
+use crate::file::{File, FileId};
 use crate::files::{Files, side_by_side};
 use crate::header::{Body, Rescued};
 use crate::io::{Io, Purpose};
@@ -185,11 +185,13 @@ impl View {
     }
 
     /// The files that it needs, apart from its snapshots'.
-    pub(crate) fn own_files(&self) -> impl Iterator<Item = FileId> {
+    pub(crate) fn own_files(&self) -> impl Iterator<Item = File> {
         let State { trail, checkpoint, rescues, .. } = &*self.0;
         let rescued_maps = rescues.iter().flat_map(|it| &it.layer).flat_map(|layer| layer.file.map_copies());
         let rescued_segments = rescues.iter().flat_map(|it| &it.segments).map(|segment| segment.file);
-        trail.iter().copied().map(FileId::of).chain(checkpoint.files()).chain(rescued_maps).chain(rescued_segments)
+        let numbered = trail.iter().copied().map(FileId::of).chain(checkpoint.files());
+        let numbered = numbered.chain(rescued_maps).chain(rescued_segments).map(File::Numbered);
+        numbered.chain(trail.iter().copied().map(File::Header))
     }
 
     pub(crate) async fn open_snapshot(&self, files: Files<'_, impl Io>, snapshot: &Snapshot) -> Result<View> {
@@ -197,7 +199,7 @@ impl View {
     }
 
     /// The files that its snapshots need (S12).
-    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<FileId>> {
+    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<File>> {
         let mut needed = Set::default();
         for snapshot in &self.description().snapshots {
             needed.extend(self.open_snapshot(files, snapshot).await?.own_files());

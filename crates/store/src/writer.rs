@@ -12,7 +12,7 @@ use crate::map::{Map, Source};
 use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
-use crate::upkeep::{Job, Prepared, Ticket, merge};
+use crate::upkeep::{Chore, Job, Prepared, Ticket, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, Payload};
 use std::sync::{Arc, Weak};
@@ -38,11 +38,12 @@ pub struct Writer {
     view: View,
     log: Log,
     job: Weak<Ticket>,
+    last_chore: Chore,
 }
 
 impl Writer {
     pub fn new(base: View, epoch: Epoch, settings: Settings) -> Writer {
-        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new() }
+        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new(), last_chore: Chore::Fingerprint }
     }
 
     pub fn view(&self) -> &View {
@@ -131,11 +132,22 @@ impl Writer {
     /// There is none while another job or its result exists, or until the last checkpoint counts (S13). Jobs see only
     /// what that checkpoint holds.
     pub fn upkeep(&mut self, counted: Position, may_write_home: bool) -> Option<Job> {
+        let chore = Chore::due(&self.view.0.checkpoint, &self.log.settings, may_write_home, self.last_chore)?;
+        self.start(chore, counted, self.log.settings)
+    }
+
+    /// Like `upkeep`, for an array that is nearly full: a round of cleaning that leaves the disk no slack. With room
+    /// for one checkpoint, it still drops the segments that are dead.
+    pub fn make_room(&mut self, counted: Position) -> Option<Job> {
+        self.start(Chore::Clean, counted, Settings { slack_bytes: 0, ..self.log.settings })
+    }
+
+    fn start(&mut self, chore: Chore, counted: Position, settings: Settings) -> Option<Job> {
         if self.job.strong_count() > 0 || (counted < self.view.checkpoint() && !planted!(WritesBackUncounted)) {
             return None;
         }
-        let job = Job::due(&self.view, &self.log.numbers, self.log.settings, may_write_home)?;
-        self.job = Arc::downgrade(job.ticket());
+        let job = Job::new(chore, &self.view, &self.log.numbers, settings);
+        (self.job, self.last_chore) = (Arc::downgrade(job.ticket()), chore);
         Some(job)
     }
 

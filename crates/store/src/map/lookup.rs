@@ -9,8 +9,9 @@ use crate::error::{Error, Result};
 use crate::extent::{Content, Extent, overlap, overlapping};
 use crate::file::FileId;
 use crate::files::{Files, Freshness, side_by_side};
-use crate::io::Io;
+use crate::io::{Io, Purpose};
 use blockpool_block::{BlockAddr, BlockRange};
+use futures::future::OptionFuture;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -137,7 +138,7 @@ enum Keep {
     InCache,
 }
 
-/// The pages of one lookup. It holds those that it has used, so that eviction can't make it go round in circles.
+/// The pages of one lookup. It holds those that it has read, so that eviction can't make it go round in circles.
 struct Hand<'a> {
     cache: &'a PageCache,
     held: BTreeMap<Digest, Held>,
@@ -187,8 +188,9 @@ async fn load(files: Files<'_, impl Io>, cache: &PageCache, keep: Keep, node: No
     if keep == Keep::InHand {
         return node.read_either(files).await;
     }
-    let turn = cache.turn_to_load(node.child.digest);
-    let _turn = turn.lock().await;
+    // Other purposes are paced, and a guest must not wait behind those.
+    let turn = (files.purpose == Purpose::GuestRead).then(|| cache.turn_to_load(node.child.digest));
+    let _turn = OptionFuture::from(turn.as_ref().map(|turn| turn.lock())).await;
     if let Some(page) = cache.get(&node.child.digest) {
         return Ok(page);
     }

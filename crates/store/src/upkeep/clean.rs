@@ -41,7 +41,7 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     let live_in = |segment: &Segment| live.get(&segment.file).copied().unwrap_or(0);
     // Cleaning a segment that a snapshot needs frees nothing, and the bound leaves those out.
     let pinned = view.snapshots_files(output.files).await?;
-    let is_pinned = |segment: &Segment| pinned.contains(&segment.file);
+    let is_pinned = |segment: &Segment| pinned.contains(&segment.file.into());
 
     let dead: Set<FileId> = closed_segments(view).filter(|it| live_in(it) == 0).map(|it| it.file).collect();
     let own = || checkpoint.segments.iter().filter(|it| !dead.contains(&it.file) && !is_pinned(it));

@@ -49,19 +49,33 @@ fn oldest_to_merge(checkpoint: &Checkpoint) -> Option<usize> {
     merge_from(&checkpoint.layers.iter().map(|layer| layer.entries).collect::<Vec<_>>(), u64::MAX)
 }
 
+impl Chore {
+    /// They take turns, so that one which keeps failing holds up no other.
+    pub(crate) fn due(
+        checkpoint: &Checkpoint,
+        settings: &Settings,
+        may_write_home: bool,
+        last: Chore,
+    ) -> Option<Chore> {
+        let home = checkpoint.description.home.as_ref();
+        let writes_back = home.is_some() && may_write_home && checkpoint.layers.iter().any(|layer| !layer.is_at_home);
+        let mut chores = [Chore::WriteBack, Chore::Clean, Chore::Merge, Chore::Fingerprint];
+        let turn = chores.iter().position(|chore| *chore == last).map_or(0, |index| index + 1);
+        chores.rotate_left(turn);
+        chores.into_iter().find(|chore| match chore {
+            Chore::WriteBack => writes_back,
+            // Write-back empties all segments anyway.
+            Chore::Clean => !writes_back && clean::is_due(checkpoint, settings),
+            Chore::Merge => oldest_to_merge(checkpoint).is_some(),
+            Chore::Fingerprint => home.is_some_and(|home| !home.adopted.is_empty()),
+        })
+    }
+}
+
 impl Job {
-    pub(crate) fn due(view: &View, numbers: &Numbers, settings: Settings, may_write_home: bool) -> Option<Job> {
-        let checkpoint = &view.0.checkpoint;
-        let (home, is_at_home) = (&checkpoint.description.home, checkpoint.layers.iter().all(|it| it.is_at_home));
-        let chore = match home {
-            _ if oldest_to_merge(checkpoint).is_some() => Chore::Merge,
-            Some(_) if may_write_home && !is_at_home => Chore::WriteBack,
-            _ if clean::is_due(checkpoint, &settings) => Chore::Clean,
-            Some(home) if !home.adopted.is_empty() => Chore::Fingerprint,
-            _ => return None,
-        };
-        let ticket = Arc::new(Ticket { layers: checkpoint.layers.len(), first_number: numbers.next() });
-        Some(Job { chore, view: view.clone(), numbers: numbers.clone(), settings, ticket })
+    pub(crate) fn new(chore: Chore, view: &View, numbers: &Numbers, settings: Settings) -> Job {
+        let ticket = Arc::new(Ticket { layers: view.0.checkpoint.layers.len(), first_number: numbers.next() });
+        Job { chore, view: view.clone(), numbers: numbers.clone(), settings, ticket }
     }
 
     pub(crate) fn ticket(&self) -> &Arc<Ticket> {
@@ -72,7 +86,7 @@ impl Job {
         self.chore
     }
 
-    /// After an error the same job is due again, so wait a while before asking for it.
+    /// After an error its chore is still due, so wait a while before asking for the next job.
     pub async fn run(self, io: &impl Io) -> Result<Prepared> {
         let view = &self.view;
         let output = Output::new(view.files(io, Purpose::Upkeep), &self.numbers, self.settings);

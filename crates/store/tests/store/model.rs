@@ -14,6 +14,7 @@ use futures::future::LocalBoxFuture;
 use std::collections::BTreeMap;
 use std::pin::pin;
 
+pub const SEEDS: std::ops::Range<u64> = 0..600;
 const STEPS: usize = 250;
 
 #[derive(Clone, Debug)]
@@ -40,6 +41,7 @@ struct World {
     random: Random,
     cache: PageCache,
     settings: Settings,
+    is_calm: bool,
     epoch: Epoch,
     base: Position,
     writer: Writer,
@@ -93,6 +95,7 @@ impl World {
             upkeep: Upkeep::Idle,
             zombies: Vec::new(),
             seen: Seen::default(),
+            is_calm: seed.is_multiple_of(2),
             random,
             cache,
             settings,
@@ -113,7 +116,9 @@ impl World {
     }
 
     fn step(&mut self) {
-        match self.random.below(100) {
+        // In a calm history, epochs last long enough for jobs to finish.
+        let kinds = if self.is_calm && self.random.below(8) > 0 { 82 } else { 100 };
+        match self.random.below(kinds) {
             0..30 => self.append(),
             30..33 => _ = poll(self.writer.checkpoint(&self.io), u64::MAX),
             33..38 => self.change(),
@@ -216,7 +221,7 @@ impl World {
                 }
                 None => Upkeep::Idle,
             },
-            Upkeep::Running(chore, mut job) => match poll(&mut job, self.random.below(150)) {
+            Upkeep::Running(chore, mut job) => match poll(&mut job, self.random.below(200)) {
                 Some(Ok(prepared)) => Upkeep::Done(chore, prepared),
                 Some(Err(_)) => Upkeep::Idle,
                 None => Upkeep::Running(chore, job),
@@ -354,7 +359,7 @@ pub fn play(seed: u64) -> Seen {
 /// `STORE_SEEDS=1000..2000` plays others.
 #[test]
 fn every_position_that_a_holder_may_have_reads_as_it_was_written() {
-    let seeds = std::env::var("STORE_SEEDS").unwrap_or("0..600".into());
+    let seeds = std::env::var("STORE_SEEDS").unwrap_or(format!("{SEEDS:?}"));
     let (first, end) = seeds.split_once("..").unwrap();
     let mut seen = BTreeMap::<String, u64>::new();
     for (what, times) in (first.parse().unwrap()..end.parse().unwrap()).flat_map(play) {

@@ -1,0 +1,49 @@
+//! Each planted bug fails a test that passes without it.
+
+use crate::{bounds, model, rules, sweep};
+use blockpool_store::planted::{BUGS, Bug, plant};
+
+fn test_that_finds(bug: Bug) -> fn() {
+    match bug {
+        Bug::OtherBytesInPlace
+        | Bug::BatchNotFlushed
+        | Bug::OutputNotFlushed
+        | Bug::OldRescueStandsIn
+        | Bug::TornTakenForWhole
+        | Bug::DeletesWorkInProgress
+        | Bug::DeletesLaterEpochs
+        | Bug::CleansOpenSegment
+        | Bug::SnapshotNotNeeded
+        | Bug::JobOutlivesReset => || model::SEEDS.for_each(|seed| _ = model::play(seed)),
+        Bug::WritesBackUncounted | Bug::HomeNotFlushed => {
+            rules::only_what_counts_is_written_back_and_it_is_flushed_before_the_map_points_there
+        }
+        Bug::BlockUnchecked | Bug::OneHeader | Bug::OneMap | Bug::NothingGivenUp => sweep::an_aged_disk,
+        Bug::RecordIgnored => sweep::a_rescued_disk,
+        Bug::CheckpointInOneFile => sweep::a_closed_disk_loses_only_the_blocks_that_a_long_run_of_damage_covers,
+        Bug::PageUnchecked | Bug::OlderLayerExposed => {
+            rules::a_lost_layer_stops_upkeep_but_not_logging_until_its_blocks_are_written_again
+        }
+        Bug::DamagedSegmentDropped => rules::the_cleaner_keeps_a_segment_with_a_failed_block_which_may_come_back,
+        Bug::NoReadBack => rules::a_batch_doesnt_count_if_the_array_goes_back_at_any_point_of_it,
+        Bug::DeletesAfterRollback => rules::nothing_is_deleted_from_a_folder_that_has_gone_back,
+        Bug::TailUnbounded => bounds::opening_reads_a_bounded_tail_even_if_no_owner_stays_for_long,
+        Bug::CacheUnbounded => bounds::memory_is_bounded_however_large_the_map,
+        Bug::NeverCleans => bounds::space_follows_live_data_through_overwrites_trims_and_snapshots,
+        Bug::HomeNotSampled => rules::a_home_volume_that_has_gone_back_stops_write_back_and_deleting,
+    }
+}
+
+#[test]
+fn each_planted_bug_is_found() {
+    let is_missed = |(_, bug): &&(&str, Bug)| {
+        let bug = *bug;
+        let test = move || {
+            plant(bug);
+            test_that_finds(bug)();
+        };
+        std::thread::Builder::new().name(format!("{bug:?}")).spawn(test).unwrap().join().is_ok()
+    };
+    let missed: Vec<_> = BUGS.iter().filter(is_missed).collect();
+    assert!(missed.is_empty(), "{missed:?}");
+}
