@@ -32,11 +32,11 @@ fn empty(array: &MemoryArray, codec: Codec, cache_bytes: usize) -> Writer {
     Writer::new(view, epoch(1), Settings { codec, ..Settings::default() })
 }
 
-/// Half a million blocks in runs of 64 KiB, in several layers and eight batches above them. Also gives the runs.
+/// Half a million blocks in runs of 64 KiB, in several layers and 16 batches above them. Also gives the runs.
 fn desktop(array: &MemoryArray, cache_bytes: usize) -> (View, Vec<u64>) {
     let (mut writer, mut random, mut runs) = (empty(array, Codec::Raw, cache_bytes), Random::new(1), Vec::new());
     let block = block(&mut random);
-    for _ in 0..16 * 21 + 8 {
+    for _ in 0..22 * 15 + 16 {
         let mut cut = Cut::new(0);
         for start in (0..96).map(|_| random.below(DISK_BLOCKS / 16) * 16) {
             (start..start + 16).for_each(|address| cut.write(address, block.clone()));

@@ -32,6 +32,23 @@ pub(crate) struct Segment {
     pub born: u64,
 }
 
+/// What the next checkpoint must know of a batch, apart from its extents.
+#[derive(Clone, Copy)]
+pub(crate) struct Logged {
+    position: Position,
+    pub entries: usize,
+    zeroed_blocks: u64,
+    has_blocks: bool,
+}
+
+impl Logged {
+    pub fn new(position: Position, extents: &[Extent]) -> Logged {
+        let zeros = || extents.iter().filter(|extent| extent.content == Content::Zeros);
+        let (entries, zeroed_blocks) = (extents.len(), zeros().map(Extent::blocks).sum());
+        Logged { position, entries, zeroed_blocks, has_blocks: zeros().count() < entries }
+    }
+}
+
 impl Checkpoint {
     pub fn empty(description: Description) -> Checkpoint {
         let (layers, segments, home_samples) = Default::default();
@@ -39,11 +56,11 @@ impl Checkpoint {
     }
 
     /// Notes the space that a batch has taken, and what its trims may have freed.
-    pub fn add_batch(&mut self, position: Position, extents: &[Extent]) {
+    pub fn add_batch(&mut self, Logged { position, zeroed_blocks, has_blocks, .. }: Logged) {
         self.logged_bytes = self.logged_bytes.saturating_add(position.length());
-        let zeroed: u64 = extents.iter().filter(|extent| extent.content == Content::Zeros).map(Extent::blocks).sum();
-        self.allowed_bytes = self.allowed_bytes.saturating_sub(zeroed.saturating_mul(BLOCK_BYTES as u64 * 3 / 2));
-        if extents.iter().any(|extent| extent.content != Content::Zeros) {
+        self.allowed_bytes =
+            self.allowed_bytes.saturating_sub(zeroed_blocks.saturating_mul(BLOCK_BYTES as u64 * 3 / 2));
+        if has_blocks {
             let file = FileId::of(position);
             self.segments.retain(|segment| segment.file != file);
             self.segments.push(Segment { file, bytes: position.bytes().end, born: self.logged_bytes });

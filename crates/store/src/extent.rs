@@ -90,7 +90,7 @@ pub(crate) fn overlapping<'a, T>(items: &'a [T], range: &BlockRange, of: impl Fn
 }
 
 /// Stored lists give each range by its distance from the end of the one before, so they can't be out of order.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Gaps {
     end: BlockAddr,
 }

@@ -31,7 +31,7 @@ impl Default for Settings {
             write_bytes: 1 << 20,
             segment_bytes: 64 << 20,
             page_bytes: u16::MAX,
-            checkpoint_batches: 16,
+            checkpoint_batches: 32,
             checkpoint_entries: 32 << 10,
             merge_entries: 128 << 10,
             slack_bytes: 1 << 30,

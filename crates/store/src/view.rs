@@ -2,7 +2,7 @@
 
 use crate::batch::Batch;
 use crate::blocks;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Logged};
 use crate::description::{Description, Snapshot};
 use crate::error::{Error, Result};
 use crate::extent::{Content, Extent, overlap};
@@ -30,8 +30,8 @@ pub(crate) struct State {
     /// The last checkpoint's position, and all since.
     pub trail: Vec<Position>,
     pub checkpoint: Arc<Checkpoint>,
-    /// What the batches since have written, in the order of `trail`.
-    pub tail: Vec<Arc<[Extent]>>,
+    /// The batches since. What they have written is in `map`.
+    pub tail: Vec<Logged>,
     /// These come last, since no batch follows a rescue without a checkpoint between them.
     pub rescues: Vec<Rescued>,
     pub map: Map,
@@ -53,8 +53,8 @@ impl State {
         match batch.header.body {
             _ if batch.header.trail.last() != self.trail.last() => return None,
             Body::Batch(_) if self.rescues.is_empty() => {
-                self.map.sources.push(Source::Batch(batch.extents.clone()));
-                self.tail.push(batch.extents);
+                self.tail.push(Logged::new(batch.position, &batch.extents));
+                self.map.push_batch(batch.extents);
             }
             Body::Rescue(rescued) => {
                 self.map.sources.extend(rescued.layer.clone().map(Source::Layer));
@@ -126,7 +126,7 @@ impl View {
     pub fn is_written_back(&self) -> bool {
         let is_at_home = |source: &Source| match source {
             Source::Layer(layer) => layer.is_at_home,
-            Source::Batch(extents) => extents.is_empty(),
+            Source::Batches(extents) => extents.is_empty(),
         };
         self.home().is_some() && self.0.map.sources.iter().all(is_at_home)
     }

@@ -69,7 +69,7 @@ impl Writer {
     fn is_checkpoint_due(&self) -> bool {
         let (State { tail, rescues, .. }, settings) = (&*self.view.0, &self.log.settings);
         let is_long = tail.len() >= MAX_TAIL_BATCHES.min(settings.checkpoint_batches.into())
-            || tail.iter().map(|batch| batch.len()).sum::<usize>() >= settings.checkpoint_entries as usize;
+            || tail.iter().map(|batch| batch.entries).sum::<usize>() >= settings.checkpoint_entries as usize;
         (is_long && !planted!(TailUnbounded)) || !rescues.is_empty()
     }
 
@@ -180,19 +180,17 @@ impl Writer {
 
     /// Adds all that has been written since the last checkpoint. Layers above the `frozen` ones may be merged with it.
     async fn with_tail(&self, io: &impl Io, mut checkpoint: Checkpoint, frozen: usize) -> Result<Checkpoint> {
-        let State { trail, tail, rescues, map, .. } = &*self.view.0;
-        for (position, extents) in trail[1..].iter().zip(tail) {
-            checkpoint.add_batch(*position, extents);
-        }
+        let State { tail, rescues, map, .. } = &*self.view.0;
+        tail.iter().for_each(|batch| checkpoint.add_batch(*batch));
 
         let mut entries: Vec<u64> = checkpoint.layers.iter().skip(frozen).map(|layer| layer.entries).collect();
-        entries.push(tail.iter().map(|batch| batch.len() as u64).sum());
+        entries.push(map.batches().map(|batch| batch.len() as u64).sum());
         let merging = merge_from(&entries, self.log.settings.merge_entries.into());
         let mut kept = merging.map_or(checkpoint.layers.len(), |from| frozen + from);
         let layer = loop {
             let output = Output::new(self.view.files(io, Purpose::Logging), &self.log.numbers, self.log.settings);
             let mut merged = Map::of_layers(&checkpoint.layers[kept..], &map.cache);
-            merged.sources.extend(tail.iter().cloned().map(Source::Batch));
+            merged.sources.extend(map.batches().cloned().map(Source::Batches));
             match output.discard_on_error(merge(&output, &merged, Some(&map.cache)).await).await {
                 // A layer that can't be read stays as it is, and must not keep the disk from logging.
                 Err(Error::Damaged(_) | Error::Array(_)) if kept < checkpoint.layers.len() => kept += 1,

@@ -1,7 +1,8 @@
 //! Writing a layer, from the leaves up, with one page of each height in memory.
 
 use super::cache::PageCache;
-use super::page::{Child, Layer, LeafBuilder, Page, encode, encoded_bytes};
+use super::leaf::{LeafBuilder, append};
+use super::page::{Child, Layer, Page};
 use crate::error::Result;
 use crate::extent::{Content, Extent};
 use crate::file::Kind;
@@ -85,7 +86,8 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
         if self.leaf.is_empty() {
             return Ok(());
         }
-        let (bytes, page) = take(&mut self.leaf).finish();
+        let bytes = take(&mut self.leaf).finish();
+        let page = Page::decode(&bytes, 0).expect("a new leaf makes sense");
         let child = self.write(bytes, page).await?;
         self.adopt(child, 0).await
     }
@@ -96,7 +98,7 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
             if height == self.orphans.len() {
                 self.orphans.push(Orphans::default());
             }
-            let (bytes, orphans) = (encoded_bytes(&child), &self.orphans[height]);
+            let (bytes, orphans) = (append(Vec::new(), &child).len(), &self.orphans[height]);
             let fits = orphans.bytes + bytes + LENGTH_BYTES <= self.output.settings.page_bytes.into();
             let parent = if fits || orphans.children.len() < 2 { None } else { Some(self.write_branch(height).await?) };
             self.orphans[height].bytes += bytes;
@@ -108,7 +110,7 @@ impl<'a, I: Io> LayerBuilder<'a, I> {
 
     async fn write_branch(&mut self, height: usize) -> Result<Child> {
         let children = take(&mut self.orphans[height]).children;
-        self.write(encode(&children), Page::Branch(children.into())).await
+        self.write(append(Vec::new(), &children), Page::Branch(children.into())).await
     }
 
     async fn write(&mut self, bytes: Vec<u8>, page: Page) -> Result<Child> {

@@ -21,8 +21,8 @@ const LEAVES_IN_A_STEP: usize = 8;
 #[derive(Clone)]
 pub(crate) enum Source {
     Layer(Arc<Layer>),
-    /// What a batch since the last checkpoint has written.
-    Batch(Arc<[Extent]>),
+    /// What some batches since the last checkpoint have written.
+    Batches(Arc<[Extent]>),
 }
 
 #[derive(Clone)]
@@ -35,6 +35,24 @@ pub(crate) struct Map {
 impl Map {
     pub fn of_layers(layers: &[Arc<Layer>], cache: &PageCache) -> Map {
         Map { sources: layers.iter().cloned().map(Source::Layer).collect(), cache: cache.clone() }
+    }
+
+    /// Puts a batch on top. Those of similar length are merged, so that a lookup has few to search.
+    pub fn push_batch(&mut self, mut extents: Arc<[Extent]>) {
+        while let Some(Source::Batches(below)) = self.sources.last()
+            && below.len() <= 2 * extents.len()
+        {
+            extents = overlay(below, &extents).into();
+            self.sources.pop();
+        }
+        self.sources.push(Source::Batches(extents));
+    }
+
+    /// The sources that are in no layer yet.
+    pub fn batches(&self) -> impl Iterator<Item = &Arc<[Extent]>> {
+        self.sources
+            .iter()
+            .filter_map(|source| if let Source::Batches(extents) = source { Some(extents) } else { None })
     }
 
     /// Extents that cover the range exactly. None if that needs I/O.
@@ -207,7 +225,7 @@ fn resolve(sources: &[Source], range: BlockRange, hand: &mut Hand) -> Vec<Extent
         let before = found.len();
         match source {
             _ if holes.is_empty() => break,
-            Source::Batch(extents) => fill_from_leaf(extents, &holes, &mut found),
+            Source::Batches(extents) => fill_from(extents, &holes, &mut found),
             Source::Layer(layer) => fill(Node::root(layer), &holes, hand, &mut found),
         }
         if found.len() > before {
@@ -227,10 +245,10 @@ fn fill(node: Node, holes: &[BlockRange], hand: &mut Hand, found: &mut Vec<Exten
     if claimed.peek().is_none() {
         return;
     }
+    let span = holes[0].start..holes[holes.len() - 1].end;
     match hand.get(node).as_deref() {
-        Some(Page::Leaf(extents)) => fill_from_leaf(extents, holes, found),
+        Some(Page::Leaf(leaf)) => fill_from(&leaf.extents(&span), holes, found),
         Some(Page::Branch(children)) => {
-            let span = holes[0].start..holes[holes.len() - 1].end;
             for child in overlapping(children, &span, |child| child.runs.span()) {
                 fill(node.below(child), holes, hand, found);
             }
@@ -241,11 +259,22 @@ fn fill(node: Node, holes: &[BlockRange], hand: &mut Hand, found: &mut Vec<Exten
     }
 }
 
-fn fill_from_leaf(extents: &[Extent], holes: &[BlockRange], found: &mut Vec<Extent>) {
+fn fill_from(extents: &[Extent], holes: &[BlockRange], found: &mut Vec<Extent>) {
     for hole in holes {
         let inside = overlapping(extents, hole, |extent| extent.range.clone());
         found.extend(inside.iter().map(|it| Extent { range: overlap(&it.range, hole), content: it.content }));
     }
+}
+
+fn overlay(below: &[Extent], above: &[Extent]) -> Vec<Extent> {
+    let (mut merged, mut end) = (Vec::with_capacity(below.len() + above.len()), 0);
+    for extent in above {
+        fill_from(below, Some(end..extent.range.start).filter(|gap| !gap.is_empty()).as_slice(), &mut merged);
+        merged.push(extent.clone());
+        end = extent.range.end;
+    }
+    fill_from(below, Some(end..BlockAddr::MAX).as_slice(), &mut merged);
+    merged
 }
 
 /// The fillings are in order, and each lies within a hole.

@@ -5,6 +5,7 @@
 
 mod build;
 mod cache;
+mod leaf;
 mod lookup;
 mod page;
 

@@ -93,7 +93,7 @@ pub fn opening_reads_a_bounded_tail_even_if_no_owner_stays_for_long() {
         disk.write([address]);
         let before = disk.array.ops();
         disk.take_over(disk.position());
-        assert!(disk.array.ops() - before <= 17);
+        assert!(disk.array.ops() - before <= 33);
     }
 }
 
