@@ -24,7 +24,8 @@ pub struct Report {
     pub unreadable_blocks: u64,
     /// The first thousand ranges of them.
     pub unreadable: Vec<BlockRange>,
-    /// Those of which something needed is missing or wrong, also if its second copy is intact.
+    /// Those of which something needed is missing or wrong, also if another copy is intact. A power cut can leave
+    /// the last batch so, until the next checkpoint.
     pub damaged_files: BTreeSet<FileName>,
     /// Those that can't be read in full.
     pub damaged_snapshots: Vec<String>,
@@ -92,22 +93,27 @@ async fn check_one(files: Files<'_, impl Io>, view: &View) -> Report {
     // Cached pages would hide what the next host to open the disk will meet.
     let map = Map { sources: view.0.map.sources.clone(), cache: PageCache::new(0) };
     let mut scan = map.scan(0..view.description().blocks());
-    while let Some(mut located) = scan.next(files).await.map(VecDeque::from) {
+    // A plain disk without an origin is zeros where it is unwritten, and its volume must be too.
+    let is_blank_at_home = view.home().is_some() && view.description().origin.is_none();
+    while let Some(located) = scan.next(files).await {
+        let mut located = VecDeque::from(view.mark_adopted(located));
+        for extent in located.iter_mut().filter(|extent| is_blank_at_home && extent.content == Content::Unwritten) {
+            extent.content = Content::ZEROS_AT_HOME;
+        }
+        located.retain(|extent| matches!(extent.content, Content::Block { .. } | Content::Unreadable));
         while !located.is_empty() {
             let extents = blocks::take_group(&mut located, BLOCKS_AT_ONCE);
             let mut read = blocks::read(files, view.home(), &extents).await.into_iter();
             for extent in extents {
-                match extent.content {
-                    Content::Unreadable => report.add_unreadable(extent.range),
-                    Content::Block { .. } => {
-                        for (address, block) in read.by_ref().take(extent.blocks() as usize) {
-                            match block {
-                                Ok(_) => report.checked_blocks += 1,
-                                Err(_) => report.add_failed(view, address, extent.content),
-                            }
-                        }
+                if extent.content == Content::Unreadable {
+                    report.add_unreadable(extent.range);
+                    continue;
+                }
+                for (address, block) in read.by_ref().take(extent.blocks() as usize) {
+                    match block {
+                        Ok(_) => report.checked_blocks += 1,
+                        Err(_) => report.add_failed(view, address, extent.content),
                     }
-                    Content::Unwritten | Content::Zeros | Content::Adopted => {}
                 }
             }
         }

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 /// What the folder alone gives.
 #[derive(Debug)]
 pub struct End {
-    /// A state that the disk really had. [`check`](crate::check) tells how much of it is unreadable (D4).
+    /// A state that the disk really had. [`check`](crate::check()) tells how much of it is unreadable (D4).
     pub view: View,
     /// A later position that the folder is known to have had. If there is one, the folder is damaged or old, and only
     /// the operator may go on. Otherwise at most a torn batch is left out.

@@ -138,6 +138,6 @@ async fn confirm(files: Files<'_, impl Io>, file: FileId, first_bytes: &Bytes) -
     if !planted!(OutputNotFlushed) {
         files.flush(file).await?;
     }
-    let found = files.read(file, 0..first_bytes.len() as u64, Freshness::Current).await?;
+    let found = files.read(file, 0..first_bytes.len().max(1) as u64, Freshness::Current).await?;
     if found == first_bytes { Ok(()) } else { Err(Error::Damaged(file.name())) }
 }

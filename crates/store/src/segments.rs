@@ -31,7 +31,7 @@ impl<'a, I: Io> SegmentBuilder<'a, I> {
         };
         let extents = contents.extents(file.id(), file.length()).expect("a segment is ended before it is too long");
         file.append(data).await?;
-        if file.length() >= u64::from(settings.segment_bytes) / 8 * 7 {
+        if file.length() >= settings.segment_bytes.into() {
             self.end(file, born).await?;
         } else {
             self.open = Some((file, born));

@@ -153,6 +153,10 @@ impl View {
         for extent in extents.iter_mut().filter(|extent| extent.content == Content::ZEROS_AT_HOME) {
             extent.content = Content::Zeros;
         }
+        self.mark_adopted(extents)
+    }
+
+    pub(crate) fn mark_adopted(&self, extents: Vec<Extent>) -> Vec<Extent> {
         let home = self.description().home.as_ref();
         let Some(adopted) = home.map(|home| &home.adopted).filter(|adopted| !adopted.is_empty()) else {
             return extents;

@@ -132,7 +132,7 @@ impl Writer {
     /// There is none while another job or its result exists, or until the last checkpoint counts (S13). Jobs see only
     /// what that checkpoint holds.
     pub fn upkeep(&mut self, counted: Position, may_write_home: bool) -> Option<Job> {
-        let chore = Chore::due(&self.view.0.checkpoint, &self.log.settings, may_write_home, self.last_chore)?;
+        let chore = Chore::next_due(&self.view.0.checkpoint, &self.log.settings, may_write_home, self.last_chore)?;
         self.start(chore, counted, self.log.settings)
     }
 

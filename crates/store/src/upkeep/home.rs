@@ -141,7 +141,7 @@ pub(super) async fn fingerprint<I: Io>(output: &Output<'_, I>, view: &View, home
         if extents.iter().any(|extent| extent.content == Content::Unreadable) {
             return Err(scan.failure());
         }
-        let mut adopted = VecDeque::from(view.present(extents));
+        let mut adopted = VecDeque::from(view.mark_adopted(extents));
         adopted.retain(|extent| extent.content == Content::Adopted);
         while !adopted.is_empty() {
             let read = blocks::read(files, Some(&home.volume), &blocks::take_group(&mut adopted, at_once)).await;

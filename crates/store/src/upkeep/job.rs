@@ -50,8 +50,13 @@ fn oldest_to_merge(checkpoint: &Checkpoint) -> Option<usize> {
 }
 
 impl Chore {
+    /// For finding the closed disks that are worth opening (D6).
+    pub fn due_at(view: &View, settings: Settings, may_write_home: bool) -> Option<Chore> {
+        Chore::next_due(&view.0.checkpoint, &settings, may_write_home, Chore::Fingerprint)
+    }
+
     /// They take turns, so that one which keeps failing holds up no other.
-    pub(crate) fn due(
+    pub(crate) fn next_due(
         checkpoint: &Checkpoint,
         settings: &Settings,
         may_write_home: bool,

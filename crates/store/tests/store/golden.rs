@@ -7,7 +7,7 @@ use blockpool_store::*;
 use futures::executor::block_on;
 use std::path::PathBuf;
 
-/// Small on the wire, so that the folders are small in the repository.
+/// Its blocks compress well, so that the folders are small in the repository.
 fn write(disk: &mut Disk, addresses: impl IntoIterator<Item = u64>, zeros: std::ops::Range<u64>) -> Cut {
     let round = disk.history.len() as u8;
     disk.cut(|cut, blocks, _| {
@@ -76,7 +76,7 @@ fn stored(name: &str, disk: &Disk) -> MemoryArray {
     array
 }
 
-/// The folder's files and arrays in memory, for the tests that mutate them.
+/// For the tests that mutate them.
 pub fn specimens() -> Vec<Disk> {
     disks().map(|(_, _, disk)| disk).into()
 }

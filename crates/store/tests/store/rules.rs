@@ -257,6 +257,15 @@ pub fn a_home_volume_that_has_gone_back_stops_write_back_and_deleting() {
 }
 
 #[test]
+fn a_check_finds_strange_data_where_a_plain_disk_is_unwritten() {
+    let disk = Disk::new(plain(64), Settings::tiny());
+    assert!(block_on(check(&disk.array, &disk.open())).unwrap().is_clean());
+    disk.array.apply_home(&volume(&disk), HomeOp::Write(63, vec![block(1)]));
+    let report = block_on(check(&disk.array, &disk.open())).unwrap();
+    assert_eq!((report.unreadable_blocks, report.damaged_files), (0, ["home".into()].into()));
+}
+
+#[test]
 pub fn only_what_counts_is_written_back_and_it_is_flushed_before_the_map_points_there() {
     let mut disk = Disk::new(plain(64), Settings::tiny());
     disk.write(0..20);
@@ -313,6 +322,7 @@ fn a_full_array_gets_no_more_files_from_retries_and_dead_segments_still_go() {
 fn a_job_that_keeps_failing_doesnt_keep_the_others_from_running() {
     let mut disk = small();
     (0..9).for_each(|_| _ = disk.write(0..40));
+    assert_eq!(Chore::due_at(&disk.open(), disk.settings, true), Some(Chore::Clean));
     let chores = [(); 4].map(|()| disk.writer.upkeep(disk.position(), true).unwrap().chore());
     assert_eq!(chores, [Chore::Clean, Chore::Merge, Chore::Clean, Chore::Merge]);
 }
