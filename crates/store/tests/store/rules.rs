@@ -427,7 +427,8 @@ fn a_trim_of_a_huge_disk_is_one_entry() {
     assert_eq!(pieces, expected.map(|(range, piece)| (range, Ok(piece))));
 }
 
-/// Commands run them on tokio's threads.
+/// Commands run them on tokio's threads. Compact blocks can't be shared between threads.
+#[cfg(not(compact_blocks))]
 #[test]
 fn procedures_can_be_sent_to_another_thread() {
     let Disk { array, mut writer, epoch, base, settings, .. } = small();
