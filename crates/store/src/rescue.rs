@@ -37,9 +37,9 @@ pub async fn rescue(
     let file = numbers.take(Kind::Log)?;
 
     let output = Output::new(files, &numbers, settings);
-    let (mut segments, mut layer) = (SegmentBuilder::new(&output), LayerBuilder::new(&output, None));
+    let (mut segments, mut layer) = (SegmentBuilder::new(&output, 0), LayerBuilder::new(&output, None));
     for entries in log.to_vec().chunks(settings.job_blocks as usize) {
-        layer.extend(segments.put(entries, 0).await?).await?;
+        layer.extend(segments.put(entries).await?).await?;
     }
     let (segments, layer) = futures::join!(segments.finish(), layer.finish());
     let body = Body::Rescue(Rescued { layer: layer?.map(Arc::new), segments: segments? });

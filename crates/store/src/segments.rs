@@ -11,42 +11,42 @@ use blockpool_block::{Block, BlockRange};
 
 pub(crate) struct SegmentBuilder<'a, I> {
     output: &'a Output<'a, I>,
-    /// With the age of its newest block.
-    open: Option<(NewFile<'a, I>, u64)>,
+    born: u64,
+    open: Option<NewFile<'a, I>>,
     finished: Vec<Segment>,
 }
 
 impl<'a, I: Io> SegmentBuilder<'a, I> {
-    pub fn new(output: &'a Output<'a, I>) -> Self {
-        SegmentBuilder { output, open: None, finished: Vec::new() }
+    pub fn new(output: &'a Output<'a, I>, born: u64) -> Self {
+        SegmentBuilder { output, born, open: None, finished: Vec::new() }
     }
 
     /// Stores blocks and zeros, which are in order, and gives their extents.
-    pub async fn put(&mut self, entries: &[(BlockRange, Block)], born: u64) -> Result<Vec<Extent>> {
+    pub async fn put(&mut self, entries: &[(BlockRange, Block)]) -> Result<Vec<Extent>> {
         let Output { files, settings, .. } = self.output;
         let (contents, data) = Contents::pack(files.io, entries, settings.codec).await;
-        let (mut file, born) = match self.open.take() {
-            Some((file, earlier)) => (file, born.max(earlier)),
-            None => (self.output.create(Kind::Data).await?, born),
+        let mut file = match self.open.take() {
+            Some(file) => file,
+            None => self.output.create(Kind::Data).await?,
         };
         let extents = contents.extents(file.id(), file.length()).expect("a segment is ended before it is too long");
         file.append(data).await?;
         if file.length() >= settings.segment_bytes.into() {
-            self.end(file, born).await?;
+            self.end(file).await?;
         } else {
-            self.open = Some((file, born));
+            self.open = Some(file);
         }
         Ok(extents)
     }
 
-    async fn end(&mut self, file: NewFile<'a, I>, born: u64) -> Result<()> {
-        self.finished.push(Segment { file: file.id(), bytes: file.finish().await?, born });
+    async fn end(&mut self, file: NewFile<'a, I>) -> Result<()> {
+        self.finished.push(Segment { file: file.id(), bytes: file.finish().await?, born: self.born });
         Ok(())
     }
 
     pub async fn finish(mut self) -> Result<Vec<Segment>> {
-        if let Some((file, born)) = self.open.take() {
-            self.end(file, born).await?;
+        if let Some(file) = self.open.take() {
+            self.end(file).await?;
         }
         Ok(self.finished)
     }

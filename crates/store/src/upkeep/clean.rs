@@ -1,7 +1,7 @@
 //! The cleaner, which keeps a disk within 1.5 times its live data and the slack (D6).
 //!
-//! A round reads the map once to learn what is live in each segment, and once more to copy its victims' live blocks.
-//! Victims are chosen by cost and benefit, as in Rosenblum and Ousterhout's
+//! A round reads the map once to learn what is live in each segment, and once more to copy its victims' live blocks,
+//! in the order of their addresses. Victims are chosen by cost and benefit, as in Rosenblum and Ousterhout's
 //! log-structured file system: an old segment is worth cleaning while fuller, since what is left in it will stay.
 
 use super::edit::{Edit, Finding, closed_segments};
@@ -20,9 +20,6 @@ use blockpool_block::{BlockAddr, Set};
 
 /// A segment counts as at least this fraction of a full one, so that small files are cleaned before they are many.
 const SMALLEST_SEGMENT: u64 = 64;
-
-/// So many groups of live blocks are sorted by age together. Their extents take 22 MiB.
-const GROUPS_SORTED: usize = 16;
 
 fn charge(segment: &Segment, settings: &Settings) -> u64 {
     segment.bytes.max(u64::from(settings.segment_bytes) / SMALLEST_SEGMENT)
@@ -94,55 +91,32 @@ async fn live_bytes<I: Io>(output: &Output<'_, I>, map: &Map) -> Result<blockpoo
 
 /// Copies the victims' live blocks. A victim with one that fails is kept (D1).
 async fn evacuate<I: Io>(output: &Output<'_, I>, view: &View, map: &Map, victims: &[&Segment]) -> Result<Edit> {
-    if victims.is_empty() {
-        return Ok(Edit::on_top(view, None));
-    }
-    let ages: blockpool_block::Map<FileId, u64> = victims.iter().map(|victim| (victim.file, victim.born)).collect();
-    let victim_of = |extent: &Extent| extent.content.slot().and_then(|slot| Some((*ages.get(&slot.file)?, slot.file)));
-    let (mut dropped, at_once) = (ages.keys().copied().collect::<Set<FileId>>(), output.settings.job_blocks as usize);
-    let (mut segments, mut layer) = (SegmentBuilder::new(output), LayerBuilder::new(output, None));
-    let (mut scan, mut has_more) = (map.scan(0..BlockAddr::MAX), true);
-    while has_more {
-        let mut moving = Vec::new();
-        while has_more && moving.len() < GROUPS_SORTED * at_once {
+    let Some(born) = victims.iter().map(|victim| victim.born).max() else { return Ok(Edit::on_top(view, None)) };
+    let victims: Set<FileId> = victims.iter().map(|victim| victim.file).collect();
+    let (mut dropped, at_once) = (victims.clone(), output.settings.job_blocks as usize);
+    let (mut segments, mut layer) = (SegmentBuilder::new(output, born), LayerBuilder::new(output, None));
+    let (mut scan, mut moving, mut has_more) = (map.scan(0..BlockAddr::MAX), Vec::<Extent>::new(), true);
+    while has_more || !moving.is_empty() {
+        if has_more && moving.len() < at_once {
             let extents = scan.next_written(output.files).await?;
             has_more = extents.is_some();
-            moving.extend(extents.into_iter().flatten().filter(|extent| victim_of(extent).is_some()));
+            let is_moving = |extent: &Extent| extent.content.slot().is_some_and(|slot| victims.contains(&slot.file));
+            moving.extend(extents.into_iter().flatten().filter(is_moving));
+            continue;
         }
-        // Blocks of one age are read together, and will die together.
-        let mut by_age: Vec<&mut Extent> = moving.iter_mut().collect();
-        by_age.sort_by_cached_key(|extent| victim_of(extent));
-        for group in by_age.chunks_mut(at_once) {
-            let (born, _) = victim_of(group[group.len() - 1]).expect("these are in victims");
-            group.sort_unstable_by_key(|extent| extent.range.start);
-            copy(output, &mut segments, group, born).await?;
+        let group: Vec<Extent> = moving.drain(..at_once.min(moving.len())).collect();
+        let mut copies = Vec::with_capacity(group.len());
+        for (extent, (_, block)) in group.iter().zip(blocks::read(output.files, None, &group).await) {
+            match (block, extent.content.slot()) {
+                (Ok(block), _) => copies.push((extent.range.clone(), block)),
+                (Err(_), Some(slot)) if !planted!(DamagedSegmentDropped) => _ = dropped.remove(&slot.file),
+                (Err(_), _) => {}
+            }
         }
-        for (_, file) in moving.iter().filter_map(victim_of).filter(|_| !planted!(DamagedSegmentDropped)) {
-            dropped.remove(&file);
+        if !copies.is_empty() {
+            layer.extend(segments.put(&copies).await?).await?;
         }
-        layer.extend(moving).await?;
     }
     let (added, layer) = futures::join!(segments.finish(), layer.finish());
     Ok(Edit { dropped, added: added?, ..Edit::on_top(view, layer?) })
-}
-
-/// Gives each extent its new place, unless its block fails.
-async fn copy<I: Io>(
-    output: &Output<'_, I>,
-    segments: &mut SegmentBuilder<'_, I>,
-    group: &mut [&mut Extent],
-    born: u64,
-) -> Result<()> {
-    let old: Vec<Extent> = group.iter().map(|extent| Extent::clone(extent)).collect();
-    let (mut copies, mut copied) = (Vec::new(), Vec::new());
-    for (extent, (_, block)) in group.iter_mut().zip(blocks::read(output.files, None, &old).await) {
-        if let Ok(block) = block {
-            copies.push((extent.range.clone(), block));
-            copied.push(extent);
-        }
-    }
-    if !copies.is_empty() {
-        copied.into_iter().zip(segments.put(&copies, born).await?).for_each(|(extent, new)| **extent = new);
-    }
-    Ok(())
 }
