@@ -6,7 +6,7 @@ use crate::codec::Codec;
 pub struct Settings {
     /// For new blocks. Each block names its own, so this may change at any time.
     pub codec: Codec,
-    /// The longest write, which must not exceed the mount's `wsize` (D2). It is rounded down to whole blocks.
+    /// The longest write that is asked for. It is rounded down to whole blocks.
     pub write_bytes: u32,
     /// A segment takes no more once it is this long.
     pub segment_bytes: u32,
@@ -31,7 +31,7 @@ impl Default for Settings {
             write_bytes: 1 << 20,
             segment_bytes: 64 << 20,
             page_bytes: u16::MAX,
-            checkpoint_batches: 16,
+            checkpoint_batches: 32,
             checkpoint_entries: 32 << 10,
             merge_entries: 128 << 10,
             slack_bytes: 1 << 30,

@@ -2,11 +2,11 @@
 
 use crate::batch::Batch;
 use crate::blocks;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Logged};
 use crate::description::{Description, Snapshot};
 use crate::error::{Error, Result};
 use crate::extent::{Content, Extent, overlap};
-use crate::file::FileId;
+use crate::file::{File, FileId};
 use crate::files::{Files, side_by_side};
 use crate::header::{Body, Rescued};
 use crate::io::{Io, Purpose};
@@ -30,8 +30,8 @@ pub(crate) struct State {
     /// The last checkpoint's position, and all since.
     pub trail: Vec<Position>,
     pub checkpoint: Arc<Checkpoint>,
-    /// What the batches since have written, in the order of `trail`.
-    pub tail: Vec<Arc<[Extent]>>,
+    /// The batches since. What they have written is in `map`.
+    pub tail: Vec<Logged>,
     /// These come last, since no batch follows a rescue without a checkpoint between them.
     pub rescues: Vec<Rescued>,
     pub map: Map,
@@ -53,8 +53,8 @@ impl State {
         match batch.header.body {
             _ if batch.header.trail.last() != self.trail.last() => return None,
             Body::Batch(_) if self.rescues.is_empty() => {
-                self.map.sources.push(Source::Batch(batch.extents.clone()));
-                self.tail.push(batch.extents);
+                self.tail.push(Logged::new(batch.position, &batch.extents));
+                self.map.push_batch(batch.extents);
             }
             Body::Rescue(rescued) => {
                 self.map.sources.extend(rescued.layer.clone().map(Source::Layer));
@@ -126,7 +126,7 @@ impl View {
     pub fn is_written_back(&self) -> bool {
         let is_at_home = |source: &Source| match source {
             Source::Layer(layer) => layer.is_at_home,
-            Source::Batch(extents) => extents.is_empty(),
+            Source::Batches(extents) => extents.is_empty(),
         };
         self.home().is_some() && self.0.map.sources.iter().all(is_at_home)
     }
@@ -153,6 +153,10 @@ impl View {
         for extent in extents.iter_mut().filter(|extent| extent.content == Content::ZEROS_AT_HOME) {
             extent.content = Content::Zeros;
         }
+        self.mark_adopted(extents)
+    }
+
+    pub(crate) fn mark_adopted(&self, extents: Vec<Extent>) -> Vec<Extent> {
         let home = self.description().home.as_ref();
         let Some(adopted) = home.map(|home| &home.adopted).filter(|adopted| !adopted.is_empty()) else {
             return extents;
@@ -185,11 +189,13 @@ impl View {
     }
 
     /// The files that it needs, apart from its snapshots'.
-    pub(crate) fn own_files(&self) -> impl Iterator<Item = FileId> {
+    pub(crate) fn own_files(&self) -> impl Iterator<Item = File> {
         let State { trail, checkpoint, rescues, .. } = &*self.0;
         let rescued_maps = rescues.iter().flat_map(|it| &it.layer).flat_map(|layer| layer.file.map_copies());
         let rescued_segments = rescues.iter().flat_map(|it| &it.segments).map(|segment| segment.file);
-        trail.iter().copied().map(FileId::of).chain(checkpoint.files()).chain(rescued_maps).chain(rescued_segments)
+        let numbered = trail.iter().copied().map(FileId::of).chain(checkpoint.files());
+        let numbered = numbered.chain(rescued_maps).chain(rescued_segments).map(File::Numbered);
+        numbered.chain(trail.iter().copied().map(File::Header))
     }
 
     pub(crate) async fn open_snapshot(&self, files: Files<'_, impl Io>, snapshot: &Snapshot) -> Result<View> {
@@ -197,7 +203,7 @@ impl View {
     }
 
     /// The files that its snapshots need (S12).
-    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<FileId>> {
+    pub(crate) async fn snapshots_files(&self, files: Files<'_, impl Io>) -> Result<Set<File>> {
         let mut needed = Set::default();
         for snapshot in &self.description().snapshots {
             needed.extend(self.open_snapshot(files, snapshot).await?.own_files());

@@ -12,7 +12,7 @@ use crate::map::{Map, Source};
 use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
-use crate::upkeep::{Job, Prepared, Ticket, merge};
+use crate::upkeep::{Chore, Job, Prepared, Ticket, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, Payload};
 use std::sync::{Arc, Weak};
@@ -38,11 +38,12 @@ pub struct Writer {
     view: View,
     log: Log,
     job: Weak<Ticket>,
+    last_chore: Chore,
 }
 
 impl Writer {
     pub fn new(base: View, epoch: Epoch, settings: Settings) -> Writer {
-        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new() }
+        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new(), last_chore: Chore::Fingerprint }
     }
 
     pub fn view(&self) -> &View {
@@ -68,7 +69,7 @@ impl Writer {
     fn is_checkpoint_due(&self) -> bool {
         let (State { tail, rescues, .. }, settings) = (&*self.view.0, &self.log.settings);
         let is_long = tail.len() >= MAX_TAIL_BATCHES.min(settings.checkpoint_batches.into())
-            || tail.iter().map(|batch| batch.len()).sum::<usize>() >= settings.checkpoint_entries as usize;
+            || tail.iter().map(|batch| batch.entries).sum::<usize>() >= settings.checkpoint_entries as usize;
         (is_long && !planted!(TailUnbounded)) || !rescues.is_empty()
     }
 
@@ -131,11 +132,22 @@ impl Writer {
     /// There is none while another job or its result exists, or until the last checkpoint counts (S13). Jobs see only
     /// what that checkpoint holds.
     pub fn upkeep(&mut self, counted: Position, may_write_home: bool) -> Option<Job> {
+        let chore = Chore::next_due(&self.view.0.checkpoint, &self.log.settings, may_write_home, self.last_chore)?;
+        self.start(chore, counted, self.log.settings)
+    }
+
+    /// Like `upkeep`, for an array that is nearly full: a round of cleaning that leaves the disk no slack. With room
+    /// for one checkpoint, it still drops the segments that are dead.
+    pub fn make_room(&mut self, counted: Position) -> Option<Job> {
+        self.start(Chore::Clean, counted, Settings { slack_bytes: 0, ..self.log.settings })
+    }
+
+    fn start(&mut self, chore: Chore, counted: Position, settings: Settings) -> Option<Job> {
         if self.job.strong_count() > 0 || (counted < self.view.checkpoint() && !planted!(WritesBackUncounted)) {
             return None;
         }
-        let job = Job::due(&self.view, &self.log.numbers, self.log.settings, may_write_home)?;
-        self.job = Arc::downgrade(job.ticket());
+        let job = Job::new(chore, &self.view, &self.log.numbers, settings);
+        (self.job, self.last_chore) = (Arc::downgrade(job.ticket()), chore);
         Some(job)
     }
 
@@ -168,19 +180,17 @@ impl Writer {
 
     /// Adds all that has been written since the last checkpoint. Layers above the `frozen` ones may be merged with it.
     async fn with_tail(&self, io: &impl Io, mut checkpoint: Checkpoint, frozen: usize) -> Result<Checkpoint> {
-        let State { trail, tail, rescues, map, .. } = &*self.view.0;
-        for (position, extents) in trail[1..].iter().zip(tail) {
-            checkpoint.add_batch(*position, extents);
-        }
+        let State { tail, rescues, map, .. } = &*self.view.0;
+        tail.iter().for_each(|batch| checkpoint.add_batch(*batch));
 
         let mut entries: Vec<u64> = checkpoint.layers.iter().skip(frozen).map(|layer| layer.entries).collect();
-        entries.push(tail.iter().map(|batch| batch.len() as u64).sum());
+        entries.push(map.batches().map(|batch| batch.len() as u64).sum());
         let merging = merge_from(&entries, self.log.settings.merge_entries.into());
         let mut kept = merging.map_or(checkpoint.layers.len(), |from| frozen + from);
         let layer = loop {
             let output = Output::new(self.view.files(io, Purpose::Logging), &self.log.numbers, self.log.settings);
             let mut merged = Map::of_layers(&checkpoint.layers[kept..], &map.cache);
-            merged.sources.extend(tail.iter().cloned().map(Source::Batch));
+            merged.sources.extend(map.batches().cloned().map(Source::Batches));
             match output.discard_on_error(merge(&output, &merged, Some(&map.cache)).await).await {
                 // A layer that can't be read stays as it is, and must not keep the disk from logging.
                 Err(Error::Damaged(_) | Error::Array(_)) if kept < checkpoint.layers.len() => kept += 1,
