@@ -32,3 +32,20 @@ No test was deleted. These had their trigger or their assertion changed:
 | `nbd_features::every_host_lists_…` | Unchanged | The listed disk is read-only, and an attachment has the features |
 | `virtual_machines::a_vm_on_…` (two) | A VM outlives its migrations | Ported: `--incoming`, and `handover` once the source has ended |
 | `formats::an_overlay_that_is_kept_elsewhere_…` | Unchanged | The refusal has other words |
+
+## Occasional failures
+
+**A host that has only just been started.** `in_and_out::an_evacuated_host_…` failed in one whole run of the suite at a load of 120, with no socket to connect to.
+It read through a daemon right after `Lab::start`, which doesn't wait. It now waits until the host serves, and so do the two other tests that did the same.
+
+**`floods::abusive_nbd_clients_…`** had 6 MiB of slack under its limit of 112, and has not failed. Its peak was 103 or 104 MiB in four runs before attachments, and 101 to 103 in twelve after, at loads of up to 80.
+
+| Part of the peak | MiB |
+|---|--:|
+| The cache, which the test fills | 64 |
+| The rest of the heap, with 1,024 connections | 15 to 17 |
+| The background thread's arena | 2.5, and 6 before attachments |
+| The debug program's own pages | 17 |
+
+The guess was that handshakes pile up behind a starved driver. It was wrong: with the driver or the background thread at idle priority the peak was the same.
+The part that nothing in the daemon bounds is the program's pages, which depend on the page cache. All of them are 23 MiB, which would make 109. The test is unchanged.

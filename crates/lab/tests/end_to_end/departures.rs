@@ -57,6 +57,7 @@ fn a_host_with_the_only_copy_of_a_log_serves_its_guests_until_it_can_leave() {
     cluster.start(Node::Host(0)).unwrap();
     std::fs::rename(&away, &volume).unwrap();
     assert!(cluster.wait_for_exit(Node::Host(peer)).unwrap().unwrap().success());
+    cluster.wait_until_serving(Node::Host(0)).unwrap();
     assert_same("the disk that waited", &cluster.connect(0, "vm").read(0, content.len()), &content);
     assert_same("the calm disk", &cluster.connect(0, "calm").read(0, 4096), &random_bytes(round, 4096));
 }

@@ -266,6 +266,7 @@ fn an_evacuated_host_takes_nothing_with_it() {
     // The cluster can lose N more hosts at once.
     cluster.kill(Node::Host(0)).unwrap();
     cluster.start(node).unwrap();
+    cluster.wait_until_serving(node).unwrap();
     cluster.assert_holds(index, "own", &content);
     cluster.assert_holds(index, "mirrored", &mirrored);
 }
