@@ -60,6 +60,8 @@ def too_few_peers(rig):
         for host in few:
             cuts.enter_context(lab.cut(host, [other for other in lab.hosts if other not in few]))
         since = now()
+        # No disk can be attached there now, and the guests that are there already wait for earlier writes.
+        rig.reconnect_guests(few)
         time.sleep(5)
         rig.record.add("too-few", hosts=few, since=since, until=now())
 

@@ -37,7 +37,7 @@ class Guest(threading.Thread):
         self._lab, self._absent_hosts = lab, absent_hosts
         self._record, self._random = record, random.Random(f"{seed} {disk}")
         self._export = None  # by which it may write on that host
-        self._connection = None
+        self._connection, self._reconnects = None, False
         self._former = None  # the host that the guest last left in good order, and its connection there
         self._abandoned = collections.deque()  # left open, so that their writes can still land as ghosts
         self._may_run, self._powered_off, self._busy = threading.Event(), False, threading.Lock()
@@ -63,6 +63,10 @@ class Guest(threading.Thread):
         """Gives the round up. `shut_down` waits for that."""
         self._may_run.clear()
         self._powered_off = True
+
+    def reconnect(self):
+        """Gives up on the requests that are open, and sends them again through the same host."""
+        self._reconnects = True
 
     def run(self):
         while self._may_run.wait():
@@ -97,7 +101,9 @@ class Guest(threading.Thread):
             if self._connection:
                 self._abandon(self._connection)
             self._connection = None
-            if self.host in self._absent_hosts or self.move_chance and self._random.random() < 0.7:
+            if self._reconnects:
+                self._reconnects = False
+            elif self.host in self._absent_hosts or self.move_chance and self._random.random() < 0.7:
                 self.host = self._export = None
             elif isinstance(failure, ExportRefused):
                 self._export = None
@@ -112,7 +118,7 @@ class Guest(threading.Thread):
         return Connection(self._lab.hosts[self.host], self._export, min(patience, 3))
 
     def _must_leave(self, host):
-        return self._powered_off or host == self.host and host in self._absent_hosts
+        return self._powered_off or self._reconnects or host == self.host and host in self._absent_hosts
 
     def _look_back(self):
         """Reads through the former host. Once it has a new attachment it also writes there, which nobody may ever see."""

@@ -126,6 +126,11 @@ class Rig:
         for guest in self._guests:
             guest.move_chance = chance
 
+    def reconnect_guests(self, hosts):
+        for guest in self._guests:
+            if guest.host in hosts:
+                guest.reconnect()
+
     def settle(self):
         """Waits until every guest has written again and every disk has all its copies. Only then may more hosts crash."""
         for host in self.lab.hosts:
