@@ -76,6 +76,7 @@ On 32 cores that others kept busy (a load of 50 to 140), with programs built for
 | A call that it ignores, 95 calls | 7 ms | 19 ms |
 
 The mock, which handed over at once, gave 140 to 280 ms. So most of the wait is libvirt ending the source's QEMU. The earlier hook `stopped` has no reason, and can't be used.
+With the planted bug `IncomingMayWrite`, the guest reported wrong bytes in the scene of the lost reply, so the check can fail.
 Post-copy, peer-to-peer, `--suspend`, a paused VM, and ten migrations with no pause between them each worked in one trial, and are not in the check.
 
 ## Running libvirt on Debian 12
