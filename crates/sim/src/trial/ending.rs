@@ -178,7 +178,7 @@ impl Trial {
         self.cluster.traps.clear();
     }
 
-    fn read_everything(&mut self, disk: usize) {
+    pub(super) fn read_everything(&mut self, disk: usize) {
         self.guests[disk].errands.extend(self.disks[disk].extents.iter().cloned().map(Errand::Read));
     }
 

@@ -141,8 +141,12 @@ impl Trial {
         }
         let Some(command) = self.commands.remove(&tag) else { return };
         let (disk, resets) = (command.disk, command.resets);
+        let removes_writer = match command.change {
+            Detach(token) => command.read.record.attachments.standing(token) == Standing::Current,
+            change => !matches!(change, AttachIncoming { .. }),
+        };
         if let Ok(record) = result.as_ref().map(|record| &**record)
-            && matches!(command.change, Attach(_) | HandoverFrom(_) | HandoverTo(_))
+            && removes_writer
         {
             self.note_revoked_ghosts(disk, record);
         }
@@ -198,6 +202,9 @@ impl Trial {
             self.open_sockets(disk, grant);
         }
         self.rouse(disk);
+        if self.plan.reads_all_at_boot {
+            self.read_everything(disk);
+        }
         self.run_errands(disk);
     }
 
@@ -227,13 +234,16 @@ impl Trial {
         }
     }
 
-    /// The manager takes the VM for dead, and it isn't.
+    /// The manager takes the VM for dead, and it isn't. Its hook may run as well.
     pub(super) fn lose_sight_of_vm(&mut self, disk: usize) {
         let Some(grant) = self.guests[disk].grant.take() else { return };
         for socket in std::mem::take(&mut self.guests[disk].sockets) {
             let errands = self.open.values_mut().filter(|open| open.socket == socket).filter_map(|it| it.errand.take());
             self.guests[disk].errands.extend(errands);
             self.add_ghost(disk, Ghost { grant: grant.clone(), socket, fate: Fate::Running(self.guests[disk].life) });
+        }
+        if self.has_mishap() {
+            self.detach(disk, grant.attachment.token);
         }
     }
 

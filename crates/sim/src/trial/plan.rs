@@ -59,6 +59,8 @@ pub struct Plan {
     pub old_handshake_percent: u64,
     /// How often each of the manager's steps goes wrong.
     pub mishap_percent: u64,
+    /// A VM reads all its blocks as soon as its attach has returned, so that a write which lands later shows.
+    pub reads_all_at_boot: bool,
     /// A deleted disk's volume is replaced at once. Otherwise it stays, so that a late write to it can be seen.
     pub reuses_names: bool,
     /// How often `disk delete` stands still between two of its steps.
@@ -144,6 +146,7 @@ impl Plan {
             drain_percent: dice.pick(&[0, 0, 20, 70]),
             old_handshake_percent: dice.pick(&[0, 5, 5, 40]),
             mishap_percent: dice.pick(&[0, 10, 30]),
+            reads_all_at_boot: false,
             reuses_names: false,
             slow_command_percent: 15,
             visit_percent: 0,
