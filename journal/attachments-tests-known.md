@@ -17,7 +17,7 @@ No script was deleted, and no limit was changed.
 | `relayed-vm-outlives-reopen` | The VM reconnects by `vm@guest`, the constant name that libvirt uses |
 | `unknown-program-is-closed`, `many-connections-wait-minutes`, `first-write-after-a-close-waits`, `unknown-vm-waits-for-etcd` | One `--multi-conn` attachment. The last also has a destination that writes and is rolled back |
 | `tcp-reader-closes-destination` | Incoming, and a handover |
-| `cut-off-host-refuses-new-vm`, `paused-host-keeps-old-record` | The attach is repeated until the host, or etcd, is back. The VM starts only then, so it no longer meets a host with an old record |
+| `cut-off-host-refuses-new-vm`, `paused-host-keeps-old-record` | The start is refused until the host, or etcd, is back, and the manager repeats its attach. The VM starts only then, so it no longer meets a host with an old record |
 | `moved-write-before-a-close-is-lost`, `first-write-of-a-reader-waits` | An attach |
 
 The first five could pass because the late write never reaches its host. To rule that out, the first four were run with a handover after the source's write, and the fifth with one `--multi-conn` token for both VMs.
@@ -31,7 +31,7 @@ Each then reported the overwritten bytes.
 |---|---|---|
 | `reconnecting-relay-overwrites`, `silent-source-is-overwritten` | P16 | Ported. They waited until the destination's write had caused a swap in etcd. It causes none now, so only the 2 s that followed are left |
 | `handshake-amid-takeover` | P16 | Ported. A write can't begin a takeover any more. The earlier destination's host crashes while its write waits, and it is detached. Stricter: the source must go on |
-| `drain-passes-departed-client` | P36 | Ported, with a detach before the drain. **Without one the drain succeeds and leaves the disk dirty,** since a drain no longer waits for clients that have gone. "No VM" now means detached |
+| `drain-passes-departed-client` | P36 | Ported, with a detach before the drain. **Without one the drain succeeds and leaves the disk dirty,** since a drain no longer waits for clients that have gone. That had been fixed, and is open again as `drain-passes-attached-client` |
 | `drain-awaits-departed-clients` | P36 | Ported. The drain follows a detach, and need not say that it waits. The disk must still be clean, and never change afterwards. A detach may drop unanswered writes, so two more disks, which are detached late, must have the writes before their goodbyes |
 | `tcp-client-outlives-its-disk`, `unseen-client-outlives-its-disk` | R28, R33 | Ported. Three of the four checks were that `disk adopt` asks for `--reuse-name`. All six are now that the old VM's write fails |
 | `plain-name-outlives-reopen`, `running-vm-gets-adopted-file` | R28, R33 | Ported, with `vm@guest`. They wait for the answer to the guest's write, and not for a line in the log. In the second the operator detaches first, and QEMU gives up after 20 s |

@@ -239,6 +239,7 @@ scripts! {
     handed_bookmark_outgrows_memory, [Fuse], Fixed;
     drained_disk_stays_dirty, [], Fixed;
     drain_passes_departed_client, [], Fixed;
+    drain_passes_attached_client, [], Open("left the disk dirty");
     drain_awaits_departed_clients, [], Fixed;
     drain_blames_answering_host, [], Fixed;
     last_host_never_logs, [], Fixed;
