@@ -6,7 +6,7 @@ about what the guest sees, and no fault test's limits, timing, workload or seed 
 The ports hold, except as listed below. No script was deleted. Of 1,214 test functions, 26 unit tests were deleted or replaced and 10 other tests were renamed, and a table accounts for each.
 The review built nothing and ran no suite, only the scripts that are named here. It didn't read the new tests of libvirt, and only skimmed those of attachments.
 
-The authors' tables: [end to end](attachments-tests-e2e.md), [known issues](attachments-tests-known.md), [the outside check](attachments-tests-libvirt.md),
+The authors' tables: [end to end](attachments-tests-e2e.md), [known issues](attachments-tests-known.md), [the outside check](attachments-tests-libvirt.md), [torture and the audit](attachments-tests-lab.md),
 [the daemon, the guide and interrupted commands](attachment-commands.md#tests-that-changed), [corners and the simulator](attachments.md#tests).
 
 ## Findings
@@ -46,7 +46,8 @@ These go beyond the manager's commands.
 | Torture | Saved logs don't count as deleted volumes that were left behind | As strict. Volumes are known by their sizes, and none has such a name |
 | Torture | A destination's write of the bytes that are there already may be answered without peers | A5 says so. A unit test bounds the exception |
 | Torture | A disk that waits gets an attach through the surviving host, and no longer a write. A failed start is repeated after 100 ms, not 4 | Ported. The old VM's host still gets the write |
-| The audit | `too_few_peers` makes the guests on those hosts reconnect. The reader of chains reads ahead | Sound. Without the first, no write would be sent in that window |
+| Torture | A guest's stay and patience begin when its attach has returned, and a destination writes only once the handover has begun | Fewer moves on a slow machine, and torture can't notice `IncomingMayWrite`. The simulator and the outside check plant it |
+| The audit | `too_few_peers` makes the guests on those hosts reconnect. The reader of chains reads ahead | Sound. Without the first, that window had no write to judge |
 | The simulator | `undoes_reopen`: between a reopen's swap and its first writer, a saved log need not give the latest state | Accepted. It must still give a state that the disk had, and none from before a drain or a logged mark. The condition looks at the record, and not at whether anyone has read |
 | The simulator | `check_not_deleted` allows the answer to a write that was sent before the delete | Weaker for such late answers, but stricter for silent hosts, whose writes it used to allow |
 | The simulator | `MovingGaps`: faults every 200 ms (was 150), bursts every 100 ms (was 200), drains at 70% (was 30). `Sleeper`'s guest and `glimpse`'s cut last as long as the longest fault | Changes of workload. They were made so that planted bugs are still found, and not so that a failing seed passes |
