@@ -80,7 +80,8 @@ impl Description {
         }
     }
 
-    pub(crate) fn check_change(&self, change: &Change) -> Result<()> {
+    /// Refuses what [`Writer::change`](crate::Writer::change) would refuse.
+    pub fn check_change(&self, change: &Change) -> Result<()> {
         match change {
             Change::Grow { size_bytes } if *size_bytes < self.size_bytes => {
                 Error::refused(format!("the disk has {} bytes, and can't shrink", self.size_bytes))

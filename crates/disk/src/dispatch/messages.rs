@@ -1,0 +1,126 @@
+//! Hands the messages that concern one disk to its parts.
+
+use super::table::Table;
+use crate::interface::head::Head;
+use crate::interface::message::{Answer, Append, Held, Holding, LogId, MESSAGE_BLOCKS, Message, Query, Question};
+use crate::procedures::{commands, inherit, queries};
+use crate::runtime::signal::race;
+use crate::state::disk::{Aim, Disk};
+use crate::state::mirror::Mirror;
+use blockpool_block::Incarnation;
+use blockpool_store::Position;
+use std::time::Duration;
+
+/// Each may hold 1 MiB. Those beyond it are asked again.
+const MOST_QUERIES: usize = 256;
+/// An asker repeats its question several times a second.
+const ASKER_SILENCE: Duration = Duration::from_secs(2);
+
+pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append) {
+    let Append { log, sequence, opening, spent, writes } = append;
+    if opening.is_none() && table.get(log.disk).is_none() {
+        return;
+    }
+    let disk = table.get_or_add(log.disk);
+    let state = &mut *disk.state();
+    let is_over = state.sealed.contains_key(&log.epoch) || state.head().is_some_and(|head| head.supersedes(log.epoch));
+    if let Some(opening) =
+        opening.filter(|_| !is_over && !disk.is_leaving() && state.epochs().all(|it| it != log.epoch))
+    {
+        state.mirrors.insert(log.epoch, Mirror::open(&disk, log, from, opening));
+        disk.notify();
+    }
+    let holding = match state.mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
+        Some(mirror) => mirror.append(&disk, sequence, writes),
+        None if is_over || disk.is_leaving() => Holding::Refused,
+        // It has overtaken the first.
+        None => return,
+    };
+    let credit = disk.accounts.borrow_mut().credit(&disk.io, &disk.memory, from, spent);
+    disk.io.send(from, Message::Held(Held { log, credit, holding }));
+}
+
+pub(crate) fn handle_mark(disk: &Disk, from: Incarnation, log: LogId, position: Position, through: u64) {
+    if let Some(mirror) = disk.state().mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
+        mirror.raise_mark(position, through);
+        disk.io.send(from, Message::Held(Held { log, credit: 0, holding: mirror.holding() }));
+    }
+}
+
+pub(crate) fn handle_held(disk: &Disk, from: Incarnation, Held { log, credit, holding }: Held) {
+    if disk.state().owner_of(log.epoch).is_none_or(|owner| !owner.head.peers().contains(&from)) {
+        return;
+    }
+    disk.peers.borrow_mut().detector.answered(disk.io.now(), from, None);
+    if holding == Holding::Refused {
+        disk.seal(log.epoch);
+    }
+    if let Some(owner) = disk.state().owner_of(log.epoch) {
+        owner.stream.handle_holding(from, holding);
+        if owner.count(disk) || holding == Holding::NoRoom {
+            disk.notify();
+        }
+        disk.touch(disk.id());
+    }
+    if disk.link(from).handle_credit(credit) {
+        disk.touch_throttled();
+    }
+}
+
+pub(crate) fn handle_question(table: &Table, from: Incarnation, tag: u64, log: LogId, question: Question) {
+    let answer = match (table.get(log.disk), question) {
+        (None, _) => Some(Answer::NotHere(None)),
+        (Some(disk), Question::Page { index, by_fingerprint }) => {
+            Some(inherit::page(disk, log.epoch, index, by_fingerprint))
+        }
+        (_, Question::Query(Query::Read(range)))
+            if range.is_empty() || range.end - range.start > MESSAGE_BLOCKS as u64 =>
+        {
+            None
+        }
+        (Some(disk), Question::Query(query)) => answer_as_owner(disk, from, tag, log, async move |disk| {
+            let moved = |head: &Head| (head.epoch != log.epoch).then(|| Answer::NotHere(Some(Box::new(head.clone()))));
+            let found = async { Answer::Found(queries::as_owner(disk, log.epoch, &query).await) };
+            race(found, disk.until(|state| moved(state.head()?))).await
+        }),
+        (Some(disk), Question::ChangeAttachments { change, seen }) => {
+            answer_as_owner(disk, from, tag, log, async move |disk| {
+                Answer::Changed(Box::new(commands::insist(disk, Aim::Attach { change, seen }).await))
+            })
+        }
+    };
+    if let Some(answer) = answer {
+        table.shared.io.send(from, Message::Answer { tag, answer });
+    }
+}
+
+/// Starts the work once for each tag, and ends it when the asker stops asking.
+fn answer_as_owner(
+    disk: &Disk,
+    from: Incarnation,
+    tag: u64,
+    log: LogId,
+    work: impl AsyncFnOnce(&Disk) -> Answer + 'static,
+) -> Option<Answer> {
+    let state = &mut *disk.state();
+    if let Some(asked_at) = state.queries.get_mut(&(from, tag)) {
+        *asked_at = disk.io.now();
+        return Some(Answer::Working);
+    }
+    if state.serving().is_none_or(|owner| owner.head.epoch != log.epoch) {
+        return Some(Answer::NotHere(state.head().cloned().map(Box::new)));
+    }
+    if state.queries.len() >= MOST_QUERIES {
+        return Some(Answer::Working);
+    }
+    state.queries.insert((from, tag), disk.io.now());
+    let handle = disk.clone();
+    disk.io.detach(async move {
+        let disk = &handle;
+        let given_up = disk.when_due(|state| Some((*state.queries.get(&(from, tag))? + ASKER_SILENCE, None)));
+        let answer = race(async { Some(work(disk).await) }, given_up).await;
+        disk.state().queries.remove(&(from, tag));
+        answer.into_iter().for_each(|answer| disk.io.send(from, Message::Answer { tag, answer }));
+    });
+    None
+}

@@ -1,0 +1,285 @@
+//! Hands each event to its part, and gives the parts their turns.
+
+mod heartbeats;
+mod messages;
+mod status;
+mod table;
+
+use crate::interface::client::{ConnectionId, Durability, Export, Reply, Request, RequestId};
+use crate::interface::command::Command;
+use crate::interface::config::Config;
+use crate::interface::etcd::EtcdReply;
+use crate::interface::head::{Head, MAX_REPLICAS};
+use crate::interface::message::Message;
+use crate::interface::output::Output;
+use crate::interface::status::{DiskStatus, Stats};
+use crate::procedures::requests::{self, ImageRead};
+use crate::procedures::{commands, rescue};
+use crate::runtime::executor::Executor;
+use crate::runtime::io::Task;
+use crate::state::disk::Disk;
+use crate::state::shared::Shared;
+use blockpool_block::{
+    ArrayResult, Block, CellMembers, DiskId, FolderResult, Incarnation, Map, Member, SessionId, Store, TICK, Time,
+};
+use heartbeats::Heartbeats;
+use std::time::Duration;
+use table::Table;
+
+/// A host that is stopping has this long to close its disks, and to be replaced as a peer. Then it rescues (D7).
+const LEAVE_WITHIN: Duration = Duration::from_secs(2);
+
+/// All writable disks of one host.
+///
+/// Give it the time and then an event, or several. Then call [`Disks::advance`], and take its outputs.
+pub struct Disks {
+    table: Table,
+    executor: Executor,
+    heartbeats: Heartbeats,
+    next_tick: Time,
+    connections: Map<ConnectionId, DiskId>,
+    /// Reads that the pool answers alone, by tag.
+    image_reads: Map<u64, RequestId>,
+    commands: Map<u64, Task>,
+    has_left: bool,
+}
+
+impl Disks {
+    /// # Panics
+    /// If the configuration asks for more than [`MAX_REPLICAS`] peers.
+    pub fn new(config: Config, store: Store, now: Time) -> Disks {
+        assert!(config.replicas <= MAX_REPLICAS);
+        let (executor, heartbeats, connections, image_reads, commands, has_left) = Default::default();
+        let table = Table::new(Shared::new(config, store, now));
+        Disks { table, executor, heartbeats, next_tick: now, connections, image_reads, commands, has_left }
+    }
+
+    /// The time must have been read after the next event arrived (S2).
+    pub fn set_time(&mut self, now: Time) {
+        self.table.shared.io.set_time(now);
+    }
+
+    /// The token's older connections are closed, unless it allows several (A3).
+    pub fn handle_connect(&mut self, connection: ConnectionId, export: Export) {
+        if self.table.shared.is_leaving() {
+            return self.table.shared.io.output(Output::Close { connection });
+        }
+        self.connections.insert(connection, export.disk);
+        requests::connect(&self.table.get_or_add(export.disk), connection, export);
+    }
+
+    /// Drops the connection's unnumbered writes. Replies to it may still come out, and are to be ignored.
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        if let Some(disk) = self.connections.remove(&connection).and_then(|id| self.table.get(id)) {
+            requests::disconnect(disk, connection);
+        }
+    }
+
+    pub fn handle_request(&mut self, id: RequestId, request: Request) {
+        let Some(disk) = self.connections.get(&id.connection).and_then(|disk| self.table.get(*disk)) else { return };
+        if let Some(ImageRead { image, range }) = requests::handle(disk, id, request) {
+            let tag = disk.io.serial();
+            self.image_reads.insert(tag, id);
+            disk.io.output(Output::ReadImage { tag, disk: disk.id(), image, range });
+        }
+    }
+
+    /// The operator has changed it for a disk that has connections here. It holds for requests that are yet to come.
+    pub fn set_durability(&mut self, disk: DiskId, durability: Durability) {
+        self.table.get(disk).inspect(|disk| disk.state().durability = durability);
+    }
+
+    /// It is answered by [`Output::Finished`], unless it is cancelled. No two that are open may share a tag.
+    pub fn handle_command(&mut self, tag: u64, disk: DiskId, command: Command) {
+        let disk = self.table.get_or_add(disk);
+        let task = self.table.shared.io.spawn(async move {
+            let result = Box::new(commands::run(&disk, command).await);
+            disk.io.output(Output::Finished { tag, result });
+        });
+        self.commands.insert(tag, task);
+    }
+
+    /// A takeover that has begun goes on, so the command may still take effect.
+    pub fn cancel_command(&mut self, tag: u64) {
+        self.commands.remove(&tag);
+    }
+
+    pub fn handle_message(&mut self, from: Incarnation, message: Message) {
+        let (table, io) = (&self.table, &self.table.shared.io);
+        match message {
+            Message::Append(append) => messages::handle_append(&mut self.table, from, append),
+            Message::Mark { log, position, through } => {
+                table.get(log.disk).inspect(|disk| messages::handle_mark(disk, from, log, position, through));
+            }
+            Message::Held(held) => {
+                if let Some(disk) = table.get(held.log.disk) {
+                    messages::handle_held(disk, from, held);
+                }
+            }
+            Message::Heartbeat(beat) => heartbeats::handle_heartbeat(table, from, beat),
+            Message::HeartbeatReply(reply) => heartbeats::handle_reply(table, from, reply),
+            Message::Ask { tag, log, question } => messages::handle_question(table, from, tag, log, question),
+            Message::Answer { tag, answer } => io.host_calls.answer(tag, answer),
+            Message::Taking(log) => {
+                if let Some(disk) = table.get(log.disk) {
+                    disk.change(|state| state.sealed.get_mut(&log.epoch).map(|sealed| sealed.wait_for_taker(io.now())));
+                }
+            }
+            Message::Rescue(log) => _ = table.get(log.disk).inspect(|disk| rescue::begin(disk, log.epoch)),
+            Message::Head { disk, head } => _ = table.get(disk).inspect(|disk| disk.learn(&head)),
+            Message::Probe => io.send(from, Message::ProbeReply { is_leaving: table.shared.is_leaving() }),
+            Message::ProbeReply { is_leaving } => {
+                table.shared.peers.borrow_mut().detector.answered(io.now(), from, None);
+                if is_leaving {
+                    self.heartbeats.membership.give_up(from);
+                    self.heartbeats.review_members(table);
+                }
+            }
+        }
+    }
+
+    /// The link broke or could not be made, or another run of that host answered. A hint that saves a timeout.
+    pub fn handle_link_down(&mut self, host: Incarnation) {
+        let shared = &self.table.shared;
+        shared.peers.borrow_mut().detector.link_broke(shared.io.now(), host);
+        self.heartbeats.review_verdicts(&self.table);
+    }
+
+    /// The members of this host's cell, whenever they change. While etcd is unreachable, the last list stands.
+    pub fn handle_members(&mut self, members: CellMembers) {
+        self.heartbeats.handle_members(&self.table, members);
+    }
+
+    /// For the pool: the hosts of this cell that seem alive, if they have changed.
+    pub fn poll_members(&mut self) -> Option<Vec<Member>> {
+        self.heartbeats.changed_members.take()
+    }
+
+    pub fn handle_folder(&mut self, tag: u64, result: FolderResult) {
+        self.table.shared.io.folder_calls.answer(tag, result);
+    }
+
+    pub fn handle_array(&mut self, tag: u64, result: ArrayResult) {
+        self.table.shared.io.array_calls.answer(tag, result);
+    }
+
+    pub fn handle_etcd(&mut self, tag: u64, reply: EtcdReply) {
+        self.table.shared.io.etcd_calls.answer(tag, reply);
+    }
+
+    /// The pool's answer to `ReadImage` or `Fetch`.
+    pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
+        let io = &self.table.shared.io;
+        match self.image_reads.remove(&tag) {
+            Some(id) => io.reply(id, blocks.into_iter().collect::<Option<_>>().map_or(Reply::Failed, Reply::Blocks)),
+            None => io.pool_calls.answer(tag, blocks),
+        }
+    }
+
+    /// Nothing more can be written through this session. A hint, which may be repeated.
+    pub fn handle_session_ended(&mut self, session: SessionId) {
+        let live = &self.table.shared.session;
+        live.set(live.get().filter(|live| *live != session));
+    }
+
+    /// While this holds, writes are logged without waiting for the interval.
+    pub fn handle_log_now(&mut self, at_once: bool) {
+        self.table.shared.logs_at_once.set(at_once);
+        self.table.iter().for_each(Disk::notify);
+    }
+
+    /// Closes all connections, and puts all that this host holds on the array. [`Output::Left`] follows that.
+    pub fn handle_leave(&mut self) {
+        let shared = &self.table.shared;
+        if shared.is_leaving() {
+            return;
+        }
+        shared.leaving_since.set(Some(shared.io.now()));
+        shared.pacer.borrow_mut().waiters += 1;
+        for (connection, disk) in &self.connections {
+            self.table.get(*disk).inspect(|disk| disk.state().close(disk, *connection));
+        }
+        self.table.iter().for_each(Disk::notify);
+    }
+
+    fn go_on_leaving(&mut self) {
+        let shared = &self.table.shared;
+        let Some(since) = shared.leaving_since.get().filter(|_| !self.has_left) else { return };
+        if shared.io.now().since(since) >= LEAVE_WITHIN {
+            for disk in self.table.iter() {
+                let epochs: Vec<_> = disk.state().epochs().collect();
+                epochs.into_iter().for_each(|epoch| rescue::begin(disk, epoch));
+            }
+            self.has_left = planted!(LeaveEarly);
+        }
+        self.has_left |= self.table.iter().all(|disk| disk.state().is_rescued());
+        if self.has_left {
+            shared.io.output(Output::Left);
+        }
+    }
+
+    /// Does all that the events so far, and the time, have made possible.
+    pub fn advance(&mut self) {
+        let shared = self.table.shared.clone();
+        let now = shared.io.now();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.heartbeats.tick(&self.table);
+            self.go_on_leaving();
+        }
+        shared.io.wake_due_timers();
+        loop {
+            let touched = shared.agenda.borrow_mut().take_due(now);
+            // Those that come first get the room that there is.
+            let first = if touched.len() > 1 { shared.io.random() as usize % touched.len() } else { 0 };
+            let in_turn = touched.iter().skip(first).chain(touched.iter().take(first));
+            in_turn.filter_map(|id| self.table.get(*id)).for_each(requests::advance);
+            shared.pacer.borrow_mut().release(now);
+            if !self.executor.run(shared.io.take_spawned()) && touched.is_empty() {
+                return;
+            }
+            self.table.remove_retired();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let output = self.table.shared.io.pop_output()?;
+        match &output {
+            Output::Close { connection } => _ = self.connections.remove(connection),
+            Output::Finished { tag, .. } => _ = self.commands.remove(tag),
+            _ => {}
+        }
+        Some(output)
+    }
+
+    /// When to call `advance` again, if no event comes first.
+    pub fn poll_timeout(&self) -> Time {
+        let shared = &self.table.shared;
+        let paused = shared.agenda.borrow().paused.first().map(|(until, _)| *until);
+        let others = [shared.io.next_timer(), paused, shared.pacer.borrow().next_release(shared.io.now())];
+        others.into_iter().flatten().fold(self.next_tick, Time::min)
+    }
+
+    /// The newest head that this host knows. With the array or etcd down, a handshake may go by it.
+    pub fn known_head(&self, disk: DiskId) -> Option<Head> {
+        self.table.get(disk)?.state().head().cloned()
+    }
+
+    /// In order of id.
+    pub fn disks(&self) -> Vec<DiskStatus> {
+        let mut disks: Vec<DiskStatus> = self.table.iter().map(status::of_disk).collect();
+        disks.sort_by_key(|disk| disk.id);
+        disks
+    }
+
+    pub fn stats(&self) -> Stats {
+        status::of_host(&self.table, self.executor.tasks())
+    }
+}
+
+impl Drop for Disks {
+    /// Tasks that have yet to start hold handles on what holds them.
+    fn drop(&mut self) {
+        drop(self.table.shared.io.take_spawned());
+    }
+}

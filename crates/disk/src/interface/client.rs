@@ -1,0 +1,97 @@
+//! What clients ask of a disk, and what they are told.
+
+use super::head::Head;
+use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Token};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+/// Chosen by the driver, and never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// `cookie` is the driver's own, and only comes back in the reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestId {
+    pub connection: ConnectionId,
+    pub cookie: u64,
+}
+
+/// What a handshake has agreed on.
+#[derive(Clone, Debug)]
+pub struct Export {
+    pub disk: DiskId,
+    /// The one that the token was found in: from [`crate::Command::LookUp`], or etcd's entry. It may be old.
+    pub head: Head,
+    /// None is read-only.
+    pub token: Option<Token>,
+    pub durability: Durability,
+}
+
+/// What an answer to a write or a flush says. The operator sets it for each disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Durability {
+    /// A write is answered once it is committed, and a flush at once.
+    #[default]
+    Mirrored,
+    /// A flush waits until all that was acknowledged before it counts on the array, and so outlives a power cut of all
+    /// hosts. It is not the default because each flush then takes several round trips to the array
+    /// (journal/ownership-on-the-array.md). Choose it for a disk that must not lose its last seconds.
+    DurableFlush,
+    /// Each write waits for that, and on a plain disk also for its write-back. Choose it while a backup reads the
+    /// home volume.
+    WriteThrough,
+}
+
+/// Offsets and lengths are in bytes, with any alignment. The driver has checked that they are not empty and lie
+/// inside the export.
+#[derive(Clone, Debug)]
+pub enum Request {
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    /// A write of whole blocks, which may have been hashed on another thread.
+    WriteBlocks {
+        offset: u64,
+        blocks: Vec<Block>,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    /// Trim and write-zeroes.
+    Zero {
+        offset: u64,
+        length: u32,
+    },
+    /// Answered with `Written`.
+    Flush,
+}
+
+impl Request {
+    /// A write of these bytes, as blocks if they are whole ones.
+    pub fn write(offset: u64, data: Cow<[u8]>) -> Request {
+        if offset.is_multiple_of(BLOCK_BYTES as u64) && data.len().is_multiple_of(BLOCK_BYTES) {
+            Request::WriteBlocks { offset, blocks: Block::split(&data) }
+        } else {
+            Request::Write { offset, data: data.into_owned().into() }
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// The whole blocks that the read touches. Its bytes begin `offset % BLOCK_BYTES` into the first.
+    Blocks(Vec<Block>),
+    Written,
+    /// A block could not be read, or the disk has been deleted.
+    Failed,
+    /// The connection's token is gone, or it has none and has tried to write (A4). No part of such a write lands.
+    Revoked,
+}
+
+/// The blocks that a range of bytes touches.
+pub fn blocks_of(offset: u64, length: u64) -> BlockRange {
+    offset / BLOCK_BYTES as u64..(offset + length).div_ceil(BLOCK_BYTES as u64)
+}

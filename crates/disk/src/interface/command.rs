@@ -1,0 +1,141 @@
+//! What operators and the daemon ask of a disk.
+
+use super::head::Head;
+use blockpool_block::{AttachmentChange, Incarnation, Refusal, SessionId};
+use blockpool_store::{Change, Description, Position};
+use serde::{Deserialize, Serialize};
+
+/// A command waits while the array is silent, and may be cancelled. After an error or a cancel it may have taken
+/// effect, unless the error says otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Gives `Found`, as of some moment during the call. It doesn't move the disk.
+    LookUp,
+    /// Makes the folder of a disk whose id has just been drawn (D10). Gives `Done`. Don't repeat it with that id.
+    Create(Description),
+    /// Gives `Done` once no write of a removed token can land any more. `seen` is the [`Head::attachments_since`]
+    /// that the caller has read: a change that adds a token fails if that is out of date, so repeating it is safe.
+    ChangeAttachments { change: AttachmentChange, seen: u32 },
+    /// Gives `Done` once all that was acknowledged before is durable, and on a plain disk's home volume. A disk with
+    /// no connection is then closed.
+    Drain,
+    /// Opens a closed disk, or one whose holders are gone, so that its upkeep gets done (D6). Gives `Done`.
+    Tidy,
+    /// Gives `Done` once the change counts (S12, D12). A reset or revert first removes all attachments. Repeating one
+    /// is a new command, which removes those that were made since.
+    Alter(Change),
+    /// Refused while the disk is attached (D11). Gives `Done` once the folder is gone. A home volume stays.
+    Delete,
+    /// Gives `Prospect`: what a reopen would leave (D4).
+    Survey,
+    /// Goes on from what the folder alone gives (S10), if that is still what `Survey` has shown. Gives `Done`. The
+    /// caller vouches that a holder of the head is dead, and one of etcd's head if that is another.
+    Reopen(Box<Prospect>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// With the head under which it was done.
+    Done(Head),
+    Found(Head, Description),
+    Prospect(Box<Prospect>),
+}
+
+/// The state that a reopen would give a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prospect {
+    /// The one on the array.
+    pub head: Head,
+    /// etcd's, if the array has gone back behind it.
+    pub witnessed: Option<Head>,
+    pub position: Position,
+    /// A later position that was reported as durable, or that the folder is known to have had.
+    pub lost: Option<Position>,
+    /// These stay unreadable until they are written again.
+    pub unreadable_blocks: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("its attachments have changed meanwhile")]
+    Overtaken,
+    /// Nothing has changed. Ask that host.
+    #[error("another host owns it")]
+    OwnedBy(Incarnation),
+    #[error("it is attached")]
+    Attached,
+    #[error("it has been deleted")]
+    Deleted,
+    /// Nothing has changed.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("it is no longer as it was shown")]
+    ProspectChanged,
+    /// Trying again may help.
+    #[error(transparent)]
+    Waits(#[from] Trouble),
+}
+
+/// Why a disk waits. It goes on by itself if the cause ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    #[error("etcd doesn't answer")]
+    NoEtcd,
+    #[error("{0}")]
+    Array(String),
+    #[error("the array is full")]
+    Full,
+    #[error("its folder is not on the array")]
+    NoFolder,
+    /// D2, D3 and D13.
+    #[error("{0}")]
+    Damaged(String),
+    /// S7. Only a reopen helps, unless the newer head comes back.
+    #[error("the array has its epoch {on_array}, but it has had epoch {witnessed}")]
+    WentBack { on_array: u32, witnessed: u32 },
+    /// S10. Only a reopen helps, unless one of them comes back.
+    #[error("none of the hosts that hold its last writes answers")]
+    NoHolder(Vec<Incarnation>),
+    #[error("its last writes must first go to the array, since too few hosts can hold them")]
+    Rescuing,
+    #[error("a new peer has failed")]
+    PeerFailed,
+    #[error("another host has taken it over meanwhile")]
+    Contended,
+    /// Only write-back and deleting wait for this (S13).
+    #[error("an earlier owner may still be writing its home volume")]
+    Unfenced(SessionId),
+    #[error("this host is stopping")]
+    Leaving,
+}
+
+impl From<blockpool_store::Error> for Trouble {
+    fn from(error: blockpool_store::Error) -> Trouble {
+        match error {
+            blockpool_store::Error::Full => Trouble::Full,
+            blockpool_store::Error::Array(_) => Trouble::Array(error.to_string()),
+            _ => Trouble::Damaged(error.to_string()),
+        }
+    }
+}
+
+impl From<blockpool_block::FolderError> for Trouble {
+    fn from(error: blockpool_block::FolderError) -> Trouble {
+        match error {
+            blockpool_block::FolderError::Missing => Trouble::NoFolder,
+            blockpool_block::FolderError::Full => Trouble::Full,
+            blockpool_block::FolderError::Failed(why) => Trouble::Array(why),
+        }
+    }
+}
+
+impl From<blockpool_store::Error> for CommandError {
+    fn from(error: blockpool_store::Error) -> CommandError {
+        match error {
+            blockpool_store::Error::Refused(why) => CommandError::Invalid(why),
+            _ => CommandError::Waits(error.into()),
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! How a host's disks are set up.
+
+use blockpool_block::Incarnation;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Incarnation,
+    /// N: how many peers mirror each disk. At most [`crate::MAX_REPLICAS`].
+    pub replicas: usize,
+    /// A batch is cut within this time of a commit. It bounds what the loss of every host costs.
+    pub log_interval: Duration,
+    /// Epochs' nonces are drawn from it, so no two runs of any hosts may share one.
+    pub seed: u64,
+    /// The time since 1970 at the start. Hosts use it only to hold their latency probes at the same moment.
+    pub time_of_day: Duration,
+    pub store: blockpool_store::Settings,
+}

@@ -1,0 +1,43 @@
+//! What is asked of etcd, which only witnesses heads (S7) and drains (D3).
+
+use super::head::Head;
+use blockpool_block::DiskId;
+use blockpool_store::Position;
+use serde::{Deserialize, Serialize};
+
+/// A disk's entry in etcd.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub head: Head,
+    /// A position of that head's epoch that a drain has reported as durable.
+    pub drained: Option<Position>,
+}
+
+impl Witness {
+    /// Whether [`EtcdOp::Raise`] puts this entry in the place of the stored one.
+    pub fn replaces(&self, stored: &Witness) -> bool {
+        let is_same_head = self.head.epoch == stored.head.epoch;
+        self.head.epoch.number > stored.head.epoch.number || is_same_head && self.drained > stored.drained
+    }
+}
+
+/// Every operation is linearizable, and gets exactly one reply within a few seconds.
+#[derive(Clone, Debug)]
+pub enum EtcdOp {
+    Read {
+        disk: DiskId,
+    },
+    /// Stores the entry if there is none, or if it [replaces](Witness::replaces) the one that is there.
+    Raise {
+        disk: DiskId,
+        entry: Box<Witness>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum EtcdReply {
+    /// As it is after the operation.
+    Entry(Option<Box<Witness>>),
+    /// An error or a timeout. A change may have applied, or may still.
+    Unknown,
+}

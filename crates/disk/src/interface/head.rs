@@ -1,0 +1,225 @@
+//! A disk's head, and its name on the array.
+//!
+//! The name is `h1-`, the epoch's number in ten digits, a dash, and 150 bytes in URL-safe Base64. Numbers are
+//! big-endian, and what is absent is zeros.
+//!
+//! | bytes | field |
+//! |--:|---|
+//! | 8 | the epoch's nonce |
+//! | 1 | the number of holders, or 255 for a deleted disk |
+//! | 5 × 8 | the holders: host and run |
+//! | 32 | the base |
+//! | 2 × 21 | the current and the incoming attachment: flags (1 present, 2 named, 4 multi-conn), token, host, name |
+//! | 9 | the last writer: present, token |
+//! | 4 | the number of the epoch that last changed the attachments |
+//! | 9 | the home writer: present, session |
+//! | 5 | the start of the BLAKE3 hash of the epoch's number and all the above |
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use blockpool_block::{Attachment, AttachmentName, Attachments, HeadName, HostId, Incarnation, SessionId, Token};
+use blockpool_store::{Epoch, Position};
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+
+/// A head has room for the owner and this many peers (D9).
+pub const MAX_REPLICAS: usize = 4;
+
+const PREFIX: &str = "h1-";
+const FIELD_BYTES: usize = 145;
+const CHECK_BYTES: usize = 5;
+const DELETED: u8 = 255;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "HeadName", try_from = "HeadName")]
+pub struct Head {
+    pub epoch: Epoch,
+    pub tenure: Tenure,
+    /// The position at which the epoch starts.
+    pub base: Position,
+    pub attachments: Attachments,
+    /// The number of the epoch that last changed them.
+    pub attachments_since: u32,
+    /// The only session that may write a plain disk's home volume (S13).
+    pub home_writer: Option<SessionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Tenure {
+    /// The base is all of the disk.
+    Closed,
+    /// With at most [`MAX_REPLICAS`] peers.
+    Open { owner: Incarnation, peers: Vec<Incarnation> },
+    /// This head has no successor (D11).
+    Deleted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0} is not a head that this version of blockpool can read")]
+pub struct BadHead(pub HeadName);
+
+impl Head {
+    /// Every name is this long, so that a rename needs no room on the array.
+    pub const NAME_BYTES: usize = 214;
+
+    /// That of a new disk.
+    pub fn first(epoch: Epoch, base: Position) -> Head {
+        let attachments = Attachments::default();
+        Head { epoch, tenure: Tenure::Closed, base, attachments, attachments_since: epoch.number, home_writer: None }
+    }
+
+    pub fn owner(&self) -> Option<Incarnation> {
+        self.holders().next()
+    }
+
+    pub fn peers(&self) -> &[Incarnation] {
+        match &self.tenure {
+            Tenure::Open { peers, .. } => peers,
+            Tenure::Closed | Tenure::Deleted => &[],
+        }
+    }
+
+    /// The owner comes first.
+    pub fn holders(&self) -> impl Iterator<Item = Incarnation> {
+        let owner = if let Tenure::Open { owner, .. } = self.tenure { Some(owner) } else { None };
+        owner.into_iter().chain(self.peers().iter().copied())
+    }
+
+    /// Whether this head shows that the epoch is not the disk's, and never will be again (S8).
+    pub fn supersedes(&self, epoch: Epoch) -> bool {
+        self.epoch != epoch && self.epoch.number >= epoch.number
+    }
+
+    pub fn name(&self) -> HeadName {
+        assert!(self.peers().len() <= MAX_REPLICAS);
+        let mut bytes = self.epoch.number.to_be_bytes().to_vec();
+        bytes.put_u64(self.epoch.nonce);
+        bytes.put_u8(if self.tenure == Tenure::Deleted { DELETED } else { self.holders().count() as u8 });
+        let holders = self.holders().map(|holder| u64::from(holder.host.0) << 32 | u64::from(holder.run));
+        holders.chain(std::iter::repeat(0)).take(1 + MAX_REPLICAS).for_each(|holder| bytes.put_u64(holder));
+        bytes.put_slice(&self.base.to_bytes());
+        put_attachment(&mut bytes, self.attachments.current);
+        put_attachment(&mut bytes, self.attachments.incoming);
+        put_optional(&mut bytes, self.attachments.last_writer.map(|token| token.0));
+        bytes.put_u32(self.attachments_since);
+        put_optional(&mut bytes, self.home_writer.map(|session| session.0));
+        let check = blake3::hash(&bytes);
+        bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
+        let name = format!("{PREFIX}{:010}-{}", self.epoch.number, URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]));
+        assert_eq!(name.len(), Head::NAME_BYTES);
+        name.into()
+    }
+
+    fn decode(name: &str) -> Option<Head> {
+        let (number, fields) = name.strip_prefix(PREFIX)?.split_once('-')?;
+        let bytes = URL_SAFE_NO_PAD.decode(fields).ok().filter(|bytes| bytes.len() == FIELD_BYTES + CHECK_BYTES)?;
+        let bytes = &mut &bytes[..];
+        let epoch = Epoch { number: number.parse().ok()?, nonce: bytes.get_u64() };
+        let count = bytes.get_u8();
+        let holders =
+            [(); 1 + MAX_REPLICAS].map(|()| Incarnation { host: HostId(bytes.get_u32()), run: bytes.get_u32() });
+        let tenure = match count {
+            0 => Tenure::Closed,
+            DELETED => Tenure::Deleted,
+            _ => Tenure::Open { owner: holders[0], peers: holders.get(1..count.into())?.to_vec() },
+        };
+        let mut base = [0; Position::BYTES];
+        bytes.copy_to_slice(&mut base);
+        let (current, incoming) = (get_attachment(bytes), get_attachment(bytes));
+        Some(Head {
+            epoch,
+            tenure,
+            base: Position::from_bytes(&base)?,
+            attachments: Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) },
+            attachments_since: bytes.get_u32(),
+            home_writer: get_optional(bytes).map(SessionId),
+        })
+    }
+}
+
+impl TryFrom<HeadName> for Head {
+    type Error = BadHead;
+
+    /// A head has only one name, so writing it again tests the hash and all padding.
+    fn try_from(name: HeadName) -> Result<Head, BadHead> {
+        Head::decode(&name).filter(|head| head.name() == name).ok_or(BadHead(name))
+    }
+}
+
+impl From<Head> for HeadName {
+    fn from(head: Head) -> HeadName {
+        head.name()
+    }
+}
+
+fn put_optional(bytes: &mut Vec<u8>, number: Option<u64>) {
+    bytes.put_u8(number.is_some().into());
+    bytes.put_u64(number.unwrap_or(0));
+}
+
+fn get_optional(bytes: &mut &[u8]) -> Option<u64> {
+    (bytes.get_u8() != 0).then_some(bytes.get_u64())
+}
+
+fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>) {
+    bytes.put_u8(attachment.map_or(0, |it| 1 | u8::from(it.name.is_some()) << 1 | u8::from(it.multi_conn) << 2));
+    bytes.put_u64(attachment.map_or(0, |it| it.token.0));
+    bytes.put_u32(attachment.map_or(0, |it| it.host.0));
+    bytes.put_u64(attachment.and_then(|it| it.name).map_or(0, |name| name.0));
+}
+
+fn get_attachment(bytes: &mut &[u8]) -> Option<Attachment> {
+    let (flags, token, host) = (bytes.get_u8(), Token(bytes.get_u64()), HostId(bytes.get_u32()));
+    let name = (flags & 2 != 0).then_some(AttachmentName(bytes.get_u64()));
+    (flags & 1 != 0).then_some(Attachment { token, host, name, multi_conn: flags & 4 != 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fullest() -> Head {
+        let mut base = [7; Position::BYTES];
+        let check = blake3::hash(&base[..30]);
+        base[30..].copy_from_slice(&check.as_bytes()[..2]);
+        let host = |number| Incarnation { host: HostId(number), run: u32::MAX - number };
+        let current = Attachment { token: Token(1), host: HostId(2), name: Some(AttachmentName(3)), multi_conn: false };
+        let incoming = Attachment { token: Token(u64::MAX), host: HostId(5), name: None, multi_conn: true };
+        Head {
+            epoch: Epoch { number: 12, nonce: 0x0123_4567_89ab_cdef },
+            tenure: Tenure::Open { owner: host(0), peers: (1..=4).map(host).collect() },
+            base: Position::from_bytes(&base).unwrap(),
+            attachments: Attachments { current: Some(current), incoming: Some(incoming), last_writer: Some(Token(1)) },
+            attachments_since: 11,
+            home_writer: Some(SessionId(0)),
+        }
+    }
+
+    #[test]
+    fn the_stored_form_never_changes() {
+        assert_eq!(&*fullest().name(), "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAB0sJqQ1");
+    }
+
+    #[test]
+    fn every_kind_of_head_comes_back_from_its_name() {
+        let first = Head::first(Epoch { number: u32::MAX, nonce: 0 }, fullest().base);
+        let alone = Tenure::Open { owner: Incarnation { host: HostId(0), run: 0 }, peers: Vec::new() };
+        for head in
+            [fullest(), Head { tenure: Tenure::Deleted, ..fullest() }, Head { tenure: alone, ..fullest() }, first]
+        {
+            assert_eq!(Head::try_from(head.name()), Ok(head));
+        }
+    }
+
+    #[test]
+    fn a_name_that_is_changed_or_cut_anywhere_is_refused() {
+        let name = fullest().name();
+        for at in 0..name.len() {
+            assert!(Head::try_from(HeadName::from(&name[..at])).is_err());
+            for other in ["0", "z", "-", "é"].into_iter().filter(|other| **other != name[at..=at]) {
+                let changed = [&name[..at], other, &name[at + 1..]].concat();
+                assert!(Head::try_from(HeadName::from(changed)).is_err(), "{other} at {at}");
+            }
+        }
+    }
+}

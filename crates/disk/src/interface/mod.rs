@@ -1,0 +1,10 @@
+//! The types that go in and come out.
+
+pub(crate) mod client;
+pub(crate) mod command;
+pub(crate) mod config;
+pub(crate) mod etcd;
+pub(crate) mod head;
+pub mod message;
+pub(crate) mod output;
+pub(crate) mod status;

@@ -1,0 +1,61 @@
+//! All that the disks ask of the world around them.
+
+use super::client::{ConnectionId, Reply, RequestId};
+use super::command::{CommandError, Outcome};
+use super::etcd::EtcdOp;
+use super::message::Message;
+use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
+
+/// `Folder`, `Array`, `Etcd`, `ReadImage` and `Fetch` get one answer, which must carry the same tag.
+#[derive(Debug)]
+pub enum Output {
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
+    /// Close the connection, leaving its open requests unanswered. No `handle_disconnect` is needed.
+    Close {
+        connection: ConnectionId,
+    },
+    /// Never to this host itself. The driver may drop it, but must give it to no other run of that host.
+    Send {
+        to: Incarnation,
+        message: Message,
+    },
+    Folder {
+        tag: u64,
+        op: FolderOp,
+    },
+    /// Only for home volumes and their sessions.
+    Array {
+        tag: u64,
+        op: ArrayOp,
+    },
+    Etcd {
+        tag: u64,
+        op: EtcdOp,
+    },
+    /// For the pool, whose answer goes to `handle_found`.
+    ReadImage {
+        tag: u64,
+        disk: DiskId,
+        image: Image,
+        range: BlockRange,
+    },
+    /// For the pool, whose answer goes to `handle_found`.
+    Fetch {
+        tag: u64,
+        fingerprints: Vec<Fingerprint>,
+    },
+    /// For the pool: clean blocks that may be asked for again.
+    Keep(Vec<Block>),
+    /// For the pool: clean blocks that their disk has no more use for.
+    Overwritten(Vec<Fingerprint>),
+    /// Answers the command with this tag.
+    Finished {
+        tag: u64,
+        result: Box<Result<Outcome, CommandError>>,
+    },
+    /// After `handle_leave`: nothing depends on this host any more.
+    Left,
+}

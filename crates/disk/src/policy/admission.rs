@@ -1,0 +1,135 @@
+//! Slows writers down as buffers fill: gradually, the heavy ones only, and each of them equally.
+
+use super::memory::Memory;
+use crate::interface::status::Throttled;
+use blockpool_block::{DiskId, TICK, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Heavy writers are slowed from this share of the buffers on. Halfway to `STOP`, they write as fast as is logged.
+const START: f64 = 0.6;
+/// Here heavy writers stop. The rest is kept for light writers.
+const STOP: f64 = 0.95;
+/// The pace of logging is averaged over at most this long, so that writers don't feel each batch.
+const MEMORY_TICKS: u64 = 64;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Pauses that are too short for a timer add up until they reach this.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+const LEAST_BYTES_PER_SECOND: f64 = 16.0 * 1024.0;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// What logging has lately achieved while it had work.
+    bytes_per_second: f64,
+    bytes_this_tick: usize,
+    busy_ticks: u64,
+    /// The disks that have written, and those that were slowed.
+    writers: Census,
+    slowed: Census,
+}
+
+/// Counts the disks that were seen in the last second or two.
+#[derive(Default)]
+struct Census {
+    seen: BTreeSet<DiskId>,
+    before: usize,
+    ticks: u32,
+}
+
+impl Census {
+    const TICKS: u32 = 10;
+
+    fn count(&self) -> usize {
+        self.seen.len().max(self.before)
+    }
+
+    fn tick(&mut self) {
+        self.ticks = (self.ticks + 1) % Census::TICKS;
+        if self.ticks == 0 {
+            self.before = std::mem::take(&mut self.seen).len();
+        }
+    }
+}
+
+/// One disk's standing with its host's [`Admission`].
+#[derive(Default)]
+pub(crate) struct Allowance {
+    paused_until: Time,
+    seconds_per_byte: f64,
+}
+
+impl Allowance {
+    pub fn paused_until(&self) -> Time {
+        self.paused_until
+    }
+
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        if self.seconds_per_byte > 0.0 {
+            let pause =
+                Duration::from_secs_f64((self.seconds_per_byte * bytes as f64).min(LONGEST_PAUSE.as_secs_f64()));
+            self.paused_until = self.paused_until.max(now.earlier_by(SHORTEST_PAUSE).unwrap_or_default()) + pause;
+        }
+    }
+}
+
+impl Admission {
+    pub fn bytes_per_second(&self) -> f64 {
+        self.bytes_per_second.max(LEAST_BYTES_PER_SECOND)
+    }
+
+    pub fn slowed_writers(&self) -> usize {
+        self.slowed.count()
+    }
+
+    pub fn logged(&mut self, bytes: usize) {
+        self.bytes_this_tick += bytes;
+    }
+
+    pub fn tick(&mut self, is_logging: bool) {
+        let rate = std::mem::take(&mut self.bytes_this_tick) as f64 / TICK.as_secs_f64();
+        if is_logging || rate > 0.0 {
+            self.busy_ticks += 1;
+            self.bytes_per_second +=
+                (rate - self.bytes_per_second) / (self.busy_ticks / 4).clamp(1, MEMORY_TICKS) as f64;
+        }
+        if self.slowed.count() == 0 {
+            self.busy_ticks = self.busy_ticks.min(MEMORY_TICKS);
+        }
+        self.writers.tick();
+        self.slowed.tick();
+    }
+
+    /// Whether a disk with a log of this size may number one more piece now.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        memory: &Memory,
+        disk: DiskId,
+        log_bytes: impl FnOnce() -> usize,
+        allowance: &mut Allowance,
+    ) -> Result<(), Throttled> {
+        let fullness = memory.own.bytes() as f64 / memory.own_limit_bytes as f64;
+        allowance.seconds_per_byte = 0.0;
+        if !memory.is_within_ceiling() {
+            return Err(Throttled::BuffersFull);
+        }
+        if fullness <= START {
+            return Ok(());
+        }
+        self.writers.seen.insert(disk);
+        if log_bytes() * 2 * self.writers.count() < memory.own.bytes() && fullness < 1.0 {
+            return Ok(());
+        }
+        self.slowed.seen.insert(disk);
+        if fullness >= STOP {
+            return Err(Throttled::BuffersFull);
+        }
+        if now < allowance.paused_until {
+            return Err(Throttled::HeavyWriter);
+        }
+        let ratio = (STOP - fullness) / (fullness - START);
+        // Past halfway the curve is flatter, so that the buffers take up a dip in logging and the writers don't.
+        allowance.seconds_per_byte = self.slowed.count() as f64 / (self.bytes_per_second() * ratio.max(ratio.cbrt()));
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Counts the memory that logs take, and shares it out.
+
+use crate::interface::message::MESSAGE_BLOCKS;
+use blockpool_block::{BLOCK_BYTES, Block, Store};
+use blockpool_store::Cut;
+use std::cell::Cell;
+use std::rc::Rc;
+
+/// What an entry of a log costs in tables, besides its block.
+const ENTRY_BYTES: usize = 128;
+pub(crate) const FULL_ENTRY_BYTES: usize = ENTRY_BYTES + BLOCK_BYTES;
+/// That is 64 MiB of blocks (D5). Each write may also split a range of zeros, and so add two entries.
+const MOST_CUT_WRITES: usize = Cut::MAX_ENTRIES / 2;
+
+/// The limits are ceilings: whatever the logs don't use is the read cache's.
+pub(crate) struct Memory {
+    pub store: Store,
+    /// The logs that this host has numbered, and those that it holds for others.
+    pub own: Usage,
+    pub mirrored: Usage,
+    pub own_limit_bytes: usize,
+    /// Above N times the limit for own logs, so that credit binds only when the load on peers is uneven.
+    pub mirrored_limit_bytes: usize,
+    /// For all logs, after deduplication. What the two limits leave of it is the reserve for takeovers.
+    ceiling_bytes: usize,
+    /// For the pages of maps.
+    pub map_bytes: usize,
+    /// A batch frees nothing before its end, so a cut is a small part of the buffers.
+    pub cut_writes: usize,
+    pub piece_writes: usize,
+}
+
+impl Memory {
+    pub fn new(store: Store, replicas: usize) -> Memory {
+        let memory_bytes = store.capacity_bytes();
+        let own_limit_bytes = memory_bytes * 55 / 100 / (1 + replicas);
+        let cut_writes = (own_limit_bytes / 8 / FULL_ENTRY_BYTES).clamp(1, MOST_CUT_WRITES);
+        Memory {
+            store,
+            own: Usage::default(),
+            mirrored: Usage::default(),
+            own_limit_bytes,
+            mirrored_limit_bytes: own_limit_bytes * replicas * 3 / 2,
+            ceiling_bytes: memory_bytes * 85 / 100,
+            map_bytes: memory_bytes / 10,
+            cut_writes,
+            piece_writes: (cut_writes / 4).clamp(1, MESSAGE_BLOCKS),
+        }
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        (self.own.entries() + self.mirrored.entries()) * ENTRY_BYTES
+    }
+
+    /// Whether the logs, with all that is pinned just now, are within their ceiling.
+    pub fn is_within_ceiling(&self) -> bool {
+        self.store.pinned_bytes() + self.entry_bytes() <= self.ceiling_bytes
+    }
+
+    /// How much more may be mirrored here for writers.
+    pub fn mirror_room_bytes(&self) -> usize {
+        let below_ceiling = self.ceiling_bytes.saturating_sub(self.store.pinned_bytes() + self.entry_bytes());
+        self.mirrored_limit_bytes.saturating_sub(self.mirrored.bytes()).min(below_ceiling)
+    }
+}
+
+/// The total size of a group of logs, before deduplication.
+#[derive(Clone, Default)]
+pub(crate) struct Usage(Rc<Cell<Size>>);
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    entries: usize,
+    bytes: usize,
+}
+
+impl Usage {
+    pub fn entries(&self) -> usize {
+        self.0.get().entries
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.get().bytes
+    }
+
+    pub fn charge(&self) -> Charge {
+        Charge { size: Size::default(), usage: self.clone() }
+    }
+}
+
+/// One holder's part of a [`Usage`], which is given back when it is dropped.
+pub(crate) struct Charge {
+    size: Size,
+    usage: Usage,
+}
+
+impl Charge {
+    pub fn entries(&self) -> usize {
+        self.size.entries
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.size.bytes
+    }
+
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    pub fn add(&mut self, block: &Block) {
+        self.set(Size { entries: self.size.entries + 1, bytes: self.size.bytes + bytes_of(block) });
+    }
+
+    pub fn remove(&mut self, block: &Block) {
+        self.set(Size { entries: self.size.entries - 1, bytes: self.size.bytes - bytes_of(block) });
+    }
+
+    fn set(&mut self, size: Size) {
+        let (total, before) = (self.usage.0.get(), std::mem::replace(&mut self.size, size));
+        let entries = total.entries + size.entries - before.entries;
+        self.usage.0.set(Size { entries, bytes: total.bytes + size.bytes - before.bytes });
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(Size::default());
+    }
+}
+
+fn bytes_of(block: &Block) -> usize {
+    if block.is_zero() { ENTRY_BYTES } else { FULL_ENTRY_BYTES }
+}

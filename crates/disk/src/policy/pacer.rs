@@ -1,0 +1,199 @@
+//! Paces this host's use of the array by the array's latency, with no coordinator.
+//!
+//! The rate is a window divided by the recent latency, so it falls as soon as the array's queue grows. The window is
+//! fractional, because the array is full with fewer requests in flight than there are hosts.
+//!
+//! All hosts see the same queueing delay: the array's latency less its idle latency. Each has a target for that delay,
+//! and grows its window while the delay is below the target. The fewer ops a host gets for each of its writers, the
+//! higher its target. So all hosts end up with the same rate per writer, and the queue is short unless many are waiting.
+//!
+//! The idle latency is only an estimate. So a host whose batch is late or awaited has a fixed share of the array,
+//! whatever the latency says.
+
+use blockpool_block::{IdleLatency, Time};
+use futures::channel::oneshot;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const LEAST_WINDOW: f64 = 0.02;
+const GREATEST_WINDOW: f64 = 128.0;
+/// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
+const QUEUE_SECONDS: f64 = 0.008;
+/// The error is the logarithm of wanted over measured latency. It is capped, so that one stray answer moves little.
+const GREATEST_ERROR: f64 = 0.25;
+const GAIN_PER_ANSWER: f64 = 0.04;
+const GAIN_PER_SECOND: f64 = 1.0;
+const GAIN_PER_ROUND_TRIP: f64 = 0.3;
+/// Any array takes this many ops at once, from all hosts together. Each host that logs has its share of them.
+const CLUSTER_WINDOW: f64 = 8.0;
+/// Each host that is late or awaited has that many to itself, up to this many for all hosts together.
+const URGENT_CLUSTER_WINDOW: f64 = 128.0;
+/// Shares stop falling at this many hosts, since a larger cluster has a larger array.
+const FLOOR_HOSTS: usize = 128;
+/// An op of logging takes up to 16 blocks, so a writer that waits for one counts for as many.
+const WRITERS_PER_SLOWED: f64 = 16.0;
+/// Beyond this, logging would make read misses wait too long.
+const MOST_WRITERS: f64 = 48.0;
+/// A batch is cut after one interval, and is late if it is still being written after this many.
+const LATE_INTERVALS: f64 = 1.2;
+/// Sending may catch up by this much, since timers are coarse.
+const SLACK: Duration = Duration::from_millis(2);
+/// However slow the array has been, it is tried again this soon.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// A request that has taken this long no longer holds up the host's other disks.
+const HUNG: Duration = Duration::from_secs(1);
+
+/// Whose request goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// A guest, an operator or a shutdown waits for it.
+    Awaited,
+    /// A batch counts from its oldest write, and upkeep from now. So upkeep comes last, but never starves.
+    Since(Time),
+}
+
+pub(crate) struct Pacer {
+    pub idle: IdleLatency,
+    pub hosts: usize,
+    pub slowed_writers: usize,
+    /// How many wait for something to be durable.
+    pub waiters: usize,
+    interval: Duration,
+    /// The batches under way, by their oldest write.
+    pub batches: BTreeSet<(Time, u64)>,
+    /// By ticket, each with its cost in ops.
+    queue: BTreeMap<(Priority, u64), (usize, oneshot::Sender<()>)>,
+    in_flight: BTreeMap<u64, (usize, Time)>,
+    window: f64,
+    next_send: Time,
+    mean_seconds: f64,
+    /// The window has held a request back since the last answer. Only then does it grow.
+    was_limited: bool,
+}
+
+impl Pacer {
+    pub fn new(idle: IdleLatency, interval: Duration) -> Pacer {
+        let (hosts, slowed_writers, waiters, batches, queue, in_flight, next_send, was_limited) = Default::default();
+        let (window, mean_seconds) = (LEAST_WINDOW, 0.005);
+        Pacer {
+            idle,
+            hosts,
+            slowed_writers,
+            waiters,
+            interval,
+            batches,
+            queue,
+            in_flight,
+            window,
+            next_send,
+            mean_seconds,
+            was_limited,
+        }
+    }
+
+    pub fn ops_per_second(&self, now: Time) -> f64 {
+        self.window(now) / self.mean_seconds
+    }
+
+    fn is_urgent(&self, now: Time) -> bool {
+        let is_late = |(since, _): &(Time, u64)| now.since(*since) > self.interval.mul_f64(LATE_INTERVALS);
+        self.waiters > 0 || self.batches.first().is_some_and(is_late)
+    }
+
+    fn window(&self, now: Time) -> f64 {
+        let share_of = |cluster: f64| CLUSTER_WINDOW.min(cluster / self.hosts.clamp(2, FLOOR_HOSTS) as f64);
+        if self.is_urgent(now) {
+            self.window.max(share_of(URGENT_CLUSTER_WINDOW))
+        } else if !self.batches.is_empty() || self.idle.seconds().is_none() {
+            self.window.max(share_of(CLUSTER_WINDOW))
+        } else {
+            self.window
+        }
+    }
+
+    /// The receiver fires when the request may go. Each ticket must be given to `end`.
+    pub fn enqueue(&mut self, priority: Priority, ticket: u64, ops: usize) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue.insert((priority, ticket), (ops, sender));
+        receiver
+    }
+
+    pub fn end(&mut self, priority: Priority, ticket: u64) {
+        self.queue.remove(&(priority, ticket));
+        self.in_flight.remove(&ticket);
+    }
+
+    /// Lets as many requests go as the pace allows.
+    pub fn release(&mut self, now: Time) {
+        while !self.queue.is_empty() {
+            if !self.has_room(now) || now < self.next_send {
+                self.was_limited = true;
+                return;
+            }
+            let ((_, ticket), (ops, sender)) = self.queue.pop_first().expect("the queue isn't empty");
+            let pace = if self.is_urgent(now) { 1.0 } else { self.idle.share_of_pace(now) };
+            let gap = Duration::from_secs_f64(ops as f64 * self.mean_seconds / (self.window(now) * pace));
+            self.next_send = self.next_send.max(now.earlier_by(SLACK).unwrap_or_default()) + gap.min(LONGEST_GAP);
+            self.in_flight.insert(ticket, (ops, now));
+            sender.send(()).ok();
+        }
+    }
+
+    pub fn forget_hung(&mut self, now: Time) {
+        self.in_flight.retain(|_, (_, sent_at)| now.since(*sent_at) < HUNG);
+    }
+
+    fn has_room(&self, now: Time) -> bool {
+        (self.in_flight.values().map(|(ops, _)| ops).sum::<usize>() as f64) < self.window(now) + 1.0
+    }
+
+    /// When `release` can go on, unless it waits for an answer.
+    pub fn next_release(&self, now: Time) -> Option<Time> {
+        (!self.queue.is_empty() && self.has_room(now)).then_some(self.next_send)
+    }
+
+    /// A write has succeeded after this long.
+    pub fn learn(&mut self, now: Time, took: Duration) {
+        let seconds = took.as_secs_f64().max(1e-5);
+        // An answer that was delayed by an outage would otherwise hold the pace down long after it.
+        self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
+        self.idle.add(now, seconds);
+        let Some(idle_seconds) = self.idle.seconds().filter(|_| !self.idle.is_probing(now)) else { return };
+        let waiting = self.slowed_writers + usize::from(self.is_urgent(now));
+        let writers = (WRITERS_PER_SLOWED * waiting as f64).clamp(1.0, MOST_WRITERS);
+        let (window, ops_per_second) = (self.window(now), self.ops_per_second(now));
+        let target_seconds = 1.05 * idle_seconds + QUEUE_SECONDS * (writers / ops_per_second).sqrt();
+        let error = (target_seconds / seconds).ln().clamp(-GREATEST_ERROR, GREATEST_ERROR);
+        if std::mem::take(&mut self.was_limited) || error < 0.0 {
+            // A low gain keeps shares steady, but a host with few answers must learn more from each.
+            let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
+            self.window = (window * (gain * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_batch_has_its_share_although_the_idle_latency_is_out_of_date() {
+        let (mut now, interval) = (Time::default(), Duration::from_secs(5));
+        let mut pacer = Pacer::new(IdleLatency::new(now, Duration::from_secs(10)), interval);
+        pacer.hosts = 4;
+        for millis in [1; 500].into_iter().chain([40; 500]) {
+            now = now + Duration::from_millis(millis);
+            pacer.learn(now, Duration::from_millis(millis));
+        }
+        let mut in_flight_at = |now: Time, since: Time| {
+            pacer.batches = [(since, 0)].into();
+            let _receivers: Vec<_> = (0..20).map(|ticket| pacer.enqueue(Priority::Since(since), ticket, 1)).collect();
+            (0..200).for_each(|millis| pacer.release(now + Duration::from_millis(millis)));
+            let in_flight = pacer.in_flight.len();
+            (0..20).for_each(|ticket| pacer.end(Priority::Since(since), ticket));
+            in_flight
+        };
+        assert!(in_flight_at(now + interval, now) <= 3);
+        assert!(in_flight_at(now + 2 * interval, now) >= 8);
+    }
+}

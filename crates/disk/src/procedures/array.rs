@@ -1,0 +1,150 @@
+//! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
+
+use crate::policy::pacer::Priority;
+use crate::runtime::signal::Finally;
+use crate::state::disk::Disk;
+use blockpool_block::{
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, DiscardMode, FolderOp, FolderResult, Payload,
+    SessionId, Time, Volume,
+};
+use blockpool_store::{HomeOp, Position, Purpose, View};
+use futures::channel::oneshot;
+
+/// The array counts each started piece of this size as one op.
+const OP_BYTES: usize = 64 << 10;
+
+pub(crate) struct Array<'a> {
+    disk: &'a Disk,
+    /// The time of the oldest write that this work puts on the array.
+    since: Option<Time>,
+    /// The one that the owner's head names.
+    session: Option<SessionId>,
+}
+
+impl<'a> Array<'a> {
+    pub fn of(disk: &'a Disk) -> Array<'a> {
+        Array { disk, since: None, session: None }
+    }
+
+    pub fn for_writes_since(disk: &'a Disk, since: Time) -> Array<'a> {
+        Array { since: Some(since), ..Array::of(disk) }
+    }
+
+    pub fn with_session(disk: &'a Disk, session: Option<SessionId>) -> Array<'a> {
+        Array { session, ..Array::of(disk) }
+    }
+
+    /// Waits until no older batch has anything to send, so that batches end one after another.
+    pub async fn wait_for_turn(&self) {
+        self.paced(0, async {}).await;
+    }
+
+    async fn paced<T>(&self, ops: usize, request: impl Future<Output = T>) -> T {
+        let disk = self.disk;
+        let priority = match disk.state().waiters > 0 || disk.is_leaving() {
+            true => Priority::Awaited,
+            false => Priority::Since(self.since.unwrap_or(disk.io.now())),
+        };
+        let ticket = disk.io.serial();
+        let turn = disk.pacer.borrow_mut().enqueue(priority, ticket, ops);
+        let _end = Finally(|| disk.pacer.borrow_mut().end(priority, ticket));
+        turn.await.expect("only its waiter ends a ticket");
+        request.await
+    }
+
+    async fn paced_write<T, E>(&self, bytes: usize, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let timed = async {
+            let (io, sent_at) = (&self.disk.io, self.disk.io.now());
+            write.await.inspect(|_| self.disk.pacer.borrow_mut().learn(io.now(), io.now().since(sent_at)))
+        };
+        self.paced(ops_for(bytes), timed).await
+    }
+
+    /// The write is counted until the array has answered, also if its caller is cancelled. If it may land after that,
+    /// the session is given up, and so must be fenced before another is named.
+    async fn write_home(&self, op: impl FnOnce(SessionId) -> ArrayOp) -> ArrayResult {
+        let session = self.session.filter(|_| self.session == self.disk.session.get()).ok_or(ArrayError::Fenced)?;
+        let (disk, op, (answer, answered)) = (self.disk.clone(), op(session), oneshot::channel());
+        disk.state().home.writes += 1;
+        self.disk.io.detach(async move {
+            let mut result = disk.io.array(op).await;
+            if planted!(HomeFailureIgnored) {
+                result = Ok(ArrayReply::Done);
+            }
+            let is_over = matches!(result, Ok(_) | Err(ArrayError::Refused(_) | ArrayError::Ended(_)));
+            if !is_over && disk.session.get() == Some(session) {
+                disk.session.set(None);
+            }
+            disk.change(|state| state.home.writes -= 1);
+            answer.send(result).ok();
+        });
+        answered.await.expect("a detached task runs to its end")
+    }
+}
+
+impl blockpool_store::Io for Array<'_> {
+    async fn folder(&self, mut op: FolderOp, purpose: Purpose) -> FolderResult {
+        if planted!(NoReadBack)
+            && let FolderOp::ReadBack { folder, file, bytes } = op
+        {
+            op = FolderOp::Read { folder, file, bytes };
+        }
+        let io = &self.disk.io;
+        match (&op, purpose) {
+            (FolderOp::Write { payload, .. }, _) => {
+                self.paced_write(payload.iter().map(Payload::length).sum(), io.folder(op)).await
+            }
+            (FolderOp::Read { bytes, .. }, Purpose::Upkeep) => {
+                self.paced(ops_for((bytes.end - bytes.start) as usize), io.folder(op)).await
+            }
+            (_, Purpose::Upkeep) => self.paced(1, io.folder(op)).await,
+            _ => io.folder(op).await,
+        }
+    }
+
+    async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
+        let volume = volume.clone();
+        match op {
+            HomeOp::Read(range) => {
+                let count = (range.end - range.start) as usize;
+                let read = self.disk.io.array(ArrayOp::Read { volume, range });
+                let reply = match purpose {
+                    Purpose::Upkeep => self.paced(ops_for(count * BLOCK_BYTES), read).await,
+                    _ => read.await,
+                };
+                return match reply? {
+                    ArrayReply::Blocks(blocks) if blocks.len() == count => Ok(blocks),
+                    _ => Err(ArrayError::Failed("a read has got the wrong kind of answer".into())),
+                };
+            }
+            HomeOp::Write(start, blocks) => {
+                let bytes = blocks.len() * BLOCK_BYTES;
+                self.paced_write(bytes, self.write_home(|session| ArrayOp::Write { session, volume, start, blocks }))
+                    .await
+            }
+            HomeOp::Zero(range) => {
+                let mode = DiscardMode::Zeros;
+                self.paced(1, self.write_home(|session| ArrayOp::Discard { session, volume, range, mode })).await
+            }
+            // A failed flush makes the session's later ones fail, so it is given up.
+            HomeOp::Flush => self.write_home(|session| ArrayOp::Flush { session, volume }).await.inspect_err(|_| {
+                self.disk.session.set(self.disk.session.get().filter(|live| Some(*live) != self.session));
+            }),
+        }
+        .map(|_| Vec::new())
+    }
+}
+
+fn ops_for(bytes: usize) -> usize {
+    bytes.div_ceil(OP_BYTES).max(1)
+}
+
+/// The disk at this position.
+pub(crate) async fn open(disk: &Disk, position: Position) -> blockpool_store::Result<View> {
+    if let Some(view) = disk.state().last_view.clone().filter(|view| view.position() == position) {
+        return Ok(view);
+    }
+    let view = View::open(&Array::of(disk), &disk.pages, disk.id(), position).await?;
+    disk.state().last_view = Some(view.clone());
+    Ok(view)
+}

@@ -1,0 +1,64 @@
+//! What an owner does with a position that counts: records it (D3), and deletes what it doesn't need (S11).
+
+use super::array::Array;
+use crate::interface::command::Trouble;
+use crate::runtime::io::Backoff;
+use crate::state::disk::{Disk, State};
+use crate::state::marks::Marks;
+use blockpool_store::Epoch;
+use std::time::Duration;
+
+/// D3 allows 10 s, and the array needs some of that.
+const RECORD_WITHIN: Duration = Duration::from_secs(8);
+
+fn marks(state: &State) -> Option<&Marks> {
+    state.serving()?.marks.as_ref()
+}
+
+pub(crate) async fn record(disk: Disk, epoch: Epoch) {
+    let (mut replaces, mut backoff) = (None, Backoff::default());
+    loop {
+        disk.until(|state| marks(state).filter(|marks| marks.recorded().0 < marks.counted().position()).map(drop))
+            .await;
+        disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
+        let counted = disk.until(|state| Some(marks(state)?.counted().clone())).await;
+        let mut recorded = Ok(());
+        if !planted!(DurableBeforeRecord) {
+            recorded = blockpool_store::record(&Array::of(&disk), disk.id(), counted.position(), replaces).await;
+        }
+        if let Err(error) = recorded {
+            disk.state().troubles.upkeep = Some(error.into());
+            backoff.wait(&disk.io).await;
+            continue;
+        }
+        (replaces, backoff) = (Some(counted.position()), Backoff::default());
+        disk.change(|state| state.owner_of(epoch).and_then(|it| it.marks.as_mut()).map(|marks| marks.record(&counted)));
+    }
+}
+
+/// An owner whose logging fails deletes nothing, since the array may have gone back under it (D2).
+pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
+    let mut backoff = Backoff::default();
+    loop {
+        let next = disk.until(|state| {
+            let mut counted = marks(state)?.counted();
+            if planted!(DeleteOnFlush) {
+                counted = marks(state)?.newest();
+            }
+            let is_damaged = matches!(state.troubles.logging, Some(Trouble::Damaged(_)));
+            (state.serving()?.swept != Some(counted.view.checkpoint()) && !is_damaged).then(|| counted.view.clone())
+        });
+        let counted = next.await;
+        match blockpool_store::delete_unneeded(&Array::of(&disk), epoch, &counted).await {
+            Ok(files) => {
+                disk.io.stats().files_deleted += files as u64;
+                disk.change(|state| state.owner_of(epoch).map(|owner| owner.swept = Some(counted.checkpoint())));
+                backoff = Backoff::default();
+            }
+            Err(error) => {
+                disk.state().troubles.upkeep = Some(error.into());
+                backoff.wait(&disk.io).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Carries out operators' commands.
+
+use super::array::Array;
+use super::ask::{ask, ask_patiently};
+use super::logging::replaces_content;
+use super::queries::{confirm_ownership, query};
+use super::steward::order;
+use super::witness::{look, raise};
+use super::{home, reopen};
+use crate::interface::command::{Command, CommandError, Outcome, Trouble};
+use crate::interface::head::{Head, Tenure};
+use crate::interface::message::{Answer, Finding, Query, Question};
+use crate::runtime::io::Backoff;
+use crate::runtime::signal::race;
+use crate::state::disk::{Aim, Disk, State};
+use crate::state::owner::Alteration;
+use blockpool_block::{AttachmentChange, Folder, FolderOp};
+use blockpool_store::{Change, Description, Epoch};
+use futures::channel::oneshot;
+
+/// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
+const PUBLISH_TRIES: usize = 5;
+
+type Result<T> = std::result::Result<T, CommandError>;
+
+pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
+    let head = match command {
+        Command::LookUp => return describe(disk).await.map(|(head, description)| Outcome::Found(head, description)),
+        Command::Survey => return Ok(Outcome::Prospect(Box::new(reopen::survey(disk).await?.0))),
+        Command::Create(description) => create(disk, description).await,
+        Command::ChangeAttachments { change, seen } => change_attachments(disk, change, seen).await,
+        Command::Drain => drain(disk).await,
+        Command::Tidy => own(disk).await,
+        Command::Alter(change) => alter(disk, change).await,
+        Command::Delete => delete(disk).await,
+        Command::Reopen(accepted) => order(disk, Aim::Reopen(accepted)).await,
+    };
+    head.map(Outcome::Done)
+}
+
+/// Tries again after the troubles that pass by themselves.
+pub(crate) async fn insist(disk: &Disk, aim: Aim) -> Result<Head> {
+    let mut backoff = Backoff::default();
+    loop {
+        match order(disk, aim.clone()).await {
+            Err(CommandError::Waits(Trouble::Contended | Trouble::PeerFailed | Trouble::Rescuing)) => {}
+            result => return result,
+        }
+        backoff.wait(&disk.io).await;
+    }
+}
+
+async fn describe(disk: &Disk) -> Result<(Head, Description)> {
+    if disk.state().head().is_none() {
+        look(disk).await?;
+    }
+    match query(disk, &Query::Describe).await {
+        Some((head, Finding::Description(description))) => Ok((head, *description)),
+        Some(_) => Err(Trouble::Contended.into()),
+        None => Err(CommandError::Deleted),
+    }
+}
+
+/// D10.
+async fn create(disk: &Disk, description: Description) -> Result<Head> {
+    let epoch = Epoch { number: 1, nonce: disk.io.random() };
+    let created = blockpool_store::create(&Array::of(disk), disk.id(), epoch, description).await;
+    if created.is_err() {
+        disk.io.folder(FolderOp::RemoveFolder { folder: Folder::Draft(disk.id()) }).await.ok();
+    }
+    let (head, mut backoff) = (Head::first(epoch, created?), Backoff::default());
+    for tries_left in (0..PUBLISH_TRIES).rev() {
+        match disk.io.folder(FolderOp::Publish { disk: disk.id(), head: head.name() }).await {
+            Err(_) if planted!(UnpublishedIsDone) => return Ok(head),
+            Err(error) if tries_left == 0 => return Err(Trouble::from(error).into()),
+            Err(_) => backoff.wait(&disk.io).await,
+            Ok(_) => break,
+        }
+    }
+    // A head is handed out only once etcd has had it.
+    Ok(look(disk).await?)
+}
+
+/// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
+async fn change_attachments(disk: &Disk, change: AttachmentChange, seen: u32) -> Result<Head> {
+    if let AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) = change {
+        let head = look(disk).await?;
+        if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
+            && let question = (Question::ChangeAttachments { change, seen })
+            && let Some(Answer::Changed(result)) = ask_patiently(disk, owner, head.epoch, question).await
+            && !matches!(*result, Err(CommandError::Waits(_)))
+        {
+            return result.inspect(|head| disk.learn(head));
+        }
+    }
+    insist(disk, Aim::Attach { change, seen }).await
+}
+
+/// Fails if another host serves the disk.
+async fn check_not_served_elsewhere(disk: &Disk) -> Result<Head> {
+    let head = look(disk).await?;
+    if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me) {
+        let answer = ask(disk, owner, disk.io.serial(), head.epoch, Question::Query(Query::Describe)).await;
+        if let Some(Answer::Found(_) | Answer::Working) = answer {
+            return Err(CommandError::OwnedBy(owner));
+        }
+    }
+    Ok(head)
+}
+
+async fn own(disk: &Disk) -> Result<Head> {
+    let head = check_not_served_elsewhere(disk).await?;
+    let is_serving = disk.state().serving().is_some_and(|owner| owner.head == head);
+    if is_serving { Ok(head) } else { insist(disk, Aim::Open).await }
+}
+
+async fn drain(disk: &Disk) -> Result<Head> {
+    let waiting = disk.wait_for_array(false);
+    if check_not_served_elsewhere(disk).await?.tenure != Tenure::Closed {
+        own(disk).await?;
+    }
+    let Some((head, Finding::Durable(position))) = query(disk, &Query::WriteBack).await else {
+        return Err(CommandError::Deleted);
+    };
+    // D3.
+    raise(disk, &head, Some(position)).await?;
+    drop(waiting);
+    let is_unused = disk.state().connections.is_empty();
+    if is_unused { insist(disk, Aim::Close).await } else { Ok(head) }
+}
+
+/// A reset or revert is written only in the epoch that has removed the attachments (D12).
+async fn alter(disk: &Disk, change: Change) -> Result<Head> {
+    let _waiting = disk.wait_for_array(false);
+    describe(disk).await?.1.check_change(&change)?;
+    let mut head = if replaces_content(&change) { insist(disk, Aim::Clear).await? } else { own(disk).await? };
+    loop {
+        let result = alter_in(disk, head.epoch, change.clone()).await;
+        if planted!(ResetTriedAgain) && result == Err(Trouble::Contended.into()) {
+            head = insist(disk, Aim::Open).await?;
+            continue;
+        }
+        return result.map(|()| head);
+    }
+}
+
+async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {
+    let (done, written) = oneshot::channel();
+    disk.change(|state| {
+        let owner = state.owner_of(epoch)?;
+        let after = owner.stream.committed();
+        owner.alterations.push_back(Alteration { change, after, done });
+        owner.hurried = after;
+        Some(())
+    });
+    let counted = async {
+        let position = written.await.map_err(|_| Trouble::Contended)??;
+        let is_recorded =
+            |state: &mut State| (state.owner_of(epoch)?.marks.as_ref()?.recorded().0 >= position).then_some(());
+        disk.until(is_recorded).await;
+        confirm_ownership(disk, epoch).await;
+        Ok(())
+    };
+    race(counted, disk.until(|state| state.owner_of(epoch).is_none().then_some(Err(Trouble::Contended.into())))).await
+}
+
+/// D11.
+async fn delete(disk: &Disk) -> Result<Head> {
+    let head = loop {
+        match insist(disk, Aim::Delete).await {
+            Err(CommandError::Waits(Trouble::Unfenced(session))) => home::fence(disk, session).await?,
+            result => break result?,
+        }
+    };
+    disk.io.folder(FolderOp::RemoveFolder { folder: Folder::Disk(disk.id()) }).await.map_err(Trouble::from)?;
+    Ok(head)
+}

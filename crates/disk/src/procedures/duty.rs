@@ -1,0 +1,78 @@
+//! Says when a host changes a head of its own accord (D7, D8). Facts go in and a decision comes out, and a wrong one
+//! costs only time.
+
+use super::{home, logging};
+use crate::state::disk::{Aim, Disk, State};
+use crate::state::mirror::Rescue;
+use crate::state::owner::Owner;
+use blockpool_block::{Standing, Time};
+use blockpool_store::Epoch;
+use std::time::Duration;
+
+/// A sealed log that nobody has taken for this long is written to the array, so that a power cut doesn't lose it.
+const RESCUE_AFTER: Duration = Duration::from_secs(10);
+/// While writes wait for a handover, in case the news of it was lost.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) enum Duty {
+    TakeOver(Aim),
+    Look,
+}
+
+/// `looked_at` is when the last duty ended.
+pub(crate) fn next_duty(disk: &Disk, state: &State, looked_at: Time) -> Option<(Time, Duty)> {
+    let takeover = match state.serving() {
+        Some(owner) => as_owner(disk, state, owner),
+        None if disk.is_leaving() => None,
+        None => when_to_open(disk, state).map(|at| (at, Aim::Open)),
+    };
+    let awaits_handover = state.connections.values().any(|it| it.is(Standing::Incoming) && !it.writes.is_empty());
+    let look = (awaits_handover && state.serving().is_none()).then_some((looked_at + LOOK_EVERY, Duty::Look));
+    takeover.map(|(at, aim)| (at, Duty::TakeOver(aim))).into_iter().chain(look).min_by_key(|(at, _)| *at)
+}
+
+fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
+    let (at_once, now) = (Time::default(), disk.io.now());
+    if disk.is_leaving() {
+        return owner.is_logged().then_some((at_once, Aim::Close));
+    }
+    let (peers, present) = (disk.peers.borrow(), owner.head.peers());
+    let has_failing_peer = present.iter().any(|peer| peers.is_failing(*peer));
+    // Without that peer no mark counts, so the disk can't settle.
+    let is_done = logging::is_settled(disk, state, owner) || has_failing_peer && owner.is_logged();
+    let closes_at = state.idle_from(disk).filter(|_| is_done && !planted!(NeverCloses));
+    if closes_at.is_some_and(|at| at <= now) {
+        return Some((at_once, Aim::Close));
+    }
+    let flaws = peers.flaws(now, present);
+    let has_better_peers = flaws != Default::default() && peers.flaws(now, &peers.best(now, 0, present)) < flaws;
+    let needs_count = has_failing_peer && owner.log.is_empty() && (state.waiters > 0 || state.connections.is_empty());
+    if has_better_peers || needs_count && closes_at.is_none() || home::wants_naming(disk, state) {
+        return Some((at_once, Aim::Open));
+    }
+    closes_at.map(|at| (at, Aim::Close))
+}
+
+fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
+    let epoch = state.head().map(|head| head.epoch);
+    let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
+    let is_wanted = has_writer || state.owner.is_some() || state.stuck_at.is_some() && state.stuck_at == epoch;
+    // Whoever has sealed this host's log gets its chance first.
+    let wanted = is_wanted && epoch.is_none_or(|epoch| !state.sealed.contains_key(&epoch));
+    let sealed = state.sealed.values().map(|sealed| sealed.take_over_at).filter(|_| !planted!(SealedHolderWaits));
+    let accounts = disk.accounts.borrow();
+    let orphaned = state.mirrors.values().filter_map(|it| Some(it.turn_after(accounts.silence(it.owner).dead_since?)));
+    wanted.then(Time::default).into_iter().chain(sealed).chain(orphaned).min()
+}
+
+/// A log that has writes, and that no owner is logging.
+pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
+    if planted!(SilentOwnerNotRescued) {
+        return None;
+    }
+    let accounts = disk.accounts.borrow();
+    let mirrors = state.mirrors.iter().filter(|(_, it)| !it.log.is_empty() && accounts.silence(it.owner).is_long);
+    let sealed = state.sealed.iter().filter(|(_, it)| !it.pieces.is_empty() && matches!(it.rescue, Rescue::NotBegun));
+    let sealed = sealed.map(|(epoch, it)| (it.sealed_at + RESCUE_AFTER, *epoch));
+    mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).min()
+}

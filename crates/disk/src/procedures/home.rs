@@ -1,0 +1,68 @@
+//! Gets an owner the right to write its plain disk's home volume (S13). Only write-back waits for this.
+
+use crate::interface::command::Trouble;
+use crate::runtime::io::Backoff;
+use crate::state::disk::{Disk, State};
+use crate::state::marks::needs_write_back;
+use crate::state::owner::Owner;
+use blockpool_block::{ArrayOp, ArrayReply, SessionId};
+
+fn is_named(disk: &Disk, owner: &Owner) -> bool {
+    owner.head.home_writer.is_some() && owner.head.home_writer == disk.session.get()
+}
+
+/// Writes to one block must not be under way side by side, so an earlier pass must have ended.
+pub(crate) fn may_write(disk: &Disk, state: &State) -> bool {
+    state.serving().is_some_and(|owner| is_named(disk, owner)) && state.home.writes == 0
+}
+
+fn lacks_right(disk: &Disk, state: &State) -> bool {
+    state.serving().is_some_and(|owner| owner.view().is_some_and(needs_write_back) && !is_named(disk, owner))
+}
+
+/// Whether a takeover would name this host's session, and the owner needs that.
+pub(crate) fn wants_naming(disk: &Disk, state: &State) -> bool {
+    let mut is_quiet = state.serving().is_some_and(|owner| state.is_home_quiet(disk, owner.head.home_writer));
+    if planted!(HomeWithoutFence) {
+        is_quiet = true;
+    }
+    lacks_right(disk, state) && disk.session.get().is_some() && is_quiet
+}
+
+/// Opens a session and fences the one that the head names, whenever the owner lacks the right.
+pub(crate) async fn prepare(disk: Disk, named: Option<SessionId>) {
+    let mut backoff = Backoff::default();
+    loop {
+        disk.until(|state| (lacks_right(&disk, state) && !wants_naming(&disk, state)).then_some(())).await;
+        let prepared = match named.filter(|_| disk.session.get().is_some()) {
+            Some(session) => fence(&disk, session).await,
+            None => open_session(&disk).await,
+        };
+        if let Err(trouble) = prepared {
+            disk.state().troubles.upkeep = Some(trouble);
+            backoff.wait(&disk.io).await;
+        }
+        disk.notify();
+    }
+}
+
+async fn open_session(disk: &Disk) -> Result<(), Trouble> {
+    let _alone = disk.opening_session.lock().await;
+    if disk.session.get().is_none() {
+        let opened = disk.io.array(ArrayOp::OpenSession).await.map_err(|error| Trouble::Array(error.to_string()))?;
+        let ArrayReply::Session(session) = opened else {
+            return Err(Trouble::Array("opening a session has got the wrong kind of answer".into()));
+        };
+        disk.io.stats().sessions_opened += 1;
+        disk.session.set(Some(session));
+    }
+    Ok(())
+}
+
+pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble> {
+    disk.session.set(disk.session.get().filter(|live| *live != session));
+    disk.state().troubles.upkeep = Some(Trouble::Unfenced(session));
+    disk.io.array(ArrayOp::Fence { session }).await.map_err(|_| Trouble::Unfenced(session))?;
+    disk.change(|state| (state.home.fenced, state.troubles.upkeep) = (Some(session), None));
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! Step 1 of a takeover: seals one holder of a head and takes its log, or takes a rescue file (S6).
+
+use super::array::Array;
+use super::ask::{REPEAT_AFTER, ask_patiently};
+use super::rescue;
+use crate::interface::command::Trouble;
+use crate::interface::head::{Head, Tenure};
+use crate::interface::message::{Answer, Message, Page, Question};
+use crate::runtime::signal::race;
+use crate::state::disk::{Disk, State};
+use crate::state::log::{Piece, Unheld};
+use blockpool_block::Incarnation;
+use blockpool_store::{Epoch, Position};
+
+pub(crate) struct Inheritance {
+    pub mark: Position,
+    pub pieces: Vec<Piece>,
+    /// The holder that was sealed.
+    pub source: Option<Incarnation>,
+    pub is_home_quiet: bool,
+}
+
+impl Inheritance {
+    pub fn of(mark: Position) -> Inheritance {
+        Inheritance { mark, pieces: Vec::new(), source: None, is_home_quiet: false }
+    }
+}
+
+/// An owner that answers is the best to seal, since it has no lease to wait out and has every write.
+pub(crate) async fn inherit(disk: &Disk, head: &Head) -> Result<Inheritance, Trouble> {
+    let Tenure::Open { owner, .. } = head.tenure else { return Ok(Inheritance::of(head.base)) };
+    let (me, now) = (disk.io.me, disk.io.now());
+    let seems_alive = |host: &Incarnation| {
+        let peers = disk.peers.borrow();
+        *host == me || peers.is_member(*host) && !peers.detector.has_link_just_broken(now, *host)
+    };
+    let (mut likely, unlikely): (Vec<_>, Vec<_>) = head.holders().partition(seems_alive);
+    let is_sealed_here = disk.state().sealed.contains_key(&head.epoch);
+    likely.sort_by_key(|host| (is_sealed_here && *host != me, *host != owner, *host != me));
+    for holder in likely {
+        if let Some(log) = take_from(disk, head, holder).await? {
+            return Ok(log);
+        }
+    }
+    let rescued = blockpool_store::find_rescue(&Array::of(disk), disk.id(), head.epoch).await;
+    if let Ok(Some(position)) = rescued {
+        return Ok(Inheritance::of(position));
+    }
+    for holder in unlikely {
+        if let Some(log) = take_from(disk, head, holder).await? {
+            return Ok(log);
+        }
+    }
+    Err(rescued.map_or_else(Trouble::from, |_| Trouble::NoHolder(head.holders().collect())))
+}
+
+/// None if the holder is silent or lacks the log.
+async fn take_from(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<Inheritance>, Trouble> {
+    let found =
+        if holder == disk.io.me { Ok(take_own(disk, head.epoch).await) } else { pull(disk, head, holder).await };
+    if disk.state().head().is_some_and(|known| known.epoch.number > head.epoch.number) {
+        return Err(Trouble::Contended);
+    }
+    found
+}
+
+async fn take_own(disk: &Disk, epoch: Epoch) -> Option<Inheritance> {
+    disk.seal(epoch).then_some(())?;
+    let lease_ends = |state: &State| state.sealed.get(&epoch).map(|sealed| sealed.leased_until);
+    disk.when_due(|state| Some((lease_ends(state).unwrap_or_default(), ()))).await;
+    let state = &mut *disk.state();
+    let sealed = state.sealed.get_mut(&epoch)?;
+    sealed.take_over_at = disk.io.now();
+    let pieces = sealed.pieces.iter().map(|piece| piece.copy(&disk.memory.own)).collect();
+    Some(Inheritance { pieces, source: Some(disk.io.me), ..Inheritance::of(sealed.mark) })
+}
+
+async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<Inheritance>, Trouble> {
+    let holds_much = head.holders().any(|holder| holder == disk.io.me);
+    let (mut log, mut by_fingerprint) =
+        (Inheritance { source: Some(holder), ..Inheritance::of(head.base) }, holds_much);
+    loop {
+        let question = Question::Page { index: log.pieces.len() as u32, by_fingerprint };
+        let Some(Answer::Page(page)) = ask_patiently(disk, holder, head.epoch, question).await else { return Ok(None) };
+        let Page { mark, pages, writes, is_home_quiet } = page;
+        (log.mark, log.is_home_quiet) = (mark, is_home_quiet);
+        if pages == 0 {
+            // Its rescue may have ended since the page before.
+            log.pieces.clear();
+            return Ok(Some(log));
+        }
+        match Piece::receive(&disk.memory, &disk.memory.own, writes) {
+            Ok(piece) => {
+                log.pieces.push(piece);
+                by_fingerprint = holds_much;
+            }
+            Err(Unheld::LacksBlock) if by_fingerprint => by_fingerprint = false,
+            Err(Unheld::LacksBlock | Unheld::Malformed) => return Ok(None),
+            Err(Unheld::NoRoom) => return Err(ask_for_rescue(disk, head.epoch, log.source)),
+        }
+        if log.pieces.len() >= pages as usize {
+            return Ok(Some(log));
+        }
+    }
+}
+
+/// The holder's side of `pull`.
+pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) -> Answer {
+    let is_held = disk.seal(epoch);
+    let (state, now) = (&mut *disk.state(), disk.io.now());
+    let head = state.head().cloned();
+    if planted!(StrangerAnswersSeal)
+        && let Some(head) = head.as_ref().filter(|_| !is_held)
+    {
+        return Answer::Page(Page { mark: head.base, pages: 0, writes: Default::default(), is_home_quiet: false });
+    }
+    if !is_held {
+        return Answer::NotHere(head.map(Box::new));
+    }
+    let is_home_quiet = head.is_some_and(|head| head.epoch == epoch && state.is_home_quiet(disk, head.home_writer));
+    let sealed = state.sealed.get_mut(&epoch).expect("it has just been sealed");
+    sealed.wait_for_taker(now);
+    if now < sealed.leased_until {
+        return Answer::Working;
+    }
+    let writes = sealed.pieces.get(index as usize).map(|piece| piece.to_send(|_| by_fingerprint)).unwrap_or_default();
+    Answer::Page(Page { mark: sealed.mark, pages: sealed.pieces.len() as u32, writes, is_home_quiet })
+}
+
+/// Once the file is whole, the sealed log has no writes, and any host can take it (D7).
+pub(crate) fn ask_for_rescue(disk: &Disk, epoch: Epoch, holder: Option<Incarnation>) -> Trouble {
+    match holder {
+        Some(holder) if holder != disk.io.me => disk.io.send(holder, Message::Rescue(disk.log_id(epoch))),
+        _ => rescue::begin(disk, epoch),
+    }
+    Trouble::Rescuing
+}
+
+/// Keeps the head's holders from taking over themselves while the work lasts (D7).
+pub(crate) async fn while_telling_holders<T>(disk: &Disk, head: &Head, work: impl Future<Output = T>) -> T {
+    let tell = async {
+        loop {
+            disk.io.sleep(REPEAT_AFTER).await;
+            head.holders().for_each(|holder| disk.io.send(holder, Message::Taking(disk.log_id(head.epoch))));
+        }
+    };
+    race(work, tell).await
+}

@@ -1,0 +1,263 @@
+//! Writes an owner's batches and checkpoints, one at a time (S3), and starts its upkeep.
+
+use super::array::{self, Array};
+use super::witness::look;
+use super::{bookkeeping, home};
+use crate::interface::command::Trouble;
+use crate::interface::output::Output;
+use crate::runtime::io::Backoff;
+use crate::state::disk::{Disk, State};
+use crate::state::log::{self, to_store};
+use crate::state::marks::{Mark, Marks, needs_write_back};
+use crate::state::owner::{Owner, Upkeep, UpkeepConditions};
+use blockpool_block::{Block, Fingerprint, Time};
+use blockpool_store::{Change, Content, Epoch, Error, Job, View, Writer};
+use std::time::Duration;
+
+/// A job that has failed is due again at once, and may be long.
+const AFTER_FAILED_JOB: Duration = Duration::from_secs(2);
+
+enum Step {
+    Alter,
+    Batch,
+    UseJob,
+    Checkpoint,
+    AskForJob(UpkeepConditions),
+}
+
+/// The owner's rename has landed. Its tasks end when it is sealed.
+pub(crate) fn start(disk: &Disk, epoch: Epoch) {
+    if let Some(owner) = disk.state().owner_of(epoch).filter(|owner| owner.tasks.is_empty()) {
+        owner.tasks = vec![
+            disk.io.spawn(run(disk.clone(), epoch)),
+            disk.io.spawn(bookkeeping::record(disk.clone(), epoch)),
+            disk.io.spawn(bookkeeping::sweep(disk.clone(), epoch)),
+            disk.io.spawn(home::prepare(disk.clone(), owner.head.home_writer)),
+        ];
+    }
+}
+
+async fn run(disk: Disk, epoch: Epoch) {
+    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default() };
+    let Some(mut writer) = logger.open().await else { return };
+    loop {
+        let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
+            Step::Alter => logger.alter(&mut writer).await,
+            Step::Batch => logger.batch(&mut writer).await,
+            Step::UseJob => logger.use_job(&mut writer).await,
+            Step::Checkpoint => logger.raise(writer.checkpoint(&Array::of(&disk)).await, None).await.map(drop),
+            Step::AskForJob(conditions) => logger.ask_for_job(&mut writer, conditions),
+        };
+        if done.is_none() {
+            return;
+        }
+    }
+}
+
+fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> {
+    let (newest, at_once) = (owner.marks.as_ref()?.newest(), Time::default());
+    let can_alter =
+        |after, change: &Change| newest.through >= after || replaces_content(change) || planted!(SnapshotSkipsLog);
+    if owner.alterations.front().is_some_and(|it| can_alter(it.after, &it.change)) {
+        return Some((at_once, Step::Alter));
+    }
+    let is_pressed = owner.hurried > newest.through
+        || owner.log.cuts() > 1
+        || disk.logs_at_once.get()
+        || disk.is_leaving()
+        || owner.head.peers().iter().any(|peer| disk.peers.borrow().is_failing(*peer));
+    let batch_at =
+        owner.log.oldest().map(|cut| if is_pressed { at_once } else { cut.since + disk.config.log_interval });
+    // A stream of batches must not keep upkeep from starting, or from freeing what it has cleaned (D6).
+    let conditions = upkeep_conditions(disk, state, owner)?;
+    match &owner.upkeep {
+        Upkeep::Prepared(_) => return Some((at_once, Step::UseJob)),
+        Upkeep::Idle(asked) if *asked != Some(conditions) => return Some((at_once, Step::AskForJob(conditions))),
+        Upkeep::Idle(_) | Upkeep::Running { .. } => {}
+    }
+    let is_home_awaited = state.home_waiters > 0 && needs_write_back(&newest.view);
+    let checkpoint_at = match &owner.upkeep {
+        _ if newest.is_checkpoint() => None,
+        Upkeep::Idle(_) if is_home_awaited && owner.hurried <= newest.through => Some(at_once),
+        _ => state.idle_from(disk).filter(|_| owner.log.is_empty() && !disk.is_leaving()),
+    };
+    let steps = [checkpoint_at.map(|at| (at, Step::Checkpoint)), batch_at.map(|at| (at, Step::Batch))];
+    steps.into_iter().flatten().min_by_key(|(at, _)| *at)
+}
+
+fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
+    let counted = owner.marks.as_ref()?.counted().position();
+    Some(UpkeepConditions { counted, may_write_home: home::may_write(disk, state) })
+}
+
+/// Whether closing the disk would leave no work undone.
+pub(crate) fn is_settled(disk: &Disk, state: &State, owner: &Owner) -> bool {
+    let Some(marks) = &owner.marks else { return false };
+    let has_no_job = matches!(owner.upkeep, Upkeep::Idle(asked) if asked == upkeep_conditions(disk, state, owner));
+    let is_swept = marks.all_count() && owner.swept == Some(marks.newest().position());
+    owner.is_logged()
+        && owner.alterations.is_empty()
+        && is_swept
+        && has_no_job
+        && !needs_write_back(&marks.newest().view)
+}
+
+pub(crate) fn replaces_content(change: &Change) -> bool {
+    matches!(change, Change::Reset { .. } | Change::Revert { .. })
+}
+
+/// Each step gives None if the owner has been sealed.
+struct Logger<'a> {
+    disk: &'a Disk,
+    epoch: Epoch,
+    backoff: Backoff,
+}
+
+impl Logger<'_> {
+    fn owner<T>(&self, change: impl FnOnce(&mut Owner) -> T) -> Option<T> {
+        self.disk.change(|state| state.owner_of(self.epoch).map(change))
+    }
+
+    async fn open(&mut self) -> Option<Writer> {
+        let (base, through) = self.owner(|owner| (owner.head.base, owner.stream.in_base))?;
+        let view = loop {
+            match array::open(self.disk, base).await {
+                Ok(view) => break view,
+                Err(error) => self.fail(error).await,
+            }
+        };
+        self.disk.state().troubles.logging = None;
+        self.owner(|owner| owner.marks = Some(Marks::new(Mark { view: view.clone(), through })))?;
+        Some(Writer::new(view, self.epoch, self.disk.config.store))
+    }
+
+    async fn fail(&mut self, error: Error) {
+        let trouble = Trouble::from(error);
+        if self.disk.state().troubles.logging.replace(trouble.clone()).is_none() {
+            tracing::warn!(disk = self.disk.id().0, "can't log: {trouble}");
+        }
+        // A later owner deletes this one's files.
+        if let Trouble::Damaged(_) = trouble {
+            look(self.disk).await.ok();
+        }
+        self.backoff.wait(&self.disk.io).await;
+    }
+
+    /// Makes what has been written the mark, or waits after a failure. Returns which.
+    async fn raise(&mut self, written: Result<View, Error>, through: Option<u64>) -> Option<bool> {
+        let view = match written {
+            Ok(view) => view,
+            Err(error) => {
+                self.fail(error).await;
+                return self.owner(|_| false);
+            }
+        };
+        (self.backoff, self.disk.state().troubles.logging) = (Backoff::default(), None);
+        self.disk.touch_throttled();
+        self.owner(|owner| {
+            let through = through.or(owner.marks.as_ref().map(|marks| marks.newest().through))?;
+            owner.raise_mark(self.disk, Mark { view, through });
+            Some(true)
+        })?
+    }
+
+    async fn batch(&mut self, writer: &mut Writer) -> Option<()> {
+        let (disk, since) = (self.disk, self.owner(|owner| Some(owner.log.oldest()?.since))??);
+        let (array, _under_way) = (Array::for_writes_since(disk, since), disk.batch_under_way(since));
+        array.wait_for_turn().await;
+        let (batch, bytes, blocks, overwritten) = self.owner(|owner| {
+            let cut = owner.log.close_oldest()?;
+            let blocks: Vec<Block> =
+                cut.entries().map(|(_, block)| Block::clone(block)).filter(|it| !it.is_zero()).collect();
+            Some((to_store(cut.through, cut.entries()), cut.bytes(), blocks, overwritten_by(cut, writer.view())))
+        })??;
+        if planted!(ForgetBeforeFlush) {
+            self.owner(|owner| owner.log.forget(batch.sequence));
+        }
+        if self.raise(writer.append(&array, &batch).await, Some(batch.sequence)).await? {
+            disk.admission.borrow_mut().logged(bytes);
+            disk.io.stats().blocks_logged += blocks.len() as u64;
+            disk.io.stats().batches += 1;
+            disk.io.output(Output::Overwritten(overwritten));
+            disk.io.output(Output::Keep(blocks));
+        }
+        Some(())
+    }
+
+    /// Nothing else is written until the change has been, since a try that failed may be in the folder (S10).
+    async fn alter(&mut self, writer: &mut Writer) -> Option<()> {
+        let alteration = self.owner(|owner| owner.alterations.pop_front())??;
+        let replaces = replaces_content(&alteration.change);
+        if planted!(ResetForgetsEarly) && replaces {
+            self.owner(|owner| owner.log.forget(alteration.after));
+        }
+        let logged = self.owner(|owner| Some(owner.marks.as_ref()?.newest().through))??;
+        let through = if replaces { logged.max(alteration.after) } else { logged };
+        loop {
+            let written = writer.change(&Array::of(self.disk), &alteration.change, through).await;
+            if let Err(refusal @ Error::Refused(_)) = written {
+                alteration.done.send(Err(refusal)).ok();
+                return Some(());
+            }
+            self.owner(|owner| owner.is_replacing = replaces && written.is_ok())?;
+            if self.raise(written, Some(through)).await? {
+                break;
+            }
+        }
+        if replaces {
+            self.disk.until(|state| state.owner_of(self.epoch)?.marks.as_ref()?.all_count().then_some(())).await;
+            self.owner(|owner| owner.is_replacing = false)?;
+        }
+        alteration.done.send(Ok(writer.view().position())).ok();
+        Some(())
+    }
+
+    fn ask_for_job(&self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
+        let mut job = writer.upkeep(conditions.counted, conditions.may_write_home);
+        if planted!(NoUpkeep) {
+            job = job.filter(|job| job.chore() != blockpool_store::Chore::Clean);
+        }
+        let running = |job| Upkeep::Running { _task: self.disk.io.spawn(run_job(self.disk.clone(), self.epoch, job)) };
+        self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), running))
+    }
+
+    /// The job's work is given up if this fails, so that it can't hold up batches.
+    async fn use_job(&mut self, writer: &mut Writer) -> Option<()> {
+        let Upkeep::Prepared(prepared) =
+            self.owner(|owner| std::mem::replace(&mut owner.upkeep, Upkeep::Idle(None)))?
+        else {
+            unreachable!("this step is due only for a job's result");
+        };
+        match writer.commit(&Array::of(self.disk), &prepared).await {
+            Err(Error::Refused(_)) => Some(()),
+            written => self.raise(written, None).await.map(drop),
+        }
+    }
+}
+
+async fn run_job(disk: Disk, epoch: Epoch, job: Job) {
+    let session = disk.state().owner_of(epoch).and_then(|owner| owner.head.home_writer);
+    let upkeep = match job.run(&Array::with_session(&disk, session)).await {
+        Ok(prepared) => {
+            disk.state().troubles.upkeep = None;
+            Upkeep::Prepared(Box::new(prepared))
+        }
+        Err(error) => {
+            disk.change(|state| state.troubles.upkeep = Some(error.into()));
+            disk.io.sleep(AFTER_FAILED_JOB).await;
+            Upkeep::Idle(None)
+        }
+    };
+    disk.change(|state| state.owner_of(epoch).map(|owner| owner.upkeep = upkeep));
+}
+
+/// As far as the map is in memory. It is only a hint for the pool.
+fn overwritten_by(cut: &log::Cut, view: &View) -> Vec<Fingerprint> {
+    let old = cut.entries().filter(|(range, _)| range.end - range.start == 1).filter_map(|(range, block)| {
+        match view.locate_cached(range)?.pop()?.content {
+            Content::Block { fingerprint, .. } if fingerprint != block.fingerprint() => Some(fingerprint),
+            _ => None,
+        }
+    });
+    old.collect()
+}

@@ -1,0 +1,19 @@
+//! What takes several steps, as tasks. Each may be cancelled at any await, except the steward's takeovers.
+
+pub(crate) mod array;
+pub(crate) mod ask;
+pub(crate) mod bookkeeping;
+pub(crate) mod commands;
+pub(crate) mod duty;
+pub(crate) mod home;
+pub(crate) mod inherit;
+pub(crate) mod logging;
+pub(crate) mod queries;
+pub(crate) mod reopen;
+pub(crate) mod requests;
+pub(crate) mod rescue;
+pub(crate) mod steward;
+pub(crate) mod stored;
+pub(crate) mod takeover;
+pub(crate) mod witness;
+pub(crate) mod writes;

@@ -1,0 +1,189 @@
+//! Answers what only a disk's newest state can answer: as its owner, through its owner, or from a closed folder
+//! (S2, D8).
+
+use super::array::{self, Array};
+use super::ask::ask_patiently;
+use super::stored::Gathering;
+use super::witness::look;
+use crate::interface::head::{Head, Tenure};
+use crate::interface::message::{Answer, Finding, MESSAGE_BLOCKS, Query, Question};
+use crate::runtime::io::Backoff;
+use crate::runtime::signal::race;
+use crate::state::disk::{Disk, State};
+use crate::state::marks::needs_write_back;
+use blockpool_block::{Block, BlockRange, Incarnation};
+use blockpool_store::{Epoch, Purpose, View};
+use futures::future::join_all;
+
+/// The array may fail a request that works the next time.
+const READ_TRIES: usize = 3;
+
+/// Waits for as long as the disk does. Gives the head under which it was answered, and None for a deleted disk.
+pub(crate) async fn query(disk: &Disk, query: &Query) -> Option<(Head, Finding)> {
+    let mut backoff = Backoff::default();
+    loop {
+        let known = disk.state().head().cloned();
+        let attempt = async {
+            let found = match &known {
+                None => None,
+                Some(head) => match head.tenure {
+                    Tenure::Deleted => return Some(None),
+                    Tenure::Closed => while_closed(disk, head, query).await,
+                    Tenure::Open { owner, .. } if owner == disk.io.me => Some(as_owner(disk, head.epoch, query).await),
+                    Tenure::Open { owner, .. } => through_owner(disk, head, owner, query).await,
+                },
+            };
+            if found.is_none() {
+                look(disk).await.ok();
+                backoff.wait(&disk.io).await;
+            }
+            found.map(Some)
+        };
+        let has_moved = disk.until(|state| (state.head() != known.as_ref()).then_some(None));
+        if let Some(found) = race(attempt, has_moved).await {
+            return known.zip(found);
+        }
+    }
+}
+
+/// None if a block can't be read, or the disk has been deleted.
+pub(crate) async fn read(disk: &Disk, range: BlockRange) -> Option<Vec<Block>> {
+    let starts = range.clone().step_by(MESSAGE_BLOCKS);
+    let parts = join_all(starts.map(|start| async move {
+        let part = start..range.end.min(start + MESSAGE_BLOCKS as u64);
+        match query(disk, &Query::Read(part.clone())).await? {
+            (_, Finding::Blocks(blocks)) if blocks.len() as u64 == part.end - part.start => Some(blocks),
+            _ => None,
+        }
+    }));
+    Some(parts.await.into_iter().collect::<Option<Vec<_>>>()?.concat())
+}
+
+async fn through_owner(disk: &Disk, head: &Head, owner: Incarnation, query: &Query) -> Option<Finding> {
+    if planted!(ReaderTakesOver) {
+        disk.change(|state| state.stuck_at = Some(head.epoch));
+    }
+    disk.io.stats().reads_forwarded += u64::from(matches!(query, Query::Read(_)));
+    match ask_patiently(disk, owner, head.epoch, Question::Query(query.clone())).await {
+        Some(Answer::Found(finding)) => return Some(finding),
+        None if !disk.peers.borrow().is_member(owner) => disk.change(|state| state.stuck_at = Some(head.epoch)),
+        _ => {}
+    }
+    None
+}
+
+async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding> {
+    let opened = array::open(disk, head.base).await;
+    disk.state().troubles.logging = opened.clone().err().map(Into::into);
+    let view = opened.ok()?;
+    let finding = match query {
+        Query::Read(range) => {
+            let mut gathering = Gathering::new(range.start, vec![None; (range.end - range.start) as usize]);
+            gather(disk, &view, &mut gathering).await;
+            gathering.finish().map_or(Finding::Unreadable, Finding::Blocks)
+        }
+        Query::Describe => Finding::Description(Box::new(view.description().clone())),
+        Query::WriteBack if needs_write_back(&view) => {
+            disk.change(|state| state.stuck_at = Some(head.epoch));
+            return None;
+        }
+        Query::Flush | Query::WriteBack => Finding::Durable(head.base),
+    };
+    if planted!(ClosedReadUnconfirmed) {
+        return Some(finding);
+    }
+    // Only a later owner deletes files or writes the home volume, so this also vouches for failures.
+    (look(disk).await.ok()? == *head).then_some(finding)
+}
+
+async fn gather(disk: &Disk, view: &View, gathering: &mut Gathering) {
+    if gathering.range().end > view.description().blocks() {
+        return;
+    }
+    let mut backoff = Backoff::default();
+    for tries_left in (0..READ_TRIES).rev() {
+        gathering.fill_from(disk, view).await;
+        if gathering.is_whole() || tries_left == 0 {
+            return;
+        }
+        backoff.wait(&disk.io).await;
+    }
+}
+
+fn view_of(state: &State, epoch: Epoch) -> Option<View> {
+    state.serving().filter(|owner| owner.head.epoch == epoch)?.view().cloned()
+}
+
+/// Never ends once the owner has been sealed.
+pub(crate) async fn as_owner(disk: &Disk, epoch: Epoch, query: &Query) -> Finding {
+    let finding = match query {
+        Query::Read(range) => {
+            read_as_owner(disk, epoch, range.clone()).await.map_or(Finding::Unreadable, Finding::Blocks)
+        }
+        Query::Describe => {
+            // A growth that doesn't count may yet be lost.
+            let counted = |state: &mut State| Some(state.owner_of(epoch)?.marks.as_ref()?.counted().view.clone());
+            Finding::Description(Box::new(disk.until(counted).await.description().clone()))
+        }
+        Query::Flush => make_durable(disk, epoch, false).await,
+        Query::WriteBack => make_durable(disk, epoch, true).await,
+    };
+    confirm_ownership(disk, epoch).await;
+    finding
+}
+
+/// Ends once this host is known to have been the owner at some moment since the call (S2).
+pub(crate) async fn confirm_ownership(disk: &Disk, epoch: Epoch) {
+    let leased = disk.leased.until(|| disk.state().has_lease(disk, epoch).then_some(()));
+    let found = async {
+        let mut backoff = Backoff::default();
+        while !look(disk).await.is_ok_and(|head| head.epoch == epoch) {
+            backoff.wait(&disk.io).await;
+        }
+    };
+    race(leased, found).await;
+}
+
+/// The log and the view are taken at one moment. If the view's files have gone or its home blocks have been rewritten
+/// since, a newer view shows that, and the read starts again (D1).
+pub(crate) async fn read_as_owner(disk: &Disk, epoch: Epoch, range: BlockRange) -> Option<Vec<Block>> {
+    loop {
+        let begin = |state: &mut State| Some((view_of(state, epoch)?, state.serving()?.log.read(range.clone())));
+        let (view, in_log) = disk.until(begin).await;
+        disk.io.stats().blocks_from_log += in_log.iter().flatten().count() as u64;
+        let mut gathering = Gathering::new(range.start, in_log);
+        gather(disk, &view, &mut gathering).await;
+        if gathering.is_whole() && !gathering.is_unchecked {
+            return gathering.finish();
+        }
+        confirm_ownership(disk, epoch).await;
+        let newest = disk.until(|state| view_of(state, epoch)).await;
+        if range.end > view.description().blocks().min(newest.description().blocks()) {
+            return None;
+        }
+        let locate = async |view: &View| view.locate(&Array::of(disk), range.clone(), Purpose::GuestRead).await;
+        if newest.position() == view.position() || gathering.is_whole() && locate(&newest).await == locate(&view).await
+        {
+            return gathering.finish();
+        }
+    }
+}
+
+/// Waits until all that is committed now is reported as durable (S4, D3).
+async fn make_durable(disk: &Disk, epoch: Epoch, at_home: bool) -> Finding {
+    let _waiting = disk.wait_for_array(at_home);
+    let hurry = |state: &mut State| {
+        state.serving()?;
+        let owner = state.owner_of(epoch)?;
+        owner.hurried = owner.stream.committed();
+        Some(owner.hurried)
+    };
+    let target = disk.until(hurry).await;
+    disk.notify();
+    let durable = disk.until(|state| {
+        let marks = state.owner_of(epoch)?.marks.as_ref()?;
+        let (position, through) = marks.recorded();
+        (through >= target && !(at_home && needs_write_back(&marks.counted().view))).then_some(position)
+    });
+    Finding::Durable(durable.await)
+}

@@ -1,0 +1,58 @@
+//! Goes on from the folder alone, when no holder can be sealed or the array has lost something (S10, D4).
+
+use super::array::Array;
+use super::inherit::{Inheritance, inherit};
+use super::witness::{read_entry, read_head};
+use crate::interface::command::{CommandError, Prospect, Trouble};
+use crate::interface::head::Tenure;
+use crate::state::disk::Disk;
+use crate::state::lease::LEASE_GIVEN;
+use blockpool_block::{FileName, FolderOp};
+use blockpool_store::{View, check, find_end};
+
+/// Also gives the files that a reopen would give up.
+pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
+    let entry = read_entry(disk).await?;
+    let drained = entry.as_ref().and_then(|entry| entry.drained);
+    entry.inspect(|entry| disk.learn(&entry.head));
+    let known = disk.state().head().cloned();
+    if known.as_ref().is_some_and(|known| known.tenure == Tenure::Deleted) {
+        return Err(CommandError::Deleted);
+    }
+    let (array, head) = (Array::of(disk), read_head(disk).await?);
+    let end = find_end(&array, &disk.pages, disk.id(), head.epoch, head.base, drained).await?;
+    let unreadable_blocks = check(&array, &end.view).await?.unreadable_blocks;
+    let witnessed = known.filter(|known| known.supersedes(head.epoch));
+    let position = end.view.position();
+    let lost = end.lost.max(witnessed.as_ref().map(|witnessed| witnessed.base).filter(|base| *base > position));
+    Ok((Prospect { head, witnessed, position, lost, unreadable_blocks }, end.given_up))
+}
+
+/// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
+pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Result<Inheritance, CommandError> {
+    let array = Array::of(disk);
+    match inherit(disk, accepted.witnessed.as_ref().unwrap_or(&accepted.head)).await {
+        Ok(log) if accepted.witnessed.is_none() && log.source.is_some() => {
+            match View::open(&array, &disk.pages, disk.id(), log.mark).await {
+                Ok(_) if accepted.lost.is_none() => return Ok(log),
+                Ok(_) | Err(blockpool_store::Error::Damaged(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(_) | Err(Trouble::NoHolder(_)) => {}
+        Err(trouble) => return Err(trouble.into()),
+    }
+    // The holder that has died may have just given a lease.
+    disk.io.sleep(2 * LEASE_GIVEN).await;
+    let (prospect, given_up) = survey(disk).await?;
+    if prospect != *accepted {
+        return Err(CommandError::ProspectChanged);
+    }
+    for file in given_up {
+        disk.io.folder(FolderOp::KeepGivenUp { disk: disk.id(), file }).await.map_err(Trouble::from)?;
+    }
+    if planted!(ReopenTakesBase) {
+        return Ok(Inheritance::of(prospect.head.base));
+    }
+    Ok(Inheritance::of(prospect.position))
+}

@@ -1,0 +1,176 @@
+//! Takes a client's requests (A3 to A5), and answers them.
+
+use super::queries::{query, read};
+use super::stored::Gathering;
+use super::writes;
+use crate::interface::client::{ConnectionId, Durability, Export, Reply, Request, RequestId, blocks_of};
+use crate::interface::message::{MESSAGE_BLOCKS, Query};
+use crate::runtime::signal::race;
+use crate::state::connection::{Access, Connection, Data, Write};
+use crate::state::disk::{Disk, State};
+use blockpool_block::{BlockRange, Image, Standing};
+use blockpool_store::{Content, Extent};
+
+/// A read that only the pool has to answer.
+pub(crate) struct ImageRead {
+    pub image: Image,
+    pub range: BlockRange,
+}
+
+pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, durability, .. }: Export) {
+    disk.learn(&head);
+    disk.change(|state| {
+        let attachments = state.head().expect("a head has just been learnt").attachments;
+        let attachment = attachments.iter().find(|attachment| Some(attachment.token) == token);
+        let attachment = attachment.filter(|attachment| attachment.host == disk.io.me.host || planted!(AnyHost));
+        // A3. A relay may still hold writes of the older ones.
+        if attachment.is_some_and(|attachment| !attachment.multi_conn) && !planted!(OlderStaysOpen) {
+            let older = state.connections.iter().filter(|(_, it)| it.token() == token).map(|(id, _)| *id);
+            older.collect::<Vec<_>>().into_iter().for_each(|older| state.close(disk, older));
+        }
+        let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
+        let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
+        state.connections.insert(id, Connection { access, writes: Default::default(), tasks: Default::default() });
+        state.durability = durability;
+    });
+}
+
+pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
+    disk.change(|state| {
+        state.connections.remove(&id);
+        state.used_at = disk.io.now();
+    });
+}
+
+pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<ImageRead> {
+    let state = &mut *disk.state();
+    let access = state.connections.get(&id.connection)?.access;
+    let (offset, data) = match request {
+        Request::Flush => {
+            flush(disk, state, id);
+            return None;
+        }
+        _ if matches!(access, Access::Token(_, Standing::Revoked)) => {
+            disk.io.reply(id, Reply::Revoked);
+            return None;
+        }
+        Request::Read { offset, length } => return begin_read(disk, state, id, blocks_of(offset, length.into())),
+        _ if access == Access::ReadOnly && !planted!(PlainNameWrites) => {
+            disk.io.reply(id, Reply::Revoked);
+            return None;
+        }
+        Request::WriteBlocks { offset, blocks } => (offset, Data::Blocks(blocks)),
+        Request::Write { offset, data } => (offset, Data::Bytes(data)),
+        Request::Zero { offset, length } => (offset, Data::Zeros(length)),
+    };
+    let write = Write::new(id.cookie, disk.io.serial(), disk.io.now(), offset, data);
+    if let Access::Token(_, Standing::Incoming) = access {
+        answer_if_unchanged(disk, state, id, &write);
+        disk.notify();
+    }
+    state.connections.get_mut(&id.connection)?.writes.push_back(write);
+    disk.touch(disk.id());
+    None
+}
+
+/// The task ends with its connection. It gives no reply if another part will.
+fn spawn(disk: &Disk, state: &mut State, id: RequestId, work: impl AsyncFnOnce(&Disk) -> Option<Reply> + 'static) {
+    let Some(connection) = state.connections.get_mut(&id.connection) else { return };
+    let (key, handle) = (disk.io.serial(), disk.clone());
+    let task = disk.io.spawn(async move {
+        let reply = work(&handle).await;
+        if let Some(connection) = handle.state().connections.get_mut(&id.connection) {
+            connection.tasks.remove(&key);
+            reply.into_iter().for_each(|reply| handle.io.reply(id, reply));
+        }
+    });
+    connection.tasks.insert(key, task);
+}
+
+fn flush(disk: &Disk, state: &mut State, id: RequestId) {
+    match state.durability {
+        Durability::Mirrored => disk.io.reply(id, Reply::Written),
+        Durability::DurableFlush | Durability::WriteThrough => answer_after(disk, state, id, Query::Flush),
+    }
+}
+
+fn answer_after(disk: &Disk, state: &mut State, id: RequestId, durable: Query) {
+    spawn(disk, state, id, async move |disk| {
+        Some(query(disk, &durable).await.map_or(Reply::Failed, |_| Reply::Written))
+    });
+}
+
+/// With a lease, what is in memory is answered at once.
+fn begin_read(disk: &Disk, state: &mut State, id: RequestId, range: BlockRange) -> Option<ImageRead> {
+    if let Some(owner) = state.serving().filter(|owner| state.has_lease(disk, owner.head.epoch))
+        && let Some(view) = owner.view().filter(|view| range.end <= view.description().blocks())
+    {
+        let in_log = owner.log.read(range.clone());
+        let from_log = in_log.iter().flatten().count() as u64;
+        let mut gathering = Gathering::new(range.start, in_log);
+        if !gathering.is_whole()
+            && let Some(extents) = view.locate_cached(range.clone())
+            && let [Extent { range: lacking, content: Content::Unwritten }] =
+                &gathering.fill_from_memory(disk, view, extents)[..]
+            && gathering.is_empty()
+            && *lacking == range
+        {
+            return Some(ImageRead { image: view.description().origin.clone()?, range });
+        }
+        if gathering.is_whole() {
+            disk.io.stats().blocks_from_log += from_log;
+            disk.io.reply(id, Reply::Blocks(gathering.finish()?));
+            return None;
+        }
+    }
+    spawn(disk, state, id, async move |disk| {
+        let is_revoked =
+            |state: &mut State| state.connections.get(&id.connection).is_some_and(|it| it.is(Standing::Revoked));
+        let blocks = race(read(disk, range), disk.until(|state| is_revoked(state).then_some(None))).await;
+        Some(if is_revoked(&mut disk.state()) { Reply::Revoked } else { blocks.map_or(Reply::Failed, Reply::Blocks) })
+    });
+    None
+}
+
+/// A5. Such a write is as harmless as a read, unless an earlier one to the same blocks is waiting.
+fn answer_if_unchanged(disk: &Disk, state: &mut State, id: RequestId, write: &Write) {
+    let (range, serial) = (write.blocks(), write.serial);
+    let overlaps = |earlier: &Write| earlier.blocks().start < range.end && range.start < earlier.blocks().end;
+    if state.connections.get(&id.connection).is_none_or(|connection| connection.writes.iter().any(overlaps)) {
+        return;
+    }
+    let place = move |state: &State| {
+        state.connections.get(&id.connection)?.writes.iter().position(|it| it.serial == serial && !it.is_begun())
+    };
+    spawn(disk, state, id, async move |disk| {
+        for start in range.clone().step_by(MESSAGE_BLOCKS) {
+            let blocks = read(disk, start..range.end.min(start + MESSAGE_BLOCKS as u64)).await?;
+            let state = disk.state();
+            let write = &state.connections.get(&id.connection)?.writes[place(&state)?];
+            (write.leaves_unchanged(start, &blocks) || planted!(IncomingAnswersAny)).then_some(())?;
+        }
+        let state = &mut *disk.state();
+        let index = place(state)?;
+        state.connections.get_mut(&id.connection)?.writes.remove(index);
+        Some(Reply::Written)
+    });
+}
+
+/// Does all that has become possible for the disk's writes.
+pub(crate) fn advance(disk: &Disk) {
+    let state = &mut *disk.state();
+    writes::number(disk, state);
+    if let Some(owner) = &mut state.owner {
+        owner.stream.send(disk);
+        if owner.commit(disk.io.now(), &mut state.committed) {
+            disk.notify();
+        }
+    }
+    for id in std::mem::take(&mut state.committed) {
+        match state.durability {
+            Durability::WriteThrough => answer_after(disk, state, id, Query::WriteBack),
+            _ if state.connections.contains_key(&id.connection) => disk.io.reply(id, Reply::Written),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Writes a holder's log to a file that then stands in for it (S9).
+
+use super::array::Array;
+use crate::runtime::io::Backoff;
+use crate::state::disk::Disk;
+use crate::state::log::to_store;
+use crate::state::mirror::Rescue;
+use blockpool_store::Epoch;
+
+/// Seals the log, if the host has it. The task ends with the log.
+pub(crate) fn begin(disk: &Disk, epoch: Epoch) {
+    if !disk.seal(epoch) {
+        return;
+    }
+    disk.change(|state| {
+        let sealed = state.sealed.get_mut(&epoch).expect("it has just been sealed");
+        if let Rescue::NotBegun = sealed.rescue {
+            sealed.rescue = Rescue::Writing { _task: disk.io.spawn(write(disk.clone(), epoch)) };
+        }
+    });
+}
+
+async fn write(disk: Disk, epoch: Epoch) {
+    // S5.
+    disk.when_due(|state| Some((state.sealed.get(&epoch)?.leased_until, ()))).await;
+    let Some((rank, mark, since, log)) = disk.state().sealed.get(&epoch).map(|sealed| {
+        let entries = sealed.pieces.iter().flat_map(|piece| piece.entries());
+        let mut log = to_store(0, entries.map(|(range, block)| (range.clone(), block)));
+        if planted!(RescueLacksWrites) {
+            log = blockpool_store::Cut::new(0);
+        }
+        (sealed.rank, sealed.mark, sealed.oldest_write, log)
+    }) else {
+        return;
+    };
+    let (array, mut backoff) = (Array::for_writes_since(&disk, since), Backoff::default());
+    let _urgent = disk.batch_under_way(since);
+    let position = loop {
+        match blockpool_store::rescue(&array, disk.id(), epoch, rank, mark, &log, disk.config.store).await {
+            Ok(position) => break position,
+            Err(error) => disk.state().troubles.logging = Some(error.into()),
+        }
+        backoff.wait(&disk.io).await;
+    };
+    disk.io.stats().rescues += 1;
+    disk.touch_throttled();
+    disk.change(|state| {
+        state.troubles.logging = None;
+        if let Some(sealed) = state.sealed.get_mut(&epoch) {
+            (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), Rescue::Done);
+        }
+    });
+}

@@ -1,0 +1,127 @@
+//! The one task that changes a disk's head from this host: for commands, and of its own accord.
+
+use super::duty::{Duty, next_duty, next_rescue};
+use super::takeover::take_over;
+use super::witness::{look, read_head};
+use super::{logging, rescue};
+use crate::interface::command::{CommandError, Trouble};
+use crate::interface::head::Head;
+use crate::runtime::io::Backoff;
+use crate::runtime::signal::race;
+use crate::state::disk::{Aim, Disk, State};
+use blockpool_block::{ArrayOp, Folder, FolderOp, Time};
+use futures::channel::oneshot;
+use std::time::Duration;
+
+/// A host remembers a disk's head for this long after its last use, and meanwhile refuses logs that it supersedes.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+
+/// Has the steward make one attempt, unless the caller is cancelled before that begins.
+pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
+    let (sender, receiver) = oneshot::channel();
+    disk.change(|state| state.orders.push_back((aim, sender)));
+    receiver.await.expect("the steward outlives every handle on its disk")
+}
+
+/// Lasts for as long as the host has anything to do with the disk.
+pub(crate) async fn run(disk: Disk) {
+    race(race(change_heads(&disk), rescue_orphans(&disk)), wait_until_unused(&disk)).await;
+    disk.agenda.borrow_mut().retired.push(disk.id());
+    let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
+    let shared = disk.shared();
+    let folder = Folder::Disk(disk.id());
+    drop(disk);
+    if let Some(home) = home {
+        shared.io.array(ArrayOp::Close { volume: home.volume }).await.ok();
+    }
+    shared.io.folder(FolderOp::Close { folder }).await.ok();
+}
+
+async fn wait_until_unused(disk: &Disk) {
+    let is_unused = |state: &State| state.epochs().next().is_none() && state.connections.is_empty();
+    loop {
+        disk.when_due(|state| is_unused(state).then(|| (state.used_at + FORGET_AFTER, ()))).await;
+        // The other handle is the host's table's. A takeover that is under way may hold no log yet.
+        if disk.handles() == 2 && !disk.state().is_changing_head {
+            return;
+        }
+        disk.state().used_at = disk.io.now();
+    }
+}
+
+async fn change_heads(disk: &Disk) {
+    let (mut backoff, mut looked_at, mut not_before) = (Backoff::default(), Time::default(), Time::default());
+    loop {
+        disk.when_due(|state| match state.orders.is_empty() {
+            false => Some((Time::default(), ())),
+            true => next_duty(disk, state, looked_at).map(|(at, _)| (at.max(not_before), ())),
+        })
+        .await;
+        disk.state().is_changing_head = true;
+        let order = disk.state().orders.pop_front();
+        let result = match order {
+            Some((aim, answer)) => obey(disk, aim, answer).await,
+            None => do_duty(disk, looked_at).await,
+        };
+        looked_at = disk.io.now();
+        let state = &mut *disk.state();
+        (state.is_changing_head, state.stuck_at) = (false, None);
+        if let Err(CommandError::Waits(trouble)) = result {
+            state.troubles.head = Some(trouble);
+            not_before = looked_at + backoff.next(&disk.io);
+        } else {
+            (backoff, not_before) = (Backoff::default(), Time::default());
+        }
+    }
+}
+
+async fn obey(disk: &Disk, aim: Aim, answer: oneshot::Sender<Result<Head, CommandError>>) -> Result<(), CommandError> {
+    let head = match &aim {
+        Aim::Reopen(accepted) if accepted.witnessed.is_some() => Ok(accepted.head.clone()),
+        _ => look_and_resume(disk).await,
+    };
+    let result = match (head, &aim) {
+        _ if answer.is_canceled() => return Ok(()),
+        (Ok(head), Aim::Reopen(accepted)) if head != accepted.head => Err(CommandError::ProspectChanged),
+        (Ok(head), _) => take_over(disk, head, &aim).await,
+        (Err(trouble), _) => Err(trouble.into()),
+    };
+    answer.send(result.clone()).ok();
+    result.map(drop)
+}
+
+/// The reason must still hold after the look (D7).
+async fn do_duty(disk: &Disk, looked_at: Time) -> Result<(), CommandError> {
+    if planted!(SealBeforeLooking) {
+        let serving = disk.state().serving().map(|owner| owner.head.epoch);
+        serving.map(|epoch| disk.seal(epoch));
+    }
+    let head = look_and_resume(disk).await?;
+    let duty = next_duty(disk, &disk.state(), looked_at).filter(|(at, _)| *at <= disk.io.now());
+    if disk.state().head() != Some(&head) {
+        return Err(Trouble::Contended.into());
+    }
+    match duty {
+        Some((_, Duty::TakeOver(aim))) => take_over(disk, head, &aim).await.map(drop),
+        Some((_, Duty::Look)) | None => Ok(()),
+    }
+}
+
+/// The look may be the first to show that an earlier rename of this host has landed.
+async fn look_and_resume(disk: &Disk) -> Result<Head, Trouble> {
+    look(disk).await.inspect(|head| logging::start(disk, head.epoch))
+}
+
+/// This needs no etcd. A peer seals itself only if the array answers, and still has that head (D7).
+async fn rescue_orphans(disk: &Disk) {
+    let mut backoff = Backoff::default();
+    loop {
+        let epoch = disk.when_due(|state| next_rescue(disk, state)).await;
+        let is_worth_it = read_head(disk).await.is_ok_and(|head| !head.supersedes(epoch));
+        if is_worth_it && next_rescue(disk, &disk.state()).is_some_and(|(_, still)| still == epoch) {
+            rescue::begin(disk, epoch);
+        } else {
+            backoff.wait(&disk.io).await;
+        }
+    }
+}

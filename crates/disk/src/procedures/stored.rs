@@ -1,0 +1,121 @@
+//! Reads the blocks that a log lacks: from memory, the pool, the array or the image (D1).
+
+use super::array::Array;
+use crate::interface::output::Output;
+use crate::state::disk::Disk;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Image};
+use blockpool_store::{Content, Extent, Purpose, View};
+use futures::future::{join, join_all};
+
+/// A read that is being put together.
+pub(crate) struct Gathering {
+    start: BlockAddr,
+    blocks: Vec<Option<Block>>,
+    /// Some block is from an adopted volume, and has no fingerprint to show that it is still the view's.
+    pub is_unchecked: bool,
+}
+
+impl Gathering {
+    /// `blocks` are those that the log has.
+    pub fn new(start: BlockAddr, blocks: Vec<Option<Block>>) -> Gathering {
+        Gathering { start, blocks, is_unchecked: false }
+    }
+
+    pub fn range(&self) -> BlockRange {
+        self.start..self.start + self.blocks.len() as u64
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.blocks.iter().all(Option::is_some)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks.iter().all(Option::is_none)
+    }
+
+    pub fn finish(self) -> Option<Vec<Block>> {
+        if planted!(FailedBlockIsZeros) {
+            return Some(self.blocks.into_iter().map(|block| block.unwrap_or(Block::ZERO)).collect());
+        }
+        self.blocks.into_iter().collect()
+    }
+
+    fn lacks_any(&self, range: &BlockRange) -> bool {
+        range.clone().any(|addr| self.blocks[(addr - self.start) as usize].is_none())
+    }
+
+    fn fill(&mut self, found: impl IntoIterator<Item = (BlockAddr, Option<Block>)>) {
+        for (addr, block) in found {
+            let slot = &mut self.blocks[(addr - self.start) as usize];
+            *slot = slot.take().or(block);
+        }
+    }
+
+    /// Takes what this host's memory has, and returns the extents that are still needed.
+    pub fn fill_from_memory(&mut self, disk: &Disk, view: &View, mut extents: Vec<Extent>) -> Vec<Extent> {
+        let image_end = view.description().origin.as_ref().map_or(0, blocks_of_image);
+        extents.retain_mut(|Extent { range, content }| {
+            let zeros = match content {
+                Content::Zeros => range.clone(),
+                Content::Unwritten => image_end.clamp(range.start, range.end)..range.end,
+                Content::Block { fingerprint, .. } if self.lacks_any(range) => {
+                    self.fill([(range.start, disk.memory.store.get(fingerprint, disk.id().0))]);
+                    range.end..range.end
+                }
+                Content::Block { .. } | Content::Adopted | Content::Unreadable => range.end..range.end,
+            };
+            range.end = zeros.start;
+            self.fill(zeros.map(|addr| (addr, Some(Block::ZERO))));
+            self.lacks_any(range)
+        });
+        extents
+    }
+
+    /// Leaves out the blocks that can't be read now.
+    pub async fn fill_from(&mut self, disk: &Disk, view: &View) {
+        if self.is_whole() {
+            return;
+        }
+        let extents = view.locate(&Array::of(disk), self.range(), Purpose::GuestRead).await;
+        let needed = self.fill_from_memory(disk, view, extents).into_iter();
+        let (unwritten, own): (Vec<_>, Vec<_>) = needed.partition(|extent| extent.content == Content::Unwritten);
+        self.is_unchecked |= own.iter().any(|extent| extent.content == Content::Adopted);
+        let images = view.description().origin.iter().flat_map(|image| unwritten.iter().map(move |it| (image, it)));
+        let from_image = join_all(images.map(|(image, Extent { range, .. })| async move {
+            let read = |tag| Output::ReadImage { tag, disk: disk.id(), image: image.clone(), range: range.clone() };
+            range.clone().zip(disk.io.pool(read).await)
+        }));
+        let (from_image, own) = join(from_image, read_own(disk, view, own)).await;
+        self.fill(from_image.into_iter().flatten().chain(own));
+    }
+}
+
+fn blocks_of_image(image: &Image) -> u64 {
+    image.volume.size_bytes.div_ceil(BLOCK_BYTES as u64)
+}
+
+async fn read_own(disk: &Disk, view: &View, mut extents: Vec<Extent>) -> Vec<(BlockAddr, Option<Block>)> {
+    let (addrs, fingerprints): (Vec<_>, Vec<_>) = extents
+        .iter()
+        .filter_map(|it| {
+            if let Content::Block { fingerprint, .. } = it.content { Some((it.range.start, fingerprint)) } else { None }
+        })
+        .unzip();
+    let mut found = Vec::new();
+    if !fingerprints.is_empty() {
+        let fetched = disk.io.pool(|tag| Output::Fetch { tag, fingerprints: fingerprints.clone() }).await;
+        let is_right = |block: &Block, fingerprint| block.fingerprint() == fingerprint;
+        let checked =
+            fetched.into_iter().zip(fingerprints).map(|(block, wanted)| block.filter(|it| is_right(it, wanted)));
+        found.extend(addrs.into_iter().zip(checked).filter(|(_, block)| block.is_some()));
+        extents.retain(|extent| found.binary_search_by_key(&extent.range.start, |(addr, _)| *addr).is_err());
+    }
+    let read = view.read(&Array::of(disk), &extents, Purpose::GuestRead).await;
+    let blocks: Vec<Block> = read.iter().filter_map(|(_, block)| block.clone().ok()).collect();
+    if !blocks.is_empty() {
+        disk.io.stats().blocks_from_array += blocks.len() as u64;
+        disk.io.output(Output::Keep(blocks));
+    }
+    found.extend(read.into_iter().map(|(addr, block)| (addr, block.ok())));
+    found
+}

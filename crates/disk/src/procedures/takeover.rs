@@ -1,0 +1,241 @@
+//! Changes a disk's head (S6). Failover, a move, attaching, a change of peer and closing are all this one procedure.
+
+use super::inherit::{Inheritance, ask_for_rescue, inherit, while_telling_holders};
+use super::witness::{read_head, witness};
+use super::{logging, reopen};
+use crate::interface::command::{CommandError, Trouble};
+use crate::interface::head::{Head, Tenure};
+use crate::interface::message::Message;
+use crate::runtime::io::Backoff;
+use crate::state::disk::{Aim, Disk, State};
+use crate::state::log::Piece;
+use crate::state::marks::needs_write_back;
+use crate::state::owner::Owner;
+use crate::state::stream::Stream;
+use blockpool_block::{AttachmentChange, Attachments, FolderOp, Incarnation, SessionId, Standing, TICK};
+use blockpool_store::Epoch;
+
+/// What the next head is to say.
+struct Plan {
+    attachments: Attachments,
+    tenure: Wanted,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wanted {
+    Open,
+    /// Unless the log has writes.
+    Closed,
+    Deleted,
+}
+
+/// One attempt, from a head that the array and etcd have just confirmed (D7). Returns the head that meets the aim.
+pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head, CommandError> {
+    let Some(plan) = plan(disk, &head, aim)? else { return Ok(head) };
+    if disk.is_leaving() && plan.tenure == Wanted::Open {
+        return Err(Trouble::Leaving.into());
+    }
+    let next = while_telling_holders(disk, &head, async {
+        let mut log = match aim {
+            Aim::Reopen(accepted) => reopen::inherit_from_folder(disk, accepted).await?,
+            _ => inherit(disk, &head).await?,
+        };
+        if planted!(CloseWithLog) && log.source != Some(disk.io.me) {
+            log.pieces.clear();
+        }
+        let next = successor(disk, &head, aim, &plan, &log)?;
+        if log.source == Some(disk.io.me) {
+            disk.state().carry_doubts(head.epoch, next.epoch);
+        }
+        if next.owner().is_some() {
+            copy(disk, &head, &next, log).await?;
+        }
+        Ok::<Head, CommandError>(next)
+    });
+    let next = next.await?;
+    rename(disk, &head, &next).await?;
+    disk.io.stats().takeovers += 1;
+    logging::start(disk, next.epoch);
+    if witness(disk, &next).await?.is_some() {
+        return Err(Trouble::Contended.into());
+    }
+    tracing::debug!(disk = disk.id().0, epoch = next.epoch.number, tenure = ?next.tenure, "changed the head");
+    spread(disk, &head, &next);
+    Ok(next)
+}
+
+/// None if the head meets the aim already.
+fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandError> {
+    let (state, mut attachments) = (disk.state(), head.attachments);
+    if head.tenure == Tenure::Deleted {
+        return if let Aim::Delete = aim { Ok(None) } else { Err(CommandError::Deleted) };
+    }
+    let tenure = match aim {
+        Aim::Open => Wanted::Open,
+        Aim::Close if state.serving().is_some_and(|owner| owner.head == *head && owner.is_logged()) => Wanted::Closed,
+        Aim::Close => return Ok(None),
+        Aim::Attach { change, seen } => {
+            attachments = attachments_after(head, *change, *seen)?;
+            if attachments == head.attachments {
+                return Ok(None);
+            }
+            let is_written_here = attachments.current.is_some_and(|current| current.host == disk.io.me.host);
+            if is_written_here || head.owner() == Some(disk.io.me) { Wanted::Open } else { Wanted::Closed }
+        }
+        Aim::Clear if planted!(ResetKeepsAttachments) => Wanted::Open,
+        Aim::Clear => {
+            attachments = Attachments::default();
+            Wanted::Open
+        }
+        Aim::Delete if planted!(DeleteAttached) => Wanted::Deleted,
+        Aim::Delete if !attachments.is_empty() => return Err(CommandError::Attached),
+        Aim::Delete => match head.home_writer {
+            Some(session) if state.home.fenced != Some(session) => return Err(Trouble::Unfenced(session).into()),
+            _ => Wanted::Deleted,
+        },
+        Aim::Reopen(_) if planted!(ReopenKeepsTokens) => Wanted::Closed,
+        Aim::Reopen(_) => {
+            attachments = Attachments::default();
+            Wanted::Closed
+        }
+    };
+    Ok(Some(Plan { attachments, tenure }))
+}
+
+/// A token that the head lacks may have been added and removed since the command read it, and must not come back.
+fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -> Result<Attachments, CommandError> {
+    use AttachmentChange::{Attach, AttachIncoming, HandoverFrom, Resume};
+    if planted!(LateAttachRevives) {
+        seen = head.attachments_since;
+    }
+    if planted!(HandoverUnchecked)
+        && let (HandoverFrom(_), Some(current)) = (change, head.attachments.current)
+    {
+        change = HandoverFrom(current.token);
+    }
+    if let Attach(attachment) | Resume { attachment, .. } | AttachIncoming { attachment, .. } = change
+        && head.attachments.standing(attachment.token) == Standing::Revoked
+        && seen != head.attachments_since
+    {
+        return Err(CommandError::Overtaken);
+    }
+    Ok(head.attachments.after(change)?)
+}
+
+fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance) -> Result<Head, Trouble> {
+    // D4.
+    let newest = if let Aim::Reopen(accepted) = aim { accepted.witnessed.as_ref().unwrap_or(head) } else { head };
+    let number = newest.epoch.number.checked_add(1).ok_or(Trouble::Damaged("its epochs are used up".into()))?;
+    let tenure = match plan.tenure {
+        Wanted::Deleted => Tenure::Deleted,
+        Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
+        Wanted::Closed | Wanted::Open => Tenure::Open { owner: disk.io.me, peers: choose_peers(disk, head, log)? },
+    };
+    let keeps_attachments = plan.attachments == head.attachments && !matches!(aim, Aim::Reopen(_) | Aim::Clear);
+    Ok(Head {
+        epoch: Epoch { number, nonce: disk.io.random() },
+        base: log.mark,
+        attachments: plan.attachments,
+        attachments_since: if keeps_attachments { head.attachments_since } else { number },
+        home_writer: home_writer(disk, &disk.state(), newest, log, matches!(tenure, Tenure::Open { .. })),
+        tenure,
+    })
+}
+
+/// The old holders drop their logs once the head has changed. So writes go to all N peers, or else to the array.
+fn choose_peers(disk: &Disk, head: &Head, log: &Inheritance) -> Result<Vec<Incarnation>, Trouble> {
+    let (bytes, holders) = (log.pieces.iter().map(Piece::bytes).sum(), head.holders().collect::<Vec<_>>());
+    let peers = disk.peers.borrow_mut().choose(disk.io.now(), bytes, &holders);
+    if planted!(TakeOverAlone) {
+        return Ok(peers);
+    }
+    match log.pieces.is_empty() || peers.len() == disk.config.replicas {
+        _ if disk.is_leaving() => Err(Trouble::Leaving),
+        true => Ok(peers),
+        false => Err(ask_for_rescue(disk, head.epoch, log.source)),
+    }
+}
+
+/// S13. The head names a session only while the disk has something to write back.
+fn home_writer(disk: &Disk, state: &State, head: &Head, log: &Inheritance, is_open: bool) -> Option<SessionId> {
+    let mut may_change = log.is_home_quiet || state.is_home_quiet(disk, head.home_writer);
+    if planted!(HomeWithoutFence) {
+        may_change = true;
+    }
+    let is_plain = state.last_view.as_ref().is_some_and(|view| view.description().home.is_some());
+    let has_work = !log.pieces.is_empty() || state.last_view.as_ref().is_some_and(needs_write_back);
+    let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
+    let wanted = disk.session.get().filter(|_| is_open && is_plain && (has_work || has_writer));
+    if may_change { wanted } else { head.home_writer }
+}
+
+/// Step 2.
+async fn copy(disk: &Disk, head: &Head, next: &Head, log: Inheritance) -> Result<(), Trouble> {
+    let earlier = disk.state().owner.as_ref().map(|owner| owner.head.epoch);
+    earlier.map(|epoch| disk.seal(epoch));
+    let stream = Stream::new(disk, disk.log_id(next.epoch), next, head, log.pieces);
+    disk.state().owner = Some(Owner::new(disk, next.clone(), stream));
+    disk.touch(disk.id());
+    if planted!(RenameBeforeCopy) {
+        return Ok(());
+    }
+    let outcome = |state: &mut State| match state.owner_of(next.epoch) {
+        None => Some(Err(Trouble::Contended)),
+        Some(owner) if owner.stream.is_idle() => Some(Ok(())),
+        Some(owner) if owner.stream.has_full_peer() => Some(Err(Trouble::Rescuing)),
+        Some(_) => {
+            next.peers().iter().any(|it| disk.peers.borrow().is_failing(*it)).then_some(Err(Trouble::PeerFailed))
+        }
+    };
+    let copied = loop {
+        if let Some(copied) = disk.io.within(TICK, disk.until(outcome)).await {
+            break copied;
+        }
+    };
+    if copied.is_err() {
+        // No rename has been sent, so no head will ever name this log.
+        abandon(disk, next.epoch);
+    }
+    if copied == Err(Trouble::Rescuing) {
+        ask_for_rescue(disk, head.epoch, log.source);
+    }
+    copied
+}
+
+fn abandon(disk: &Disk, epoch: Epoch) {
+    disk.seal(epoch);
+    disk.change(|state| state.sealed.remove(&epoch));
+}
+
+/// Step 3. It is repeated until the head has changed, since only that keeps an earlier try from landing late.
+async fn rename(disk: &Disk, head: &Head, next: &Head) -> Result<(), Trouble> {
+    let mut backoff = Backoff::default();
+    loop {
+        let swap = FolderOp::SwapHead { disk: disk.id(), from: head.name(), to: next.name() };
+        let Err(error) = disk.io.folder(swap).await else { return Ok(()) };
+        if planted!(DropCandidate) {
+            abandon(disk, next.epoch);
+            return Err(error.into());
+        }
+        disk.state().troubles.head = Some(match read_head(disk).await {
+            Ok(found) if found == *next => return Ok(()),
+            Ok(found) if found == *head => error.into(),
+            // The new head may have been used. Its log stays until a look shows what has superseded it (S8).
+            Ok(_) | Err(Trouble::NoFolder) => return Err(Trouble::Contended),
+            Err(trouble) => trouble,
+        });
+        backoff.wait(&disk.io).await;
+    }
+}
+
+/// Tells the hosts that the change concerns. Any that miss it find out by themselves, a second later.
+fn spread(disk: &Disk, head: &Head, next: &Head) {
+    let attached: Vec<_> = head.attachments.iter().chain(next.attachments.iter()).map(|it| it.host).collect();
+    let mut hosts: Vec<Incarnation> = head.holders().chain(next.holders()).collect();
+    hosts.extend(disk.peers.borrow().members().map(|member| member.id).filter(|id| attached.contains(&id.host)));
+    hosts.sort();
+    hosts.dedup();
+    for host in hosts {
+        disk.io.send(host, Message::Head { disk: disk.id(), head: Box::new(next.clone()) });
+    }
+}

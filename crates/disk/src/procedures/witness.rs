@@ -1,0 +1,102 @@
+//! Finds a disk's head on the array, and checks it against etcd (S7).
+
+use crate::interface::command::Trouble;
+use crate::interface::etcd::{EtcdOp, EtcdReply, Witness};
+use crate::interface::head::{Head, Tenure};
+use crate::state::disk::Disk;
+use blockpool_block::{FolderOp, FolderReply};
+use blockpool_store::Position;
+
+/// A head that the disk had, on the array and in etcd, at some moment during the call. Callers share their looks.
+pub(crate) async fn look(disk: &Disk) -> Result<Head, Trouble> {
+    let arrived = disk.io.serial();
+    let mut last = disk.last_look().lock().await;
+    if let Some((_, found)) = last.as_ref().filter(|(began, _)| *began > arrived) {
+        return found.clone();
+    }
+    let began = disk.io.serial();
+    let found = look_afresh(disk).await;
+    if let Err(trouble) = &found {
+        disk.state().troubles.head = Some(trouble.clone());
+    }
+    *last = Some((began, found.clone()));
+    found
+}
+
+async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
+    let known = disk.state().head().cloned();
+    let mut head = match known {
+        Some(known) if known.tenure == Tenure::Deleted => return Ok(known),
+        Some(known) if is_confirmed(disk, &known).await => known,
+        _ => read_or_deleted(disk).await?,
+    };
+    loop {
+        let Some(newer) = witness(disk, &head).await? else {
+            disk.state().troubles.head = None;
+            return Ok(head);
+        };
+        let again = read_or_deleted(disk).await?;
+        if again == head {
+            return Err(Trouble::WentBack { on_array: head.epoch.number, witnessed: newer.epoch.number });
+        }
+        head = again;
+    }
+}
+
+async fn is_confirmed(disk: &Disk, head: &Head) -> bool {
+    let reply = disk.io.folder(FolderOp::ConfirmHead { disk: disk.id(), head: head.name() }).await;
+    matches!(reply, Ok(FolderReply::Confirmed(true)))
+}
+
+/// What the array says, which etcd may contradict.
+pub(crate) async fn read_head(disk: &Disk) -> Result<Head, Trouble> {
+    match disk.io.folder(FolderOp::ReadHead { disk: disk.id() }).await? {
+        FolderReply::Head(name) => Head::try_from(name).map_err(|error| Trouble::Damaged(error.to_string())),
+        _ => Err(Trouble::Array("reading the head has got the wrong kind of answer".into())),
+    }
+}
+
+/// A deleted disk's last head outlives its folder in etcd (D11).
+async fn read_or_deleted(disk: &Disk) -> Result<Head, Trouble> {
+    match read_head(disk).await {
+        Err(Trouble::NoFolder) => {
+            let head = read_entry(disk).await?.map(|entry| entry.head);
+            head.filter(|head| head.tenure == Tenure::Deleted).ok_or(Trouble::NoFolder)
+        }
+        found => found,
+    }
+}
+
+/// Has etcd witness a head that has landed, and learns it. If another supersedes it, learns and returns that one.
+pub(crate) async fn witness(disk: &Disk, head: &Head) -> Result<Option<Head>, Trouble> {
+    if planted!(NoWitness) {
+        disk.learn(head);
+        return Ok(None);
+    }
+    let known = disk.state().head().filter(|known| known.epoch.number >= head.epoch.number).cloned();
+    // A read is cheaper, and enough unless etcd has lost what it had.
+    let stored = if known.is_some() { read_entry(disk).await? } else { None };
+    let newest = known.as_ref().unwrap_or(head);
+    let stored = match stored.filter(|stored| stored.head.epoch.number >= newest.epoch.number) {
+        Some(stored) => stored,
+        None => raise(disk, newest, None).await?,
+    };
+    disk.learn(&stored.head);
+    Ok([Some(stored.head), known].into_iter().flatten().find(|other| other.supersedes(head.epoch)))
+}
+
+pub(crate) async fn read_entry(disk: &Disk) -> Result<Option<Witness>, Trouble> {
+    match disk.io.etcd(EtcdOp::Read { disk: disk.id() }).await {
+        EtcdReply::Entry(entry) => Ok(entry.map(|entry| *entry)),
+        EtcdReply::Unknown => Err(Trouble::NoEtcd),
+    }
+}
+
+/// Returns the entry as it is afterwards.
+pub(crate) async fn raise(disk: &Disk, head: &Head, drained: Option<Position>) -> Result<Witness, Trouble> {
+    let entry = Box::new(Witness { head: head.clone(), drained });
+    match disk.io.etcd(EtcdOp::Raise { disk: disk.id(), entry }).await {
+        EtcdReply::Entry(Some(entry)) if entry.head.epoch.number >= head.epoch.number => Ok(*entry),
+        _ => Err(Trouble::NoEtcd),
+    }
+}

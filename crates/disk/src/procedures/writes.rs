@@ -1,0 +1,142 @@
+//! Numbers the writes that wait at a disk's connections (A4), as far as there is room.
+
+use super::queries::read_as_owner;
+use crate::interface::client::{ConnectionId, Reply, RequestId};
+use crate::interface::status::Throttled;
+use crate::state::connection::Connection;
+use crate::state::disk::{Disk, State};
+use crate::state::log::Piece;
+use crate::state::owner::{Base, Owner};
+use crate::state::stream::Pending;
+use blockpool_block::{Block, BlockAddr, Standing};
+use blockpool_store::Epoch;
+
+/// The old content of partial blocks is fetched for this many waiting writes of a connection at once.
+const LOOK_AHEAD: usize = 64;
+
+pub(crate) fn number(disk: &Disk, state: &mut State) {
+    if state.serving().is_none() {
+        return;
+    }
+    let State { owner: Some(owner), connections, .. } = state else { return };
+    let was_throttled = owner.throttled.take().is_some();
+    let may_write = |it: &Connection| {
+        it.is(Standing::Current) || planted!(IncomingWrites) || planted!(PlainNameWrites) && it.token().is_none()
+    };
+    // Connections take turns, a piece each.
+    loop {
+        let mut has_numbered = false;
+        for (id, connection) in connections.iter_mut().filter(|(_, it)| !it.writes.is_empty() && may_write(it)) {
+            if let Err(why) = admit(disk, owner) {
+                return throttle(disk, owner, why, was_throttled);
+            }
+            let pending = gather(disk, owner, *id, connection);
+            if !pending.piece.entries().is_empty() {
+                disk.io.stats().blocks_written += pending.piece.entries().len() as u64;
+                owner.allowance.spend(disk.io.now(), pending.piece.bytes());
+                owner.stream.number(disk, pending);
+                has_numbered = true;
+            }
+        }
+        if !has_numbered {
+            break;
+        }
+    }
+    if connections.values().all(|connection| connection.writes.is_empty()) {
+        owner.bases.clear();
+    }
+}
+
+fn admit(disk: &Disk, owner: &mut Owner) -> Result<(), Throttled> {
+    let peers = owner.head.peers();
+    if peers.len() < disk.config.replicas {
+        return Err(Throttled::NoPeers);
+    }
+    if !peers.iter().all(|peer| disk.link(*peer).has_credit()) {
+        return Err(Throttled::PeerFull);
+    }
+    disk.admission.borrow_mut().admit(
+        disk.io.now(),
+        &disk.memory,
+        disk.id(),
+        || owner.log.bytes(),
+        &mut owner.allowance,
+    )
+}
+
+fn throttle(disk: &Disk, owner: &mut Owner, why: Throttled, was_throttled: bool) {
+    owner.throttled = Some(why);
+    let agenda = &mut *disk.agenda.borrow_mut();
+    agenda.throttled.insert(disk.id());
+    if why == Throttled::HeavyWriter {
+        agenda.paused.insert((owner.allowance.paused_until(), disk.id()));
+    }
+    // Credit also runs out for a round trip, when the peer has room.
+    let lacks_room = why != Throttled::PeerFull || was_throttled && owner.stream.is_idle();
+    if lacks_room && owner.hurried < owner.stream.committed() {
+        owner.hurried = owner.stream.committed();
+        disk.notify();
+    }
+}
+
+/// Takes a piece from the front of the connection's writes. It ends at a partial block whose old content is lacking.
+fn gather(disk: &Disk, owner: &mut Owner, id: ConnectionId, connection: &mut Connection) -> Pending {
+    let mut pending = Pending { piece: Piece::new(&disk.memory.own, false), parts: Vec::new() };
+    while let Some(write) =
+        connection.writes.front_mut().filter(|_| pending.piece.entries().len() < disk.memory.piece_writes)
+    {
+        let base = match write.needs_base().map(|addr| (addr, numbered(owner, &pending.piece, addr))) {
+            None => None,
+            Some((_, Some(block))) => Some(block),
+            Some((addr, None)) => match owner.bases.get(&addr) {
+                Some(Base::Loaded(block)) => Some(block.clone()),
+                Some(Base::Unreadable) => {
+                    disk.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Failed);
+                    owner.bases.remove(&addr);
+                    connection.writes.pop_front();
+                    continue;
+                }
+                Some(Base::Loading { .. }) | None => {
+                    load_bases(disk, owner, &pending.piece, connection);
+                    break;
+                }
+            },
+        };
+        let (range, block) = write.take_next(base.as_ref());
+        if !owner.bases.is_empty() {
+            owner.bases.extract_if(range.clone(), |_, _| true).for_each(drop);
+        }
+        pending.piece.push(range, disk.memory.store.pin(block));
+        pending.parts.pop_if(|(_, cookie)| cookie.is_none());
+        pending.parts.push((id, write.is_numbered().then_some(write.cookie)));
+        connection.writes.pop_front_if(|write| write.is_numbered());
+    }
+    pending
+}
+
+/// A partial write merges with the newest version, committed or not (S1).
+fn numbered(owner: &Owner, piece: &Piece, addr: BlockAddr) -> Option<Block> {
+    let mut uncommitted = piece.get(addr).or_else(|| owner.stream.uncommitted(addr));
+    if planted!(MergeOntoCommitted) {
+        uncommitted = piece.get(addr);
+    }
+    uncommitted.cloned().or_else(|| owner.log.read(addr..addr + 1).pop()?)
+}
+
+/// Numbering a block removes its base, and so ends a load that would be out of date.
+fn load_bases(disk: &Disk, owner: &mut Owner, piece: &Piece, connection: &Connection) {
+    for addr in connection.writes.iter().take(LOOK_AHEAD).flat_map(|write| write.partial_blocks()) {
+        if !owner.bases.contains_key(&addr) && numbered(owner, piece, addr).is_none() {
+            let task = disk.io.spawn(load_base(disk.clone(), owner.head.epoch, addr));
+            owner.bases.insert(addr, Base::Loading { _task: task });
+        }
+    }
+}
+
+async fn load_base(disk: Disk, epoch: Epoch, addr: BlockAddr) {
+    let block = read_as_owner(&disk, epoch, addr..addr + 1).await.and_then(|mut blocks| blocks.pop());
+    if let Some(owner) = disk.state().owner_of(epoch) {
+        owner.bases.insert(addr, block.map_or(Base::Unreadable, Base::Loaded));
+    }
+    disk.touch(disk.id());
+}

@@ -1,0 +1,121 @@
+//! A client's connection, and its writes that have yet to be numbered.
+
+use crate::interface::client::blocks_of;
+use crate::runtime::io::Task;
+use blockpool_block::{BLOCK_BYTES, Block, BlockAddr, BlockRange, Map, Standing, Time, Token};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+pub(crate) struct Connection {
+    pub access: Access,
+    /// In order of arrival (A4).
+    pub writes: VecDeque<Write>,
+    /// Its reads and flushes that wait. They end with it.
+    pub tasks: Map<u64, Task>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    ReadOnly,
+    /// By the newest head that this host knows.
+    Token(Token, Standing),
+}
+
+impl Connection {
+    pub fn token(&self) -> Option<Token> {
+        if let Access::Token(token, _) = self.access { Some(token) } else { None }
+    }
+
+    pub fn is(&self, standing: Standing) -> bool {
+        matches!(self.access, Access::Token(_, its) if its == standing)
+    }
+}
+
+pub(crate) struct Write {
+    pub cookie: u64,
+    pub serial: u64,
+    pub arrived: Time,
+    bytes: Range<u64>,
+    data: Data,
+    /// The blocks that have yet to be numbered.
+    rest: BlockRange,
+}
+
+#[derive(Clone)]
+pub(crate) enum Data {
+    /// The offset is that of a block.
+    Blocks(Vec<Block>),
+    Bytes(Bytes),
+    Zeros(u32),
+}
+
+impl Write {
+    pub fn new(cookie: u64, serial: u64, arrived: Time, offset: u64, data: Data) -> Write {
+        let length = match &data {
+            Data::Blocks(blocks) => blocks.len() as u64 * BLOCK,
+            Data::Bytes(bytes) => bytes.len() as u64,
+            Data::Zeros(length) => u64::from(*length),
+        };
+        Write { cookie, serial, arrived, bytes: offset..offset + length, data, rest: blocks_of(offset, length) }
+    }
+
+    pub fn blocks(&self) -> BlockRange {
+        blocks_of(self.bytes.start, self.bytes.end - self.bytes.start)
+    }
+
+    pub fn is_begun(&self) -> bool {
+        self.rest != self.blocks()
+    }
+
+    pub fn is_numbered(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// The blocks of the rest that it covers only in part.
+    pub fn partial_blocks(&self) -> impl Iterator<Item = BlockAddr> {
+        let edges = [self.bytes.start, self.bytes.end].into_iter().filter(|edge| !edge.is_multiple_of(BLOCK));
+        edges.map(|edge| edge / BLOCK).filter(|addr| self.rest.contains(addr))
+    }
+
+    /// The next block, if the write needs its old content.
+    pub fn needs_base(&self) -> Option<BlockAddr> {
+        self.partial_blocks().find(|addr| *addr == self.rest.start)
+    }
+
+    /// Takes the next block, or the next run of zeros. `base` must be given if it is needed.
+    pub fn take_next(&mut self, base: Option<&Block>) -> (BlockRange, Block) {
+        assert_eq!(base.is_some(), self.needs_base().is_some());
+        let start = self.rest.start;
+        let block = self.onto(start, base.unwrap_or(&Block::ZERO));
+        self.rest.start = match self.data {
+            Data::Zeros(_) if base.is_none() => self.bytes.end / BLOCK,
+            _ => start + 1,
+        };
+        (start..self.rest.start, block)
+    }
+
+    /// What the block at this address becomes.
+    fn onto(&self, addr: BlockAddr, base: &Block) -> Block {
+        let covered = self.bytes.start.max(addr * BLOCK)..self.bytes.end.min((addr + 1) * BLOCK);
+        let from = |origin: u64| (covered.start - origin) as usize..(covered.end - origin) as usize;
+        let patched = |patch: &[u8]| {
+            let mut bytes = **base;
+            bytes[from(addr * BLOCK)].copy_from_slice(patch);
+            Block::new(&bytes)
+        };
+        match &self.data {
+            Data::Blocks(blocks) => blocks[(addr - self.bytes.start / BLOCK) as usize].clone(),
+            Data::Bytes(bytes) => patched(&bytes[from(self.bytes.start)]),
+            Data::Zeros(_) if base.is_zero() => Block::ZERO,
+            Data::Zeros(_) => patched(&Block::ZERO[from(addr * BLOCK)]),
+        }
+    }
+
+    /// Whether it would leave these blocks as they are (A5).
+    pub fn leaves_unchanged(&self, start: BlockAddr, blocks: &[Block]) -> bool {
+        (start..).zip(blocks).all(|(addr, block)| self.onto(addr, block) == *block)
+    }
+}

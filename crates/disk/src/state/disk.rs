@@ -1,0 +1,343 @@
+//! All that a host has of one disk, and what a seal or a newer head does to that.
+
+use super::connection::{Access, Connection};
+use super::mirror::{Mirror, Rescue, Sealed};
+use super::owner::{Owner, completed};
+use super::shared::Shared;
+use crate::interface::client::{ConnectionId, Durability, Reply, RequestId};
+use crate::interface::command::{CommandError, Prospect, Trouble};
+use crate::interface::head::Head;
+use crate::interface::message::LogId;
+use crate::interface::output::Output;
+use crate::runtime::signal::{Finally, Signal, race};
+use blockpool_block::{AttachmentChange, DiskId, Incarnation, SessionId, Standing, Time};
+use blockpool_store::{Epoch, View};
+use futures::channel::oneshot;
+use futures::lock::Mutex;
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Add, Deref, Sub};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A disk with no connection is closed after this long (D8).
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// One that is attached to this host waits longer, since its VM is probably about to connect.
+const ATTACHED_IDLE_AFTER: Duration = Duration::from_secs(60);
+
+/// A handle on one disk of one host. It derefs to what the host's disks share.
+#[derive(Clone)]
+pub(crate) struct Disk(Rc<Inner>);
+
+struct Inner {
+    id: DiskId,
+    shared: Rc<Shared>,
+    state: RefCell<State>,
+    changed: Signal,
+    last_look: Mutex<Option<Look>>,
+}
+
+/// A look at the head, with a serial number from when it began.
+pub(crate) type Look = (u64, Result<Head, Trouble>);
+
+#[derive(Default)]
+pub(crate) struct State {
+    /// The newest that this host knows etcd to have had.
+    head: Option<Head>,
+    /// No epoch is in more than one of these three.
+    pub owner: Option<Owner>,
+    pub mirrors: BTreeMap<Epoch, Mirror>,
+    pub sealed: BTreeMap<Epoch, Sealed>,
+
+    pub connections: BTreeMap<ConnectionId, Connection>,
+    pub durability: Durability,
+    /// Writes that have committed and have yet to be answered.
+    pub committed: Vec<RequestId>,
+    in_doubt: Option<InDoubt>,
+    /// When it last had a connection, a command or a new head.
+    pub used_at: Time,
+    /// How many wait for something to be durable, and how many of those also for its write-back.
+    pub waiters: usize,
+    pub home_waiters: usize,
+
+    /// Other hosts' questions that are being worked on, by tag, and when each was last asked.
+    pub queries: BTreeMap<(Incarnation, u64), Time>,
+
+    /// The steward is at work.
+    pub is_changing_head: bool,
+    /// Commands that need a takeover.
+    pub orders: VecDeque<(Aim, oneshot::Sender<Result<Head, CommandError>>)>,
+    /// A request can't be answered under this head, so this host should open the disk.
+    pub stuck_at: Option<Epoch>,
+    pub troubles: Troubles,
+    /// The last one that was used here. It saves opening the same position again.
+    pub last_view: Option<View>,
+    pub home: HomeAccess,
+}
+
+/// What a takeover is for.
+#[derive(Clone, Debug)]
+pub(crate) enum Aim {
+    /// This host owns the disk, with the best peers that it can have.
+    Open,
+    /// It is closed, if this host has logged all of it.
+    Close,
+    Attach {
+        change: AttachmentChange,
+        seen: u32,
+    },
+    /// This host owns it, and it has no attachments (D12).
+    Clear,
+    Delete,
+    Reopen(Box<Prospect>),
+}
+
+/// Each is cleared when its work next succeeds.
+#[derive(Default)]
+pub(crate) struct Troubles {
+    pub head: Option<Trouble>,
+    pub logging: Option<Trouble>,
+    pub upkeep: Option<Trouble>,
+}
+
+/// S13.
+#[derive(Default)]
+pub(crate) struct HomeAccess {
+    /// This host's writes that the array has yet to answer.
+    pub writes: usize,
+    /// The last session that this host has fenced for the disk.
+    pub fenced: Option<SessionId>,
+}
+
+/// The writes that had not committed when this host was sealed as the owner (S6).
+struct InDoubt {
+    epoch: Epoch,
+    parts: Vec<(ConnectionId, Option<u64>)>,
+    /// This host's own takeover, which has them.
+    carried_by: Option<Epoch>,
+}
+
+impl Deref for Disk {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0.shared
+    }
+}
+
+impl Disk {
+    pub fn new(id: DiskId, shared: Rc<Shared>) -> Disk {
+        let state = State { used_at: shared.io.now(), ..State::default() }.into();
+        Disk(Rc::new(Inner { id, shared, state, changed: Signal::default(), last_look: Mutex::default() }))
+    }
+
+    pub fn id(&self) -> DiskId {
+        self.0.id
+    }
+
+    pub fn log_id(&self, epoch: Epoch) -> LogId {
+        LogId { disk: self.id(), epoch }
+    }
+
+    pub fn shared(&self) -> Rc<Shared> {
+        self.0.shared.clone()
+    }
+
+    /// Keeps the disk open and gives its work on the array priority, until the result is dropped.
+    pub fn wait_for_array(&self, at_home: bool) -> impl Sized {
+        let count = move |step: fn(usize, usize) -> usize| {
+            let pacer = &mut *self.pacer.borrow_mut();
+            pacer.waiters = step(pacer.waiters, 1);
+            self.change(|state| {
+                (state.waiters, state.home_waiters) =
+                    (step(state.waiters, 1), step(state.home_waiters, at_home.into()));
+            });
+        };
+        count(Add::add);
+        Finally(move || count(Sub::sub))
+    }
+
+    pub fn handles(&self) -> usize {
+        Rc::strong_count(&self.0)
+    }
+
+    pub fn last_look(&self) -> &Mutex<Option<Look>> {
+        &self.0.last_look
+    }
+
+    /// For changes that no task waits for.
+    pub fn state(&self) -> RefMut<'_, State> {
+        self.0.state.borrow_mut()
+    }
+
+    /// Lets the disk's tasks look at the state again.
+    pub fn notify(&self) {
+        self.0.changed.notify();
+    }
+
+    pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        self.notify();
+        change(&mut self.state())
+    }
+
+    pub async fn until<T>(&self, mut test: impl FnMut(&mut State) -> Option<T>) -> T {
+        self.0.changed.until(|| test(&mut self.state())).await
+    }
+
+    /// Waits until `next` gives something whose time has come.
+    pub async fn when_due<T>(&self, next: impl Fn(&State) -> Option<(Time, T)>) -> T {
+        loop {
+            let (at, due) = next(&self.state()).unzip();
+            if let Some(due) = due.filter(|_| at <= Some(self.io.now())) {
+                return due;
+            }
+            let has_moved = self.until(|state| (next(state).map(|(at, _)| at) != at).then_some(()));
+            match at {
+                Some(at) => race(has_moved, self.io.sleep_until(at)).await,
+                None => has_moved.await,
+            }
+        }
+    }
+
+    /// Seals the log of this epoch, if the host has it (S5). Returns whether it has.
+    pub fn seal(&self, epoch: Epoch) -> bool {
+        let state = &mut *self.state();
+        if let Some(mirror) = state.mirrors.remove(&epoch) {
+            state.sealed.insert(epoch, mirror.seal(self));
+            self.notify();
+        } else if let Some(owner) = state.owner.take_if(|owner| owner.head.epoch == epoch) {
+            state.last_view = owner.view().cloned().or(state.last_view.take());
+            let (sealed, parts) = owner.seal(self);
+            state.sealed.insert(epoch, sealed);
+            (state.troubles.logging, state.troubles.upkeep) = (None, None);
+            if !parts.is_empty() {
+                assert!(state.in_doubt.is_none(), "no write is numbered until the earlier ones are settled");
+                state.in_doubt = Some(InDoubt { epoch, parts, carried_by: None });
+            }
+            self.notify();
+        }
+        state.sealed.contains_key(&epoch)
+    }
+
+    /// Takes in a head that etcd has had. Only this drops a log that a head may name (S8).
+    pub fn learn(&self, head: &Head) {
+        if self.state().head.as_ref().is_some_and(|known| known.epoch.number >= head.epoch.number) {
+            return;
+        }
+        let superseded: Vec<Epoch> = self.state().epochs().filter(|epoch| head.supersedes(*epoch)).collect();
+        for epoch in superseded {
+            self.seal(epoch);
+            self.state().sealed.remove(&epoch);
+        }
+        self.change(|state| {
+            (state.head, state.used_at, state.troubles.head) = (Some(head.clone()), self.io.now(), None);
+            state.settle_doubts(self, head);
+            state.review_connections(self, head);
+        });
+        self.touch(self.id());
+        self.touch_throttled();
+    }
+}
+
+impl State {
+    pub fn head(&self) -> Option<&Head> {
+        self.head.as_ref()
+    }
+
+    /// Of all its logs.
+    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        let others = self.mirrors.keys().chain(self.sealed.keys()).copied();
+        self.owner.iter().map(|owner| owner.head.epoch).chain(others)
+    }
+
+    /// Whether the host may end without anything being lost or left waiting.
+    pub fn is_rescued(&self) -> bool {
+        self.epochs().all(|epoch| self.sealed.get(&epoch).is_some_and(|it| matches!(it.rescue, Rescue::Done)))
+    }
+
+    /// The owner, once its rename has landed and etcd has that (S6, step 4).
+    pub fn serving(&self) -> Option<&Owner> {
+        if planted!(ServeBeforeRename) {
+            return self.owner.as_ref().filter(|owner| owner.stream.committed() >= owner.stream.inherited());
+        }
+        self.owner.as_ref().filter(|owner| self.head.as_ref().is_some_and(|head| head.epoch == owner.head.epoch))
+    }
+
+    /// Whether reads may be answered from that epoch's state just now (S2).
+    pub fn has_lease(&self, shared: &Shared, epoch: Epoch) -> bool {
+        let owner = self.serving().filter(|owner| owner.head.epoch == epoch);
+        if planted!(ReadWithoutLease) {
+            return owner.is_some();
+        }
+        owner.is_some_and(|owner| owner.stream.has_lease(shared))
+    }
+
+    /// From when the disk may be closed. None while it is in use.
+    pub fn idle_from(&self, shared: &Shared) -> Option<Time> {
+        let is_attached_here = self.head()?.attachments.current.is_some_and(|it| it.host == shared.io.me.host);
+        let is_unused = self.connections.is_empty() && self.waiters == 0;
+        is_unused.then(|| self.used_at + if is_attached_here { ATTACHED_IDLE_AFTER } else { IDLE_AFTER })
+    }
+
+    pub fn owner_of(&mut self, epoch: Epoch) -> Option<&mut Owner> {
+        self.owner.as_mut().filter(|owner| owner.head.epoch == epoch)
+    }
+
+    /// The takeover to `next` uses the log that this host had as the owner of `epoch`, if it had one.
+    pub fn carry_doubts(&mut self, epoch: Epoch, next: Epoch) {
+        if let Some(in_doubt) = self.in_doubt.as_mut().filter(|in_doubt| in_doubt.epoch == epoch) {
+            in_doubt.carried_by = Some(next);
+        }
+    }
+
+    pub fn close(&mut self, shared: &Shared, connection: ConnectionId) {
+        if self.connections.remove(&connection).is_some() {
+            self.used_at = shared.io.now();
+            shared.io.output(Output::Close { connection });
+        }
+    }
+
+    fn settle_doubts(&mut self, shared: &Shared, head: &Head) {
+        let Some(InDoubt { parts, mut carried_by, .. }) = self.in_doubt.take_if(|it| head.supersedes(it.epoch)) else {
+            return;
+        };
+        if planted!(AnswerUncarried) {
+            carried_by = Some(head.epoch);
+        }
+        if carried_by == Some(head.epoch) {
+            self.committed.extend(completed(parts));
+        } else {
+            parts.into_iter().for_each(|(connection, _)| self.close(shared, connection));
+        }
+    }
+
+    /// A4. A write that fails must not land, so one that has been numbered in part ends its connection.
+    fn review_connections(&mut self, shared: &Shared, head: &Head) {
+        if planted!(RevokedWrites) {
+            return;
+        }
+        let mut torn = Vec::new();
+        for (&id, connection) in &mut self.connections {
+            let Access::Token(token, standing @ (Standing::Current | Standing::Incoming)) = &mut connection.access
+            else {
+                continue;
+            };
+            *standing = head.attachments.standing(*token);
+            if *standing != Standing::Revoked {
+                continue;
+            }
+            for write in connection.writes.drain(..) {
+                match write.is_begun() {
+                    true => torn.push(id),
+                    false => shared.io.reply(RequestId { connection: id, cookie: write.cookie }, Reply::Revoked),
+                }
+            }
+        }
+        torn.into_iter().for_each(|connection| self.close(shared, connection));
+    }
+
+    /// Whether none of this host's writes through that session can land on the home volume any more.
+    pub fn is_home_quiet(&self, shared: &Shared, session: Option<SessionId>) -> bool {
+        session.is_none() || session == self.home.fenced || session == shared.session.get() && self.home.writes == 0
+    }
+}

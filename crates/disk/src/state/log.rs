@@ -1,0 +1,270 @@
+//! The writes above a mark, in cuts (D5).
+//!
+//! Within a cut a write replaces earlier ones. The mark with any number of the oldest cuts is a state that the disk
+//! has had, so the oldest cut can be logged by itself.
+
+use crate::interface::message::{Content, Writes};
+use crate::policy::memory::{Charge, Memory, Usage};
+use blockpool_block::{Block, BlockAddr, BlockRange, Pinned, Time};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Writes that travel in one message, in order.
+pub(crate) struct Piece {
+    pub starts_cut: bool,
+    entries: Vec<(BlockRange, Pinned)>,
+    charge: Charge,
+}
+
+/// Why a message's writes can't be held.
+pub(crate) enum Unheld {
+    Malformed,
+    LacksBlock,
+    NoRoom,
+}
+
+impl Piece {
+    pub fn new(usage: &Usage, starts_cut: bool) -> Piece {
+        Piece { starts_cut, entries: Vec::new(), charge: usage.charge() }
+    }
+
+    /// Blocks that are pinned already need no room.
+    pub fn receive(memory: &Memory, usage: &Usage, writes: Writes) -> Result<Piece, Unheld> {
+        let (mut piece, pinned_before) = (Piece::new(usage, writes.starts_cut), memory.store.pinned_bytes());
+        for (range, content) in writes.entries {
+            let block = match content {
+                Content::Whole(block) => block,
+                Content::Known(fingerprint) => memory.store.peek(&fingerprint).ok_or(Unheld::LacksBlock)?,
+            };
+            if range.is_empty() || range.end - range.start > 1 && !block.is_zero() {
+                return Err(Unheld::Malformed);
+            }
+            piece.push(range, memory.store.pin(block));
+        }
+        let fits = memory.store.pinned_bytes() == pinned_before || memory.is_within_ceiling();
+        if fits { Ok(piece) } else { Err(Unheld::NoRoom) }
+    }
+
+    pub fn to_send(&self, mut is_known: impl FnMut(&Block) -> bool) -> Writes {
+        let mut content = |block: &Block| match !block.is_zero() && is_known(block) {
+            true => Content::Known(block.fingerprint()),
+            false => Content::Whole(block.clone()),
+        };
+        let entries = self.entries.iter().map(|(range, block)| (range.clone(), content(block))).collect();
+        Writes { starts_cut: self.starts_cut, entries }
+    }
+
+    pub fn copy(&self, usage: &Usage) -> Piece {
+        let mut copy = Piece::new(usage, self.starts_cut);
+        self.entries.iter().for_each(|(range, block)| copy.push(range.clone(), block.clone()));
+        copy
+    }
+
+    pub fn push(&mut self, range: BlockRange, block: Pinned) {
+        self.charge.add(&block);
+        self.entries.push((range, block));
+    }
+
+    pub fn entries(&self) -> &[(BlockRange, Pinned)] {
+        &self.entries
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+
+    pub fn get(&self, addr: BlockAddr) -> Option<&Block> {
+        self.entries.iter().rev().find(|(range, _)| range.contains(&addr)).map(|(_, block)| &**block)
+    }
+}
+
+pub(crate) struct Log {
+    /// Oldest first. None is empty, and all but the last are closed.
+    cuts: VecDeque<Cut>,
+    usage: Usage,
+}
+
+pub(crate) struct Cut {
+    /// By first address. They don't overlap.
+    entries: BTreeMap<BlockAddr, Entry>,
+    charge: Charge,
+    /// The sequence number of its last piece.
+    pub through: u64,
+    /// When its first write came.
+    pub since: Time,
+    pub is_closed: bool,
+}
+
+struct Entry {
+    end: BlockAddr,
+    sequence: u64,
+    block: Pinned,
+}
+
+impl Cut {
+    pub fn entries(&self) -> impl Iterator<Item = (BlockRange, &Pinned)> {
+        self.entries.iter().map(|(start, entry)| (*start..entry.end, &entry.block))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+
+    /// From the highest address down.
+    fn overlapping(&self, range: BlockRange) -> impl Iterator<Item = (BlockAddr, &Entry)> {
+        let below = self.entries.range(..range.end).rev();
+        below.map(|(start, entry)| (*start, entry)).take_while(move |(_, entry)| entry.end > range.start)
+    }
+
+    fn insert(&mut self, range: BlockRange, sequence: u64, block: Pinned) {
+        loop {
+            let Some((start, _)) = self.overlapping(range.clone()).next() else { break };
+            let old = self.entries.remove(&start).expect("it has just been found");
+            self.charge.remove(&old.block);
+            for rest in [start..range.start, range.end..old.end].into_iter().filter(|rest| !rest.is_empty()) {
+                self.put(rest, old.sequence, old.block.clone());
+            }
+        }
+        self.put(range, sequence, block);
+    }
+
+    fn put(&mut self, range: BlockRange, sequence: u64, block: Pinned) {
+        self.charge.add(&block);
+        self.entries.insert(range.start, Entry { end: range.end, sequence, block });
+    }
+}
+
+impl Log {
+    pub fn new(usage: &Usage) -> Log {
+        Log { cuts: VecDeque::new(), usage: usage.clone() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cuts.is_empty()
+    }
+
+    pub fn cuts(&self) -> usize {
+        self.cuts.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.cuts.iter().map(Cut::bytes).sum()
+    }
+
+    pub fn entries(&self) -> usize {
+        self.cuts.iter().map(|cut| cut.charge.entries()).sum()
+    }
+
+    pub fn oldest(&self) -> Option<&Cut> {
+        self.cuts.front()
+    }
+
+    /// Later writes go to another cut.
+    pub fn close_oldest(&mut self) -> Option<&Cut> {
+        let oldest = self.cuts.front_mut()?;
+        oldest.is_closed = true;
+        Some(oldest)
+    }
+
+    pub fn append(&mut self, now: Time, sequence: u64, piece: Piece) {
+        if let Some(last) = self.cuts.back_mut() {
+            assert!(last.through < sequence);
+            last.is_closed |= piece.starts_cut;
+        }
+        if piece.entries.is_empty() {
+            return;
+        }
+        if self.cuts.back().is_none_or(|last| last.is_closed) {
+            let charge = self.usage.charge();
+            self.cuts.push_back(Cut { entries: BTreeMap::new(), charge, through: 0, since: now, is_closed: false });
+        }
+        let cut = self.cuts.back_mut().expect("there is an open cut");
+        cut.through = sequence;
+        piece.entries.into_iter().for_each(|(range, block)| cut.insert(range, sequence, block));
+    }
+
+    /// A higher mark holds these pieces (S3). On a peer that may be a part of a cut.
+    pub fn forget(&mut self, through: u64) {
+        while self.cuts.pop_front_if(|cut| cut.through <= through).is_some() {}
+        if let Some(Cut { entries, charge, .. }) = self.cuts.front_mut() {
+            entries.extract_if(.., |_, entry| entry.sequence <= through).for_each(|(_, old)| charge.remove(&old.block));
+        }
+    }
+
+    /// The newest version of each block that the log has.
+    pub fn read(&self, range: BlockRange) -> Vec<Option<Block>> {
+        let mut blocks = vec![None; (range.end - range.start) as usize];
+        for (start, entry) in self.cuts.iter().rev().flat_map(|cut| cut.overlapping(range.clone())) {
+            for addr in start.max(range.start)..entry.end.min(range.end) {
+                blocks[(addr - range.start) as usize].get_or_insert_with(|| Block::clone(&entry.block));
+            }
+        }
+        blocks
+    }
+
+    /// Appending these to an empty log gives the same cuts.
+    pub fn into_pieces(self, piece_writes: usize) -> Vec<Piece> {
+        let mut pieces: Vec<Piece> = Vec::new();
+        for Cut { entries, charge, .. } in self.cuts {
+            for (index, (start, entry)) in entries.into_iter().enumerate() {
+                if index.is_multiple_of(piece_writes) {
+                    let mut starts_cut = index == 0;
+                    if planted!(CopyCutsAnywhere) {
+                        starts_cut = true;
+                    }
+                    pieces.push(Piece::new(charge.usage(), starts_cut));
+                }
+                pieces.last_mut().expect("one has been begun").push(start..entry.end, entry.block);
+            }
+        }
+        pieces
+    }
+}
+
+/// What these writes leave, in the store's terms.
+pub(crate) fn to_store<'a>(
+    sequence: u64,
+    entries: impl Iterator<Item = (BlockRange, &'a Pinned)>,
+) -> blockpool_store::Cut {
+    let mut cut = blockpool_store::Cut::new(sequence);
+    for (range, block) in entries {
+        if block.is_zero() { cut.zero(range) } else { cut.write(range.start, Block::clone(block)) }
+    }
+    cut
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use blockpool_block::{BLOCK_BYTES, Store};
+    use proptest::prelude::*;
+
+    const BLOCKS: u64 = 12;
+
+    proptest! {
+        #[test]
+        fn a_log_has_the_newest_writes_above_its_mark(
+            writes in prop::collection::vec((0..BLOCKS, 1..6u64, 0..3u8, prop::bool::weighted(0.2)), 1..30),
+            mark in 0..30u64,
+        ) {
+            let (store, usage) = (Store::new(1 << 20), Usage::default());
+            let (mut log, mut expected) = (Log::new(&usage), vec![None; BLOCKS as usize]);
+            for (sequence, (start, length, byte, starts_cut)) in (1..).zip(writes) {
+                let range = start..if byte == 0 { BLOCKS.min(start + length) } else { start + 1 };
+                let block = Block::new(&[byte; BLOCK_BYTES]);
+                range.clone().for_each(|addr| expected[addr as usize] = (sequence > mark).then(|| block.clone()));
+                let mut piece = Piece::new(&usage, starts_cut);
+                piece.push(range, store.pin(block));
+                log.append(Time::default(), sequence, piece);
+            }
+            log.forget(mark);
+            prop_assert_eq!(&log.read(0..BLOCKS), &expected);
+            prop_assert_eq!(&log.read(3..7), &expected[3..7]);
+
+            let (cuts, mut copy) = (log.cuts(), Log::new(&usage));
+            (1..).zip(log.into_pieces(2)).for_each(|(sequence, piece)| copy.append(Time::default(), sequence, piece));
+            prop_assert_eq!((copy.cuts(), copy.read(0..BLOCKS), copy.bytes()), (cuts, expected, usage.bytes()));
+            drop(copy);
+            prop_assert_eq!((usage.bytes(), usage.entries(), store.pinned_bytes()), (0, 0, 0));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! How far an owner's writes have got on the array (S3, S4, D3).
+
+use super::stream::Stream;
+use blockpool_store::{Position, View};
+
+/// A position, which holds the owner's pieces up to `through`.
+#[derive(Clone)]
+pub(crate) struct Mark {
+    pub view: View,
+    pub through: u64,
+}
+
+impl Mark {
+    pub fn position(&self) -> Position {
+        self.view.position()
+    }
+
+    pub fn is_checkpoint(&self) -> bool {
+        self.view.checkpoint() == self.position()
+    }
+}
+
+/// Whether the disk is plain, and its home volume lacks something of this view.
+pub(crate) fn needs_write_back(view: &View) -> bool {
+    view.description().home.is_some() && !view.is_written_back()
+}
+
+/// Each is at least as far as the next.
+pub(crate) struct Marks {
+    /// The owner's own.
+    newest: Mark,
+    /// The one that the peers are asked to take. It stays until they have, so that some mark comes to count.
+    offered: Mark,
+    counted: Mark,
+    /// It counts, and is noted outside its segment. Only this is reported as durable.
+    recorded: (Position, u64),
+}
+
+impl Marks {
+    /// The base counts, and the head records it.
+    pub fn new(base: Mark) -> Marks {
+        Marks { recorded: (base.position(), base.through), newest: base.clone(), offered: base.clone(), counted: base }
+    }
+
+    pub fn newest(&self) -> &Mark {
+        &self.newest
+    }
+
+    pub fn counted(&self) -> &Mark {
+        &self.counted
+    }
+
+    pub fn recorded(&self) -> (Position, u64) {
+        self.recorded
+    }
+
+    pub fn all_count(&self) -> bool {
+        self.counted.position() == self.newest.position()
+    }
+
+    /// The one that the peers have yet to acknowledge.
+    pub fn offered(&self) -> Option<&Mark> {
+        Some(&self.offered).filter(|offered| offered.position() != self.counted.position())
+    }
+
+    pub fn raise(&mut self, mark: Mark) {
+        assert!(mark.position() >= self.newest.position() && mark.through >= self.newest.through);
+        self.newest = mark;
+    }
+
+    pub fn record(&mut self, counted: &Mark) {
+        assert!(self.recorded.0 <= counted.position() && counted.position() <= self.counted.position());
+        self.recorded = (counted.position(), counted.through);
+    }
+
+    /// Returns whether anything has changed.
+    pub fn advance(&mut self, stream: &Stream) -> bool {
+        let before = (self.offered.position(), self.counted.position());
+        while !self.all_count() {
+            if self.offered().is_none() {
+                self.offered = self.newest.clone();
+            }
+            let mut counts = stream.all_have_mark(self.offered.position());
+            if planted!(CountsOnFlush) {
+                counts = true;
+            }
+            if !counts {
+                break;
+            }
+            self.counted = self.offered.clone();
+        }
+        before != (self.offered.position(), self.counted.position())
+    }
+}

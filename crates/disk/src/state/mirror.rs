@@ -1,0 +1,119 @@
+//! The logs that a host holds without serving them: a peer's (S1), and sealed ones (S5).
+
+use super::log::{Log, Piece, Unheld};
+use super::shared::Shared;
+use crate::interface::message::{Holding, LogId, Writes};
+use crate::runtime::io::Task;
+use blockpool_block::{Incarnation, Time};
+use blockpool_store::Position;
+use std::time::Duration;
+
+/// A sealed holder leaves a taker this long to show progress, before it takes over itself (D7).
+const PATIENCE: Duration = Duration::from_millis(1000);
+/// Each holder waits this much longer than the one before it, so that they don't all try at once.
+const TURN: Duration = Duration::from_millis(400);
+
+pub(crate) struct Mirror {
+    id: LogId,
+    pub owner: Incarnation,
+    /// Its place among the holders. The owner's is 0.
+    rank: u8,
+    term: u64,
+    mark: Position,
+    /// It holds every piece up to this one, and no other.
+    through: u64,
+    pub log: Log,
+}
+
+impl Mirror {
+    pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
+        let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
+        Mirror { id, owner, rank, term, mark, through: 0, log: Log::new(&shared.memory.mirrored) }
+    }
+
+    pub fn holding(&self) -> Holding {
+        Holding::Through { sequence: self.through, mark: self.mark, term: self.term }
+    }
+
+    /// When it is this peer's turn to take over from an owner that has seemed dead since then.
+    pub fn turn_after(&self, dead_since: Time) -> Time {
+        dead_since + TURN * self.rank.saturating_sub(1).into()
+    }
+
+    pub fn append(&mut self, shared: &Shared, sequence: u64, writes: Writes) -> Holding {
+        let mut is_next = sequence == self.through + 1;
+        if planted!(AppendWithGaps) {
+            is_next = sequence > self.through;
+        }
+        if is_next {
+            match Piece::receive(&shared.memory, &shared.memory.mirrored, writes) {
+                Ok(piece) => self.log.append(shared.io.now(), sequence, piece),
+                Err(Unheld::LacksBlock) => return Holding::Lacks(sequence),
+                Err(Unheld::NoRoom) => return Holding::NoRoom,
+                Err(Unheld::Malformed) => return Holding::Refused,
+            }
+            self.through = sequence;
+        }
+        self.holding()
+    }
+
+    /// Only a higher mark makes a log forget (S3).
+    pub fn raise_mark(&mut self, position: Position, mut through: u64) {
+        if planted!(PeerForgetsAll) {
+            through = self.through;
+        }
+        if position > self.mark && through <= self.through {
+            self.mark = position;
+            self.log.forget(through);
+        }
+    }
+
+    pub fn seal(self, shared: &Shared) -> Sealed {
+        let mut leased_until = shared.accounts.borrow_mut().revoke(self.owner, self.id);
+        if planted!(SealSkipsLease) {
+            leased_until = Time::default();
+        }
+        let since = self.log.oldest().map(|cut| cut.since);
+        let pieces = self.log.into_pieces(shared.memory.piece_writes);
+        Sealed { leased_until, ..Sealed::new(shared.io.now(), self.rank, self.mark, pieces, since) }
+    }
+}
+
+/// It takes no more writes or marks.
+pub(crate) struct Sealed {
+    pub rank: u8,
+    pub mark: Position,
+    /// With those that had not committed.
+    pub pieces: Vec<Piece>,
+    pub oldest_write: Time,
+    /// The log must not be used before this.
+    pub leased_until: Time,
+    pub sealed_at: Time,
+    /// If the head is still the same then, this holder takes over.
+    pub take_over_at: Time,
+    pub rescue: Rescue,
+}
+
+pub(crate) enum Rescue {
+    NotBegun,
+    Writing {
+        _task: Task,
+    },
+    /// The file is now the mark, and there are no pieces (S9).
+    Done,
+}
+
+impl Sealed {
+    pub fn new(now: Time, rank: u8, mark: Position, mut pieces: Vec<Piece>, oldest_write: Option<Time>) -> Sealed {
+        pieces.retain(|piece| !piece.entries().is_empty());
+        let (oldest_write, rescue) = (oldest_write.unwrap_or(now), Rescue::NotBegun);
+        let mut sealed =
+            Sealed { rank, mark, pieces, oldest_write, leased_until: now, sealed_at: now, take_over_at: now, rescue };
+        sealed.wait_for_taker(now);
+        sealed
+    }
+
+    pub fn wait_for_taker(&mut self, now: Time) {
+        self.take_over_at = now + PATIENCE + TURN * self.rank.into();
+    }
+}

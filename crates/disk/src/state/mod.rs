@@ -1,0 +1,12 @@
+//! What a host holds, and the rules that take only one step. Nothing here waits.
+
+pub(crate) mod connection;
+pub(crate) mod disk;
+pub(crate) mod lease;
+pub(crate) mod link;
+pub(crate) mod log;
+pub(crate) mod marks;
+pub(crate) mod mirror;
+pub(crate) mod owner;
+pub(crate) mod shared;
+pub(crate) mod stream;

@@ -1,0 +1,157 @@
+//! A disk on the host that numbers its writes, from the start of that host's takeover until it is sealed.
+
+use super::log::Log;
+use super::marks::{Mark, Marks};
+use super::mirror::Sealed;
+use super::shared::Shared;
+use super::stream::{Pending, Stream};
+use crate::interface::client::{ConnectionId, RequestId};
+use crate::interface::head::Head;
+use crate::interface::status::Throttled;
+use crate::policy::admission::Allowance;
+use crate::runtime::io::Task;
+use blockpool_block::{Block, BlockAddr, Time};
+use blockpool_store::{Change, Position, Prepared, View};
+use futures::channel::oneshot;
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) struct Owner {
+    /// It is served once this is the disk's witnessed head.
+    pub head: Head,
+    pub stream: Stream,
+    /// The committed writes above its mark.
+    pub log: Log,
+    /// None until the base has been opened.
+    pub marks: Option<Marks>,
+    /// The pieces up to this one are logged without waiting for the interval.
+    pub hurried: u64,
+    pub alterations: VecDeque<Alteration>,
+    /// A reset or revert doesn't count yet, so nothing may be read (D12).
+    pub is_replacing: bool,
+    pub upkeep: Upkeep,
+    /// The checkpoint for which S11 has last been carried out.
+    pub swept: Option<Position>,
+    /// The content of blocks that the log lacks and that writes cover in part.
+    pub bases: BTreeMap<BlockAddr, Base>,
+    pub allowance: Allowance,
+    pub throttled: Option<Throttled>,
+    /// Empty until its rename has landed.
+    pub tasks: Vec<Task>,
+}
+
+pub(crate) struct Alteration {
+    pub change: Change,
+    /// The pieces up to this one come before it.
+    pub after: u64,
+    pub done: oneshot::Sender<blockpool_store::Result<Position>>,
+}
+
+pub(crate) enum Upkeep {
+    /// The store had no job when it was last asked, which was under these conditions.
+    Idle(Option<UpkeepConditions>),
+    Running {
+        _task: Task,
+    },
+    Prepared(Box<Prepared>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct UpkeepConditions {
+    pub counted: Position,
+    pub may_write_home: bool,
+}
+
+pub(crate) enum Base {
+    Loading { _task: Task },
+    Loaded(Block),
+    Unreadable,
+}
+
+impl Owner {
+    pub fn new(shared: &Shared, head: Head, stream: Stream) -> Owner {
+        Owner {
+            head,
+            log: Log::new(&shared.memory.own),
+            marks: None,
+            // Inherited writes have waited already, and a disk that keeps moving must still be logged.
+            hurried: stream.inherited(),
+            stream,
+            alterations: VecDeque::new(),
+            is_replacing: false,
+            upkeep: Upkeep::Idle(None),
+            swept: None,
+            bases: BTreeMap::new(),
+            allowance: Allowance::default(),
+            throttled: None,
+            tasks: Vec::new(),
+        }
+    }
+
+    /// What lies under the log, unless reads have to wait.
+    pub fn view(&self) -> Option<&View> {
+        self.marks.as_ref().filter(|_| !self.is_replacing).map(|marks| &marks.newest().view)
+    }
+
+    /// Whether its mark is all of the disk.
+    pub fn is_logged(&self) -> bool {
+        self.log.is_empty() && self.stream.is_idle()
+    }
+
+    /// Moves what every peer holds into the log, and adds the writes that are thereby complete. Returns whether a
+    /// task may be waiting for that.
+    pub fn commit(&mut self, now: Time, complete: &mut Vec<RequestId>) -> bool {
+        let before = (self.log.cuts(), self.stream.committed() < self.stream.inherited());
+        while let Some((sequence, Pending { piece, parts })) = self.stream.commit_next() {
+            self.log.append(now, sequence, piece);
+            complete.extend(completed(parts));
+        }
+        before != (self.log.cuts(), self.stream.committed() < self.stream.inherited())
+    }
+
+    /// After the flush (S3).
+    pub fn raise_mark(&mut self, shared: &Shared, mark: Mark) {
+        self.log.forget(mark.through);
+        self.marks.as_mut().expect("the writer began with the base").raise(mark);
+        self.count(shared);
+    }
+
+    /// Returns whether another mark counts or is offered.
+    pub fn count(&mut self, shared: &Shared) -> bool {
+        let has_advanced = self.marks.as_mut().is_some_and(|marks| marks.advance(&self.stream));
+        if has_advanced {
+            self.offer_mark(shared);
+        }
+        has_advanced
+    }
+
+    fn offer_mark(&self, shared: &Shared) {
+        if let Some(mark) = self.marks.as_ref().and_then(Marks::offered) {
+            self.stream.send_mark(shared, mark.position(), mark.through);
+        }
+    }
+
+    /// Repeats what may have been lost. Returns whether a peer still owes an answer.
+    pub fn tick(&mut self, shared: &Shared) -> bool {
+        self.stream.tick();
+        self.stream.send(shared);
+        self.offer_mark(shared);
+        !self.stream.is_idle() || self.marks.as_ref().is_some_and(|marks| !marks.all_count())
+    }
+
+    /// Ends its tasks. Also returns the parts of writes that had not committed.
+    pub fn seal(self, shared: &Shared) -> (Sealed, Vec<(ConnectionId, Option<u64>)>) {
+        let mark = self.marks.as_ref().map_or(self.head.base, |marks| marks.newest().position());
+        let oldest_write = self.log.oldest().map(|cut| cut.since);
+        let (mut pieces, mut parts) = (self.log.into_pieces(shared.memory.piece_writes), Vec::new());
+        for pending in self.stream.end(shared) {
+            pieces.push(pending.piece);
+            parts.extend(pending.parts);
+        }
+        (Sealed::new(shared.io.now(), 0, mark, pieces, oldest_write), parts)
+    }
+}
+
+/// The writes whose last part is among these.
+pub(crate) fn completed(parts: Vec<(ConnectionId, Option<u64>)>) -> impl Iterator<Item = RequestId> {
+    parts.into_iter().filter_map(|(connection, cookie)| Some(RequestId { connection, cookie: cookie? }))
+}
