@@ -1,0 +1,106 @@
+//! What a seed decides before its trial begins.
+
+use super::content::Kind;
+use super::dice::Dice;
+use blockpool_disk::Durability;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scene {
+    /// Any faults and commands.
+    Chaos,
+    /// Owners are cut off, and their disks are at once attached elsewhere, while readers stay behind.
+    Deposed,
+    /// The array is rolled back under running hosts. etcd stays as it is.
+    GoingBack,
+    /// All is calm at first. Then etcd fails, each peer pauses in turn, the owner dies, and later all hosts do.
+    NoEtcd,
+    /// All hosts are stopped in good order and started again, several times.
+    Shutdown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Crash,
+    PowerCut,
+    Stop,
+    Pause,
+    Partition,
+    LossyNetwork,
+    EtcdDown,
+    EtcdLost,
+    EtcdGoesBack,
+    ArraySilent,
+    ArraySlow,
+    ArrayFlaky,
+    ArrayFull,
+    ArrayRestart,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scene: Scene,
+    pub hosts: usize,
+    pub replicas: usize,
+    pub memory_bytes: usize,
+    pub log_interval: Duration,
+    pub disks: Vec<(Kind, Durability)>,
+    /// A trial has only some kinds of fault, so that each gets a chance to go deep.
+    pub faults: Vec<Fault>,
+    pub fault_gap_millis: f64,
+    pub command_gap_millis: f64,
+    pub request_gap_millis: f64,
+    /// How often a rename brings on a fault, and how often the pool keeps a clean block.
+    pub ambush_percent: u64,
+    pub cache_percent: u64,
+    pub length: Duration,
+}
+
+impl Scene {
+    pub fn of(seed: u64) -> Scene {
+        match seed % 10 {
+            0 | 5 => Scene::Deposed,
+            1 => Scene::GoingBack,
+            2 => Scene::NoEtcd,
+            3 => Scene::Shutdown,
+            _ => Scene::Chaos,
+        }
+    }
+}
+
+impl Plan {
+    pub(crate) fn draw(scene: Scene, dice: &mut Dice) -> Plan {
+        use {Durability::*, Fault::*};
+        let replicas = dice.one_of(if scene == Scene::NoEtcd { &[1, 2] } else { &[0, 1, 1, 1, 1, 2, 2, 3] });
+        // What an adopted volume holds has no fingerprints, so nothing could show that it has gone back.
+        let kinds = [Kind::Blank, Kind::Clone, Kind::Clone, Kind::Plain, Kind::Adopted];
+        let kinds = &kinds[..if scene == Scene::GoingBack { 4 } else { 5 }];
+        let disk = |dice: &mut Dice| {
+            (dice.one_of(kinds), dice.one_of(&[Mirrored, Mirrored, DurableFlush, DurableFlush, WriteThrough]))
+        };
+        let mut faults = vec![Crash, PowerCut, Stop, Pause, Partition, LossyNetwork, EtcdDown, EtcdLost, EtcdGoesBack];
+        faults.extend([ArraySilent, ArraySlow, ArrayFlaky, ArrayFull, ArrayRestart]);
+        faults.retain(|fault| match (scene, fault) {
+            (Scene::NoEtcd, _) | (Scene::GoingBack, EtcdLost | EtcdGoesBack) | (Scene::Shutdown, Crash | PowerCut) => {
+                false
+            }
+            (Scene::Chaos, _) => dice.percent(45),
+            _ => dice.percent(15),
+        });
+        Plan {
+            scene,
+            hosts: replicas + dice.within(1..4) as usize,
+            replicas,
+            memory_bytes: dice.one_of(&[256 << 10, 1 << 20, 1 << 20, 4 << 20]),
+            log_interval: Duration::from_millis(dice.one_of(&[100, 1000, 5000])),
+            disks: (0..dice.one_of(&[1, 1, 2, 3])).map(|_| disk(dice)).collect(),
+            faults,
+            fault_gap_millis: dice.one_of(&[500.0, 1500.0, 4000.0]),
+            command_gap_millis: dice.one_of(&[300.0, 1500.0, 5000.0]),
+            request_gap_millis: dice.one_of(&[20.0, 100.0, 300.0]),
+            ambush_percent: dice.one_of(&[0, 5, 25]),
+            cache_percent: dice.one_of(&[0, 0, 50, 100]),
+            length: Duration::from_secs(if scene == Scene::NoEtcd { 40 } else { dice.within(10..40) }),
+        }
+    }
+}

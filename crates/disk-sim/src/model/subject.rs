@@ -1,0 +1,119 @@
+//! A disk under test, and the guests that use it.
+
+use super::content::{Kind, Value};
+use super::history::{Floor, History, Source};
+use blockpool_block::{Attachment, AttachmentChange, DiskId, Incarnation, Time, Token};
+use blockpool_disk::{ConnectionId, Durability, Head, Prospect};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+pub(crate) struct Subject {
+    pub id: DiskId,
+    pub kind: Kind,
+    pub durability: Durability,
+    pub history: History,
+    /// The number of the highest head that has landed.
+    pub newest_epoch: u32,
+    /// Each token that a head has had, with the number of the first such head.
+    pub tokens: BTreeMap<Token, u32>,
+    /// All that commands have asked for, to be repeated late.
+    pub changes: Vec<(AttachmentChange, u32)>,
+    pub prospects: Vec<Prospect>,
+    /// The resets and reverts that a host is working on, by tag, and what each would leave.
+    pub replacements: BTreeMap<u64, Vec<Value>>,
+    /// Whether any has been asked for.
+    pub may_be_cleared: bool,
+    /// Those that were reported, and that nobody has asked to delete.
+    pub snapshots: BTreeMap<String, Vec<Value>>,
+    pub reopened_at: Option<Time>,
+    pub is_deleted: bool,
+}
+
+pub(crate) struct Guest {
+    pub subject: usize,
+    pub host: usize,
+    pub role: Role,
+    /// The one that its handshakes go by.
+    pub head: Head,
+    pub connection: Option<ConnectionId>,
+    /// The cell that it last wrote or read, and the value there.
+    pub remembered: Option<(usize, Value)>,
+    pub stops_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// It uses the plain name, and now and then tries to write.
+    Reader,
+    Vm {
+        attachment: Attachment,
+        was_incoming: bool,
+    },
+    /// It has another host's token.
+    Intruder(Token),
+}
+
+pub(crate) struct Connection {
+    pub guest: usize,
+    pub host: Incarnation,
+    /// Requests arrive in order, so none before this.
+    pub next_arrival: Time,
+    pub open: BTreeMap<u64, (Time, Asked)>,
+}
+
+pub(crate) enum Asked {
+    Read {
+        floor: Floor,
+        cells: Range<usize>,
+    },
+    Write {
+        source: Source,
+        cells: Range<usize>,
+    },
+    /// A write under an incoming token of what may be there already. Its answer says as much as a read's (A5).
+    Rewrite {
+        floor: Floor,
+        start: usize,
+        values: Vec<Value>,
+    },
+    /// A write that must be refused.
+    Forbidden,
+    Flush(Floor),
+}
+
+impl Subject {
+    pub fn new(id: DiskId, kind: Kind, durability: Durability) -> Subject {
+        Subject {
+            id,
+            kind,
+            durability,
+            history: History::new(&kind.first_values()),
+            newest_epoch: 1,
+            tokens: BTreeMap::new(),
+            changes: Vec::new(),
+            prospects: Vec::new(),
+            replacements: BTreeMap::new(),
+            may_be_cleared: false,
+            snapshots: BTreeMap::new(),
+            reopened_at: None,
+            is_deleted: false,
+        }
+    }
+
+    /// A command has returned under this head, so the earlier tokens that it lacks can write no more.
+    pub fn command_returned(&mut self, now: Time, head: &Head) {
+        let present: BTreeSet<Token> = head.attachments.iter().map(|attachment| attachment.token).collect();
+        let gone = self.tokens.iter().filter(|(token, since)| **since < head.epoch.number && !present.contains(token));
+        gone.for_each(|(token, _)| self.history.revoke(*token, now));
+    }
+}
+
+impl Role {
+    pub fn token(self) -> Option<Token> {
+        match self {
+            Role::Reader => None,
+            Role::Vm { attachment, .. } => Some(attachment.token),
+            Role::Intruder(token) => Some(token),
+        }
+    }
+}

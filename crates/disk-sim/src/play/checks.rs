@@ -1,0 +1,196 @@
+//! Looks at the array behind the hosts' backs: at each head that lands, and at what a folder alone gives.
+
+use super::world::World;
+use crate::model::content::{BLOCKS, CELLS, Value, original, values_of};
+use crate::model::history::{Floor, Source};
+use crate::model::subject::Subject;
+use crate::model::verdict::{Checked, Verdict};
+use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
+use blockpool_disk::{Head, Tenure};
+use blockpool_store::testing::MemoryArray;
+use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, find_end};
+use futures::executor::block_on;
+
+/// 1.5 times a disk's blocks and the tiny store's slack are 272 KiB. An open segment and the map come on top.
+const MOST_FOLDER_BYTES: usize = 448 << 10;
+
+fn end_of(array: &MemoryArray, disk: DiskId, head: &Head) -> blockpool_store::Result<End> {
+    block_on(find_end(array, &PageCache::new(1 << 20), disk, head.epoch, head.base, None))
+}
+
+/// None for each cell that can't be read.
+fn read_all(array: &MemoryArray, view: &View) -> Vec<Option<Value>> {
+    let extents = block_on(view.locate(array, 0..BLOCKS, Purpose::GuestRead));
+    let mut stored = block_on(view.read(array, &extents, Purpose::GuestRead)).into_iter().map(|(_, block)| block.ok());
+    let blocks = extents.iter().flat_map(|extent| extent.range.clone().map(|addr| (addr, extent.content)));
+    let blocks = blocks.map(|(addr, content)| match content {
+        Content::Unwritten if view.description().origin.is_some() => Some(original(addr)),
+        Content::Unwritten | Content::Zeros => Some(Block::ZERO),
+        Content::Block { .. } | Content::Adopted => stored.next().flatten(),
+        Content::Unreadable => None,
+    });
+    blocks
+        .flat_map(|block| block.map_or(vec![None; 2], |it| values_of(&[it]).into_iter().map(Some).collect()))
+        .collect()
+}
+
+fn read_at(array: &MemoryArray, disk: DiskId, position: Position) -> Vec<Option<Value>> {
+    let view = block_on(View::open(array, &PageCache::new(1 << 20), disk, position));
+    view.map_or(vec![None; CELLS], |view| read_all(array, &view))
+}
+
+impl World {
+    pub fn head_changed(&mut self, disk: DiskId, from: HeadName, to: HeadName) -> Checked {
+        let [from, to] = [from, to].map(|name| Head::try_from(name).expect("hosts write only valid heads"));
+        self.trace(|| format!("HEAD of {disk:?}: {to:?}"));
+        self.count("rename");
+        let index = self.subjects.iter().position(|subject| subject.id == disk).expect("only a disk in use changes");
+        if to.base.is_rescue() && to.base.epoch() == from.epoch {
+            self.count("takeover from a rescue file");
+        }
+        self.check_attachments(index, &from, &to)?;
+        let subject = &mut self.subjects[index];
+        subject.newest_epoch = subject.newest_epoch.max(to.epoch.number);
+        if to.attachments.is_empty() && to.attachments_since == to.epoch.number {
+            for values in subject.replacements.values() {
+                subject.history.invoke(self.now, Source::Whole(to.epoch.number), 0, values.iter().copied().map(Some));
+            }
+        }
+        let is_reopen = to.tenure == Tenure::Closed && to.attachments_since == to.epoch.number;
+        if is_reopen && subject.prospects.iter().any(|it| it.head == from && it.position == to.base) {
+            self.accept_reopen(index, &from, &to)?;
+        }
+        if to.tenure == Tenure::Deleted {
+            let Subject { kind, durability, .. } = self.subjects[index];
+            self.subjects[index].is_deleted = true;
+            if !self.is_calm() {
+                self.create(kind, durability)?;
+            }
+        }
+        if self.dice.percent(30) { self.check_folder(index) } else { Ok(()) }
+    }
+
+    /// Only commands change them (A1), and no token comes back.
+    fn check_attachments(&mut self, subject: usize, from: &Head, to: &Head) -> Checked {
+        let (subject, before, after) = (&mut self.subjects[subject], from.attachments, to.attachments);
+        let is_cleared = after == Attachments::default() && (subject.may_be_cleared || !subject.prospects.is_empty());
+        let is_asked = subject.changes.iter().any(|(change, _)| before.after(*change) == Ok(after));
+        let is_right =
+            (before == after || is_cleared || is_asked) && (to.tenure != Tenure::Deleted || before.is_empty());
+        Verdict::VmDetached.unless(is_right, || format!("{from:?} has become {to:?}"))?;
+        for token in after.iter().map(|it| it.token).filter(|token| before.iter().all(|it| it.token != *token)) {
+            let is_new = subject.tokens.insert(token, to.epoch.number).is_none() || self.array.has_gone_back();
+            Verdict::RevokedWrites.unless(is_new, || format!("{token} has come back"))?;
+        }
+        if let Some(current) = after.current.filter(|current| before.current != Some(*current)) {
+            subject.history.make_current(current.token, to.epoch.number);
+        }
+        Ok(())
+    }
+
+    /// Acknowledged writes may be lost only with the owner and all N peers.
+    fn accept_reopen(&mut self, subject: usize, from: &Head, to: &Head) -> Checked {
+        self.count("reopen");
+        let values = read_at(&self.array.contents, self.subjects[subject].id, to.base);
+        let history = &mut self.subjects[subject].history;
+        if !self.array.has_gone_back() {
+            let has_lost_all = from.peers().len() == self.plan.replicas && from.owner().is_some();
+            let floor = if has_lost_all { history.durable_floor() } else { history.floor(self.now) };
+            history.check_state(&floor, &values, Verdict::DurableLost)?;
+        }
+        history.invoke(self.now, Source::Whole(to.epoch.number), 0, values);
+        history.acknowledge_durably(Source::Whole(to.epoch.number), 0..CELLS)
+    }
+
+    pub fn keep_checking_folders(&mut self) -> Checked {
+        if !self.is_calm() {
+            self.soon(100.0, 3000.0, World::keep_checking_folders);
+        }
+        self.dice.any(self.live_subjects()).map_or(Ok(()), |subject| self.check_folder(subject))
+    }
+
+    /// What a power cut of all hosts and of the array would leave just now (S10).
+    pub fn check_folder(&mut self, index: usize) -> Checked {
+        let (subject, has_gone_back) = (&self.subjects[index], self.array.has_gone_back());
+        let Some(head) = self.head(index).filter(|_| !subject.is_deleted) else { return Ok(()) };
+        if has_gone_back && (head.epoch.number < subject.newest_epoch || !subject.history.has_durable()) {
+            return Ok(());
+        }
+        let (array, floor) = (self.array.contents.fork(), subject.history.durable_floor());
+        array.set_capacity(None);
+        array.power_cut(&mut self.dice.0);
+        let end =
+            end_of(&array, subject.id, &head).or_else(|error| Verdict::NeededMissing.because(error.to_string()))?;
+        let values = read_all(&array, &end.view);
+        if has_gone_back {
+            return subject.history.check_cells(&floor, &values, Verdict::DurableLost).map(drop);
+        }
+        let is_whole = end.lost.is_none() && values.iter().all(Option::is_some);
+        Verdict::NeededMissing
+            .unless(is_whole, || format!("the folder of {:?} gives {end:?}: {values:x?}", subject.id))?;
+        subject.history.check_state(&floor, &values, Verdict::DurableLost)?;
+        for (name, then) in &subject.snapshots {
+            let now = end.view.description().snapshot(name).map(|it| read_at(&array, subject.id, it.position));
+            let is_intact = now.is_some_and(|now| now.into_iter().eq(then.iter().copied().map(Some)));
+            Verdict::SnapshotLost.unless(is_intact, || format!("snapshot {name} of {:?}", subject.id))?;
+        }
+
+        // D3: with the last segment gone, the folder is right or says that it is not.
+        let files = array.files(Folder::Disk(subject.id));
+        let last = files.iter().rfind(|name| name.ends_with(".log")).expect("a folder has a segment");
+        array.set_file(Folder::Disk(subject.id), last, None);
+        if let Some(end) = end_of(&array, subject.id, &head).ok().filter(|end| end.lost.is_none()) {
+            subject.history.check_state(&floor, &read_all(&array, &end.view), Verdict::DurableLost)?;
+        }
+        self.count("folder checked");
+        Ok(())
+    }
+
+    /// The folder alone has all that was acknowledged.
+    pub fn check_all_is_logged(&mut self, subject: usize) -> Checked {
+        let history = &mut self.subjects[subject].history;
+        history.report_durable(&history.floor(self.now), 0..CELLS);
+        self.check_folder(subject)
+    }
+
+    /// A drained plain disk's volume.
+    pub fn check_home(&mut self, subject: usize, floor: &Floor) -> Checked {
+        let Subject { id, kind, ref history, .. } = self.subjects[subject];
+        let Some(home) = kind.description(id.0).home.filter(|_| !self.array.has_gone_back()) else { return Ok(()) };
+        let values = values_of(&self.array.contents.apply_home(&home.volume, HomeOp::Read(0..BLOCKS)));
+        history.check_cells(floor, &values.into_iter().map(Some).collect::<Vec<_>>(), Verdict::DurableLost)?;
+        self.count("home volume checked");
+        Ok(())
+    }
+
+    /// It has all that was acknowledged before it was asked for.
+    pub fn check_new_snapshot(&mut self, index: usize, name: String, floor: &Floor) -> Checked {
+        let (array, subject) = (&self.array.contents.fork(), &self.subjects[index]);
+        let Some(head) = self.head(index).filter(|_| !subject.is_deleted && !self.array.has_gone_back()) else {
+            return Ok(());
+        };
+        let listed =
+            end_of(array, subject.id, &head).ok().and_then(|end| end.view.description().snapshot(&name).cloned());
+        let values = listed.map_or(vec![None], |snapshot| read_at(array, subject.id, snapshot.position));
+        subject.history.check_state(floor, &values, Verdict::SnapshotLost)?;
+        let Some(values) = values.into_iter().collect() else {
+            return Verdict::SnapshotLost.because(format!("snapshot {name}"));
+        };
+        self.subjects[index].snapshots.insert(name, values);
+        self.count("snapshot");
+        Ok(())
+    }
+
+    /// D6, for a disk at rest that has no snapshots.
+    pub fn check_space(&self, subject: usize) -> Checked {
+        let (array, disk) = (&self.array.contents, self.subjects[subject].id);
+        let snapshots = self
+            .head(subject)
+            .and_then(|head| end_of(array, disk, &head).ok())
+            .map_or(0, |end| end.view.description().snapshots.len());
+        let files = array.files(Folder::Disk(disk));
+        let bytes: usize =
+            files.iter().filter_map(|file| array.file(Folder::Disk(disk), file)).map(|it| it.len()).sum();
+        Verdict::Unbounded.unless(snapshots > 0 || bytes <= MOST_FOLDER_BYTES, || format!("{bytes} bytes in {files:?}"))
+    }
+}

@@ -1,0 +1,206 @@
+//! Does for each host what the daemon does: gives it events and the time, and carries out its outputs.
+
+use super::world::{Finished, World};
+use crate::model::content::original;
+use crate::model::node::{Input, Node, Process};
+use crate::model::verdict::{Checked, Verdict};
+use blockpool_block::{BLOCK_BYTES, Block, DiskId, Fingerprint, Incarnation, Role, Store, Time};
+use blockpool_disk::{Command, Config, Disks, Output};
+use blockpool_store::Settings;
+use std::time::Duration;
+
+/// Far more than any host of a trial has a use for.
+const MOST_TASKS: u64 = 1500;
+/// A command is cancelled after this long.
+const COMMAND_PATIENCE: Duration = Duration::from_secs(15);
+
+impl World {
+    pub fn start(&mut self, host: usize) {
+        let (plan, node) = (&self.plan, &mut self.nodes[host]);
+        if node.process.is_some() {
+            return;
+        }
+        (node.id.run, node.paused_until) = (node.id.run + 1, Time::default());
+        let config = Config {
+            me: node.id,
+            replicas: plan.replicas,
+            log_interval: plan.log_interval,
+            seed: self.dice.0.next_u64(),
+            time_of_day: self.now.since(Time::default()),
+            store: Settings::tiny(),
+        };
+        let store = Store::new(plan.memory_bytes);
+        let disks = Disks::new(config, store.clone(), node.clock(self.now));
+        let (inbox, turn_at, is_leaving, renewed_at, members, logged) = Default::default();
+        node.process = Some(Process { disks, store, inbox, turn_at, is_leaving, renewed_at, members, logged });
+        let id = node.id;
+        self.trace(|| format!("{id:?} starts"));
+        self.wake(id, self.now);
+    }
+
+    /// It starts again a while later.
+    pub fn end(&mut self, host: usize) -> Checked {
+        let id = self.nodes[host].id;
+        if self.nodes[host].process.take().is_none() {
+            return Ok(());
+        }
+        self.trace(|| format!("{id:?} ends"));
+        self.connections.retain(|_, connection| connection.host != id);
+        let tags: Vec<u64> = self.commands.iter().filter(|(_, (at, _))| *at == id).map(|(tag, _)| *tag).collect();
+        self.soon(50.0, 12000.0, move |world| Ok(world.start(host)));
+        tags.into_iter().try_for_each(|tag| self.finish(tag, None))
+    }
+
+    pub fn crash(&mut self, host: usize) -> Checked {
+        if let Node { id, process: Some(process), .. } = &self.nodes[host] {
+            self.crashed.insert(*id);
+            self.lingering
+                .extend(process.members.iter().find(|member| member.id == *id).cloned().zip(process.renewed_at));
+        }
+        self.end(host)
+    }
+
+    pub fn process(&mut self, id: Incarnation) -> Option<&mut Process> {
+        let node = &mut self.nodes[id.host.0 as usize];
+        node.process.as_mut().filter(|_| node.id == id)
+    }
+
+    /// Inputs are handled in order, also after a pause, and several may share a turn.
+    pub fn give(&mut self, id: Incarnation, input: impl FnOnce(&mut Disks) + 'static) {
+        if let Some(process) = self.process(id) {
+            process.inbox.push_back(Box::new(input));
+            self.wake(id, self.now + Duration::from_micros(20));
+        }
+    }
+
+    pub fn give_at(&mut self, at: Time, id: Incarnation, input: impl FnOnce(&mut Disks) + 'static) {
+        self.at(at, move |world| Ok(world.give(id, input)));
+    }
+
+    fn wake(&mut self, id: Incarnation, at: Time) {
+        if let Some(process) = self.process(id).filter(|process| process.turn_at.is_none_or(|planned| at < planned)) {
+            process.turn_at = Some(at);
+            self.at(at, move |world| world.take_turn(id, at));
+        }
+    }
+
+    fn take_turn(&mut self, id: Incarnation, at: Time) -> Checked {
+        let (node, now) = (&mut self.nodes[id.host.0 as usize], self.now);
+        let (clock, paused_until) = (node.clock(now), node.paused_until);
+        let Some(process) = node.process.as_mut().filter(|process| node.id == id && process.turn_at == Some(at)) else {
+            return Ok(());
+        };
+        process.turn_at = None;
+        if now < paused_until {
+            self.wake(id, paused_until);
+            return Ok(());
+        }
+        process.disks.set_time(clock);
+        process.inbox.drain(..).for_each(|input: Input| input(&mut process.disks));
+        process.disks.advance();
+        let outputs: Vec<Output> = std::iter::from_fn(|| process.disks.poll_output()).collect();
+        let timeout = process.disks.poll_timeout();
+        let has_logged = outputs.iter().any(|output| matches!(output, Output::Keep(_)));
+        if has_logged || self.dice.percent(2) {
+            check_bounds(process)?;
+        }
+        let next = node.when_clock_shows(timeout);
+        self.wake(id, next.max(now + Duration::from_micros(1)));
+        outputs.into_iter().try_for_each(|output| self.carry_out(id, output))
+    }
+
+    fn carry_out(&mut self, id: Incarnation, output: Output) -> Checked {
+        match output {
+            Output::Reply { id, reply } => return self.handle_reply(id, reply),
+            Output::Close { connection } => {
+                self.trace(|| format!("{id:?} closes {connection:?}"));
+                self.count("connection closed by its host");
+                self.connections.remove(&connection);
+            }
+            Output::Send { to, message } => self.send(id, to, message),
+            Output::Folder { tag, op } => return self.ask_folder(id, tag, op),
+            Output::Array { tag, op } => self.ask_volume(id, tag, op),
+            Output::Etcd { tag, op } => self.ask_etcd(id, tag, op),
+            Output::ReadImage { tag, range, .. } => {
+                self.answer_from_pool(id, tag, range.map(original).map(Some).collect())
+            }
+            Output::Fetch { tag, fingerprints } => {
+                let found = fingerprints.iter().map(|fingerprint| self.find_in_pool(fingerprint)).collect();
+                self.answer_from_pool(id, tag, found);
+            }
+            Output::Keep(blocks) if self.dice.percent(self.plan.cache_percent) => {
+                self.process(id)
+                    .inspect(|process| blocks.iter().for_each(|it| _ = process.store.insert(it, Role::Cached)));
+            }
+            Output::Keep(_) | Output::Overwritten(_) => {}
+            Output::Finished { tag, result } => return self.finish(tag, Some(*result)),
+            Output::Left if self.is_running(id) => {
+                self.count("host left in good order");
+                return self.end(id.host.0 as usize);
+            }
+            Output::Left => {}
+        }
+        Ok(())
+    }
+
+    fn find_in_pool(&self, fingerprint: &Fingerprint) -> Option<Block> {
+        self.nodes.iter().find_map(|node| node.process.as_ref()?.store.peek(fingerprint))
+    }
+
+    fn answer_from_pool(&mut self, id: Incarnation, tag: u64, blocks: Vec<Option<Block>>) {
+        let at = self.now + self.dice.millis(0.01, 30.0);
+        self.give_at(at, id, move |disks| disks.handle_found(tag, blocks));
+    }
+
+    /// Returns its tag, unless the host is down.
+    pub fn command(
+        &mut self,
+        host: usize,
+        disk: DiskId,
+        command: Command,
+        sequel: impl FnOnce(&mut World, Finished) -> Checked + 'static,
+    ) -> Option<u64> {
+        let (id, tag) = (self.nodes[host].id, self.serial());
+        if self.process(id).is_none() {
+            self.soon(100.0, 500.0, |world| sequel(world, None));
+            return None;
+        }
+        self.trace(|| format!("command {tag} for {disk:?} at {id:?}: {command:?}"));
+        self.commands.insert(tag, (id, Box::new(sequel)));
+        self.give(id, move |disks| disks.handle_command(tag, disk, command));
+        self.after(COMMAND_PATIENCE, move |world| Ok(world.cancel(id, tag)));
+        Some(tag)
+    }
+
+    /// The sequel runs once the host has had the cancel.
+    fn cancel(&mut self, id: Incarnation, tag: u64) {
+        if self.commands.contains_key(&tag) {
+            self.give(id, move |disks| disks.cancel_command(tag));
+            self.after(Duration::from_millis(1), move |world| match world.process(id) {
+                Some(process) if !process.inbox.is_empty() => {
+                    world.soon(100.0, 200.0, move |world| Ok(world.cancel(id, tag)));
+                    Ok(())
+                }
+                _ => world.finish(tag, None),
+            });
+        }
+    }
+
+    fn finish(&mut self, tag: u64, finished: Finished) -> Checked {
+        let Some((_, sequel)) = self.commands.remove(&tag) else { return Ok(()) };
+        self.trace(|| format!("command {tag} gives {finished:?}"));
+        self.subjects.iter_mut().for_each(|subject| drop(subject.replacements.remove(&tag)));
+        sequel(self, finished)
+    }
+}
+
+/// D5.
+fn check_bounds(process: &mut Process) -> Checked {
+    let stats = process.disks.stats();
+    let (batches, blocks) = std::mem::replace(&mut process.logged, (stats.batches, stats.blocks_logged));
+    let (batches, bytes) = (stats.batches - batches, (stats.blocks_logged - blocks) * BLOCK_BYTES as u64);
+    let is_small = bytes <= batches * stats.dirty_limit_bytes / 6;
+    Verdict::Unbounded.unless(is_small, || format!("{batches} batches had {bytes} bytes"))?;
+    let fits = stats.pinned_bytes <= process.store.capacity_bytes() as u64 && stats.tasks <= MOST_TASKS;
+    Verdict::Unbounded.unless(fits, || format!("a host has {stats:?}"))
+}

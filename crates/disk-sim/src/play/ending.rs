@@ -1,0 +1,161 @@
+//! Once the faults have ended, everything must go on, and then come to rest.
+
+use super::world::World;
+use crate::model::content::CELLS;
+use crate::model::subject::{Guest, Role};
+use crate::model::verdict::{Checked, Verdict};
+use blockpool_block::AttachmentChange;
+use blockpool_disk::{Command, Tenure};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(500);
+
+impl World {
+    pub fn end_trial(&mut self) -> Checked {
+        self.trace(|| "CALM".into());
+        if self.array.has_gone_back() {
+            (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
+        }
+        let is_up =
+            |world: &World| world.nodes.iter().all(|node| node.process.as_ref().is_some_and(|it| !it.is_leaving));
+        self.wait_until(30, "hosts to leave", is_up, |world| {
+            (0..world.nodes.len()).for_each(|host| world.start(host))
+        })?;
+        self.wait_until(30, "reopens", |world| world.awaiting_reopen().is_empty(), World::reopen_all)?;
+
+        let calm = self.now;
+        let is_answered = |world: &World| world.check_answered_within(world.now.since(calm)).is_ok();
+        self.wait_until(30, "requests to be answered", is_answered, |_| {})
+            .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
+        self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
+        self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
+        self.come_to_rest()
+    }
+
+    /// `nudge` is repeated meanwhile.
+    fn wait_until(
+        &mut self,
+        seconds: u64,
+        what: &str,
+        is_done: impl Fn(&World) -> bool,
+        mut nudge: impl FnMut(&mut World),
+    ) -> Checked {
+        let deadline = self.now + Duration::from_secs(seconds);
+        while !is_done(self) {
+            Verdict::Stuck.unless(self.now < deadline, || format!("waiting for {what}. {}", self.describe()))?;
+            nudge(self);
+            self.run_for(STEP)?;
+        }
+        Ok(())
+    }
+
+    fn awaiting_reopen(&self) -> Vec<usize> {
+        let needs_one = |subject: &usize| match self.array.has_gone_back() {
+            true => self.subjects[*subject].reopened_at.is_none_or(|at| at < self.calm_from),
+            false => self.head(*subject).is_some_and(|head| self.has_lost_its_holders(&head)),
+        };
+        self.live_subjects().into_iter().filter(needs_one).collect()
+    }
+
+    fn reopen_all(&mut self) {
+        for subject in self.awaiting_reopen().into_iter().filter(|_| self.commands.is_empty()).collect::<Vec<_>>() {
+            let host = self.any_host();
+            self.reopen(subject, host);
+        }
+    }
+
+    /// A new VM reads all of it, and writes.
+    fn use_once_more(&mut self, subject: usize) -> Checked {
+        let first = self.guests.len();
+        let is_new = move |(index, guest): &(usize, &Guest)| {
+            *index >= first && guest.subject == subject && matches!(guest.role, Role::Vm { was_incoming: false, .. })
+        };
+        let connection =
+            |world: &World| world.guests.iter().enumerate().rfind(is_new).and_then(|(_, guest)| guest.connection);
+        let attach = |world: &mut World| {
+            let host = world.any_host();
+            if world.commands.is_empty() && world.guests.iter().enumerate().rfind(is_new).is_none() {
+                world.start_vm(subject, host);
+            }
+        };
+        self.wait_until(
+            30,
+            "an attach",
+            |world| connection(world).is_some() || world.subjects[subject].is_deleted,
+            attach,
+        )?;
+        if let Some(connection) = connection(self).filter(|connection| self.connections.contains_key(connection)) {
+            self.read(connection, 0..CELLS);
+            self.write(connection);
+        }
+        let asked = self.now;
+        self.wait_until(
+            30,
+            "the last VM",
+            |world| world.now > asked && world.check_answered_within(world.now.since(asked) - STEP / 2).is_ok(),
+            |_| {},
+        )
+    }
+
+    /// Disks are logged, cleaned and closed, and then hosts let go of all that they had.
+    fn come_to_rest(&mut self) -> Checked {
+        let is_at_rest = |world: &World| {
+            let is_closed = |subject| {
+                world.head(subject).is_some_and(|it| it.tenure == Tenure::Closed && it.attachments.is_empty())
+            };
+            world.connections.is_empty()
+                && world.commands.is_empty()
+                && world.live_subjects().into_iter().all(is_closed)
+        };
+        let detach_all = |world: &mut World| {
+            (0..world.subjects.len()).for_each(|subject| world.stop_guests(subject));
+            for subject in world.live_subjects().into_iter().filter(|_| world.commands.is_empty()).collect::<Vec<_>>() {
+                if let Some(attachment) = world.head(subject).and_then(|head| head.attachments.iter().next().copied()) {
+                    let host = world.any_host();
+                    world.change_attachments(subject, host, AttachmentChange::Detach(attachment.token), 0);
+                }
+            }
+        };
+        if self.array.has_gone_back() {
+            // A plain disk whose volume has gone back can't finish its write-back (D13).
+            return Ok(());
+        }
+        self.wait_until(40, "disks to close", is_at_rest, detach_all)?;
+        for subject in self.live_subjects() {
+            self.command(0, self.subjects[subject].id, Command::Tidy, |_, _| Ok(()));
+        }
+        self.wait_until(40, "disks to be tidied", is_at_rest, detach_all)?;
+        for subject in self.live_subjects() {
+            self.check_all_is_logged(subject)?;
+            self.check_home(subject, &self.subjects[subject].history.floor(self.now))?;
+            self.check_space(subject)?;
+        }
+        let is_idle = |world: &World| {
+            let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.disks.stats());
+            stats.all(|stats| stats.dirty_bytes + stats.mirrored_bytes + stats.pinned_bytes + stats.tasks == 0)
+        };
+        if self.dice.percent(30) {
+            self.wait_until(90, "hosts to let go", is_idle, |_| {})
+                .or_else(|stuck| Verdict::Unbounded.because(stuck.detail))?;
+        }
+        Ok(())
+    }
+
+    pub fn describe(&self) -> String {
+        let heads = self
+            .live_subjects()
+            .into_iter()
+            .map(|subject| format!("\n  {:?} {:?}", self.subjects[subject].id, self.head(subject)));
+        let hosts = self.nodes.iter().filter_map(|node| Some((node.id, node.process.as_ref()?)));
+        let disks = hosts.flat_map(|(id, process)| process.disks.disks().into_iter().map(move |disk| (id, disk)));
+        let disks = disks.map(|(id, disk)| {
+            let (epoch, logs) = (
+                disk.head.map(|head| head.epoch.number),
+                disk.logs.iter().map(|it| (it.epoch.number, it.role, it.unlogged_bytes)),
+            );
+            let state = (disk.id, epoch, logs.collect::<Vec<_>>(), disk.connections, disk.throttled, disk.trouble);
+            format!("\n  {}.{}: {state:?}", id.host.0, id.run)
+        });
+        heads.chain(disks).collect()
+    }
+}

@@ -1,0 +1,90 @@
+//! Faults, at random and at the worst moments.
+
+use super::world::World;
+use crate::model::plan::Fault;
+use crate::model::verdict::Checked;
+use blockpool_block::{FolderOp, Time};
+use blockpool_disk::Head;
+
+impl World {
+    pub fn keep_causing_faults(&mut self) -> Checked {
+        let Some(fault) = self.dice.any(self.plan.faults.clone()).filter(|_| !self.is_calm()) else { return Ok(()) };
+        let subject = self.dice.any(self.live_subjects());
+        let holder = subject.and_then(|subject| self.head(subject)).and_then(|head| self.dice.any(head.holders()));
+        let victim = holder.filter(|_| self.dice.percent(70)).map_or_else(|| self.any_host(), |it| it.host.0 as usize);
+        self.soon(self.plan.fault_gap_millis / 10.0, self.plan.fault_gap_millis * 4.0, World::keep_causing_faults);
+        self.cause(fault, victim)
+    }
+
+    /// Strikes a holder of either head just as a rename is on its way.
+    pub fn ambush(&mut self, op: &FolderOp) {
+        let FolderOp::SwapHead { from, to, .. } = op else { return };
+        if self.dice.percent(self.plan.ambush_percent) {
+            let heads = [from, to].map(|name| Head::try_from(name.clone()).expect("hosts write only valid heads"));
+            let victim = self.dice.any(heads.iter().flat_map(Head::holders));
+            if let Some((fault, victim)) = self.dice.any(self.plan.faults.clone()).zip(victim) {
+                self.soon(0.01, 30.0, move |world| world.cause(fault, victim.host.0 as usize));
+            }
+        }
+    }
+
+    /// When a fault that begins now ends.
+    pub fn fault_ends(&mut self) -> Time {
+        (self.now + self.dice.millis(100.0, 15000.0)).min(self.calm_from)
+    }
+
+    pub fn cause(&mut self, fault: Fault, victim: usize) -> Checked {
+        if self.is_calm() {
+            return Ok(());
+        }
+        let (until, is_local) = (self.fault_ends(), self.dice.percent(40));
+        self.trace(|| format!("FAULT {fault:?} for host {victim} (local: {is_local}) until {until:?}"));
+        match fault {
+            Fault::Crash => return self.crash(victim),
+            Fault::PowerCut if self.dice.percent(25) => {
+                return (0..self.nodes.len()).try_for_each(|host| self.crash(host));
+            }
+            Fault::PowerCut => {}
+            Fault::Stop => self.stop(victim),
+            Fault::Pause => self.nodes[victim].paused_until = until,
+            Fault::Partition => self.cut_off(victim, until),
+            Fault::EtcdDown if is_local => self.nodes[victim].etcd_cut_until = until,
+            Fault::ArraySilent if is_local => self.nodes[victim].array_cut_until = until,
+            Fault::LossyNetwork | Fault::EtcdDown | Fault::ArraySilent | Fault::ArraySlow | Fault::ArrayFlaky => {
+                self.lasting.insert(fault, until);
+            }
+            Fault::EtcdLost => self.etcd.clear(),
+            Fault::EtcdGoesBack => {
+                let earlier = self.etcd.clone();
+                self.at(until, |world| Ok(world.etcd = earlier));
+            }
+            Fault::ArrayFull => {
+                self.array
+                    .contents
+                    .set_capacity(Some(self.array.contents.used_bytes() + self.dice.within(0..32 << 10)));
+                self.at(until, |world| Ok(world.array.contents.set_capacity(None)));
+            }
+            Fault::ArrayRestart => self.array.restart(&mut self.dice),
+        }
+        Ok(())
+    }
+
+    pub fn stop(&mut self, host: usize) {
+        let id = self.nodes[host].id;
+        if let Some(process) = self.process(id) {
+            process.is_leaving = true;
+            self.give(id, |disks| disks.handle_leave());
+        }
+    }
+
+    /// From all other hosts or from some, and in both directions or in one.
+    pub fn cut_off(&mut self, victim: usize, until: Time) {
+        let (percent, directions) = (self.dice.one_of(&[50, 100]), self.dice.one_of(&[0..1, 1..2, 0..2, 0..2, 0..2]));
+        for other in 0..self.nodes.len() {
+            if self.dice.percent(percent) {
+                self.cuts
+                    .extend([(victim, other), (other, victim)][directions.clone()].iter().map(|link| (*link, until)));
+            }
+        }
+    }
+}
