@@ -12,8 +12,7 @@ pub(crate) struct Subject {
     pub kind: Kind,
     pub durability: Durability,
     pub history: History,
-    /// The number of the highest head that has landed.
-    pub newest_epoch: u32,
+
     /// Each token that a head has had, with the number of the first such head.
     pub tokens: BTreeMap<Token, u32>,
     /// All that commands have asked for, to be repeated late.
@@ -88,7 +87,7 @@ impl Subject {
             kind,
             durability,
             history: History::new(&kind.first_values()),
-            newest_epoch: 1,
+
             tokens: BTreeMap::new(),
             changes: Vec::new(),
             prospects: Vec::new(),

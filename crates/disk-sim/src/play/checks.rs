@@ -50,7 +50,7 @@ impl World {
         }
         self.check_attachments(index, &from, &to)?;
         let subject = &mut self.subjects[index];
-        subject.newest_epoch = subject.newest_epoch.max(to.epoch.number);
+
         if to.attachments.is_empty() && to.attachments_since == to.epoch.number {
             for values in subject.replacements.values() {
                 subject.history.invoke(self.now, Source::Whole(to.epoch.number), 0, values.iter().copied().map(Some));
@@ -110,25 +110,31 @@ impl World {
     }
 
     /// What a power cut of all hosts and of the array would leave just now (S10).
-    pub fn check_folder(&mut self, index: usize) -> Checked {
+    pub fn check_folder(&mut self, subject: usize) -> Checked {
+        self.check_folder_has(subject, &self.subjects[subject].history.durable_floor())
+    }
+
+    fn check_folder_has(&mut self, index: usize, floor: &Floor) -> Checked {
         let (subject, has_gone_back) = (&self.subjects[index], self.array.has_gone_back());
         let Some(head) = self.head(index).filter(|_| !subject.is_deleted) else { return Ok(()) };
-        if has_gone_back && (head.epoch.number < subject.newest_epoch || !subject.history.has_durable()) {
+        if has_gone_back && !subject.history.has_durable() {
             return Ok(());
         }
-        let (array, floor) = (self.array.contents.fork(), subject.history.durable_floor());
+        let witnessed = self.etcd.get(&subject.id).map(|entry| entry.head.clone());
+        let head = witnessed.filter(|witnessed| witnessed.supersedes(head.epoch)).unwrap_or(head);
+        let array = self.array.contents.fork();
         array.set_capacity(None);
         array.power_cut(&mut self.dice.0);
         let end =
             end_of(&array, subject.id, &head).or_else(|error| Verdict::NeededMissing.because(error.to_string()))?;
         let values = read_all(&array, &end.view);
         if has_gone_back {
-            return subject.history.check_cells(&floor, &values, Verdict::DurableLost).map(drop);
+            return subject.history.check_cells(floor, &values, Verdict::DurableLost).map(drop);
         }
         let is_whole = end.lost.is_none() && values.iter().all(Option::is_some);
         Verdict::NeededMissing
             .unless(is_whole, || format!("the folder of {:?} gives {end:?}: {values:x?}", subject.id))?;
-        subject.history.check_state(&floor, &values, Verdict::DurableLost)?;
+        subject.history.check_state(floor, &values, Verdict::DurableLost)?;
         for (name, then) in &subject.snapshots {
             let now = end.view.description().snapshot(name).map(|it| read_at(&array, subject.id, it.position));
             let is_intact = now.is_some_and(|now| now.into_iter().eq(then.iter().copied().map(Some)));
@@ -140,7 +146,8 @@ impl World {
         let last = files.iter().rfind(|name| name.ends_with(".log")).expect("a folder has a segment");
         array.set_file(Folder::Disk(subject.id), last, None);
         if let Some(end) = end_of(&array, subject.id, &head).ok().filter(|end| end.lost.is_none()) {
-            subject.history.check_state(&floor, &read_all(&array, &end.view), Verdict::DurableLost)?;
+            let durable = subject.history.durable_floor();
+            subject.history.check_state(&durable, &read_all(&array, &end.view), Verdict::DurableLost)?;
         }
         self.count("folder checked");
         Ok(())
@@ -148,9 +155,7 @@ impl World {
 
     /// The folder alone has all that was acknowledged.
     pub fn check_all_is_logged(&mut self, subject: usize) -> Checked {
-        let history = &mut self.subjects[subject].history;
-        history.report_durable(&history.floor(self.now), 0..CELLS);
-        self.check_folder(subject)
+        self.check_folder_has(subject, &self.subjects[subject].history.floor(self.now))
     }
 
     /// A drained plain disk's volume.

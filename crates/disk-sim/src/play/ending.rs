@@ -16,6 +16,7 @@ impl World {
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
         }
+        self.end_hosts_that_cannot_know()?;
         let is_up =
             |world: &World| world.nodes.iter().all(|node| node.process.as_ref().is_some_and(|it| !it.is_leaving));
         self.wait_until(30, "hosts to leave", is_up, |world| {
@@ -30,6 +31,21 @@ impl World {
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
+    }
+
+    /// If etcd has lost a deleted disk's last head, a host that missed the delete can't tell that from a folder that is
+    /// away. It rightly keeps its log, until the operator ends it.
+    fn end_hosts_that_cannot_know(&mut self) -> Checked {
+        let is_unknowable = |id| {
+            let is_deleted = self.subjects.iter().any(|subject| subject.id == id && subject.is_deleted);
+            is_deleted && self.etcd.get(&id).is_none_or(|entry| entry.head.tenure != Tenure::Deleted)
+        };
+        let cannot_know = |host: &usize| {
+            let mut disks = self.nodes[*host].process.iter().flat_map(|process| process.disks.disks());
+            disks.any(|disk| !disk.logs.is_empty() && is_unknowable(disk.id))
+        };
+        let hosts: Vec<usize> = (0..self.nodes.len()).filter(cannot_know).collect();
+        hosts.into_iter().try_for_each(|host| self.crash(host))
     }
 
     /// `nudge` is repeated meanwhile.

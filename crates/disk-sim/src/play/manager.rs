@@ -243,13 +243,12 @@ impl World {
     pub fn reopen(&mut self, subject: usize, host: usize) {
         self.command(host, self.subjects[subject].id, Command::Survey, move |world, finished| {
             let Some(Ok(Outcome::Prospect(prospect))) = finished else { return Ok(()) };
-            let newest = prospect.witnessed.as_ref().unwrap_or(&prospect.head);
-            let is_vouched_for = newest.holders().all(|holder| !world.is_running(holder));
+
             let is_needed =
                 world.has_lost_its_holders(&prospect.head) || world.array.has_gone_back() && world.is_calm();
             // An operator who is shown a loss asks again later, unless there is a reason for it.
             let is_acceptable = prospect.lost.is_none() || world.array.has_gone_back();
-            if is_vouched_for && is_needed && is_acceptable {
+            if is_needed && is_acceptable {
                 let earlier: Vec<Token> = world.subjects[subject].tokens.keys().copied().collect();
                 world.subjects[subject].prospects.push((*prospect).clone());
                 world.order(subject, host, Command::Reopen(prospect), move |world, _| {

@@ -1,7 +1,6 @@
 //! What an owner does with a position that counts: records it (D3), and deletes what it doesn't need (S11).
 
 use super::array::Array;
-use crate::interface::command::Trouble;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::Marks;
@@ -45,7 +44,7 @@ pub(crate) async fn sweep(disk: Disk, epoch: Epoch) {
             if planted!(DeleteOnFlush) {
                 counted = marks(state)?.newest();
             }
-            let is_damaged = matches!(state.troubles.logging, Some(Trouble::Damaged(_)));
+            let is_damaged = state.troubles.is_damaged();
             (state.serving()?.swept != Some(counted.view.checkpoint()) && !is_damaged).then(|| counted.view.clone())
         });
         let counted = next.await;

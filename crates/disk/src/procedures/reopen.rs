@@ -4,11 +4,11 @@ use super::array::Array;
 use super::inherit::{Inheritance, inherit};
 use super::witness::{read_entry, read_head};
 use crate::interface::command::{CommandError, Prospect, Trouble};
-use crate::interface::head::Tenure;
+use crate::interface::head::{Head, Tenure};
 use crate::state::disk::Disk;
 use crate::state::lease::LEASE_GIVEN;
 use blockpool_block::{FileName, FolderOp};
-use blockpool_store::{View, check, find_end};
+use blockpool_store::{End, Error, View, check, find_end};
 
 /// Also gives the files that a reopen would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
@@ -20,11 +20,23 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), Com
         return Err(CommandError::Deleted);
     }
     let (array, head) = (Array::of(disk), read_head(disk).await?);
-    let end = find_end(&array, &disk.pages, disk.id(), head.epoch, head.base, drained).await?;
-    let unreadable_blocks = check(&array, &end.view).await?.unreadable_blocks;
     let witnessed = known.filter(|known| known.supersedes(head.epoch));
-    let position = end.view.position();
-    let lost = end.lost.max(witnessed.as_ref().map(|witnessed| witnessed.base).filter(|base| *base > position));
+    let end_of = async |head: &Head| find_end(&array, &disk.pages, disk.id(), head.epoch, head.base, drained).await;
+    let mut end = end_of(&head).await;
+    // An owner with leases doesn't see the head go back. It may have logged on, and deleted what that head needs.
+    if let Some(witnessed) = &witnessed {
+        end = match (end, end_of(witnessed).await) {
+            (Ok(older), Ok(newer)) if older.view.position() > newer.view.position() => {
+                Ok(End { view: older.view, ..newer })
+            }
+            (Ok(older), Err(Error::Damaged(_))) => Ok(End { lost: older.lost.max(Some(witnessed.base)), ..older }),
+            (Ok(_) | Err(Error::Damaged(_)), newer) => newer,
+            (failure, _) => failure,
+        };
+    }
+    let end = end?;
+    let unreadable_blocks = check(&array, &end.view).await?.unreadable_blocks;
+    let (position, lost) = (end.view.position(), end.lost);
     Ok((Prospect { head, witnessed, position, lost, unreadable_blocks }, end.given_up))
 }
 
@@ -35,7 +47,7 @@ pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Res
         Ok(log) if accepted.witnessed.is_none() && log.source.is_some() => {
             match View::open(&array, &disk.pages, disk.id(), log.mark).await {
                 Ok(_) if accepted.lost.is_none() => return Ok(log),
-                Ok(_) | Err(blockpool_store::Error::Damaged(_)) => {}
+                Ok(_) | Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error.into()),
             }
         }

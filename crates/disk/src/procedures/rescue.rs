@@ -1,6 +1,7 @@
 //! Writes a holder's log to a file that then stands in for it (S9).
 
 use super::array::Array;
+use super::witness::look;
 use crate::runtime::io::Backoff;
 use crate::state::disk::Disk;
 use crate::state::log::to_store;
@@ -40,6 +41,8 @@ async fn write(disk: Disk, epoch: Epoch) {
             Ok(position) => break position,
             Err(error) => disk.state().troubles.logging = Some(error.into()),
         }
+        // The disk may have been deleted, which ends this task.
+        look(&disk).await.ok();
         backoff.wait(&disk.io).await;
     };
     disk.io.stats().rescues += 1;

@@ -44,6 +44,9 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
             log.pieces.clear();
         }
         let next = successor(disk, &head, aim, &plan, &log)?;
+        if disk.state().head().is_some_and(|known| known.supersedes(next.epoch)) {
+            return Err(Trouble::Contended.into());
+        }
         if log.source == Some(disk.io.me) {
             disk.state().carry_doubts(head.epoch, next.epoch);
         }

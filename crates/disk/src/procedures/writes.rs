@@ -18,6 +18,11 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
     if state.serving().is_none() {
         return;
     }
+    // Writes that can never be logged would only add to what a reopen gives up (D2).
+    if state.troubles.is_damaged() {
+        disk.agenda.borrow_mut().throttled.insert(disk.id());
+        return;
+    }
     let State { owner: Some(owner), connections, .. } = state else { return };
     let was_throttled = owner.throttled.take().is_some();
     let may_write = |it: &Connection| {

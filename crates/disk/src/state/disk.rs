@@ -100,6 +100,13 @@ pub(crate) struct Troubles {
     pub upkeep: Option<Trouble>,
 }
 
+impl Troubles {
+    /// Whether the folder lacks something that the owner needs in order to log.
+    pub fn is_damaged(&self) -> bool {
+        matches!(self.logging, Some(Trouble::Damaged(_)))
+    }
+}
+
 /// S13.
 #[derive(Default)]
 pub(crate) struct HomeAccess {
