@@ -18,8 +18,10 @@ pub(crate) struct Checkpoint {
     pub segments: Vec<Segment>,
     /// The bytes of all batches so far. It is the cleaner's clock.
     pub logged_bytes: u64,
-    /// Cleaning is due when the segments take this much, and the slack (D6).
+    /// What the cleaner's last round has allowed the segments to take, apart from the slack (D6).
     pub allowed_bytes: u64,
+    /// At most so much of what it found live has been discarded since, and not replaced.
+    pub freed_bytes: u64,
     /// Some blocks of the last write-back (D13).
     pub home_samples: Vec<BlockAddr>,
 }
@@ -52,19 +54,24 @@ impl Logged {
 impl Checkpoint {
     pub fn empty(description: Description) -> Checkpoint {
         let (layers, segments, home_samples) = Default::default();
-        Checkpoint { description, layers, segments, logged_bytes: 0, allowed_bytes: 0, home_samples }
+        Checkpoint { description, layers, segments, logged_bytes: 0, allowed_bytes: 0, freed_bytes: 0, home_samples }
     }
 
     /// Notes the space that a batch has taken, and what its trims may have freed.
     pub fn add_batch(&mut self, Logged { position, zeroed_blocks, has_blocks, .. }: Logged) {
         self.logged_bytes = self.logged_bytes.saturating_add(position.length());
-        self.allowed_bytes =
-            self.allowed_bytes.saturating_sub(zeroed_blocks.saturating_mul(BLOCK_BYTES as u64 * 3 / 2));
+        self.freed_bytes = self.freed_bytes.saturating_add(zeroed_blocks.saturating_mul(BLOCK_BYTES as u64));
         if has_blocks {
             let file = FileId::of(position);
             self.segments.retain(|segment| segment.file != file);
             self.segments.push(Segment { file, bytes: position.bytes().end, born: self.logged_bytes });
         }
+    }
+
+    /// Makes the cleaner look again.
+    pub fn may_have_freed_anything(&mut self) {
+        self.freed_bytes =
+            self.segments.iter().map(|segment| segment.bytes).fold(self.freed_bytes, u64::saturating_add);
     }
 
     /// What it needs for its own blocks, and not for its snapshots'.

@@ -47,7 +47,7 @@ pub enum Change {
     Revert { name: String },
     /// Forgets all written blocks. The disk grows if the image is larger. All snapshots stay.
     Reset { origin: Option<Image> },
-    /// A plain disk's volume must have been grown first.
+    /// A plain disk's volume must have been grown first. Take no write beyond the old end until this counts.
     Grow { size_bytes: u64 },
 }
 

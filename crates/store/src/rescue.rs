@@ -19,7 +19,7 @@ use std::sync::Arc;
 ///
 /// The blocks and a layer go first, and then a header that names them, so the rescue is whole once that header exists.
 /// Nothing of the disk is read, so damage elsewhere can't lose the log. After an error, call it again with the same
-/// arguments, which writes the same bytes (S3).
+/// arguments, which writes the same bytes (S3), or with a `holder` that nobody else uses, which writes new files.
 pub async fn rescue(
     io: &impl Io,
     disk: DiskId,

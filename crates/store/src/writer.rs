@@ -97,7 +97,8 @@ impl Writer {
                 let mut checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
                 checkpoint.description.snapshots.retain(|snapshot| snapshot.name != *name);
                 // Its segments now count against the bound.
-                Checkpoint { allowed_bytes: 0, ..checkpoint }
+                checkpoint.may_have_freed_anything();
+                checkpoint
             }
             Change::Grow { size_bytes } => {
                 let mut checkpoint = self.with_tail(io, self.last_checkpoint(), self.frozen_layers()).await?;
@@ -204,7 +205,7 @@ impl Writer {
             checkpoint.layers.extend(rescued.layer.clone());
             checkpoint.segments.extend(rescued.segments.iter().map(|segment| Segment { born, ..*segment }));
             // It may hold trims.
-            checkpoint.allowed_bytes = 0;
+            checkpoint.may_have_freed_anything();
         }
         Ok(checkpoint)
     }

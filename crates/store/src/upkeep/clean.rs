@@ -21,6 +21,10 @@ use blockpool_block::{BlockAddr, Set};
 /// A segment counts as at least this fraction of a full one, so that small files are cleaned before they are many.
 const SMALLEST_SEGMENT: u64 = 64;
 
+fn allowance(live_bytes: u64) -> u64 {
+    live_bytes.saturating_add(live_bytes / 2)
+}
+
 fn charge(segment: &Segment, settings: &Settings) -> u64 {
     segment.bytes.max(u64::from(settings.segment_bytes) / SMALLEST_SEGMENT)
 }
@@ -30,7 +34,8 @@ fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>, settings: &Setting
 }
 
 pub(super) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
-    let limit = checkpoint.allowed_bytes.saturating_add(settings.slack_bytes);
+    let allowed = checkpoint.allowed_bytes.saturating_sub(allowance(checkpoint.freed_bytes));
+    let limit = allowed.saturating_add(settings.slack_bytes);
     total(&checkpoint.segments, settings) > limit && !planted!(NeverCleans)
 }
 
@@ -48,7 +53,7 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     let own_live: u64 = own().map(live_in).sum();
     // A round goes this far below the bound, so that reading the map again is a small part of the next one's cost.
     let margin = (own_live / 10).max(settings.slack_bytes / 2);
-    let goal = (own_live + own_live / 2).saturating_add(settings.slack_bytes) - margin;
+    let goal = allowance(own_live).saturating_add(settings.slack_bytes) - margin;
 
     let mut candidates: Vec<&Segment> = closed_segments(view).filter(|it| live_in(it) > 0 && !is_pinned(it)).collect();
     let worth = |segment: &Segment| {
@@ -72,10 +77,10 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     edit.dropped.extend(dead);
 
     let left = || checkpoint.segments.iter().filter(|it| !edit.dropped.contains(&it.file)).chain(&edit.added);
-    let bound = total(left().filter(|it| is_pinned(it)), settings).saturating_add(own_live + own_live / 2);
+    let bound = total(left().filter(|it| is_pinned(it)), settings).saturating_add(allowance(own_live));
     // If damage has kept this round from its goal, another would do no better until more is written.
     let reached = total(left(), settings).saturating_add(margin / 2).saturating_sub(settings.slack_bytes);
-    let finding = Finding::AllowedBytes { before: checkpoint.allowed_bytes, after: bound.max(reached) };
+    let finding = Finding::Allowance { allowed_bytes: bound.max(reached), freed_bytes: checkpoint.freed_bytes };
     Ok(Edit { finding: Some(finding), ..edit })
 }
 

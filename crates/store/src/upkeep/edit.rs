@@ -22,10 +22,10 @@ pub(super) struct Edit {
 }
 
 pub(super) enum Finding {
-    /// The checkpoint's `allowed_bytes` were `before`, and should have been `after`.
-    AllowedBytes {
-        before: u64,
-        after: u64,
+    /// The round has taken this many of the checkpoint's `freed_bytes` into account.
+    Allowance {
+        allowed_bytes: u64,
+        freed_bytes: u64,
     },
     HomeSamples(Vec<BlockAddr>),
     FingerprintedUpTo(BlockAddr),
@@ -44,9 +44,9 @@ impl Edit {
         checkpoint.segments.extend(&self.added);
         match &self.finding {
             None => {}
-            // Trims may have lowered it since the job began.
-            Some(Finding::AllowedBytes { before, after }) => {
-                checkpoint.allowed_bytes = after.saturating_sub(before.saturating_sub(checkpoint.allowed_bytes));
+            Some(Finding::Allowance { allowed_bytes, freed_bytes }) => {
+                checkpoint.allowed_bytes = *allowed_bytes;
+                checkpoint.freed_bytes = checkpoint.freed_bytes.saturating_sub(*freed_bytes);
             }
             Some(Finding::HomeSamples(samples)) => checkpoint.home_samples.clone_from(samples),
             Some(Finding::FingerprintedUpTo(end)) => {

@@ -76,6 +76,32 @@ pub fn space_follows_live_data_through_overwrites_trims_and_snapshots() {
 }
 
 #[test]
+fn what_is_freed_while_the_cleaner_runs_is_cleaned_next() {
+    for is_trim in [false, true] {
+        let mut disk = Disk::new(layered(4096), scaled());
+        let fill_all = |disk: &mut Disk| (0..4096).step_by(64).for_each(|start| fill(disk, start..start + 64));
+        fill_all(&mut disk);
+        if !is_trim {
+            disk.change(snapshot("kept")).unwrap();
+            (0..4096).step_by(64).for_each(|start| fill(&mut disk, start + 1..start + 64));
+        }
+        disk.change(Change::DeleteSnapshot { name: "none".into() }).unwrap();
+        let job = disk.writer.make_room(disk.position()).unwrap();
+        let (prepared, mut trim) = (block_on(job.run(&disk.array)).unwrap(), Cut::new(0));
+        if is_trim {
+            trim.zero(0..4096);
+            disk.append(&trim).unwrap();
+            disk.checkpoint();
+        } else {
+            disk.change(Change::DeleteSnapshot { name: "kept".into() }).unwrap();
+        }
+        block_on(disk.writer.commit(&disk.array, &prepared)).unwrap();
+        disk.upkeep().unwrap();
+        assert_space(&disk, if is_trim { 0 } else { 4096 });
+    }
+}
+
+#[test]
 fn a_disk_that_is_opened_for_one_write_at_a_time_keeps_few_files() {
     let settings = Settings { segment_bytes: 64 << 20, slack_bytes: 32 * MIB, ..scaled() };
     let mut disk = Disk::new(layered(1000), settings);
