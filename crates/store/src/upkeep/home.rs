@@ -32,6 +32,9 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     let (mut scan, mut layer) = (map.scan(0..BlockAddr::MAX), LayerBuilder::new(output, None));
     let mut pass = Pass { files, volume, samples: Vec::new(), kept: Set::default(), failure: None, has_written: false };
     while let Some(extents) = scan.next_written(files).await? {
+        if extents.last().is_some_and(|last| last.range.end > view.description().blocks()) {
+            return Error::refused("the map has blocks beyond the disk's end, which can't be written back");
+        }
         for group in extents.chunks(output.settings.job_blocks as usize) {
             layer.extend(pass.write(group).await?).await?;
         }

@@ -298,6 +298,16 @@ fn write_back_passes_over_a_failed_block_and_keeps_its_segment() {
 }
 
 #[test]
+fn nothing_is_written_beyond_a_home_volume() {
+    let mut disk = Disk::new(plain(64), Settings::tiny());
+    let log = disk.cut_of(63..65);
+    disk.take_over(block_on(rescue(&disk.array, DISK, disk.epoch, 0, disk.base, &log, disk.settings)).unwrap());
+    disk.checkpoint();
+    assert!(matches!(disk.upkeep(), Err(Error::Refused(_))));
+    assert_eq!(disk.array.apply_home(&volume(&disk), HomeOp::Read(64..65)), [Block::ZERO]);
+}
+
+#[test]
 fn a_full_array_gets_no_more_files_from_retries_and_dead_segments_still_go() {
     let mut disk = small();
     (0..9).for_each(|round| _ = disk.write((0..16).chain((round % 3 == 0).then_some(20 + round))));
