@@ -25,9 +25,10 @@ fn expectation(bug: Bug) -> (Scene, &'static [Verdict]) {
         CommitWithoutPeers | CommitOnOnePeer | ServeBeforeRename | AnswerUncarried => {
             (Deposed, &[StaleRead, DurableLost, NeverHad, Verdict::RevokedWrites])
         }
-        AppendWithGaps | MergeOntoCommitted | ForgetBeforeFlush | PeerForgetsAll | StrangerAnswersSeal
-        | CloseWithLog | RenameBeforeCopy | TakeOverAlone | ReopenTakesBase | FailedBlockIsZeros
-        | ResetForgetsEarly | OlderStaysOpen => (Chaos, LOST_WRITE),
+        AppendWithGaps | MergeOntoCommitted | ForgetBeforeFlush | PeerForgetsAll | CloseWithLog | RenameBeforeCopy
+        | TakeOverAlone | ReopenTakesBase | FailedBlockIsZeros | ResetForgetsEarly | OlderStaysOpen => {
+            (Chaos, LOST_WRITE)
+        }
         ReadWithoutLease | LeaseFromOnePeer | SealSkipsLease | SealedPeerLeases => (Deposed, &[StaleRead]),
         ClosedReadUnconfirmed => (Chaos, &[StaleRead]),
         CountsOnFlush => (Deposed, &[DurableLost, NeededMissing, SnapshotLost]),

@@ -7,7 +7,7 @@ blockpool_block::plantable_bugs! {
     "S2": ReadWithoutLease, LeaseFromOnePeer, ClosedReadUnconfirmed;
     "S3": ForgetBeforeFlush, PeerForgetsAll;
     "S4": CountsOnFlush;
-    "S5": SealSkipsLease, SealedPeerLeases, StrangerAnswersSeal;
+    "S5": SealSkipsLease, SealedPeerLeases;
     "S6": RenameBeforeCopy, ServeBeforeRename, CloseWithLog, AnswerUncarried, TakeOverAlone;
     "S7": NoWitness;
     "S8": DropCandidate;

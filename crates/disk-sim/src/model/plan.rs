@@ -32,6 +32,8 @@ pub enum Fault {
     EtcdGoesBack,
     ArraySilent,
     ArraySlow,
+    /// Single requests take seconds, and others overtake them.
+    ArrayHangs,
     ArrayFlaky,
     ArrayFull,
     ArrayRestart,
@@ -79,7 +81,7 @@ impl Plan {
             (dice.one_of(kinds), dice.one_of(&[Mirrored, Mirrored, DurableFlush, DurableFlush, WriteThrough]))
         };
         let mut faults = vec![Crash, PowerCut, Stop, Pause, Partition, LossyNetwork, EtcdDown, EtcdLost, EtcdGoesBack];
-        faults.extend([ArraySilent, ArraySlow, ArrayFlaky, ArrayFull, ArrayRestart]);
+        faults.extend([ArraySilent, ArraySlow, ArrayHangs, ArrayFlaky, ArrayFull, ArrayRestart]);
         faults.retain(|fault| match (scene, fault) {
             (Scene::NoEtcd, _) | (Scene::GoingBack, EtcdLost | EtcdGoesBack) | (Scene::Shutdown, Crash | PowerCut) => {
                 false
@@ -89,7 +91,8 @@ impl Plan {
         });
         Plan {
             scene,
-            hosts: replicas + dice.within(1..4) as usize,
+            // Enough for a taker to find peers on its side of a partition.
+            hosts: replicas + if scene == Scene::Deposed { replicas + 1 } else { 1 } + dice.within(0..3) as usize,
             replicas,
             memory_bytes: dice.one_of(&[256 << 10, 1 << 20, 1 << 20, 4 << 20]),
             log_interval: Duration::from_millis(dice.one_of(&[100, 1000, 5000])),

@@ -10,6 +10,7 @@ use blockpool_disk::{Head, Tenure};
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, find_end};
 use futures::executor::block_on;
+use std::time::Duration;
 
 /// 1.5 times a disk's blocks and the tiny store's slack are 272 KiB. An open segment and the map come on top.
 const MOST_FOLDER_BYTES: usize = 448 << 10;
@@ -88,7 +89,7 @@ impl World {
         Ok(())
     }
 
-    /// Acknowledged writes may be lost only with the owner and all N peers.
+    /// Acknowledged writes may be given up only if there were N peers to hold them.
     fn accept_reopen(&mut self, subject: usize, from: &Head, to: &Head) -> Checked {
         self.count("reopen");
         let values = read_at(&self.array.contents, self.subjects[subject].id, to.base);
@@ -150,6 +151,21 @@ impl World {
             subject.history.check_state(&durable, &read_all(&array, &end.view), Verdict::DurableLost)?;
         }
         self.count("folder checked");
+        Ok(())
+    }
+
+    /// Deletes that were on their way when the array went back may have taken the last checkpoint that it had. No rule
+    /// can prevent that, and such a disk refuses to be reopened.
+    pub fn give_up_ruined_disks(&mut self) -> Checked {
+        self.run_for(Duration::from_secs(10))?;
+        for subject in self.live_subjects() {
+            let id = self.subjects[subject].id;
+            let mut heads = self.head(subject).into_iter().chain(self.etcd.get(&id).map(|entry| entry.head.clone()));
+            if heads.all(|head| end_of(&self.array.contents.fork(), id, &head).is_err()) {
+                self.subjects[subject].is_deleted = true;
+                self.count("disk ruined by a rollback");
+            }
+        }
         Ok(())
     }
 

@@ -1,11 +1,11 @@
 //! Once the faults have ended, everything must go on, and then come to rest.
 
 use super::world::World;
-use crate::model::content::CELLS;
-use crate::model::subject::{Guest, Role};
+use crate::model::content::{CELLS, Kind};
+use crate::model::subject::{Guest, Role, Subject};
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange;
-use blockpool_disk::{Command, Tenure};
+use blockpool_disk::{Command, Durability, Tenure};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -15,6 +15,7 @@ impl World {
         self.trace(|| "CALM".into());
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
+            self.give_up_ruined_disks()?;
         }
         self.end_hosts_that_cannot_know()?;
         let is_up =
@@ -102,7 +103,11 @@ impl World {
         )?;
         if let Some(connection) = connection(self).filter(|connection| self.connections.contains_key(connection)) {
             self.read(connection, 0..CELLS);
-            self.write(connection);
+            // Write-through waits for a write-back, which unreadable blocks stop (D13).
+            let Subject { kind, durability, .. } = self.subjects[subject];
+            if !(self.array.has_gone_back() && kind == Kind::Plain && durability == Durability::WriteThrough) {
+                self.write(connection);
+            }
         }
         let asked = self.now;
         self.wait_until(

@@ -50,7 +50,12 @@ impl World {
             Fault::Partition => self.cut_off(victim, until),
             Fault::EtcdDown if is_local => self.nodes[victim].etcd_cut_until = until,
             Fault::ArraySilent if is_local => self.nodes[victim].array_cut_until = until,
-            Fault::LossyNetwork | Fault::EtcdDown | Fault::ArraySilent | Fault::ArraySlow | Fault::ArrayFlaky => {
+            Fault::LossyNetwork
+            | Fault::EtcdDown
+            | Fault::ArraySilent
+            | Fault::ArraySlow
+            | Fault::ArrayHangs
+            | Fault::ArrayFlaky => {
                 self.lasting.insert(fault, until);
             }
             Fault::EtcdLost => self.etcd.clear(),

@@ -51,7 +51,9 @@ impl World {
         };
         let host = self.any_host();
         let at_owner = head.owner().filter(|_| self.dice.percent(80)).map_or(host, |owner| owner.host.0 as usize);
-        if self.has_lost_its_holders(&head) && !self.has(Fault::ArrayFlaky) {
+        // An impatient operator doesn't wait for holders that are only paused or cut off.
+        let is_impatient = self.has_lost_a_holder(&head) && self.dice.percent(30);
+        if (is_impatient || self.has_lost_its_holders(&head)) && !self.has(Fault::ArrayFlaky) {
             self.reopen(subject, host);
         }
         match self.dice.within(0..100) {
@@ -235,6 +237,10 @@ impl World {
         });
     }
 
+    fn has_lost_a_holder(&self, head: &Head) -> bool {
+        head.holders().any(|holder| self.crashed.contains(&holder))
+    }
+
     /// A holder that has left in good order has a rescue file to stand in for it.
     pub fn has_lost_its_holders(&self, head: &Head) -> bool {
         head.owner().is_some() && head.holders().all(|holder| self.crashed.contains(&holder))
@@ -244,8 +250,7 @@ impl World {
         self.command(host, self.subjects[subject].id, Command::Survey, move |world, finished| {
             let Some(Ok(Outcome::Prospect(prospect))) = finished else { return Ok(()) };
 
-            let is_needed =
-                world.has_lost_its_holders(&prospect.head) || world.array.has_gone_back() && world.is_calm();
+            let is_needed = world.has_lost_a_holder(&prospect.head) || world.array.has_gone_back() && world.is_calm();
             // An operator who is shown a loss asks again later, unless there is a reason for it.
             let is_acceptable = prospect.lost.is_none() || world.array.has_gone_back();
             if is_needed && is_acceptable {

@@ -50,7 +50,14 @@ impl World {
         self.soon(200.0, 600.0, move |world| {
             let until = (world.now + world.dice.millis(1000.0, 4000.0)).min(world.calm_from);
             world.trace(|| format!("FAULT host {owner} is deposed by {taker}"));
-            world.cut_off(owner, until);
+            if world.dice.percent(50) {
+                world.cut_off(owner, until);
+            } else {
+                let stays = |host: &usize| *host != taker && head.holders().any(|it| it.host.0 as usize == *host);
+                let (near, far): (Vec<usize>, Vec<usize>) = (0..world.nodes.len()).partition(stays);
+                let links = near.iter().flat_map(|near| far.iter().flat_map(|far| [(*near, *far), (*far, *near)]));
+                world.cuts.extend(links.map(|link| (link, until)));
+            }
             world.cuts.extend([((owner, taker), until), ((taker, owner), until)]);
             let deposed = world.nodes[owner].id;
             world.give(world.nodes[taker].id, move |disks| disks.handle_link_down(deposed));

@@ -53,7 +53,10 @@ impl World {
     }
 
     /// When a request that is sent now reaches the array. A host's death doesn't stop it.
-    fn array_arrival(&mut self, host: Incarnation) -> Time {
+    fn array_arrival(&mut self, host: Incarnation, hang_percent: u64) -> Time {
+        if self.has(Fault::ArrayHangs) && self.dice.percent(hang_percent) {
+            return self.now + self.dice.millis(500.0, 10000.0);
+        }
         let silent_until = self.lasting.get(&Fault::ArraySilent).copied().unwrap_or_default();
         let open_from = self.now.max(silent_until).max(self.nodes[host.host.0 as usize].array_cut_until);
         open_from + self.array_delay()
@@ -72,7 +75,7 @@ impl World {
     }
 
     pub fn ask_folder(&mut self, host: Incarnation, tag: u64, op: FolderOp) -> Checked {
-        let arrival = self.array_arrival(host);
+        let arrival = self.array_arrival(host, if let FolderOp::SwapHead { .. } = op { 20 } else { 1 });
         self.ambush(&op);
         self.at(arrival, move |world| {
             let error = match op {
@@ -125,7 +128,7 @@ impl World {
     }
 
     pub fn ask_volume(&mut self, host: Incarnation, tag: u64, op: ArrayOp) {
-        let arrival = self.array_arrival(host);
+        let arrival = self.array_arrival(host, if let ArrayOp::Write { .. } = op { 20 } else { 1 });
         self.at(arrival, move |world| {
             world.trace(|| format!("{} volume: {op:?}", host.host.0));
             let error = ArrayError::Failed("injected".into());

@@ -26,7 +26,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         status(*epoch, role, entries, Some(sealed.oldest_write).filter(|_| entries > 0))
     });
     let incoming = state.connections.values().filter(|connection| connection.is(Standing::Incoming));
-    let troubles = [&state.troubles.head, &state.troubles.logging, &state.troubles.upkeep];
+    let troubles = [&state.troubles.look, &state.troubles.takeover, &state.troubles.logging, &state.troubles.upkeep];
     DiskStatus {
         id: disk.id(),
         head: state.head().cloned(),

@@ -152,8 +152,8 @@ impl Pacer {
         (!self.queue.is_empty() && self.has_room(now)).then_some(self.next_send)
     }
 
-    /// A write has succeeded after this long.
-    pub fn learn(&mut self, now: Time, took: Duration) {
+    /// A write of this many ops has succeeded after this long.
+    pub fn learn(&mut self, now: Time, ops: usize, took: Duration) {
         let seconds = took.as_secs_f64().max(1e-5);
         // An answer that was delayed by an outage would otherwise hold the pace down long after it.
         self.mean_seconds += (seconds.min(8.0 * self.mean_seconds) - self.mean_seconds) / 8.0;
@@ -167,7 +167,7 @@ impl Pacer {
         if std::mem::take(&mut self.was_limited) || error < 0.0 {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
             let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
-            self.window = (window * (gain * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+            self.window = (window * ((gain * ops as f64).min(1.0) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
         }
     }
 }
@@ -183,7 +183,7 @@ mod tests {
         pacer.hosts = 4;
         for millis in [1; 500].into_iter().chain([40; 500]) {
             now = now + Duration::from_millis(millis);
-            pacer.learn(now, Duration::from_millis(millis));
+            pacer.learn(now, 1, Duration::from_millis(millis));
         }
         let mut in_flight_at = |now: Time, since: Time| {
             pacer.batches = [(since, 0)].into();

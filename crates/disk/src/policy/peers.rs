@@ -1,7 +1,7 @@
 //! What a host believes about the others, and which of them should mirror its logs.
 
 use blockpool_block::{FailureDetector, Incarnation, Map, Member, Patience, Time, Tolerance};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A host takes all its disks' peers from a *fixed set* of N hosts and this many more. These spread a dead host's load,
@@ -22,6 +22,8 @@ pub(crate) struct Peers {
     members: BTreeMap<Incarnation, Member>,
     /// The other members that aren't leaving, in order of preference.
     ring: Vec<Incarnation>,
+    /// How many failure domains it spans, with this host's.
+    domains: usize,
     /// What the hosts that get heartbeats have last answered.
     reports: BTreeMap<Incarnation, Report>,
     pub detector: FailureDetector,
@@ -47,7 +49,7 @@ pub(crate) struct Flaws {
 impl Peers {
     pub fn new(me: Incarnation, replicas: usize) -> Peers {
         let (members, ring, reports, detector) = Default::default();
-        Peers { me, replicas, members, ring, reports, detector, turn: 0 }
+        Peers { me, replicas, members, ring, reports, detector, domains: 1, turn: 0 }
     }
 
     pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
@@ -71,6 +73,8 @@ impl Peers {
         let mut ring: Vec<Incarnation> = ring.into_iter().map(|(.., id)| id).filter(|id| !self.is_gone(*id)).collect();
         ring.retain(|id| id.host != self.me.host);
         ring.sort_by_key(|id| self.same_domain(*id, self.me));
+        let is_far = |id: &&Incarnation| !self.same_domain(**id, self.me);
+        self.domains = 1 + ring.iter().filter(is_far).map(|id| &self.members[id].domain).collect::<BTreeSet<_>>().len();
         self.ring = ring;
     }
 
@@ -115,7 +119,7 @@ impl Peers {
         for &host in &self.ring {
             let is_new_domain = !domains.iter().any(|other| self.same_domain(host, *other));
             let is_full = healthy >= self.replicas + SPARES;
-            if self.replicas == 0 || is_full && domains.len() > self.replicas {
+            if self.replicas == 0 || is_full && domains.len() >= self.domains.min(1 + self.replicas) {
                 break;
             }
             if !is_full || is_new_domain {

@@ -55,7 +55,9 @@ impl<'a> Array<'a> {
     async fn paced_write<T, E>(&self, bytes: usize, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let timed = async {
             let (io, sent_at) = (&self.disk.io, self.disk.io.now());
-            write.await.inspect(|_| self.disk.pacer.borrow_mut().learn(io.now(), io.now().since(sent_at)))
+            write
+                .await
+                .inspect(|_| self.disk.pacer.borrow_mut().learn(io.now(), ops_for(bytes), io.now().since(sent_at)))
         };
         self.paced(ops_for(bytes), timed).await
     }

@@ -27,6 +27,8 @@ pub(crate) async fn ask(disk: &Disk, host: Incarnation, tag: u64, epoch: Epoch, 
             break;
         }
     }
+    // Otherwise a taker would choose the owner that it has just given up on as its new peer.
+    disk.peers.borrow_mut().detector.link_broke(disk.io.now(), host);
     None
 }
 

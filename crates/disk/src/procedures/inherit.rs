@@ -109,11 +109,6 @@ pub(crate) fn page(disk: &Disk, epoch: Epoch, index: u32, by_fingerprint: bool) 
     let is_held = disk.seal(epoch);
     let (state, now) = (&mut *disk.state(), disk.io.now());
     let head = state.head().cloned();
-    if planted!(StrangerAnswersSeal)
-        && let Some(head) = head.as_ref().filter(|_| !is_held)
-    {
-        return Answer::Page(Page { mark: head.base, pages: 0, writes: Default::default(), is_home_quiet: false });
-    }
     if !is_held {
         return Answer::NotHere(head.map(Box::new));
     }

@@ -64,6 +64,10 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         Request::Zero { offset, length } => (offset, Data::Zeros(length)),
     };
     let write = Write::new(id.cookie, disk.io.serial(), disk.io.now(), offset, data);
+    if write.is_numbered() {
+        disk.io.reply(id, Reply::Written);
+        return None;
+    }
     if let Access::Token(_, Standing::Incoming) = access {
         answer_if_unchanged(disk, state, id, &write);
         disk.notify();

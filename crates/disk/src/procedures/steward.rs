@@ -67,10 +67,10 @@ async fn change_heads(disk: &Disk) {
         let state = &mut *disk.state();
         (state.is_changing_head, state.stuck_at) = (false, None);
         if let Err(CommandError::Waits(trouble)) = result {
-            state.troubles.head = Some(trouble);
+            state.troubles.takeover = Some(trouble);
             not_before = looked_at + backoff.next(&disk.io);
         } else {
-            (backoff, not_before) = (Backoff::default(), Time::default());
+            (backoff, not_before, state.troubles.takeover) = (Backoff::default(), Time::default(), None);
         }
     }
 }

@@ -128,7 +128,12 @@ fn attachments_after(head: &Head, mut change: AttachmentChange, mut seen: u32) -
 fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance) -> Result<Head, Trouble> {
     // D4.
     let newest = if let Aim::Reopen(accepted) = aim { accepted.witnessed.as_ref().unwrap_or(head) } else { head };
-    let number = newest.epoch.number.checked_add(1).ok_or(Trouble::Damaged("its epochs are used up".into()))?;
+    let number = newest
+        .epoch
+        .max(log.mark.epoch())
+        .number
+        .checked_add(1)
+        .ok_or(Trouble::Damaged("its epochs are used up".into()))?;
     let tenure = match plan.tenure {
         Wanted::Deleted => Tenure::Deleted,
         Wanted::Closed if log.pieces.is_empty() => Tenure::Closed,
@@ -220,7 +225,7 @@ async fn rename(disk: &Disk, head: &Head, next: &Head) -> Result<(), Trouble> {
             abandon(disk, next.epoch);
             return Err(error.into());
         }
-        disk.state().troubles.head = Some(match read_head(disk).await {
+        disk.state().troubles.takeover = Some(match read_head(disk).await {
             Ok(found) if found == *next => return Ok(()),
             Ok(found) if found == *head => error.into(),
             // The new head may have been used. Its log stays until a look shows what has superseded it (S8).

@@ -17,7 +17,7 @@ pub(crate) async fn look(disk: &Disk) -> Result<Head, Trouble> {
     let began = disk.io.serial();
     let found = look_afresh(disk).await;
     if let Err(trouble) = &found {
-        disk.state().troubles.head = Some(trouble.clone());
+        disk.state().troubles.look = Some(trouble.clone());
     }
     *last = Some((began, found.clone()));
     found
@@ -32,7 +32,7 @@ async fn look_afresh(disk: &Disk) -> Result<Head, Trouble> {
     };
     loop {
         let Some(newer) = witness(disk, &head).await? else {
-            disk.state().troubles.head = None;
+            disk.state().troubles.look = None;
             return Ok(head);
         };
         let again = read_or_deleted(disk).await?;

@@ -95,7 +95,8 @@ pub(crate) enum Aim {
 /// Each is cleared when its work next succeeds.
 #[derive(Default)]
 pub(crate) struct Troubles {
-    pub head: Option<Trouble>,
+    pub look: Option<Trouble>,
+    pub takeover: Option<Trouble>,
     pub logging: Option<Trouble>,
     pub upkeep: Option<Trouble>,
 }
@@ -237,7 +238,7 @@ impl Disk {
             self.state().sealed.remove(&epoch);
         }
         self.change(|state| {
-            (state.head, state.used_at, state.troubles.head) = (Some(head.clone()), self.io.now(), None);
+            (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
             state.settle_doubts(self, head);
             state.review_connections(self, head);
         });

@@ -1,0 +1,51 @@
+//! The real code passes, and the trials reach what they are for.
+
+use blockpool_disk_sim::{run, search};
+
+const THREADS: usize = 2;
+
+/// Everything that a trial counts, and that should be common.
+const REACHED: &[&str] = &[
+    "attach",
+    "connection closed by its host",
+    "delete",
+    "drain",
+    "durable flush",
+    "folder checked",
+    "handover",
+    "home volume checked",
+    "host left in good order",
+    "read",
+    "rename landed unheard",
+    "reopen",
+    "request failed",
+    "reset or revert",
+    "rewrite under an incoming token",
+    "session fenced",
+    "snapshot",
+    "snapshot deleted or disk grown",
+    "takeover from a rescue file",
+    "write",
+    "write refused",
+    "write to a full array",
+];
+
+#[test]
+fn no_seed_breaks_a_rule() {
+    let findings = search(0..1000, THREADS, 5, |_| true, || {});
+    assert!(
+        findings.violations.is_empty(),
+        "replay with `blockpool-disk-sim --trace SEED`: {:#?}",
+        findings.violations
+    );
+    for what in REACHED {
+        assert!(findings.coverage.get(what).is_some_and(|count| *count >= 50), "{what}: {:#?}", findings.coverage);
+    }
+}
+
+#[test]
+fn a_seed_plays_the_same_every_time() {
+    for seed in 0..10 {
+        assert_eq!(run(seed, false), run(seed, false));
+    }
+}
