@@ -35,6 +35,8 @@ pub enum Fault {
     /// Single requests take seconds, and others overtake them.
     ArrayHangs,
     ArrayFlaky,
+    /// No folder is there for a while.
+    FoldersAway,
     ArrayFull,
     ArrayRestart,
 }
@@ -81,7 +83,7 @@ impl Plan {
             (dice.one_of(kinds), dice.one_of(&[Mirrored, Mirrored, DurableFlush, DurableFlush, WriteThrough]))
         };
         let mut faults = vec![Crash, PowerCut, Stop, Pause, Partition, LossyNetwork, EtcdDown, EtcdLost, EtcdGoesBack];
-        faults.extend([ArraySilent, ArraySlow, ArrayHangs, ArrayFlaky, ArrayFull, ArrayRestart]);
+        faults.extend([ArraySilent, ArraySlow, ArrayHangs, ArrayFlaky, FoldersAway, ArrayFull, ArrayRestart]);
         faults.retain(|fault| match (scene, fault) {
             (Scene::NoEtcd, _) | (Scene::GoingBack, EtcdLost | EtcdGoesBack) | (Scene::Shutdown, Crash | PowerCut) => {
                 false

@@ -2,7 +2,7 @@
 
 use super::world::World;
 use crate::model::content::{CELLS, Kind};
-use crate::model::subject::{Guest, Role, Subject};
+use crate::model::subject::{Guest, Role};
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Durability, Tenure};
@@ -15,6 +15,9 @@ impl World {
         self.trace(|| "CALM".into());
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
+            // Write-through waits for a write-back, which unreadable blocks stop (D13). So the operator switches it off.
+            let plain = self.subjects.iter_mut().filter(|subject| subject.kind == Kind::Plain);
+            plain.for_each(|subject| subject.durability = subject.durability.min(Durability::DurableFlush));
             self.give_up_ruined_disks()?;
         }
         self.end_hosts_that_cannot_know()?;
@@ -103,11 +106,7 @@ impl World {
         )?;
         if let Some(connection) = connection(self).filter(|connection| self.connections.contains_key(connection)) {
             self.read(connection, 0..CELLS);
-            // Write-through waits for a write-back, which unreadable blocks stop (D13).
-            let Subject { kind, durability, .. } = self.subjects[subject];
-            if !(self.array.has_gone_back() && kind == Kind::Plain && durability == Durability::WriteThrough) {
-                self.write(connection);
-            }
+            self.write(connection);
         }
         let asked = self.now;
         self.wait_until(

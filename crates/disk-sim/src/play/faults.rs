@@ -53,6 +53,7 @@ impl World {
             Fault::LossyNetwork
             | Fault::EtcdDown
             | Fault::ArraySilent
+            | Fault::FoldersAway
             | Fault::ArraySlow
             | Fault::ArrayHangs
             | Fault::ArrayFlaky => {

@@ -33,8 +33,10 @@ impl World {
             Verdict::FalseReport.unless(is_there, || format!("{id:?} was created, and has no head"))?;
             world.subjects[subject].is_deleted = world.head(subject).is_none();
             world.check_folder(subject)?;
-            let host = world.any_host();
-            world.start_vm(subject, host);
+            if !world.is_calm() {
+                let host = world.any_host();
+                world.start_vm(subject, host);
+            }
             Ok(())
         });
         Ok(())

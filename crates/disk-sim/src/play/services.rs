@@ -83,6 +83,10 @@ impl World {
                 _ => FolderError::Failed("injected".into()),
             };
             let result = match world.array_fate() {
+                _ if world.has(Fault::FoldersAway) => {
+                    world.array_failed_at = Some(world.now);
+                    Err(FolderError::Missing)
+                }
                 Fate::Works => world.apply_to_folder(host, op, true)?,
                 Fate::Fails => Err(error),
                 Fate::WorksUnheard => world.apply_to_folder(host, op, false)?.and(Err(error)),

@@ -2,7 +2,7 @@
 
 use super::table::Table;
 use crate::interface::status::{DiskStatus, LogStatus, Role, Stats};
-use crate::state::disk::Disk;
+use crate::state::disk::{Disk, Troubles};
 use crate::state::log::Log;
 use crate::state::mirror::Rescue;
 use blockpool_block::{BLOCK_BYTES, Standing, Time};
@@ -26,7 +26,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
         status(*epoch, role, entries, Some(sealed.oldest_write).filter(|_| entries > 0))
     });
     let incoming = state.connections.values().filter(|connection| connection.is(Standing::Incoming));
-    let troubles = [&state.troubles.look, &state.troubles.takeover, &state.troubles.logging, &state.troubles.upkeep];
+    let Troubles { look, takeover, folder, logging, upkeep } = &state.troubles;
     DiskStatus {
         id: disk.id(),
         head: state.head().cloned(),
@@ -37,7 +37,7 @@ pub(crate) fn of_disk(disk: &Disk) -> DiskStatus {
             .collect(),
         short_of_copies: state.serving().is_some_and(|it| disk.peers.borrow().flaws(now, it.head.peers()).missing > 0),
         throttled: state.serving().and_then(|owner| owner.throttled),
-        trouble: troubles.into_iter().flatten().next().cloned(),
+        trouble: [look, takeover, folder, logging, upkeep].into_iter().flatten().next().cloned(),
     }
 }
 

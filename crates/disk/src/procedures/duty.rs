@@ -3,7 +3,7 @@
 
 use super::{home, logging};
 use crate::state::disk::{Aim, Disk, State};
-use crate::state::mirror::Rescue;
+use crate::state::mirror::{Mirror, Rescue};
 use crate::state::owner::Owner;
 use blockpool_block::{Standing, Time};
 use blockpool_store::Epoch;
@@ -12,7 +12,9 @@ use std::time::Duration;
 /// A sealed log that nobody has taken for this long is written to the array, so that a power cut doesn't lose it.
 const RESCUE_AFTER: Duration = Duration::from_secs(10);
 /// While writes wait for a handover, in case the news of it was lost.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOK_FOR_HANDOVER: Duration = Duration::from_millis(500);
+/// While a log's owner is long silent. It may be alive, and have stopped its heartbeats since it has other peers now.
+const LOOK_FOR_NEWER_HEAD: Duration = Duration::from_secs(10);
 
 pub(crate) enum Duty {
     TakeOver(Aim),
@@ -27,8 +29,18 @@ pub(crate) fn next_duty(disk: &Disk, state: &State, looked_at: Time) -> Option<(
         None => when_to_open(disk, state).map(|at| (at, Aim::Open)),
     };
     let awaits_handover = state.connections.values().any(|it| it.is(Standing::Incoming) && !it.writes.is_empty());
-    let look = (awaits_handover && state.serving().is_none()).then_some((looked_at + LOOK_EVERY, Duty::Look));
+    let look_after = match long_unheard(disk, state).next() {
+        _ if awaits_handover && state.serving().is_none() => Some(LOOK_FOR_HANDOVER),
+        Some(_) => Some(LOOK_FOR_NEWER_HEAD),
+        None => None,
+    };
+    let look = look_after.map(|span| (looked_at + span, Duty::Look));
     takeover.map(|(at, aim)| (at, Duty::TakeOver(aim))).into_iter().chain(look).min_by_key(|(at, _)| *at)
+}
+
+/// The logs whose owner has been silent for 10 s.
+fn long_unheard<'a>(disk: &Disk, state: &'a State) -> impl Iterator<Item = (&'a Epoch, &'a Mirror)> {
+    state.mirrors.iter().filter(|(_, mirror)| disk.accounts.borrow().silence(mirror.owner).is_long)
 }
 
 fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
@@ -57,6 +69,8 @@ fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
     let epoch = state.head().map(|head| head.epoch);
     let has_writer = state.connections.values().any(|connection| connection.is(Standing::Current));
     let is_wanted = has_writer || state.owner.is_some() || state.stuck_at.is_some() && state.stuck_at == epoch;
+    // Only another head ends a log whose taker has given up (S8).
+    let is_wanted = is_wanted || long_unheard(disk, state).any(|(its, _)| Some(*its) != epoch);
     // Whoever has sealed this host's log gets its chance first.
     let wanted = is_wanted && epoch.is_none_or(|epoch| !state.sealed.contains_key(&epoch));
     let sealed = state.sealed.values().map(|sealed| sealed.take_over_at).filter(|_| !planted!(SealedHolderWaits));
@@ -70,8 +84,7 @@ pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
     if planted!(SilentOwnerNotRescued) {
         return None;
     }
-    let accounts = disk.accounts.borrow();
-    let mirrors = state.mirrors.iter().filter(|(_, it)| !it.log.is_empty() && accounts.silence(it.owner).is_long);
+    let mirrors = long_unheard(disk, state).filter(|(_, mirror)| !mirror.log.is_empty());
     let sealed = state.sealed.iter().filter(|(_, it)| !it.pieces.is_empty() && matches!(it.rescue, Rescue::NotBegun));
     let sealed = sealed.map(|(epoch, it)| (it.sealed_at + RESCUE_AFTER, *epoch));
     mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).min()

@@ -77,6 +77,8 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
     }
     let is_home_awaited = state.home_waiters > 0 && needs_write_back(&newest.view);
     let checkpoint_at = match &owner.upkeep {
+        // No write comes while the folder is damaged, so no batch would show that it is whole again.
+        _ if state.troubles.is_damaged() && owner.log.is_empty() => Some(at_once),
         _ if newest.is_checkpoint() => None,
         Upkeep::Idle(_) if is_home_awaited && owner.hurried <= newest.through => Some(at_once),
         _ => state.idle_from(disk).filter(|_| owner.log.is_empty() && !disk.is_leaving()),

@@ -74,7 +74,7 @@ async fn through_owner(disk: &Disk, head: &Head, owner: Incarnation, query: &Que
 
 async fn while_closed(disk: &Disk, head: &Head, query: &Query) -> Option<Finding> {
     let opened = array::open(disk, head.base).await;
-    disk.state().troubles.logging = opened.clone().err().map(Into::into);
+    disk.state().troubles.folder = opened.clone().err().map(Into::into);
     let view = opened.ok()?;
     let finding = match query {
         Query::Read(range) => {

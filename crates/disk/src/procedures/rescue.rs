@@ -39,7 +39,7 @@ async fn write(disk: Disk, epoch: Epoch) {
     let position = loop {
         match blockpool_store::rescue(&array, disk.id(), epoch, rank, mark, &log, disk.config.store).await {
             Ok(position) => break position,
-            Err(error) => disk.state().troubles.logging = Some(error.into()),
+            Err(error) => disk.state().troubles.folder = Some(error.into()),
         }
         // The disk may have been deleted, which ends this task.
         look(&disk).await.ok();
@@ -48,7 +48,7 @@ async fn write(disk: Disk, epoch: Epoch) {
     disk.io.stats().rescues += 1;
     disk.touch_throttled();
     disk.change(|state| {
-        state.troubles.logging = None;
+        state.troubles.folder = None;
         if let Some(sealed) = state.sealed.get_mut(&epoch) {
             (sealed.mark, sealed.pieces, sealed.rescue) = (position, Vec::new(), Rescue::Done);
         }

@@ -97,6 +97,9 @@ pub(crate) enum Aim {
 pub(crate) struct Troubles {
     pub look: Option<Trouble>,
     pub takeover: Option<Trouble>,
+    /// Of a rescue, or of reading a closed disk.
+    pub folder: Option<Trouble>,
+    /// Only the owner sets these two.
     pub logging: Option<Trouble>,
     pub upkeep: Option<Trouble>,
 }
@@ -239,6 +242,7 @@ impl Disk {
         }
         self.change(|state| {
             (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
+            state.troubles.folder = None;
             state.settle_doubts(self, head);
             state.review_connections(self, head);
         });
