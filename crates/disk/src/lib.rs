@@ -46,5 +46,5 @@ pub use interface::config::Config;
 pub use interface::etcd::{EtcdOp, EtcdReply, Witness};
 pub use interface::head::{BadHead, Head, MAX_REPLICAS, Tenure};
 pub use interface::message::{self, Message};
-pub use interface::output::Output;
+pub use interface::output::{Output, Work};
 pub use interface::status::{DiskStatus, LogStatus, Role, Stats, Throttled};

@@ -6,7 +6,7 @@ use crate::model::node::{Input, Node, Process};
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::{BLOCK_BYTES, Block, DiskId, Fingerprint, Incarnation, Role, Store, Time};
 use blockpool_disk::{Command, Config, Disks, Output};
-use blockpool_store::Settings;
+use blockpool_store::{Codec, Settings};
 use std::time::Duration;
 
 /// Far more than any host of a trial has a use for.
@@ -27,7 +27,7 @@ impl World {
             log_interval: plan.log_interval,
             seed: self.dice.0.next_u64(),
             time_of_day: self.now.since(Time::default()),
-            store: Settings::tiny(),
+            store: Settings { codec: if self.dice.percent(10) { Codec::Zstd } else { Codec::Raw }, ..Settings::tiny() },
         };
         let store = Store::new(plan.memory_bytes);
         let disks = Disks::new(config, store.clone(), node.clock(self.now));
@@ -127,6 +127,11 @@ impl World {
             Output::Fetch { tag, fingerprints } => {
                 let found = fingerprints.iter().map(|fingerprint| self.find_in_pool(fingerprint)).collect();
                 self.answer_from_pool(id, tag, found);
+            }
+            Output::Compute { tag, work } => {
+                work.run();
+                let at = self.now + self.dice.millis(0.01, 5.0);
+                self.give_at(at, id, move |disks| disks.handle_computed(tag));
             }
             Output::Keep(blocks) if self.dice.percent(self.plan.cache_percent) => {
                 self.process(id)

@@ -167,6 +167,10 @@ impl Disks {
         self.table.shared.io.etcd_calls.answer(tag, reply);
     }
 
+    pub fn handle_computed(&mut self, tag: u64) {
+        self.table.shared.io.compute_calls.answer(tag, ());
+    }
+
     /// The pool's answer to `ReadImage` or `Fetch`.
     pub fn handle_found(&mut self, tag: u64, blocks: Vec<Option<Block>>) {
         let io = &self.table.shared.io;

@@ -5,8 +5,9 @@ use super::command::{CommandError, Outcome};
 use super::etcd::EtcdOp;
 use super::message::Message;
 use blockpool_block::{ArrayOp, Block, BlockRange, DiskId, Fingerprint, FolderOp, Image, Incarnation};
+use std::fmt;
 
-/// `Folder`, `Array`, `Etcd`, `ReadImage` and `Fetch` get one answer, which must carry the same tag.
+/// `Folder`, `Array`, `Etcd`, `ReadImage`, `Fetch` and `Compute` get one answer, which must carry the same tag.
 #[derive(Debug)]
 pub enum Output {
     Reply {
@@ -47,6 +48,11 @@ pub enum Output {
         tag: u64,
         fingerprints: Vec<Fingerprint>,
     },
+    /// A few milliseconds of compression. Run it, on another thread if there is one, and then call `handle_computed`.
+    Compute {
+        tag: u64,
+        work: Work,
+    },
     /// For the pool: clean blocks that may be asked for again.
     Keep(Vec<Block>),
     /// For the pool: clean blocks that their disk has no more use for.
@@ -58,4 +64,18 @@ pub enum Output {
     },
     /// After `handle_leave`: nothing depends on this host any more.
     Left,
+}
+
+pub struct Work(pub(crate) Box<dyn FnOnce() + Send>);
+
+impl Work {
+    pub fn run(self) {
+        (self.0)();
+    }
+}
+
+impl fmt::Debug for Work {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Work")
+    }
 }

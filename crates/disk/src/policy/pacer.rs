@@ -15,7 +15,6 @@ use futures::channel::oneshot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const LEAST_WINDOW: f64 = 0.02;
 const GREATEST_WINDOW: f64 = 128.0;
 /// A host's target for the delay if each of its writers gets one op a second. At 100 ops it is a tenth of this.
 const QUEUE_SECONDS: f64 = 0.008;
@@ -24,7 +23,7 @@ const GREATEST_ERROR: f64 = 0.25;
 const GAIN_PER_ANSWER: f64 = 0.04;
 const GAIN_PER_SECOND: f64 = 1.0;
 const GAIN_PER_ROUND_TRIP: f64 = 0.3;
-/// Any array takes this many ops at once, from all hosts together. Each host that logs has its share of them.
+/// Any array takes this many ops at once, from all hosts together. Each host has at least its share of them.
 const CLUSTER_WINDOW: f64 = 8.0;
 /// Each host that is late or awaited has that many to itself, up to this many for all hosts together.
 const URGENT_CLUSTER_WINDOW: f64 = 128.0;
@@ -74,7 +73,7 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn new(idle: IdleLatency, interval: Duration) -> Pacer {
         let (hosts, slowed_writers, waiters, batches, queue, in_flight, next_send, was_limited) = Default::default();
-        let (window, mean_seconds) = (LEAST_WINDOW, 0.005);
+        let (window, mean_seconds) = (0.0, 0.005);
         Pacer {
             idle,
             hosts,
@@ -102,13 +101,7 @@ impl Pacer {
 
     fn window(&self, now: Time) -> f64 {
         let share_of = |cluster: f64| CLUSTER_WINDOW.min(cluster / self.hosts.clamp(2, FLOOR_HOSTS) as f64);
-        if self.is_urgent(now) {
-            self.window.max(share_of(URGENT_CLUSTER_WINDOW))
-        } else if !self.batches.is_empty() || self.idle.seconds().is_none() {
-            self.window.max(share_of(CLUSTER_WINDOW))
-        } else {
-            self.window
-        }
+        self.window.max(share_of(if self.is_urgent(now) { URGENT_CLUSTER_WINDOW } else { CLUSTER_WINDOW }))
     }
 
     /// The receiver fires when the request may go. Each ticket must be given to `end`.
@@ -167,7 +160,7 @@ impl Pacer {
         if std::mem::take(&mut self.was_limited) || error < 0.0 {
             // A low gain keeps shares steady, but a host with few answers must learn more from each.
             let gain = (GAIN_PER_SECOND / ops_per_second).clamp(GAIN_PER_ANSWER, 1.0).min(GAIN_PER_ROUND_TRIP / window);
-            self.window = (window * ((gain * ops as f64).min(1.0) * error).exp()).clamp(LEAST_WINDOW, GREATEST_WINDOW);
+            self.window = (window * ((gain * ops as f64).min(1.0) * error).exp()).min(GREATEST_WINDOW);
         }
     }
 }

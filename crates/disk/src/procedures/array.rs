@@ -104,6 +104,10 @@ impl blockpool_store::Io for Array<'_> {
         }
     }
 
+    fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
+        self.disk.io.compute(work)
+    }
+
     async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
         let volume = volume.clone();
         match op {

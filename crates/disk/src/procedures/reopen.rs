@@ -12,6 +12,7 @@ use blockpool_store::{End, Error, View, check, find_end};
 
 /// Also gives the files that a reopen would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
+    let _waiting = disk.wait_for_array(false);
     let entry = read_entry(disk).await?;
     let drained = entry.as_ref().and_then(|entry| entry.drained);
     entry.inspect(|entry| disk.learn(&entry.head));

@@ -4,7 +4,7 @@ use super::signal::{Finally, race};
 use crate::interface::client::{Reply, RequestId};
 use crate::interface::etcd::{EtcdOp, EtcdReply};
 use crate::interface::message::{Answer, Message};
-use crate::interface::output::Output;
+use crate::interface::output::{Output, Work};
 use crate::interface::status::Stats;
 use blockpool_block::{ArrayOp, ArrayResult, Block, FolderOp, FolderResult, Incarnation, Map, Random, TICK, Time};
 use futures::FutureExt;
@@ -30,6 +30,7 @@ pub(crate) struct Io {
     pub etcd_calls: Calls<EtcdReply>,
     pub pool_calls: Calls<Vec<Option<Block>>>,
     pub host_calls: Calls<Answer>,
+    pub compute_calls: Calls<()>,
 }
 
 /// The tasks that wait for one kind of answer, by tag.
@@ -87,7 +88,7 @@ impl Backoff {
 impl Io {
     pub fn new(me: Incarnation, now: Time, seed: u64) -> Io {
         let (last_serial, stats, outputs, timers, spawned) = Default::default();
-        let (folder_calls, array_calls, etcd_calls, pool_calls, host_calls) = Default::default();
+        let (folder_calls, array_calls, etcd_calls, pool_calls, host_calls, compute_calls) = Default::default();
         let (now, random) = (Cell::new(now), RefCell::new(Random::new(seed)));
         Io {
             me,
@@ -103,6 +104,7 @@ impl Io {
             etcd_calls,
             pool_calls,
             host_calls,
+            compute_calls,
         }
     }
 
@@ -172,6 +174,14 @@ impl Io {
 
     pub async fn pool(&self, output: impl FnOnce(u64) -> Output) -> Vec<Option<Block>> {
         self.call(&self.pool_calls, output).await
+    }
+
+    /// The result is taken only after the driver's answer, so no other thread ever wakes a task.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, mut receiver) = oneshot::channel();
+        let work = Work(Box::new(move || drop(sender.send(work()))));
+        self.call(&self.compute_calls, |tag| Output::Compute { tag, work }).await;
+        receiver.try_recv().ok().flatten().expect("the driver runs the work before it answers")
     }
 
     pub async fn sleep(&self, span: Duration) {

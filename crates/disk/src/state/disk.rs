@@ -242,7 +242,7 @@ impl Disk {
         }
         self.change(|state| {
             (state.head, state.used_at, state.troubles.takeover) = (Some(head.clone()), self.io.now(), None);
-            state.troubles.folder = None;
+            (state.troubles.look, state.troubles.folder) = (None, None);
             state.settle_doubts(self, head);
             state.review_connections(self, head);
         });

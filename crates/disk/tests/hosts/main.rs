@@ -4,7 +4,7 @@ mod rig;
 
 use blockpool_block::AttachmentChange;
 use blockpool_disk::{Command, Reply, Tenure};
-use rig::{Rig, incarnation, write_of};
+use rig::{Client, Rig, incarnation, write_of};
 use std::time::Duration;
 
 const MIB_BLOCKS: u64 = 256;
@@ -44,6 +44,44 @@ fn a_writer_that_outruns_the_array_is_slowed_and_never_stalls() {
     // The array needs 32 s for 400 MiB.
     assert!(show("400 MiB", rig.now.since(began)) < Duration::from_secs(42));
     rig.assert_written(client, 100 * MIB_BLOCKS, 4 * MIB_BLOCKS);
+}
+
+/// Each client writes 64 KiB at a time, as fast as it may. Gives each one's count of writes and its longest wait.
+fn write_side_by_side(rig: &mut Rig, clients: &[Client], first_block: u64, span: Duration) -> Vec<(u64, Duration)> {
+    let (end, mut figures) = (rig.now + span, vec![(0, Duration::ZERO); clients.len()]);
+    let mut open = vec![None; clients.len()];
+    rig.run_until(|rig| {
+        for (index, ((count, longest), open)) in figures.iter_mut().zip(&mut open).enumerate() {
+            if let Some((_, began)) = open.take_if(|(cookie, _)| rig.take_reply(*cookie).is_some()) {
+                (*count, *longest) = (*count + 1, rig.now.since(began).max(*longest));
+            }
+            if open.is_none() && rig.now < end {
+                // No two write the same blocks, which would take no memory.
+                let start = first_block + (index as u64) * 32_768 + *count * 16;
+                *open = Some((rig.submit(clients[index], write_of(start, 16)), rig.now));
+            }
+        }
+        (rig.now >= end && open.iter().all(Option::is_none)).then_some(())
+    });
+    figures
+}
+
+#[test]
+fn hosts_with_full_buffers_share_the_array_and_outlast_a_death() {
+    let mut rig = Rig::new(6, 64 << 20, 200);
+    let disks: Vec<_> = (0..6).map(|_| rig.create()).collect();
+    let clients: Vec<Client> = disks.iter().enumerate().map(|(host, disk)| rig.attach(host, *disk)).collect();
+    write_side_by_side(&mut rig, &clients, 0, Duration::from_secs(15));
+    let shares = write_side_by_side(&mut rig, &clients, 16_384, Duration::from_secs(20));
+    println!("{shares:?}");
+    // The array takes 667 writes from each in that time.
+    assert!(shares.iter().all(|(count, longest)| *count > 400 && *longest < Duration::from_secs(2)));
+
+    rig.hosts[5] = None;
+    rig.list_living_hosts();
+    let after = write_side_by_side(&mut rig, &clients[..5], 8192, Duration::from_secs(15));
+    assert!(show("longest stall", after.iter().map(|(_, longest)| *longest).max().unwrap()) < Duration::from_secs(5));
+    rig.run_until(|rig| (rig.head(disks[5]).tenure == Tenure::Closed).then_some(()));
 }
 
 #[test]

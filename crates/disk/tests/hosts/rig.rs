@@ -153,6 +153,10 @@ impl Rig {
             Output::Fetch { tag, fingerprints } => {
                 self.give(host, self.now, move |disks| disks.handle_found(tag, vec![None; fingerprints.len()]));
             }
+            Output::Compute { tag, work } => {
+                work.run();
+                self.give(host, self.now, move |disks| disks.handle_computed(tag));
+            }
             Output::Left => self.hosts[host] = None,
             Output::Keep(_) | Output::Overwritten(_) | Output::Close { .. } => {}
             Output::Array { .. } | Output::ReadImage { .. } => unreachable!("these disks are blank and layered"),
