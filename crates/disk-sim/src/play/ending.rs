@@ -152,7 +152,9 @@ impl World {
         }
         let is_idle = |world: &World| {
             let mut stats = world.nodes.iter().flat_map(|node| &node.process).map(|process| process.disks.stats());
-            stats.all(|stats| stats.dirty_bytes + stats.mirrored_bytes + stats.pinned_bytes + stats.tasks == 0)
+            stats.all(|stats| {
+                stats.dirty_bytes + stats.mirrored_bytes + stats.inherited_bytes + stats.pinned_bytes + stats.tasks == 0
+            })
         };
         if self.dice.percent(30) {
             self.wait_until(90, "hosts to let go", is_idle, |_| {})

@@ -17,7 +17,7 @@ const MOST_QUERIES: usize = 256;
 const ASKER_SILENCE: Duration = Duration::from_secs(2);
 
 pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append) {
-    let Append { log, sequence, opening, spent, writes } = append;
+    let Append { log, sequence, opening, is_copy, spent, writes } = append;
     if opening.is_none() && table.get(log.disk).is_none() {
         return;
     }
@@ -31,7 +31,7 @@ pub(crate) fn handle_append(table: &mut Table, from: Incarnation, append: Append
         disk.notify();
     }
     let holding = match state.mirrors.get_mut(&log.epoch).filter(|mirror| mirror.owner == from) {
-        Some(mirror) => mirror.append(&disk, sequence, writes),
+        Some(mirror) => mirror.append(&disk, sequence, is_copy, writes),
         None if is_over || disk.is_leaving() => Holding::Refused,
         // It has overtaken the first.
         None => return,

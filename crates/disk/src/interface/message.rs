@@ -68,6 +68,8 @@ pub struct Append {
     pub sequence: u64,
     /// With the first: the epoch's base, and the receiver's place among its holders.
     pub opening: Option<(Position, u8)>,
+    /// It is a part of the inherited log, and has used no credit.
+    pub is_copy: bool,
     /// The credit that the owner has used at this peer so far.
     pub spent: u64,
     pub writes: Writes,

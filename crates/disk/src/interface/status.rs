@@ -78,7 +78,9 @@ pub struct Stats {
     pub dirty_limit_bytes: u64,
     /// Held for other hosts, before deduplication.
     pub mirrored_bytes: u64,
-    /// What dirty and mirrored blocks really take.
+    /// Brought here by takeovers, before deduplication.
+    pub inherited_bytes: u64,
+    /// What the blocks of all logs really take.
     pub pinned_bytes: u64,
     /// At the recent pace.
     pub drain_estimate: Duration,

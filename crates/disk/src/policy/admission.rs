@@ -105,10 +105,15 @@ impl Admission {
         now: Time,
         memory: &Memory,
         disk: DiskId,
-        log_bytes: impl FnOnce() -> usize,
+        log_bytes: impl Fn() -> usize,
         allowance: &mut Allowance,
     ) -> Result<(), Throttled> {
-        let fullness = memory.own.bytes() as f64 / memory.own_limit_bytes as f64;
+        let share = |bytes: usize| bytes as f64 / memory.own_limit_bytes as f64;
+        let mut fullness = share(memory.own.bytes());
+        // A disk that has brought a large log writes only as fast as is logged, or one that keeps moving would grow.
+        if memory.inherited.bytes() > 0 {
+            fullness = fullness.max(share(log_bytes()).min(f64::midpoint(START, STOP)));
+        }
         allowance.seconds_per_byte = 0.0;
         if !memory.is_within_ceiling() {
             return Err(Throttled::BuffersFull);

@@ -18,6 +18,9 @@ pub(crate) struct Memory {
     /// The logs that this host has numbered, and those that it holds for others.
     pub own: Usage,
     pub mirrored: Usage,
+    /// What takeovers have brought here, as their owner or as a peer. It counts only against the ceiling, or one death
+    /// would stop its neighbours' writers until all that it has left is logged.
+    pub inherited: Usage,
     pub own_limit_bytes: usize,
     /// Above N times the limit for own logs, so that credit binds only when the load on peers is uneven.
     pub mirrored_limit_bytes: usize,
@@ -39,6 +42,7 @@ impl Memory {
             store,
             own: Usage::default(),
             mirrored: Usage::default(),
+            inherited: Usage::default(),
             own_limit_bytes,
             mirrored_limit_bytes: own_limit_bytes * replicas * 3 / 2,
             ceiling_bytes: memory_bytes * 85 / 100,
@@ -49,7 +53,7 @@ impl Memory {
     }
 
     pub fn entry_bytes(&self) -> usize {
-        (self.own.entries() + self.mirrored.entries()) * ENTRY_BYTES
+        (self.own.entries() + self.mirrored.entries() + self.inherited.entries()) * ENTRY_BYTES
     }
 
     /// Whether the logs, with all that is pinned just now, are within their ceiling.
@@ -81,6 +85,10 @@ impl Usage {
 
     pub fn bytes(&self) -> usize {
         self.0.get().bytes
+    }
+
+    pub fn is(&self, other: &Usage) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
     }
 
     pub fn charge(&self) -> Charge {

@@ -71,7 +71,7 @@ async fn take_own(disk: &Disk, epoch: Epoch) -> Option<Inheritance> {
     let state = &mut *disk.state();
     let sealed = state.sealed.get_mut(&epoch)?;
     sealed.take_over_at = disk.io.now();
-    let pieces = sealed.pieces.iter().map(|piece| piece.copy(&disk.memory.own)).collect();
+    let pieces = sealed.pieces.iter().map(|piece| piece.copy(&disk.memory)).collect();
     Some(Inheritance { pieces, source: Some(disk.io.me), ..Inheritance::of(sealed.mark) })
 }
 
@@ -89,7 +89,7 @@ async fn pull(disk: &Disk, head: &Head, holder: Incarnation) -> Result<Option<In
             log.pieces.clear();
             return Ok(Some(log));
         }
-        match Piece::receive(&disk.memory, &disk.memory.own, writes) {
+        match Piece::receive(&disk.memory, &disk.memory.inherited, writes) {
             Ok(piece) => {
                 log.pieces.push(piece);
                 by_fingerprint = holds_much;

@@ -182,7 +182,7 @@ async fn copy(disk: &Disk, head: &Head, next: &Head, log: Inheritance) -> Result
     let earlier = disk.state().owner.as_ref().map(|owner| owner.head.epoch);
     earlier.map(|epoch| disk.seal(epoch));
     let stream = Stream::new(disk, disk.log_id(next.epoch), next, head, log.pieces);
-    disk.state().owner = Some(Owner::new(disk, next.clone(), stream));
+    disk.state().owner = Some(Owner::new(next.clone(), stream));
     disk.touch(disk.id());
     if planted!(RenameBeforeCopy) {
         return Ok(());

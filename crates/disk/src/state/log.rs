@@ -53,7 +53,9 @@ impl Piece {
         Writes { starts_cut: self.starts_cut, entries }
     }
 
-    pub fn copy(&self, usage: &Usage) -> Piece {
+    /// For this host's own takeover. What it has numbered itself stays its own.
+    pub fn copy(&self, memory: &Memory) -> Piece {
+        let usage = if self.charge.usage().is(&memory.own) { &memory.own } else { &memory.inherited };
         let mut copy = Piece::new(usage, self.starts_cut);
         self.entries.iter().for_each(|(range, block)| copy.push(range.clone(), block.clone()));
         copy
@@ -77,10 +79,10 @@ impl Piece {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Log {
     /// Oldest first. None is empty, and all but the last are closed.
     cuts: VecDeque<Cut>,
-    usage: Usage,
 }
 
 pub(crate) struct Cut {
@@ -134,10 +136,6 @@ impl Cut {
 }
 
 impl Log {
-    pub fn new(usage: &Usage) -> Log {
-        Log { cuts: VecDeque::new(), usage: usage.clone() }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.cuts.is_empty()
     }
@@ -174,7 +172,7 @@ impl Log {
             return;
         }
         if self.cuts.back().is_none_or(|last| last.is_closed) {
-            let charge = self.usage.charge();
+            let charge = piece.charge.usage().charge();
             self.cuts.push_back(Cut { entries: BTreeMap::new(), charge, through: 0, since: now, is_closed: false });
         }
         let cut = self.cuts.back_mut().expect("there is an open cut");
@@ -247,7 +245,7 @@ mod tests {
             mark in 0..30u64,
         ) {
             let (store, usage) = (Store::new(1 << 20), Usage::default());
-            let (mut log, mut expected) = (Log::new(&usage), vec![None; BLOCKS as usize]);
+            let (mut log, mut expected) = (Log::default(), vec![None; BLOCKS as usize]);
             for (sequence, (start, length, byte, starts_cut)) in (1..).zip(writes) {
                 let range = start..if byte == 0 { BLOCKS.min(start + length) } else { start + 1 };
                 let block = Block::new(&[byte; BLOCK_BYTES]);
@@ -260,7 +258,7 @@ mod tests {
             prop_assert_eq!(&log.read(0..BLOCKS), &expected);
             prop_assert_eq!(&log.read(3..7), &expected[3..7]);
 
-            let (cuts, mut copy) = (log.cuts(), Log::new(&usage));
+            let (cuts, mut copy) = (log.cuts(), Log::default());
             (1..).zip(log.into_pieces(2)).for_each(|(sequence, piece)| copy.append(Time::default(), sequence, piece));
             prop_assert_eq!((copy.cuts(), copy.read(0..BLOCKS), copy.bytes()), (cuts, expected, usage.bytes()));
             drop(copy);

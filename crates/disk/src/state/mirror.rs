@@ -28,7 +28,7 @@ pub(crate) struct Mirror {
 impl Mirror {
     pub fn open(shared: &Shared, id: LogId, owner: Incarnation, (mark, rank): (Position, u8)) -> Mirror {
         let term = shared.accounts.borrow_mut().open(&shared.io, owner, id);
-        Mirror { id, owner, rank, term, mark, through: 0, log: Log::new(&shared.memory.mirrored) }
+        Mirror { id, owner, rank, term, mark, through: 0, log: Log::default() }
     }
 
     pub fn holding(&self) -> Holding {
@@ -40,13 +40,14 @@ impl Mirror {
         dead_since + TURN * self.rank.saturating_sub(1).into()
     }
 
-    pub fn append(&mut self, shared: &Shared, sequence: u64, writes: Writes) -> Holding {
+    pub fn append(&mut self, shared: &Shared, sequence: u64, is_copy: bool, writes: Writes) -> Holding {
         let mut is_next = sequence == self.through + 1;
         if planted!(AppendWithGaps) {
             is_next = sequence > self.through;
         }
         if is_next {
-            match Piece::receive(&shared.memory, &shared.memory.mirrored, writes) {
+            let usage = if is_copy { &shared.memory.inherited } else { &shared.memory.mirrored };
+            match Piece::receive(&shared.memory, usage, writes) {
                 Ok(piece) => self.log.append(shared.io.now(), sequence, piece),
                 Err(Unheld::LacksBlock) => return Holding::Lacks(sequence),
                 Err(Unheld::NoRoom) => return Holding::NoRoom,

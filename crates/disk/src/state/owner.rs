@@ -68,10 +68,10 @@ pub(crate) enum Base {
 }
 
 impl Owner {
-    pub fn new(shared: &Shared, head: Head, stream: Stream) -> Owner {
+    pub fn new(head: Head, stream: Stream) -> Owner {
         Owner {
             head,
-            log: Log::new(&shared.memory.own),
+            log: Log::default(),
             marks: None,
             // Inherited writes have waited already, and a disk that keeps moving must still be logged.
             hurried: stream.inherited(),

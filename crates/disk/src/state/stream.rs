@@ -58,7 +58,7 @@ impl Stream {
         if pieces.is_empty() {
             pieces.push(Piece::new(&shared.memory.own, false));
         }
-        let last_cut = pieces.iter().rposition(|piece| piece.starts_cut).unwrap_or(0);
+
         let follower = |&host: &Incarnation| {
             shared.link(host).logs.insert(log);
             let was_holder = former.holders().any(|holder| holder == host);
@@ -72,7 +72,8 @@ impl Stream {
             in_base,
             committed: 0,
             inherited: pieces.len() as u64,
-            cut_writes: pieces[last_cut..].iter().map(|piece| piece.entries().len()).sum(),
+            // New writes begin a cut, since a cut is charged to one account.
+            cut_writes: shared.memory.cut_writes,
             pending: pieces.into_iter().map(|piece| Pending { piece, parts: Vec::new() }).collect(),
         }
     }
@@ -159,7 +160,8 @@ impl Stream {
                 });
                 link.note_sent(piece.bytes());
                 let opening = (sequence == 1).then_some((self.base, rank));
-                let append = Append { log: self.log, sequence, opening, spent: link.spent(), writes };
+                let is_copy = sequence <= self.inherited;
+                let append = Append { log: self.log, sequence, opening, is_copy, spent: link.spent(), writes };
                 io.send(follower.host, Message::Append(append));
                 follower.sent = sequence;
                 shared.agenda.borrow_mut().streaming.insert(self.log.disk);

@@ -80,7 +80,7 @@ fn hosts_with_full_buffers_share_the_array_and_outlast_a_death() {
     rig.hosts[5] = None;
     rig.list_living_hosts();
     let after = write_side_by_side(&mut rig, &clients[..5], 8192, Duration::from_secs(15));
-    assert!(show("longest stall", after.iter().map(|(_, longest)| *longest).max().unwrap()) < Duration::from_secs(5));
+    assert!(show("longest stall", after.iter().map(|(_, longest)| *longest).max().unwrap()) < Duration::from_secs(2));
     rig.run_until(|rig| (rig.head(disks[5]).tenure == Tenure::Closed).then_some(()));
 }
 
