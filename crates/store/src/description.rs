@@ -47,7 +47,7 @@ pub enum Change {
     Revert { name: String },
     /// Forgets all written blocks. The disk grows if the image is larger. All snapshots stay.
     Reset { origin: Option<Image> },
-    /// A plain disk's volume must have been grown first.
+    /// A plain disk's volume must have been grown first. Take no write beyond the old end until this counts.
     Grow { size_bytes: u64 },
 }
 
@@ -80,7 +80,8 @@ impl Description {
         }
     }
 
-    pub(crate) fn check_change(&self, change: &Change) -> Result<()> {
+    /// Refuses what [`Writer::change`](crate::Writer::change) would refuse.
+    pub fn check_change(&self, change: &Change) -> Result<()> {
         match change {
             Change::Grow { size_bytes } if *size_bytes < self.size_bytes => {
                 Error::refused(format!("the disk has {} bytes, and can't shrink", self.size_bytes))
