@@ -61,6 +61,8 @@ Torture used to leave three things to chance, and now plays on for them: direct 
 - One audit on the mount broke "the faults have met direct writes", and nothing else. In `unfenced_and_power_cut_and_etcd_lost` the guests were off for 56 s, after 10 s in which an owner was
   unfenced, and the check's window was 61 s. That limit is unchanged, so it can fail again.
 
+`scripts/torture-planted-bugs` ran two of the new bugs for 40 s with seed 1. `RevokedMayWrite` broke both checks of revoked writers. **`ChangeWithoutSeal` was not noticed.**
+
 ## Drains on a starved machine
 
 `torture --seconds 30 --faults 8 --seed 5 --backend files` was confined to one core of that busy machine, once with each build. Both passed, so **the time-out has not been reproduced**.
