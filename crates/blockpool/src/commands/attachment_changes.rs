@@ -26,7 +26,7 @@ enum Setback {
     NeedsFence(Wait),
     /// No host is running, and no silent one can serve the disk without changing its record.
     NoHost,
-    /// The hosts that hold its log are silent, and may still serve it.
+    /// The hosts that hold its log are silent or leaving, and may still serve it.
     Silent(Wait),
     Unanswered(String),
 }
@@ -75,8 +75,10 @@ impl Operator {
         }
     }
 
-    /// The host of a token that becomes current is asked, which makes it the owner. Otherwise the disk stays where it is.
+    /// The host of a new token is asked, so that it knows the token even if etcd fails before its VM connects (A3). So is
+    /// that of a token that becomes current, which makes it the owner. Otherwise the disk stays where it is.
     async fn host_to_ask(&self, record: &Record, change: AttachmentChange) -> Result<Result<LiveHost, Setback>> {
+        use AttachmentChange::{Attach, AttachIncoming, Resume};
         let owner = match record.owner {
             Some(owner) => self.etcd.member(owner.host).await?.filter(|live| live.member.id == owner),
             None => None,
@@ -89,7 +91,7 @@ impl Operator {
         if !lost.is_empty() && self.are_gone(&lost).await? {
             return Ok(Err(Setback::NeedsOperator(Wait::ToSeal(lost))));
         }
-        if let AttachmentChange::Attach(attachment) | AttachmentChange::Resume { attachment, .. } = change {
+        if let Attach(attachment) | Resume { attachment, .. } | AttachIncoming { attachment, .. } = change {
             let host = self.staying_member(attachment.host).await?;
             return Ok(host.ok_or_else(|| Setback::Unanswered("the daemon of its new host isn't running".into())));
         }
@@ -101,7 +103,9 @@ impl Operator {
             return Ok(Ok(host));
         }
         let members = self.contacts.members().await?;
-        let setback = if lost.is_empty() { Setback::NoHost } else { Setback::Silent(Wait::ToSeal(lost)) };
+        // A holder that is leaving takes no request, but still lets a silent owner commit.
+        let unsealed = record.waits_for(|_| false);
+        let setback = if unsealed.is_empty() { Setback::NoHost } else { Setback::Silent(Wait::ToSeal(unsealed)) };
         Ok(choose_host(record, None, &members).cloned().ok_or(setback))
     }
 

@@ -134,6 +134,9 @@ scripts! {
     overtaken_draft_stays, [], Fixed;
 
     both_copies_run_after_migration, [], Fixed;
+    returning_vm_gets_old_token, [], Fixed;
+    detach_passes_leaving_peer, [Namespaces], Fixed;
+    stale_memory_is_restored, [], Open("last write is restored");
     restart_lets_running_disk_go, [], Fixed;
     killed_tcp_client_writes_late, [], Fixed;
     tcp_ghost_overwrites, [], Fixed;
