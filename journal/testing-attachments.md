@@ -67,6 +67,7 @@ They had 1,307 attaches, 614 handovers and 410 detaches, and 373 killed commands
 - A destination's unchanged writes: unaligned, in a disk's last half block, and a trim of 4 GiB. One that differed in its last byte waited, and so did a second connection's that undid it.
 - `disk run` on random hosts for 50 s, against 113 releases and adoptions, and evacuations. Each run read what the one before had written.
 - etcd restored from a copy, and lost in the middle of a migration. All hosts off, with detaches and a handover.
+- Three reopens at once after a power cut, against attaches and late detaches of six disks, twice. Every new token worked, and no old one.
 - TCP with `--multi-conn`, 20 bad command lines, and an upgrade from the programs of d766f734, with each version's commands against the other's cluster.
 
 ## What the manual now says
@@ -75,4 +76,4 @@ They had 1,307 attaches, 614 handovers and 410 detaches, and 373 killed commands
 - The 16 MiB that may wait without holding up reads are shared by a small host's destinations. With one at that limit, a second one's read waited behind its write of 1 MiB.
 - A failed attach can take effect later, since a host repeats an unanswered swap. That is from the code. An attempt to show it with a paused host failed, because the request never reached it.
 
-Not tried: real libvirt, TLS on the NBD port, more than one peer, more than one member of etcd, and commands that race with a reopen.
+Not tried: real libvirt, TLS on the NBD port, more than one peer, and more than one member of etcd.
