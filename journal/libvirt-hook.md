@@ -47,7 +47,7 @@ That makes the migration after a destination's power cut work with no command.
 Three holes were found by thinking it through, before any run:
 
 - **A restore that fails uses the token up,** though the guest never ran. A missing bridge would have cost the saved memory. The hook now keeps the new token as a stand-in until `started`. That works only on the same host.
-- **A snapshot of memory has the same stamp as a save,** though the VM writes on. A stop with no save now replaces the token first, and a restore wants the disk detached.
+- **A snapshot of memory has the same stamp as a save,** though the VM writes on. A stop with no save therefore replaced the token first, [and now retires it](testing-attachments.md#a-stale-snapshot-of-memory-is-restored). A restore wants the disk detached.
   The two stops that were timed took 50 and 390 ms, against a median of 56 ms for a plain detach. A snapshot and a later save in one run still can't be told apart, and `snapshot-revert` is not known to call `restore`.
 - **An offline migration leaves an announcement.** Letting it expire would fail a start just after it. So with no stamp and no current attachment, `prepare` takes it for a start.
 

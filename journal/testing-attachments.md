@@ -38,11 +38,11 @@ The command now swaps the record for want of a host only if the record needs no 
 
 ### A stale snapshot of memory is restored
 
-A snapshot of a VM's memory alone has the same token as a save would. So when a VM stops with no save, the hook replaces its token before it detaches. That is tried once. If etcd is down, only the detach is repeated, and the snapshot then passes for a save.
-By the code, so it does if the disk has an incoming token at the stop, or libvirt gives no reason for the stop.
+A snapshot of a VM's memory alone has the same token as a save would. So when a VM stopped with no save, the hook replaced its token before it detached. That was tried once. If etcd was down, only the detach was repeated, and the snapshot then passed for a save.
+By the code, so it did if the disk had an incoming token at the stop, or libvirt didn't know the reason for the stop.
 
-It is open. Repeating the replacement would keep a disk attached that can't be served, since an attach needs a serving host. The missing fact is whether a detach follows a save. A detach that says it doesn't could clear `last_writer` in the same swap,
-and the replacement could go. That changes rule A6 and the protocol. Test: `known_issues/stale-memory-is-restored`.
+Repeating the replacement would keep a disk attached that can't be served, since an attach needs a serving host. The missing fact was whether a detach follows a save. The change `Retire` is a detach that doesn't: it spoils `last_writer` in the same swap,
+is repeated like any detach, and has replaced the second attach. For the tokens it is a detach, so A6 and its model stand. Clearing `last_writer` would have made the disk look as if it had just been reopened. Test: `known_issues/stale-memory-is-restored`.
 
 ## Random runs
 

@@ -59,6 +59,8 @@ pub enum AttachmentChange {
     AttachIncoming { attachment: Attachment, from: Option<HostId> },
     /// Removes this one and no other (A6).
     Detach(Token),
+    /// The same, for a VM that has ended with no save. No memory can then be resumed after this token.
+    Retire(Token),
     /// If this one is current, removes it and makes the incoming one current (A6).
     HandoverFrom(Token),
     /// The same, if this one is incoming (A6).
@@ -100,11 +102,12 @@ impl Attachments {
 
     /// The attachments after a change. A change that has been made, or whose token is gone, leaves them as they are.
     pub fn after(self, change: AttachmentChange) -> Result<Attachments, Refusal> {
-        use AttachmentChange::{Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume};
+        use AttachmentChange::{Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume, Retire};
         let (Attach(Attachment { token, .. })
         | Resume { attachment: Attachment { token, .. }, .. }
         | AttachIncoming { attachment: Attachment { token, .. }, .. }
         | Detach(token)
+        | Retire(token)
         | HandoverFrom(token)
         | HandoverTo(token)) = change;
         Ok(match (change, self.standing(token)) {
@@ -116,6 +119,10 @@ impl Attachments {
             (Detach(_), Standing::Current) if crate::planted!(DetachHandsOver) => self.with_only(self.incoming),
             (Detach(_), Standing::Current) => Attachments { current: None, ..self },
             (Detach(_), Standing::Incoming) => Attachments { incoming: None, ..self },
+            (Retire(_), _) if self.last_writer == Some(token) => {
+                Attachments { last_writer: Some(token.retired()), ..self.after(Detach(token))? }
+            }
+            (Retire(_), _) => self.after(Detach(token))?,
             (HandoverFrom(_), Standing::Current) | (HandoverTo(_), Standing::Incoming) => self.with_only(self.incoming),
             _ => self,
         })
@@ -137,6 +144,13 @@ impl Attachments {
             return Err(Refusal::OtherSource(current));
         }
         Ok(Attachments { incoming: Some(new), ..self })
+    }
+}
+
+impl Token {
+    /// Stands for this one as the last writer. No saved memory names it, since tokens are drawn at random.
+    fn retired(self) -> Token {
+        Token(!self.0)
     }
 }
 
@@ -219,6 +233,18 @@ mod tests {
             migrating_and_then(&[Detach(SOURCE.token), HandoverTo(DESTINATION.token)]),
             (Some(DESTINATION), None)
         );
+    }
+
+    #[test]
+    fn nothing_resumes_after_a_retired_token() {
+        let resume = Resume { attachment: OTHER, after: SOURCE.token };
+        for earlier in [Attach(SOURCE), INCOMING, Detach(SOURCE.token), Retire(SOURCE.token)] {
+            assert_eq!(after(&[Attach(SOURCE), earlier, Retire(SOURCE.token), resume]), Err(Refusal::ChangedSince));
+        }
+        assert_eq!(migrating_and_then(&[Retire(SOURCE.token)]), (None, Some(DESTINATION)));
+        // A destination that ends has written nothing, and leaves the source's memory valid.
+        assert_eq!(migrating_and_then(&[Retire(DESTINATION.token)]), (Some(SOURCE), None));
+        assert_eq!(migrating_and_then(&[Retire(DESTINATION.token), resume]), (Some(OTHER), None));
     }
 
     #[test]

@@ -105,6 +105,11 @@ impl Operator {
         self.revoke(disk, AttachmentChange::Detach(token)).await
     }
 
+    /// A detach after which no saved memory can be resumed with this token.
+    pub(crate) async fn retire_token(&self, disk: &str, token: Token) -> Result<()> {
+        self.revoke(disk, AttachmentChange::Retire(token)).await
+    }
+
     /// Does nothing if the token is gone (A6).
     pub async fn handover(&self, disk: &str, handover: Handover) -> Result<()> {
         let change = match handover {

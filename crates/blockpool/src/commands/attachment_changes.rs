@@ -163,8 +163,8 @@ impl Operator {
     /// A disk that no host serves must still be detached, or it could never be deleted. So its record is swapped from
     /// here, against a revision from before it was found unserved. False if that fails, or the change adds a token.
     async fn revoke_in_record(&self, disk: &Revised, change: AttachmentChange) -> Result<bool> {
-        use AttachmentChange::{Detach, HandoverFrom, HandoverTo};
-        let (Detach(_) | HandoverFrom(_) | HandoverTo(_)) = change else { return Ok(false) };
+        use AttachmentChange::{Detach, HandoverFrom, HandoverTo, Retire};
+        let (Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_)) = change else { return Ok(false) };
         let mut record = disk.record.clone();
         let after = record.attachments.after(change)?;
         if after == record.attachments {

@@ -47,7 +47,7 @@ pub async fn prepare(site: &Site, domain: &Domain, wanted: &[Wanted]) -> Result<
     let vm = &domain.uuid;
     let arrival = Arrival::of(site, domain)?;
     // An earlier run has left tokens if libvirt was not running when it ended.
-    end_all(site, vm, Step::Detach).await?;
+    end_all(site, vm, Step::Retire).await?;
     resume_retries(site)?;
     let operator = site.operator().await?;
     // Every disk is judged before the first is attached, so that such a refusal changes nothing.

@@ -4,9 +4,8 @@ use super::background::{log, spawn};
 use super::domain::Uuid;
 use super::ledger::{Held, Step};
 use super::site::Site;
-use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
+use crate::commands::{Handover, Operator};
 use anyhow::{Context, Result, anyhow};
-use blockpool_block::Standing;
 use futures::future::join_all;
 use std::path::Path;
 use std::time::Duration;
@@ -18,52 +17,6 @@ const IN_THE_HOOK: Duration = Duration::from_secs(5);
 const EACH_RETRY: Duration = Duration::from_secs(10);
 /// A migrated guest may be waiting, so this doesn't grow.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// Why libvirt has released a VM.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum End {
-    /// Only this says that the source has not run since it sent its memory (A6).
-    Migrated,
-    /// With no save.
-    Stopped,
-    /// It was saved or has failed to start, or libvirt doesn't know.
-    Other,
-}
-
-pub async fn release(site: &Site, vm: &Uuid, end: End) -> Result<()> {
-    if end == End::Stopped {
-        supersede_all(site, vm).await?;
-    }
-    end_all(site, vm, if end == End::Migrated { Step::Handover } else { Step::Detach }).await
-}
-
-/// A snapshot of the VM's memory has the same stamp as a save would, though the VM has run on. So each token is
-/// replaced by one that no memory names. That is not retried: it must not keep a disk that can't be served attached.
-async fn supersede_all(site: &Site, vm: &Uuid) -> Result<()> {
-    let tokens = site.ledger.held(vm)?;
-    if tokens.is_empty() {
-        return Ok(());
-    }
-    let all = async {
-        let operator = site.operator().await?;
-        join_all(tokens.iter().map(|held| supersede(site, &operator, vm, held))).await.into_iter().collect()
-    };
-    if let Err(error) = within(IN_THE_HOOK, all).await {
-        log(&format!("{error:#}; a snapshot of the memory of VM {vm} may be restored, though its disks have changed"));
-    }
-    Ok(())
-}
-
-async fn supersede(site: &Site, operator: &Operator, vm: &Uuid, Held { disk, token }: &Held) -> Result<()> {
-    let attachments = operator.attachments_of(disk).await?;
-    // An incoming token would be removed, and the operator may be about to hand the disk to it.
-    if attachments.standing(*token) != Standing::Current || attachments.incoming.is_some() {
-        return Ok(());
-    }
-    // Forced, since the daemon may not have seen QEMU hang up yet. It can displace no token but this one.
-    let options = AttachOptions { mode: AttachMode::Resume { after: *token }, force: true, ..site.attach_options() };
-    site.ledger.hold(vm, &Held { disk: disk.clone(), token: operator.attach(disk, options).await?.token })
-}
 
 pub async fn end_all(site: &Site, vm: &Uuid, step: Step) -> Result<()> {
     end(site, vm, site.ledger.held(vm)?, step).await
@@ -123,6 +76,7 @@ async fn within(limit: Duration, work: impl Future<Output = Result<()>>) -> Resu
 async fn take(operator: &Operator, step: Step, Held { disk, token }: &Held) -> Result<()> {
     let taken = match step {
         Step::Detach => operator.detach(disk, *token).await,
+        Step::Retire => operator.retire_token(disk, *token).await,
         Step::Handover => operator.handover(disk, Handover::From(*token)).await,
     };
     // Nothing is owed to a disk that has been deleted.

@@ -3,7 +3,8 @@
 use super::arrival;
 use super::background::log;
 use super::domain::{Access, Domain};
-use super::ending::{End, release, resume_retries};
+use super::ending::{end_all, resume_retries};
+use super::ledger::Step;
 use super::site::Site;
 use anyhow::{Context, Result};
 use std::path::Path;
@@ -14,7 +15,7 @@ enum Call {
     Restore,
     Prepare,
     Started,
-    Release(End),
+    Release(Step),
     Reconnect,
 }
 
@@ -26,9 +27,11 @@ pub async fn hook(config: &Path, operation: &str, reason: &str) -> Result<Option
         ("restore", _) => Call::Restore,
         ("prepare", _) => Call::Prepare,
         ("started", _) => Call::Started,
-        ("release", "migrated") => Call::Release(End::Migrated),
-        ("release", "shutdown" | "destroyed" | "crashed") => Call::Release(End::Stopped),
-        ("release", _) => Call::Release(End::Other),
+        // Only this says that the source has not run since it sent its memory (A6).
+        ("release", "migrated") => Call::Release(Step::Handover),
+        // A restore that has failed may be repeated. Before 10.5 libvirt gives no reason, also for a save.
+        ("release", "saved" | "failed" | "-") => Call::Release(Step::Detach),
+        ("release", _) => Call::Release(Step::Retire),
         ("reconnect", _) => Call::Reconnect,
         _ => return Ok(None),
     };
@@ -56,7 +59,7 @@ async fn answer(config: &Path, call: Call, xml: &str) -> Result<Option<String>> 
     let is_other_vm = wanted.as_ref().is_ok_and(Vec::is_empty);
     match call {
         // It may have had a disk that was unplugged.
-        Call::Release(end) => match release(&site, &domain.uuid, end).await {
+        Call::Release(step) => match end_all(&site, &domain.uuid, step).await {
             Err(error) if !is_other_vm => return Err(error),
             _ => {}
         },

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `announced/UUID` | That the next `prepare` may be that of a migration or a restore |
 //! | `running/UUID/TOKEN` | The name of that attachment's disk |
-//! | `detach/TOKEN`, `handover/TOKEN` | The same file once the VM has ended, until that step has succeeded |
+//! | `detach/TOKEN`, `retire/TOKEN`, `handover/TOKEN` | The same file once the VM has ended, until that step has succeeded |
 //! | `stand-ins/UUID` | The tokens of restores that have failed |
 //!
 //! Each change is one rename or removal, so a process that is killed leaves no half of one.
@@ -55,6 +55,8 @@ pub struct Held {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Detach,
+    /// A snapshot of the memory has the same stamp as a save, so a VM that was not saved must spoil that stamp.
+    Retire,
     Handover,
 }
 
@@ -62,6 +64,7 @@ impl Step {
     pub fn word(self) -> &'static str {
         match self {
             Step::Detach => "detach",
+            Step::Retire => "retire",
             Step::Handover => "handover",
         }
     }
@@ -118,7 +121,7 @@ impl Ledger {
 
     pub fn owed(&self) -> Result<Vec<(Step, Held)>> {
         let mut owed = Vec::new();
-        for step in [Step::Handover, Step::Detach] {
+        for step in [Step::Handover, Step::Retire, Step::Detach] {
             owed.extend(list(&self.0.join(step.word()))?.into_iter().map(|held| (step, held)));
         }
         Ok(owed)

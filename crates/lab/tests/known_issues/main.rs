@@ -136,7 +136,7 @@ scripts! {
     both_copies_run_after_migration, [], Fixed;
     returning_vm_gets_old_token, [], Fixed;
     detach_passes_leaving_peer, [Namespaces], Fixed;
-    stale_memory_is_restored, [], Open("last write is restored");
+    stale_memory_is_restored, [], Fixed;
     restart_lets_running_disk_go, [], Fixed;
     killed_tcp_client_writes_late, [], Fixed;
     tcp_ghost_overwrites, [], Fixed;

@@ -9,7 +9,9 @@ use super::{Checked, Phase, Step, Symptom, Trial};
 use crate::cluster::machine_of;
 use crate::history::{Life, Moment};
 use crate::queue::{MICROSECOND, MILLISECOND, Nanos, SECOND};
-use blockpool_block::AttachmentChange::{self, Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume};
+use blockpool_block::AttachmentChange::{
+    self, Attach, AttachIncoming, Detach, HandoverFrom, HandoverTo, Resume, Retire,
+};
 use blockpool_block::{Attachment, HostId, Incarnation, Refusal, Standing, Token};
 use blockpool_host::{Export, Input};
 use blockpool_log::{AttachError, Revised};
@@ -36,7 +38,7 @@ impl Command {
     fn attachment(&self) -> Option<Attachment> {
         match self.change {
             Attach(attachment) | Resume { attachment, .. } | AttachIncoming { attachment, .. } => Some(attachment),
-            Detach(_) | HandoverFrom(_) | HandoverTo(_) => None,
+            Detach(_) | Retire(_) | HandoverFrom(_) | HandoverTo(_) => None,
         }
     }
 }

@@ -58,7 +58,7 @@ impl Wanted {
 
 impl Change {
     fn apply(&self, me: HostId, record: &Record) -> Result<Wanted, AttachError> {
-        use AttachmentChange::{Attach, AttachIncoming, Detach, Resume};
+        use AttachmentChange::{Attach, AttachIncoming, Detach, Resume, Retire};
         if record.deleted {
             return Err(AttachError::Deleted);
         }
@@ -70,7 +70,7 @@ impl Change {
             return Err(AttachError::Overtaken);
         }
         let attachments = record.attachments.after(self.change).map_err(AttachError::Refused)?;
-        let names_a_writer = !matches!(self.change, AttachIncoming { .. } | Detach(_));
+        let names_a_writer = !matches!(self.change, AttachIncoming { .. } | Detach(_) | Retire(_));
         let is_for_this_host = names_a_writer && attachments.current.is_some_and(|current| current.host == me);
         Ok(Wanted { attachments, is_for_this_host })
     }
