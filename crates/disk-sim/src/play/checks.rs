@@ -57,7 +57,9 @@ impl World {
                 subject.history.invoke(self.now, Source::Whole(to.epoch.number), 0, values.iter().copied().map(Some));
             }
         }
-        let is_reopen = to.tenure == Tenure::Closed && to.attachments_since == to.epoch.number;
+        // A detach may close a disk at the same position, and leaves the other token as it is.
+        let is_detach = to.attachments != from.attachments && to.attachments != Attachments::default();
+        let is_reopen = to.tenure == Tenure::Closed && to.attachments_since == to.epoch.number && !is_detach;
         if is_reopen && subject.prospects.iter().any(|it| it.head == from && it.position == to.base) {
             self.accept_reopen(index, &from, &to)?;
         }

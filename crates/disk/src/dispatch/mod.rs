@@ -214,7 +214,9 @@ impl Disks {
                 let epochs: Vec<_> = disk.state().epochs().collect();
                 epochs.into_iter().for_each(|epoch| rescue::begin(disk, epoch));
             }
-            self.has_left = planted!(LeaveEarly);
+            if planted!(LeaveEarly) {
+                self.has_left = true;
+            }
         }
         self.has_left |= self.table.iter().all(|disk| disk.state().is_rescued());
         if self.has_left {

@@ -21,17 +21,19 @@ pub(crate) async fn record(disk: Disk, epoch: Epoch) {
             .await;
         disk.io.within(RECORD_WITHIN, disk.until(|state| (state.waiters > 0).then_some(()))).await;
         let counted = disk.until(|state| Some(marks(state)?.counted().clone())).await;
-        let mut recorded = Ok(());
-        if !planted!(DurableBeforeRecord) {
-            recorded = blockpool_store::record(&Array::of(&disk), disk.id(), counted.position(), replaces).await;
+        let note = || {
+            disk.change(|state| state.owner_of(epoch).and_then(|it| it.marks.as_mut()).map(|it| it.record(&counted)))
+        };
+        if planted!(DurableBeforeRecord) {
+            note();
         }
-        if let Err(error) = recorded {
+        if let Err(error) = blockpool_store::record(&Array::of(&disk), disk.id(), counted.position(), replaces).await {
             disk.state().troubles.upkeep = Some(error.into());
             backoff.wait(&disk.io).await;
             continue;
         }
         (replaces, backoff) = (Some(counted.position()), Backoff::default());
-        disk.change(|state| state.owner_of(epoch).and_then(|it| it.marks.as_mut()).map(|marks| marks.record(&counted)));
+        note();
     }
 }
 

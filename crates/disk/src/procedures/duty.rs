@@ -51,8 +51,11 @@ fn as_owner(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Aim)> {
     let (peers, present) = (disk.peers.borrow(), owner.head.peers());
     let has_failing_peer = present.iter().any(|peer| peers.is_failing(*peer));
     // Without that peer no mark counts, so the disk can't settle.
-    let is_done = logging::is_settled(disk, state, owner) || has_failing_peer && owner.is_logged();
-    let closes_at = state.idle_from(disk).filter(|_| is_done && !planted!(NeverCloses));
+    let mut is_done = logging::is_settled(disk, state, owner) || has_failing_peer && owner.is_logged();
+    if planted!(NeverCloses) {
+        is_done = false;
+    }
+    let closes_at = state.idle_from(disk).filter(|_| is_done);
     if closes_at.is_some_and(|at| at <= now) {
         return Some((at_once, Aim::Close));
     }
@@ -73,13 +76,16 @@ fn when_to_open(disk: &Disk, state: &State) -> Option<Time> {
     let is_wanted = is_wanted || long_unheard(disk, state).any(|(its, _)| Some(*its) != epoch);
     // Whoever has sealed this host's log gets its chance first.
     let wanted = is_wanted && epoch.is_none_or(|epoch| !state.sealed.contains_key(&epoch));
-    let sealed = state.sealed.values().map(|sealed| sealed.take_over_at).filter(|_| !planted!(SealedHolderWaits));
+    let mut sealed = state.sealed.values().map(|sealed| sealed.take_over_at).min();
+    if planted!(SealedHolderWaits) {
+        sealed = None;
+    }
     let accounts = disk.accounts.borrow();
     let orphaned = state.mirrors.values().filter_map(|it| Some(it.turn_after(accounts.silence(it.owner).dead_since?)));
     wanted.then(Time::default).into_iter().chain(sealed).chain(orphaned).min()
 }
 
-/// A log that has writes, and that no owner is logging.
+/// The newest log that has writes, and that no owner is logging.
 pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
     if planted!(SilentOwnerNotRescued) {
         return None;
@@ -87,5 +93,5 @@ pub(crate) fn next_rescue(disk: &Disk, state: &State) -> Option<(Time, Epoch)> {
     let mirrors = long_unheard(disk, state).filter(|(_, mirror)| !mirror.log.is_empty());
     let sealed = state.sealed.iter().filter(|(_, it)| !it.pieces.is_empty() && matches!(it.rescue, Rescue::NotBegun));
     let sealed = sealed.map(|(epoch, it)| (it.sealed_at + RESCUE_AFTER, *epoch));
-    mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).min()
+    mirrors.map(|(epoch, _)| (Time::default(), *epoch)).chain(sealed).max_by_key(|(_, epoch)| *epoch)
 }

@@ -56,9 +56,12 @@ async fn run(disk: Disk, epoch: Epoch) {
 
 fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> {
     let (newest, at_once) = (owner.marks.as_ref()?.newest(), Time::default());
-    let can_alter =
-        |after, change: &Change| newest.through >= after || replaces_content(change) || planted!(SnapshotSkipsLog);
-    if owner.alterations.front().is_some_and(|it| can_alter(it.after, &it.change)) {
+    let mut can_alter =
+        owner.alterations.front().is_some_and(|it| newest.through >= it.after || replaces_content(&it.change));
+    if planted!(SnapshotSkipsLog) {
+        can_alter = !owner.alterations.is_empty();
+    }
+    if can_alter {
         return Some((at_once, Step::Alter));
     }
     let is_pressed = owner.hurried > newest.through

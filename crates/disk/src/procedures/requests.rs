@@ -21,10 +21,17 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, durab
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
-        let attachment = attachments.iter().find(|attachment| Some(attachment.token) == token);
-        let attachment = attachment.filter(|attachment| attachment.host == disk.io.me.host || planted!(AnyHost));
+        let named = attachments.iter().find(|attachment| Some(attachment.token) == token);
+        let mut attachment = named.filter(|attachment| attachment.host == disk.io.me.host);
+        if planted!(AnyHost) {
+            attachment = named;
+        }
         // A3. A relay may still hold writes of the older ones.
-        if attachment.is_some_and(|attachment| !attachment.multi_conn) && !planted!(OlderStaysOpen) {
+        let mut ends_older = attachment.is_some_and(|attachment| !attachment.multi_conn);
+        if planted!(OlderStaysOpen) {
+            ends_older = false;
+        }
+        if ends_older {
             let older = state.connections.iter().filter(|(_, it)| it.token() == token).map(|(id, _)| *id);
             older.collect::<Vec<_>>().into_iter().for_each(|older| state.close(disk, older));
         }
@@ -45,6 +52,10 @@ pub(crate) fn disconnect(disk: &Disk, id: ConnectionId) {
 pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<ImageRead> {
     let state = &mut *disk.state();
     let access = state.connections.get(&id.connection)?.access;
+    let mut is_read_only = access == Access::ReadOnly;
+    if planted!(PlainNameWrites) {
+        is_read_only = false;
+    }
     let (offset, data) = match request {
         Request::Flush => {
             flush(disk, state, id);
@@ -55,7 +66,7 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
             return None;
         }
         Request::Read { offset, length } => return begin_read(disk, state, id, blocks_of(offset, length.into())),
-        _ if access == Access::ReadOnly && !planted!(PlainNameWrites) => {
+        _ if is_read_only => {
             disk.io.reply(id, Reply::Revoked);
             return None;
         }
@@ -151,7 +162,10 @@ fn answer_if_unchanged(disk: &Disk, state: &mut State, id: RequestId, write: &Wr
             let blocks = read(disk, start..range.end.min(start + MESSAGE_BLOCKS as u64)).await?;
             let state = disk.state();
             let write = &state.connections.get(&id.connection)?.writes[place(&state)?];
-            (write.leaves_unchanged(start, &blocks) || planted!(IncomingAnswersAny)).then_some(())?;
+            if planted!(IncomingAnswersAny) {
+                continue;
+            }
+            write.leaves_unchanged(start, &blocks).then_some(())?;
         }
         let state = &mut *disk.state();
         let index = place(state)?;

@@ -25,9 +25,7 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
     }
     let State { owner: Some(owner), connections, .. } = state else { return };
     let was_throttled = owner.throttled.take().is_some();
-    let may_write = |it: &Connection| {
-        it.is(Standing::Current) || planted!(IncomingWrites) || planted!(PlainNameWrites) && it.token().is_none()
-    };
+
     // Connections take turns, a piece each.
     loop {
         let mut has_numbered = false;
@@ -50,6 +48,16 @@ pub(crate) fn number(disk: &Disk, state: &mut State) {
     if connections.values().all(|connection| connection.writes.is_empty()) {
         owner.bases.clear();
     }
+}
+
+fn may_write(connection: &Connection) -> bool {
+    if planted!(IncomingWrites) && connection.is(Standing::Incoming) {
+        return true;
+    }
+    if planted!(PlainNameWrites) && connection.token().is_none() {
+        return true;
+    }
+    connection.is(Standing::Current)
 }
 
 fn admit(disk: &Disk, owner: &mut Owner) -> Result<(), Throttled> {
