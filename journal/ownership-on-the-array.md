@@ -47,7 +47,7 @@ Exported btrfs loses answered renames in a power cut, and SMB and GlusterFS don'
 
 | Decision | Chosen | Not chosen, and why |
 |---|---|---|
-| Procedures | Tasks on a small executor. A write and a cached read are plain calls | State machines by hand, as in `log`: its takeover has 1,408 lines in six files, against about 560 here |
+| Procedures | Tasks on a small executor. A write and a cached read are plain calls | State machines by hand, as in `log`: its takeover has 1,408 lines in six files, against about 500 here |
 | Leases | One for each pair of hosts. The peer lists what it has revoked until the owner confirms that. A *term* covers the peer's forgetting, and a digest of all logs finds one that the owner has forgotten | One for each disk in every heartbeat, as in `log`. That costs per tick for each idle disk |
 | Copying a log | It is the start of the new epoch's stream, so copying is committing. Former holders get fingerprints | Comparing what each holder has. Fingerprints are 1% of the bytes, and need no second protocol |
 | Cuts | The owner flags them in the stream. It may close one early for a batch, and a peer then forgets by each entry's sequence number | Peers that cut by themselves would cut inside an inherited cut, which is a state that the disk never had (`CopyCutsAnywhere`) |
@@ -69,7 +69,7 @@ None was weakened, so the models stand.
 
 ## The simulator
 
-A trial has 1 to 9 hosts with 256 KiB to 4 MiB each, N from 0 to 3, and up to three disks of every kind on the real store. It lasts 10 to 40 s, and then everything must go on and come to rest.
+A trial has a few hosts with 256 KiB to 4 MiB each, in one cell or two, N from 0 to 3, and up to three disks of every kind on the real store. Its faults last 10 to 50 s, and then everything must go on and come to rest.
 
 The rules put all of a disk's writes in one order, so the checker needs no search. It checks each answer, each head that lands, each snapshot, each drained home volume, and what the folder alone would give after a power cut,
 also with its last segment removed. It looks inside a host only through `status` and `stats`.
@@ -82,7 +82,7 @@ cargo run -p blockpool-disk-sim -- --hunt ''           each planted bug
 
 RUNS
 
-There are NBUGS planted bugs, for every rule but D9 and D14, which are not in this crate. Each must be found by its own harm, and not by a panic. D1 and D2 have more in the store's tests.
+There are 51 planted bugs, for every rule but D9 and D14, which are not in this crate. Each must be found by its own harm, and not by a panic. D1 and D2 have more in the store's tests.
 A host that answers a seal without having the log was planted and never found. Holders are incarnations, and drop a log only once its head is gone, so no taker ever asks such a host. That bug was removed.
 
 ### Bugs that it found
@@ -96,12 +96,19 @@ No trial has yet shown a lost write or a stale read in the unplanted code. These
 | A peer kept an empty log for ever | The owner was alive with other peers, had stopped its heartbeats to this one, and the news was lost | A long silence leads to a look at the head |
 | A survey of 24 blocks took 8 s on an idle array | The pacer learns only from writes, so reads for upkeep stayed at its smallest window | Every host always has its share of the cluster's least window |
 
-The tests at real sizes found two more. A taker chose the owner that it had just given up on as its new peer, which made a failover take 1.65 s in place of 0.77 s.
-And the pacer counted an answer to 1 MiB as one op, so that 400 MiB took 45.7 s on an array that needs 32 s. It now takes 41.8 s, and took 36.5 s with writes of 64 KiB.
+The tests at real sizes found three more. A taker chose the owner that it had just given up on as its new peer, which made a failover take 1.65 s in place of 0.77 s.
+The pacer counted an answer to 1 MiB as one op, so that 400 MiB took 45.7 s on an array that needs 32 s. It now takes 41.8 s, and took 36.5 s with writes of 64 KiB.
+And with full buffers, a death stopped its neighbours' writers for 4.6 s, because what they inherited counted against their limits. It now counts only against the ceiling of all logs, and they wait 0.8 s.
 
 Reading the code found one that the simulator hadn't: a checkpoint that failed on a damaged folder was never tried again, and the disk's writes waited for ever.
 
-Three alarms were the checker's fault. It took an unrecorded batch for one that had been reported as durable, and started a VM after the end. It also expected two things that a rollback makes impossible, which are under the limits below.
+Seven alarms were the checker's fault, and each was traced before the checker was changed:
+
+- It took a batch that had no record yet for one that had been reported as durable.
+- It took a head that only added an incoming token for a reopen at the same position, and so reported stale reads.
+- It took a token for revoked whose first head had been rolled back before etcd had it, while its attach was still under way.
+- It started a VM after a trial's end, and let etcd come back before a scene without etcd had ended.
+- It expected two things that a rollback makes impossible: a reopen of a disk with no checkpoint left, and write-through with unreadable blocks. Both are under the known limits.
 
 ## Figures
 
@@ -113,10 +120,15 @@ From `crates/disk/tests/hosts`, with N = 1, an array of 5 ms and a network of 0.
 | The owner falls silent, and the VM is attached on a third host: until its first write | 0.77 s |
 | A handover holds writes for | 22 ms, and the time to send the log |
 | A host stops | 0.43 s |
-| A writer that outruns an array of 200 ops a second: the longest write | 0.21 s |
+
+| On an array of 200 ops a second, with full buffers | |
+|---|--:|
+| One writer: the longest write | 0.21 s |
+| Six hosts of 64 MiB: each one's writes in 20 s, of 667 that the array could take; the longest | 591 to 631; 64 ms |
+| One of them dies: the longest write on the others | 0.82 s |
 
 These are real, from three runs of a test build on a busy machine, and include the test's own driver. A 4 KiB write costs 4 to 7 µs on the owner and its peer together, without hashing or copying. A read from the log costs 0.5 to 1.1 µs.
-A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,000. The crate has LINES lines, and `log` has 20,246.
+A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,000. The crate has 6,800 lines, and `log` has 20,246.
 
 ## What the daemon must do
 
@@ -124,7 +136,7 @@ A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,0
 
 1. **Turns.** Call `set_time` with a reading taken after the event arrived, then the `handle_` calls, `advance`, and `poll_output` until it is empty. Call `advance` again at `poll_timeout`. Pass `poll_members` to the pool.
 2. **Seeds.** `Config::seed` must come from the system's randomness, since epochs' nonces are drawn from it. Set `Settings::write_bytes` from the mount's `wsize`. Refuse more than `MAX_REPLICAS`.
-3. **Answers.** Give each `Folder`, `Array`, `Etcd`, `ReadImage` and `Fetch` exactly one. Tags are small, so `Host` can keep its bit for the pool's.
+3. **Answers.** Give each `Folder`, `Array`, `Etcd`, `ReadImage`, `Fetch` and `Compute` exactly one, and run `Compute` on another thread. Tags are small, so `Host` can keep its bit for the pool's.
 4. **etcd.** Keep one `Witness` for each disk, with `Raise` as one transaction. Keep a deleted disk's entry. Names, `Durability` and membership are the daemon's own. `recover` needn't restore any entry but those of deleted disks.
 5. **Handshake.** `Command::LookUp` gives the head and the size. Resolve the token or NAME against that head, refuse one that is gone or of another host, and pass the head to `handle_connect`.
    With the array or etcd down, `known_head` will do, with a size that the daemon has kept. Never pass a head that came straight from the array.
@@ -143,15 +155,15 @@ A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,0
 - **Releasing a plain disk**, apart from `Drain` and `Delete`, and comparing its whole volume with the map (D13).
 - **Room held back** on the array for the cleaner and for renames, and the warning in `status` (D6).
 - **Copying most of a log before the seal** (D7 allows it). A move holds writes while the log is pulled, one MiB for each round trip.
-- **Compression on another thread.** `Io::compute` runs on the caller's, a few milliseconds at a time.
-- From `log`: excusing inherited logs from admission, leaving a peer that is full, the split of memory with the cache, widened reads, `first_block`, and the hint that the array is unreachable.
+- From `log`: leaving a peer that is full, the split of memory with the cache, widened reads, `first_block`, and the hint that the array is unreachable.
   Blocks go by fingerprint only if the same peer got them within 2 s, where `log` guessed from its own store.
-- The pacer is not told of read misses, and was tried with only one writing host. Cells, storms and more than nine hosts were not simulated. The pool in the simulator is a stand-in.
+- The pacer is not told of read misses, and was tried with only six writing hosts. Storms, large clusters and a change of cells were not simulated. The pool in the simulator is a stand-in.
+- Sealing and copying walk a whole log in one turn. That was not timed for logs of gigabytes.
 
 ## Known limits
 
 - A host that takes a disk over with no peer to be had is its only holder. If it then crashes, the disk waits for a reopen, which loses nothing.
 - With too few peers and a full array, a takeover of a log that has writes waits for room, and so do reads.
-- Deletes that are on their way when the array goes back may take the last checkpoint that it had. The disk then refuses to be reopened. RUINED
+- Deletes that are on their way when the array goes back may take the last checkpoint that it had. The disk then refuses to be reopened. That happened in 2 of 3,200 trials with a rollback.
 - Unreadable blocks stop a plain disk's write-back. Its drain waits, and so do its writes under write-through, until the operator switches that off. `status` names the file.
 - If etcd loses a deleted disk's entry, a host that missed the delete keeps its log, and doesn't leave until it is killed.

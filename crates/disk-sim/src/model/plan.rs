@@ -2,6 +2,7 @@
 
 use super::content::Kind;
 use super::dice::Dice;
+use blockpool_block::{Cell, HostId};
 use blockpool_disk::Durability;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub enum Fault {
 pub struct Plan {
     pub scene: Scene,
     pub hosts: usize,
+    /// How often the cluster is halved into cells.
+    pub splits: u32,
     pub replicas: usize,
     pub memory_bytes: usize,
     pub log_interval: Duration,
@@ -91,10 +94,17 @@ impl Plan {
             (Scene::Chaos, _) => dice.percent(45),
             _ => dice.percent(15),
         });
+        // Enough for a taker to find peers on its side of a partition, and for each cell to provide its own.
+        let mut hosts = replicas + if scene == Scene::Deposed { replicas + 1 } else { 1 } + dice.within(0..3) as usize;
+        let splits = u32::from(replicas <= 2 && dice.percent(15));
+        let hosts_in = |cell: Cell, hosts| (0..hosts).filter(|host| cell.contains(HostId(*host as u32))).count();
+        while Cell::all(splits).any(|cell| hosts_in(cell, hosts) <= replicas) {
+            hosts += 1;
+        }
         Plan {
             scene,
-            // Enough for a taker to find peers on its side of a partition.
-            hosts: replicas + if scene == Scene::Deposed { replicas + 1 } else { 1 } + dice.within(0..3) as usize,
+            hosts,
+            splits,
             replicas,
             memory_bytes: dice.one_of(&[256 << 10, 1 << 20, 1 << 20, 4 << 20]),
             log_interval: Duration::from_millis(dice.one_of(&[100, 1000, 5000])),
@@ -105,7 +115,12 @@ impl Plan {
             request_gap_millis: dice.one_of(&[20.0, 100.0, 300.0]),
             ambush_percent: dice.one_of(&[0, 5, 25]),
             cache_percent: dice.one_of(&[0, 0, 50, 100]),
-            length: Duration::from_secs(if scene == Scene::NoEtcd { 40 } else { dice.within(10..40) }),
+            // etcd must stay away until that scene has ended, which takes longer for each host.
+            length: Duration::from_secs(if scene == Scene::NoEtcd {
+                30 + 2 * hosts as u64
+            } else {
+                dice.within(10..40)
+            }),
         }
     }
 }

@@ -78,6 +78,9 @@ impl World {
         for (index, subject) in self.subjects.iter_mut().enumerate() {
             subject.history.forget_durable(self.now);
             subject.snapshots.clear();
+            // Nobody was told of a head that etcd never had, so its attach may still be under way.
+            let witnessed = self.etcd.get(&subject.id).map_or(0, |entry| entry.head.epoch.number);
+            subject.tokens.retain(|_, since| *since <= witnessed);
             subject.is_deleted |= index >= disks;
         }
         Ok(())

@@ -209,9 +209,11 @@ impl World {
         list.extend(lingering);
         list.sort_by_key(|member| member.id);
         for id in reachable.into_iter().map(|host| self.nodes[host].id).collect::<Vec<_>>() {
+            let cell = Cell::of(id.host, self.plan.splits);
+            let list: Vec<Member> = list.iter().filter(|member| cell.contains(member.id.host)).cloned().collect();
             if let Some(process) = self.process(id).filter(|process| process.members != list) {
                 process.members.clone_from(&list);
-                let members = CellMembers { cell: Cell::default(), list: list.clone() };
+                let members = CellMembers { cell, list };
                 self.give(id, |disks| disks.handle_members(members));
             }
         }
