@@ -94,6 +94,7 @@ No trial has yet shown a lost write or a stale read in the unplanted code. These
 | After a rollback, a reopen found no state at all | Only the head had gone back. The owner had leases, logged on, and deleted what the older head needs | The reopen also tries etcd's head |
 | A stopping host never left | It had missed a delete, and tried for ever to rescue into a folder that was gone | A failed rescue looks at the head |
 | A peer kept an empty log for ever | The owner was alive with other peers, had stopped its heartbeats to this one, and the news was lost | A long silence leads to a look at the head |
+| An owner took writes, but never logged them or answered a read | Its rename had landed unheard while the folder was away. A reader's look then made it the owner, and only the takeover's own look started its logging | Logging starts whenever an owner is served without it |
 | A survey of 24 blocks took 8 s on an idle array | The pacer learns only from writes, so reads for upkeep stayed at its smallest window | Every host always has its share of the cluster's least window |
 
 The tests at real sizes found three more. A taker chose the owner that it had just given up on as its new peer, which made a failover take 1.65 s in place of 0.77 s.

@@ -25,7 +25,8 @@ pub(crate) async fn order(disk: &Disk, aim: Aim) -> Result<Head, CommandError> {
 
 /// Lasts for as long as the host has anything to do with the disk.
 pub(crate) async fn run(disk: Disk) {
-    race(race(change_heads(&disk), rescue_orphans(&disk)), wait_until_unused(&disk)).await;
+    let duties = race(change_heads(&disk), race(start_late_owners(&disk), rescue_orphans(&disk)));
+    race(duties, wait_until_unused(&disk)).await;
     disk.agenda.borrow_mut().retired.push(disk.id());
     let home = disk.state().last_view.take().and_then(|view| view.description().home.clone());
     let shared = disk.shared();
@@ -78,7 +79,7 @@ async fn change_heads(disk: &Disk) {
 async fn obey(disk: &Disk, aim: Aim, answer: oneshot::Sender<Result<Head, CommandError>>) -> Result<(), CommandError> {
     let head = match &aim {
         Aim::Reopen(accepted) if accepted.witnessed.is_some() => Ok(accepted.head.clone()),
-        _ => look_and_resume(disk).await,
+        _ => look(disk).await,
     };
     let result = match (head, &aim) {
         _ if answer.is_canceled() => return Ok(()),
@@ -96,7 +97,7 @@ async fn do_duty(disk: &Disk, looked_at: Time) -> Result<(), CommandError> {
         let serving = disk.state().serving().map(|owner| owner.head.epoch);
         serving.map(|epoch| disk.seal(epoch));
     }
-    let head = look_and_resume(disk).await?;
+    let head = look(disk).await?;
     let duty = next_duty(disk, &disk.state(), looked_at).filter(|(at, _)| *at <= disk.io.now());
     if disk.state().head() != Some(&head) {
         return Err(Trouble::Contended.into());
@@ -107,9 +108,12 @@ async fn do_duty(disk: &Disk, looked_at: Time) -> Result<(), CommandError> {
     }
 }
 
-/// The look may be the first to show that an earlier rename of this host has landed.
-async fn look_and_resume(disk: &Disk) -> Result<Head, Trouble> {
-    look(disk).await.inspect(|head| logging::start(disk, head.epoch))
+/// Any look or news may be the first to show that a rename of this host has landed, after its attempt has ended.
+async fn start_late_owners(disk: &Disk) {
+    loop {
+        let epoch = disk.until(|state| state.serving().filter(|it| it.tasks.is_empty()).map(|it| it.head.epoch)).await;
+        logging::start(disk, epoch);
+    }
 }
 
 /// This needs no etcd. A peer seals itself only if the array answers, and still has that head (D7).
