@@ -1,7 +1,7 @@
 # Ownership on the array
 
 `crates/disk` is the new core for writable disks, and `crates/disk-sim` is its simulator. Nothing drives the core yet: the daemon still runs `crates/log`.
-The rules S1 to S13 and A1 to A6 are in [models/RULES.md](models/RULES.md). The bytes of a folder are `crates/store`'s.
+The rules are in [models/RULES.md](models/RULES.md). The bytes of a folder are `crates/store`'s.
 
 ## The problem
 
@@ -75,19 +75,21 @@ The rules put all of a disk's writes in one order, so the checker needs no searc
 also with its last segment removed. It looks inside a host only through `status` and `stats`.
 
 ```
-cargo run -p blockpool-disk-sim -- --seeds 10000       about 70 ms of CPU each
+cargo run -p blockpool-disk-sim -- --seeds 10000       about 0.1 s of CPU each
 cargo run -p blockpool-disk-sim -- --trace SEED
 cargo run -p blockpool-disk-sim -- --hunt ''           each planted bug
 ```
 
-RUNS
+About 70,000 trials were run while the code changed. The last bug took more than 60,000 of them to show, so there are probably more of its kind.
+The final code passes the tests' 1,000 seeds, and 8,000 new ones from 300,000 on. Those had 2.0 million acknowledged writes, 5.2 million reads, 243,000 renames, 5,300 reopens and 395,000 checks of a folder.
+The tests of both crates take about 180 s of CPU.
 
 There are 51 planted bugs, for every rule but D9 and D14, which are not in this crate. Each must be found by its own harm, and not by a panic. D1 and D2 have more in the store's tests.
 A host that answers a seal without having the log was planted and never found. Holders are incarnations, and drop a log only once its head is gone, so no taker ever asks such a host. That bug was removed.
 
 ### Bugs that it found
 
-No trial has yet shown a lost write or a stale read in the unplanted code. These left a disk or a host waiting.
+No trial has yet shown a lost write or a stale read in the unplanted code. These left a disk or a host waiting, or data unlogged.
 
 | What happened | Cause | Fix |
 |---|---|---|
