@@ -1,7 +1,7 @@
 # Ownership on the array
 
 `crates/disk` is the new core for writable disks, and `crates/disk-sim` is its simulator. Nothing drives the core yet: the daemon still runs `crates/log`.
-The rules are in [models/RULES.md](models/RULES.md). The bytes of a folder are `crates/store`'s.
+The rules S and A are in [models/RULES.md](models/RULES.md), and the rules D in [replacing-the-causes.md](replacing-the-causes.md). The bytes of a folder are `crates/store`'s.
 
 ## The problem
 

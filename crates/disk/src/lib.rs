@@ -3,7 +3,8 @@
 //! A disk is a folder on the array, and its owner is whoever the name of its [`Head`] says. The owner numbers writes,
 //! mirrors them to N peers, and logs them to the folder through `blockpool_store`. Every change of owner, peer or
 //! attachment is one procedure: seal a holder, copy its log, and rename the head. journal/models/RULES.md has the rules
-//! that are cited as S1, A1 and D1, and journal/ownership-on-the-array.md says what a driver must do.
+//! that are cited as S1 and A1, and journal/replacing-the-causes.md those cited as D1.
+//! journal/ownership-on-the-array.md says what a driver must do.
 //!
 //! The crate has no I/O, clock or threads: events go into [`Disks`], and [`Output`]s come out. A write and a cached read
 //! are plain calls. Whatever takes several steps is a task, which [`Disks::advance`] polls.
