@@ -11,7 +11,7 @@ impl Array {
     /// Waits for an array that is away. An operation that changes anything is then sent once.
     ///
     /// Blocks are copied before this returns, so that the array's threads never drop one.
-    pub fn folder(&self, mut op: FolderOp) -> impl Future<Output = FolderResult> + Send + use<> {
+    pub fn folder(&self, mut op: FolderOp) -> impl Future<Output = FolderResult> + use<> {
         if let FolderOp::Write { payload, .. } = &mut op {
             *payload = vec![Payload::Bytes(Payload::join(payload))];
         }

@@ -83,7 +83,8 @@ async fn create(disk: &Disk, description: Description) -> Result<Head> {
 
 /// A change that leaves the writer as it is goes to a living owner, whose own takeover doesn't disturb the guest.
 async fn change_attachments(disk: &Disk, change: AttachmentChange, seen: u32) -> Result<Head> {
-    if let AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) = change {
+    if let AttachmentChange::AttachIncoming { .. } | AttachmentChange::Detach(_) | AttachmentChange::Retire(_) = change
+    {
         let head = look(disk).await?;
         if let Some(owner) = head.owner().filter(|owner| *owner != disk.io.me)
             && let question = (Question::ChangeAttachments { change, seen })
