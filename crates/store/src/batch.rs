@@ -7,6 +7,7 @@ use crate::file::{File, FileId};
 use crate::files::{Files, Freshness, OP_BYTES, READ_BYTES, Write, padding};
 use crate::header::{Body, Header, Preamble};
 use crate::io::Io;
+use crate::named::Named;
 use crate::position::Position;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use bytes::Bytes;
@@ -103,7 +104,24 @@ impl Batch {
         header.and_then(|header| Batch::new(&preamble, Header::decode(&preamble, header)?)).ok_or_else(damaged)
     }
 
-    /// Whether all its blocks are there. What a checkpoint or a rescue names was flushed before its header was written.
+    /// Whether all the files that it names are there.
+    pub async fn has_its_files(&self, files: Files<'_, impl Io>) -> Result<bool> {
+        Ok(unless_damaged(Named::confirm_all(files, &self.header.named()).await)?.is_some())
+    }
+
+    /// Whether it was written to a folder that had gone back, or that has lost what it names since (D2).
+    pub async fn is_orphan(&self, files: Files<'_, impl Io>) -> Result<bool> {
+        if let (Body::Checkpoint(_), Some(before)) = (&self.header.body, self.header.trail.last()) {
+            // A checkpoint doesn't need that segment. But if it is there, it must have no hole in that place.
+            let is_kept = unless_damaged(files.length(FileId::of(*before)).await)?.is_some();
+            if is_kept && unless_damaged(Batch::read(files, *before).await)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(!self.has_its_files(files).await?)
+    }
+
+    /// Whether all the blocks that lie between its headers are there.
     pub async fn is_whole(&self, files: Files<'_, impl Io>) -> Result<bool> {
         let read = blocks::read(files, None, &self.extents).await;
         Ok(unless_damaged(read.into_iter().try_for_each(|(_, block)| block.map(drop)))?.is_some())
@@ -121,11 +139,19 @@ pub(crate) struct Draft {
     encoded: Bytes,
     data: Vec<Payload>,
     data_bytes: usize,
+    /// The files that it is the first to name.
+    new_files: Vec<Named>,
 }
 
 impl Draft {
-    pub fn new(header: Header, data: Vec<Payload>) -> Draft {
-        Draft { encoded: header.encode().into(), header, data_bytes: data.iter().map(Payload::length).sum(), data }
+    pub fn new(header: Header, data: Vec<Payload>, new_files: Vec<Named>) -> Draft {
+        let data_bytes = data.iter().map(Payload::length).sum();
+        Draft { encoded: header.encode().into(), header, data, data_bytes, new_files }
+    }
+
+    /// The position that it follows.
+    pub fn before(&self) -> Option<Position> {
+        self.header.trail.last().copied()
     }
 
     /// Its position stands for all of the batch's bytes: two drafts with the same one write the same.
@@ -140,8 +166,8 @@ impl Draft {
 
     /// Writes it durably. If that fails, any part of it may have landed, or may still.
     ///
-    /// The header goes first and its copy last, so that a file which is rolled back meanwhile loses the header. After
-    /// the flush, the place where it meets the batch `before` must read back (D2).
+    /// The array may go back meanwhile, and so lose any stretch of what was written. So after the flush a block of each
+    /// write must read back, as must the place where it meets the batch `before`, and its new files must be there (D2).
     pub async fn write(
         mut self,
         files: Files<'_, impl Io>,
@@ -166,17 +192,31 @@ impl Draft {
         if !planted!(BatchNotFlushed) {
             files.flush(file).await?;
         }
+        if !planted!(NewFilesUnconfirmed) {
+            Named::confirm_all(files, &self.new_files).await?;
+        }
         if !planted!(NoReadBack) {
             read_back(files, before, position).await?;
+            files.compare(file, &rest.iter().map(Write::sample).collect::<Vec<_>>()).await?;
         }
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
-            let apart = File::Header(position);
-            files.create(apart).await?;
-            files.write(apart, &Write::split(0, frame, write_bytes)).await?;
-            files.flush(apart).await?;
+            write_apart(files, position, &Write::split(0, frame, write_bytes)).await?;
         }
         Ok(Batch::new(preamble, self.header).expect("a batch's own contents make sense"))
     }
+}
+
+/// The file's name proves the position, so it must not stay in a folder that has just lost that.
+async fn write_apart(files: Files<'_, impl Io>, position: Position, writes: &[Write]) -> Result<()> {
+    let apart = File::Header(position);
+    files.create(apart).await?;
+    files.write(apart, writes).await?;
+    files.flush(apart).await?;
+    let confirmed = confirm(files, position, true).await;
+    if let Err(Error::Damaged(_)) = confirmed {
+        _ = files.delete(apart).await;
+    }
+    confirmed
 }
 
 async fn read_back(files: Files<'_, impl Io>, before: Option<Position>, new: Position) -> Result<()> {

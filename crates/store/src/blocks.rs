@@ -101,16 +101,24 @@ async fn read_once(files: Files<'_, impl Io>, run: &[Stored], freshness: Freshne
 }
 
 async fn read_home(files: Files<'_, impl Io>, volume: &Volume, run: &[AtHome]) -> Vec<Result<Block>> {
+    match read_home_once(files, volume, run).await {
+        Ok(blocks) => blocks,
+        // As in a segment, one bad sector must not take the other blocks with it.
+        Err(_) => {
+            let singly = side_by_side(run.chunks(1).map(|block| read_home_once(files, volume, block))).await;
+            singly.into_iter().map(|blocks| blocks.and_then(|mut blocks| blocks.remove(0))).collect()
+        }
+    }
+}
+
+async fn read_home_once(files: Files<'_, impl Io>, volume: &Volume, run: &[AtHome]) -> Result<Vec<Result<Block>>> {
     let range = run[0].address..run[0].address + run.len() as u64;
-    let mut blocks = match files.io.home(volume, HomeOp::Read(range), files.purpose).await {
-        Ok(blocks) => blocks.into_iter(),
-        Err(error) => return vec![Err(error.into()); run.len()],
-    };
+    let mut blocks = files.io.home(volume, HomeOp::Read(range), files.purpose).await?.into_iter();
     let check = |wanted: &AtHome| {
         let is_right = |block: &Block| wanted.fingerprint.is_none_or(|fingerprint| fingerprint == block.fingerprint());
         blocks.next().filter(is_right).ok_or(Error::HomeDiffers(wanted.address))
     };
-    run.iter().map(check).collect()
+    Ok(run.iter().map(check).collect())
 }
 
 /// Takes extents from the front until [`read`] would give this many blocks for them.

@@ -26,19 +26,31 @@ pub struct End {
     pub given_up: Vec<FileName>,
 }
 
-/// A whole rescue file of this epoch (S6, step 1).
+/// A whole rescue file of this epoch (S6, step 1). One whose files or mark are gone stands in for no holder.
 pub async fn find_rescue(io: &impl Io, disk: DiskId, epoch: Epoch) -> Result<Option<Position>> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
+    whole_rescue(files, disk, epoch, &files.list().await?).await
+}
+
+async fn whole_rescue(
+    files: Files<'_, impl Io>,
+    disk: DiskId,
+    epoch: Epoch,
+    listed: &BTreeSet<File>,
+) -> Result<Option<Position>> {
     let is_wanted =
         |file: FileId| file.number >= FIRST_RESCUE_NUMBER && (file.epoch == epoch || planted!(OldRescueStandsIn));
-    for file in files.list().await?.into_iter().rev() {
+    for file in listed.iter().copied().rev() {
         let positions = match file {
             File::Header(position) if is_wanted(FileId::of(position)) => vec![position],
             File::Numbered(log) if log.kind == Kind::Log && is_wanted(log) => batch::find_all(files, log, 0).await?,
             _ => continue,
         };
         for position in positions {
-            if unless_damaged(Batch::read(files, position).await)?.is_some() {
+            if let Some(batch) = unless_damaged(Batch::read(files, position).await)?
+                && batch.has_its_files(files).await?
+                && unless_damaged(View::open_in(files, &PageCache::new(0), disk, position).await)?.is_some()
+            {
                 // Unless it is proven, its holder may have ended before the flush.
                 if let File::Numbered(log) = file {
                     files.flush(log).await?;
@@ -67,8 +79,12 @@ pub async fn find_end(
 ) -> Result<End> {
     let files = Files { io, folder: Folder::Disk(disk), purpose: Purpose::Takeover };
     let listed = files.list().await?;
-    // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
-    let is_history = |log: FileId| log.epoch == epoch || (log <= FileId::of(base) && log.number < FIRST_RESCUE_NUMBER);
+    let rescue = whole_rescue(files, disk, epoch, &listed).await?;
+    let is_history = |log: FileId| match log.number {
+        // An earlier epoch's batches are states of the disk too. Its rescue files may hold writes that never committed.
+        ..FIRST_RESCUE_NUMBER => log.epoch == epoch || log <= FileId::of(base),
+        _ => log.epoch == epoch && rescue.is_none_or(|whole| FileId::of(whole) == log),
+    };
     let (mut logs, mut proven) = (Vec::new(), BTreeSet::from([base]));
     for file in listed.iter().copied() {
         match file {
@@ -144,6 +160,7 @@ impl<I: Io> Search<'_, I> {
         let is_there = match batch {
             None => false,
             Some(batch) if is_proven => !batch.is_cut_short(self.files).await?,
+            Some(batch) if batch.is_orphan(self.files).await? && !planted!(OrphanTakenForEnd) => false,
             Some(batch) => batch.is_whole(self.files).await? || planted!(TornTakenForWhole),
         };
         if is_there

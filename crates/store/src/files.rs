@@ -1,7 +1,7 @@
 //! Typed operations on the files of one folder.
 
 use crate::error::{Error, Result};
-use crate::file::File;
+use crate::file::{File, FileId};
 use crate::io::{Io, Purpose};
 use blockpool_block::{BLOCK_BYTES, FileName, Folder, FolderError, FolderOp, FolderReply, Payload};
 use bytes::Bytes;
@@ -108,6 +108,26 @@ impl<I: Io> Files<'_, I> {
         }));
         results.await.into_iter().try_for_each(|result| result.map(drop))
     }
+
+    /// A flush also succeeds on a file that was deleted, or that went back while it was written and so has a hole (D2).
+    pub async fn compare(self, file: FileId, samples: &[Sample]) -> Result<()> {
+        let compare = |sample: &Sample| {
+            let Sample { offset, hash } = *sample;
+            async move {
+                let found = self.read(file, offset..offset + BLOCK_BYTES as u64, Freshness::Current).await?;
+                let is_there = blake3::hash(&found) == hash || planted!(WritesNotSampled);
+                if is_there { Ok(()) } else { Err(Error::Damaged(file.name())) }
+            }
+        };
+        side_by_side(samples.iter().map(compare)).await.into_iter().collect()
+    }
+}
+
+/// The last block of a write.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    offset: u64,
+    hash: blake3::Hash,
 }
 
 pub(crate) struct Write {
@@ -139,6 +159,17 @@ impl Write {
         assert!(room.is_multiple_of(BLOCK_BYTES), "a write is whole blocks");
         writes.extend((!payload.is_empty()).then_some(Write { offset, payload }));
         writes
+    }
+
+    pub fn sample(&self) -> Sample {
+        let (mut block, mut lacking) = ([0; BLOCK_BYTES], BLOCK_BYTES);
+        for part in self.payload.iter().rev().map(Payload::bytes) {
+            let taken = &part[part.len().saturating_sub(lacking)..];
+            block[lacking - taken.len()..lacking].copy_from_slice(taken);
+            lacking -= taken.len();
+        }
+        let length: usize = self.payload.iter().map(Payload::length).sum();
+        Sample { offset: self.offset + (length - BLOCK_BYTES) as u64, hash: blake3::hash(&block) }
     }
 }
 

@@ -5,6 +5,7 @@ use crate::cut::{Contents, Cut};
 use crate::error::{Error, Result};
 use crate::file::FileId;
 use crate::map::Layer;
+use crate::named::Named;
 use crate::position::{Position, field};
 use blockpool_block::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,15 @@ pub(crate) struct Rescued {
 }
 
 impl Header {
+    /// The layers and segments of a checkpoint or a rescue.
+    pub fn named(&self) -> Vec<Named> {
+        match &self.body {
+            Body::Batch(_) => Vec::new(),
+            Body::Checkpoint(checkpoint) => checkpoint.named(),
+            Body::Rescue(rescued) => Named::all(rescued.layer.as_slice(), &rescued.segments),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a header always serializes")
     }

@@ -37,6 +37,7 @@ mod header;
 mod io;
 mod log;
 mod map;
+mod named;
 mod output;
 #[cfg(debug_assertions)]
 pub mod planted;

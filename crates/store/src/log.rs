@@ -4,12 +4,11 @@ use crate::batch::{Batch, Draft};
 use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
 use crate::files::Files;
-use crate::header::{Header, Preamble};
+use crate::header::Preamble;
 use crate::io::Io;
 use crate::output::Numbers;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
-use blockpool_block::Payload;
 
 pub(crate) struct Log {
     pub numbers: Numbers,
@@ -31,9 +30,8 @@ impl Log {
     }
 
     /// Succeeds once the batch is flushed and has been read back (D2).
-    pub async fn write(&mut self, files: Files<'_, impl Io>, header: Header, data: Vec<Payload>) -> Result<Batch> {
-        let before = header.trail.last().copied();
-        let draft = Draft::new(header, data);
+    pub async fn write(&mut self, files: Files<'_, impl Io>, draft: Draft) -> Result<Batch> {
+        let before = draft.before();
         let preamble = self.place(&draft)?;
         let position = preamble.position;
         if before.is_some_and(|before| before >= position) {

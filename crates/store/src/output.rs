@@ -2,12 +2,11 @@
 
 use crate::error::{Error, Result};
 use crate::file::{FileId, Kind};
-use crate::files::{Files, Freshness, Write, padding, side_by_side};
+use crate::files::{Files, Sample, Write, padding, side_by_side};
 use crate::io::Io;
 use crate::position::{Epoch, FIRST_RESCUE_NUMBER};
 use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
-use bytes::Bytes;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -71,7 +70,7 @@ impl<'a, I: Io> Output<'a, I> {
         let created = side_by_side(copies.iter().map(|copy| self.files.create(*copy))).await;
         created.into_iter().collect::<Result<()>>()?;
         let (files, write_bytes) = (self.files, self.settings.write_bytes);
-        Ok(NewFile { files, write_bytes, copies, first_bytes: None, written: 0, length: 0, buffer: Vec::new() })
+        Ok(NewFile { files, write_bytes, copies, samples: Vec::new(), written: 0, length: 0, buffer: Vec::new() })
     }
 
     /// After a failure, deletes what was made, or attempts on a full array would use up any room that appears. No
@@ -89,7 +88,8 @@ pub(crate) struct NewFile<'a, I> {
     files: Files<'a, I>,
     write_bytes: u32,
     copies: Vec<FileId>,
-    first_bytes: Option<Bytes>,
+    /// One of each write.
+    samples: Vec<Sample>,
     written: u64,
     length: u64,
     buffer: Vec<Payload>,
@@ -105,9 +105,6 @@ impl<I: Io> NewFile<'_, I> {
     }
 
     pub async fn append(&mut self, parts: Vec<Payload>) -> Result<()> {
-        if self.first_bytes.is_none() {
-            self.first_bytes = parts.first().map(|part| Bytes::copy_from_slice(part.bytes()));
-        }
         self.length += parts.iter().map(|part| part.length() as u64).sum::<u64>();
         self.buffer.extend(parts);
         if self.length - self.written >= BUFFERED_WRITES as u64 * u64::from(self.write_bytes) {
@@ -121,23 +118,27 @@ impl<I: Io> NewFile<'_, I> {
         self.length = self.length.next_multiple_of(BLOCK_BYTES as u64);
         let writes = Write::split(self.written, std::mem::take(&mut self.buffer), self.write_bytes);
         self.written = self.length;
-        side_by_side(self.copies.iter().map(|copy| self.files.write(*copy, &writes))).await.into_iter().collect()
+        self.samples.extend(writes.iter().map(Write::sample));
+        // The last one waits for the others, so that a file which has its full length has no hole.
+        let (others, last) = writes.split_at(writes.len().saturating_sub(1));
+        for writes in [others, last] {
+            let written = side_by_side(self.copies.iter().map(|copy| self.files.write(*copy, writes))).await;
+            written.into_iter().collect::<Result<()>>()?;
+        }
+        Ok(())
     }
 
     /// Makes the file durable, and gives its length.
     pub async fn finish(mut self) -> Result<u64> {
         self.write_out().await?;
-        let (files, first_bytes) = (self.files, &self.first_bytes.unwrap_or_default());
-        let confirmed = side_by_side(self.copies.iter().map(|copy| confirm(files, *copy, first_bytes))).await;
+        let confirmed = side_by_side(self.copies.iter().map(|copy| self.confirm(*copy))).await;
         confirmed.into_iter().collect::<Result<()>>().map(|()| self.length)
     }
-}
 
-/// A flush also succeeds on a file that was deleted or rolled back, so what was written first is read back (D2).
-async fn confirm(files: Files<'_, impl Io>, file: FileId, first_bytes: &Bytes) -> Result<()> {
-    if !planted!(OutputNotFlushed) {
-        files.flush(file).await?;
+    async fn confirm(&self, copy: FileId) -> Result<()> {
+        if !planted!(OutputNotFlushed) {
+            self.files.flush(copy).await?;
+        }
+        self.files.compare(copy, &self.samples).await
     }
-    let found = files.read(file, 0..first_bytes.len().max(1) as u64, Freshness::Current).await?;
-    if found == first_bytes { Ok(()) } else { Err(Error::Damaged(file.name())) }
 }

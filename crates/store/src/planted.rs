@@ -8,7 +8,7 @@ blockpool_block::plantable_bugs! { &str;
     "S12": SnapshotNotNeeded;
     "S13": WritesBackUncounted, HomeNotFlushed;
     "D1": BlockUnchecked, PageUnchecked, OlderLayerExposed, DamagedSegmentDropped;
-    "D2": NoReadBack, DeletesAfterRollback;
+    "D2": NoReadBack, WritesNotSampled, NewFilesUnconfirmed, OrphanTakenForEnd, DeletesAfterRollback;
     "D3": RecordIgnored, OneHeader, CheckpointInOneFile, OneMap;
     "D4": NothingGivenUp;
     "D5": TailUnbounded, CacheUnbounded;

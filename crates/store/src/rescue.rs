@@ -44,7 +44,9 @@ pub async fn rescue(
     let (segments, layer) = futures::join!(segments.finish(), layer.finish());
     let body = Body::Rescue(Rescued { layer: layer?.map(Arc::new), segments: segments? });
 
-    let draft = Draft::new(Header { sequence: log.sequence, trail: vec![mark], body }, Vec::new());
+    let header = Header { sequence: log.sequence, trail: vec![mark], body };
+    let new_files = header.named();
+    let draft = Draft::new(header, Vec::new(), new_files);
     let preamble = draft.place(file, 0)?;
     Ok(draft.write(files, &preamble, None, settings.write_bytes).await?.position)
 }

@@ -1,20 +1,23 @@
 //! One epoch's batches and checkpoints (S3).
 
+use crate::batch::{self, Draft};
 use crate::checkpoint::{Checkpoint, Segment, merge_from};
 use crate::cut::{Contents, Cut};
 use crate::description::{Change, Description, Snapshot};
 use crate::error::{Error, Result};
+use crate::file::Kind;
 use crate::files::Files;
 use crate::header::{Body, Header, MAX_TAIL_BATCHES};
 use crate::io::{Io, Purpose};
 use crate::log::Log;
 use crate::map::{Map, Source};
+use crate::named::Named;
 use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
 use crate::upkeep::{Chore, Job, Prepared, Ticket, merge};
 use crate::view::{State, View};
-use blockpool_block::{DiskId, Folder, Payload};
+use blockpool_block::{DiskId, Folder, Set};
 use std::sync::{Arc, Weak};
 
 /// Makes the draft folder and its first checkpoint. Publish it with a head whose base is the result.
@@ -26,7 +29,7 @@ pub async fn create(io: &impl Io, disk: DiskId, epoch: Epoch, description: Descr
     files.make_draft().await?;
     let header =
         Header { sequence: 0, trail: Vec::new(), body: Body::Checkpoint(Checkpoint::empty(description).into()) };
-    let batch = Log::new(epoch, Settings::default()).write(files, header, Vec::new()).await?;
+    let batch = Log::new(epoch, Settings::default()).write(files, Draft::new(header, Vec::new(), Vec::new())).await?;
     Ok(batch.position)
 }
 
@@ -63,7 +66,7 @@ impl Writer {
         }
         let (contents, data) = Contents::pack(io, &cut.to_vec(), self.log.settings.codec).await;
         let header = Header { sequence: cut.sequence, trail: self.view.0.trail.clone(), body: Body::Batch(contents) };
-        self.write(io, header, data).await
+        self.write(io, Draft::new(header, data, Vec::new())).await
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -181,6 +184,10 @@ impl Writer {
 
     /// Adds all that has been written since the last checkpoint. Layers above the `frozen` ones may be merged with it.
     async fn with_tail(&self, io: &impl Io, mut checkpoint: Checkpoint, frozen: usize) -> Result<Checkpoint> {
+        // Each attempt makes new files, and a folder that has gone back must get none (D2).
+        let last = self.view.position();
+        batch::confirm(self.view.files(io, Purpose::Logging), last, last.epoch == self.log.numbers.epoch).await?;
+
         let State { tail, rescues, map, .. } = &*self.view.0;
         tail.iter().for_each(|batch| checkpoint.add_batch(*batch));
 
@@ -211,12 +218,25 @@ impl Writer {
     }
 
     async fn write_checkpoint(&mut self, io: &impl Io, checkpoint: Checkpoint, sequence: u64) -> Result<View> {
+        let new_files = self.new_files(&checkpoint);
         let header = Header { sequence, trail: vec![self.view.position()], body: Body::Checkpoint(checkpoint.into()) };
-        self.write(io, header, Vec::new()).await
+        self.write(io, Draft::new(header, Vec::new(), new_files)).await
     }
 
-    async fn write(&mut self, io: &impl Io, header: Header, data: Vec<Payload>) -> Result<View> {
-        let batch = self.log.write(self.view.files(io, Purpose::Logging), header, data).await?;
+    /// The layers and bare segments that were made for this checkpoint.
+    fn new_files(&self, checkpoint: &Checkpoint) -> Vec<Named> {
+        let State { checkpoint: last, settled_below, .. } = &*self.view.0;
+        let old: Set<Named> = last.named().into_iter().collect();
+        let is_new = |named: &Named| {
+            let Named { file, .. } = named;
+            let is_recent = self.view.position().epoch != file.epoch || file.number >= *settled_below;
+            file.epoch == self.log.numbers.epoch && is_recent && file.kind != Kind::Log && !old.contains(named)
+        };
+        checkpoint.named().into_iter().filter(is_new).collect()
+    }
+
+    async fn write(&mut self, io: &impl Io, draft: Draft) -> Result<View> {
+        let batch = self.log.write(self.view.files(io, Purpose::Logging), draft).await?;
         let state = (*self.view.0).clone().then(batch).expect("a batch follows the view that it was made for");
         let job = self.job.upgrade().filter(|_| !planted!(DeletesWorkInProgress));
         let settled_below = job.map_or(self.log.numbers.next(), |ticket| ticket.first_number);

@@ -15,8 +15,11 @@ use blockpool_block::{Block, BlockAddr, Set, Volume};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A write-back is sampled at its first block, and at its last few groups' last ones.
+/// After its flush a write-back is sampled at its first block, and at its last few groups' last ones.
 const SAMPLES: usize = 4;
+
+/// Before that, one write in so many is read back. A volume that goes back meanwhile loses a stretch of them (D13).
+const WRITES_PER_SAMPLE: usize = 16;
 
 /// One job fingerprints this many groups of blocks, which is 1 GiB. Other upkeep can run between two such jobs.
 const GROUPS_TO_FINGERPRINT: u64 = 16;
@@ -91,6 +94,7 @@ impl<I: Io> Pass<'_, I> {
     async fn write(&mut self, group: &[Extent]) -> Result<Vec<Extent>> {
         let stored: Vec<Extent> = group.iter().filter(|extent| extent.content.slot().is_some()).cloned().collect();
         let mut read = blocks::read(self.files, None, &stored).await.into_iter();
+        let before = self.samples.last().cloned();
         let (mut after, mut ops, mut last) = (group.to_vec(), Vec::new(), None);
         for extent in &mut after {
             if extent.content == Content::Zeros {
@@ -114,15 +118,25 @@ impl<I: Io> Pass<'_, I> {
                 }
             }
         }
+        let written = samples_of(&ops);
         self.samples.extend(last);
         if self.samples.len() > SAMPLES {
             self.samples.remove(1);
         }
         self.has_written |= !ops.is_empty();
-        let written = side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
-        written.await.into_iter().try_for_each(|result| result.map(drop))?;
+        let results = side_by_side(ops.into_iter().map(|op| self.files.io.home(self.volume, op, self.files.purpose)));
+        results.await.into_iter().try_for_each(|result| result.map(drop))?;
+        compare(self.files, self.volume, &[before.as_slice(), &written].concat()).await?;
         Ok(after)
     }
+}
+
+fn samples_of(ops: &[HomeOp]) -> Vec<Extent> {
+    let first_blocks = ops.iter().filter_map(|op| match op {
+        HomeOp::Write(start, run) => Some(Extent::one(*start, Content::at_home(run[0].fingerprint()))),
+        _ => None,
+    });
+    first_blocks.step_by(WRITES_PER_SAMPLE).collect()
 }
 
 fn push_write(ops: &mut Vec<HomeOp>, address: BlockAddr, block: Block) {

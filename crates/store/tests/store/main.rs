@@ -4,6 +4,7 @@ mod allocator;
 mod bounds;
 mod disk;
 mod faulty;
+mod going_back;
 mod golden;
 mod model;
 mod mutations;

@@ -175,6 +175,29 @@ fn a_bad_sector_takes_one_block() {
 }
 
 #[test]
+fn a_bad_sector_of_a_home_volume_takes_one_block() {
+    struct BadSector<'a>(&'a MemoryArray);
+    impl Io for BadSector<'_> {
+        async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
+            self.0.apply(op)
+        }
+
+        async fn home(&self, volume: &Volume, op: HomeOp, _: Purpose) -> std::result::Result<Vec<Block>, ArrayError> {
+            match op {
+                HomeOp::Read(range) if range.contains(&5) => Err(ArrayError::Failed("bad sector".into())),
+                op => Ok(self.0.apply_home(volume, op)),
+            }
+        }
+    }
+    let mut disk = Disk::new(plain(64), Settings::tiny());
+    disk.write(0..20);
+    disk.checkpoint();
+    disk.upkeep().unwrap();
+    disk.blocks.remove(&5);
+    assert!(export(&BadSector(&disk.array), &disk.open()) == (disk.blocks, vec![5]));
+}
+
+#[test]
 pub fn the_cleaner_keeps_a_segment_with_a_failed_block_which_may_come_back() {
     let mut disk = small();
     disk.write(0..16);
