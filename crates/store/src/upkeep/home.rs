@@ -48,12 +48,14 @@ pub(super) async fn write_back<I: Io>(output: &Output<'_, I>, view: &View, home:
     if !planted!(HomeNotFlushed) {
         files.io.home(volume, HomeOp::Flush, files.purpose).await?;
     }
+    // If the array goes back after the last samples, it loses this layer, and the commit notices that.
+    let layer = layer.finish().await?.map(Arc::new);
     compare(files, volume, &[earlier.as_slice(), &pass.samples].concat()).await?;
 
     let samples = pass.samples.iter().chain(&earlier).map(|sample| sample.range.start).take(SAMPLES).collect();
     Ok(Edit {
         replaced,
-        layer: layer.finish().await?.map(Arc::new),
+        layer,
         dropped: closed_segments(view).map(|segment| segment.file).filter(|file| !pass.kept.contains(file)).collect(),
         added: Vec::new(),
         finding: Some(Finding::HomeSamples(samples)),
