@@ -9,6 +9,7 @@ use crate::header::{Body, Header, Preamble};
 use crate::io::Io;
 use crate::named::Named;
 use crate::position::Position;
+use crate::settings::Settings;
 use blockpool_block::{BLOCK_BYTES, Payload};
 use bytes::Bytes;
 use std::ops::Range;
@@ -166,15 +167,16 @@ impl Draft {
 
     /// Writes it durably. If that fails, any part of it may have landed, or may still.
     ///
-    /// The array may go back meanwhile, and so lose any stretch of what was written. So after the flush a block of each
-    /// write must read back, as must the place where it meets the batch `before`, and its new files must be there (D2).
+    /// The array may go back meanwhile, and so lose any stretch of what was written. So after the flush samples of
+    /// it must read back, as must the place where it meets the batch `before`, and its new files must be there (D2).
     pub async fn write(
         mut self,
         files: Files<'_, impl Io>,
         preamble: &Preamble,
         before: Option<Position>,
-        write_bytes: u32,
+        settings: &Settings,
     ) -> Result<Batch> {
+        let Settings { write_bytes, writes_per_sample, .. } = *settings;
         let (position, frame) = (preamble.position, self.frame(preamble));
         let (file, offset) = (FileId::of(position), position.bytes().start);
         let data = self.data.drain(..).chain([padding(self.data_bytes)]);
@@ -197,7 +199,8 @@ impl Draft {
         }
         if !planted!(NoReadBack) {
             read_back(files, before, position).await?;
-            files.compare(file, &rest.iter().map(Write::sample).collect::<Vec<_>>()).await?;
+            let sampled = rest.chunks_exact(writes_per_sample.max(1).into()).filter_map(<[Write]>::last);
+            files.compare(file, &sampled.map(Write::sample).collect::<Vec<_>>()).await?;
         }
         if !matches!(self.header.body, Body::Batch(_)) && !planted!(CheckpointInOneFile) {
             write_apart(files, position, &Write::split(0, frame, write_bytes)).await?;

@@ -39,7 +39,7 @@ impl Log {
         }
 
         self.next = Next::Again(position);
-        let result = draft.write(files, &preamble, before, self.settings.write_bytes).await;
+        let result = draft.write(files, &preamble, before, &self.settings).await;
         match result {
             Ok(_) => self.next = Next::After(position),
             // A bad sector, or a file that may have lost a write, can fail for ever.

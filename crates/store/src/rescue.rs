@@ -48,5 +48,5 @@ pub async fn rescue(
     let new_files = header.named();
     let draft = Draft::new(header, Vec::new(), new_files);
     let preamble = draft.place(file, 0)?;
-    Ok(draft.write(files, &preamble, None, settings.write_bytes).await?.position)
+    Ok(draft.write(files, &preamble, None, &settings).await?.position)
 }
