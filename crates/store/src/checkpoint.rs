@@ -4,7 +4,6 @@ use crate::description::Description;
 use crate::extent::{Content, Extent};
 use crate::file::FileId;
 use crate::map::Layer;
-use crate::named::Named;
 use crate::position::Position;
 use blockpool_block::{BLOCK_BYTES, BlockAddr};
 use serde::{Deserialize, Serialize};
@@ -73,10 +72,6 @@ impl Checkpoint {
     pub fn may_have_freed_anything(&mut self) {
         self.freed_bytes =
             self.segments.iter().map(|segment| segment.bytes).fold(self.freed_bytes, u64::saturating_add);
-    }
-
-    pub fn named(&self) -> Vec<Named> {
-        Named::all(&self.layers, &self.segments)
     }
 
     /// What it needs for its own blocks, and not for its snapshots'.

@@ -47,7 +47,7 @@ impl Header {
     pub fn named(&self) -> Vec<Named> {
         match &self.body {
             Body::Batch(_) => Vec::new(),
-            Body::Checkpoint(checkpoint) => checkpoint.named(),
+            Body::Checkpoint(checkpoint) => Named::all(&checkpoint.layers, &checkpoint.segments),
             Body::Rescue(rescued) => Named::all(rescued.layer.as_slice(), &rescued.segments),
         }
     }

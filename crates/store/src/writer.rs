@@ -226,13 +226,13 @@ impl Writer {
     /// The layers and bare segments that were made for this checkpoint.
     fn new_files(&self, checkpoint: &Checkpoint) -> Vec<Named> {
         let State { checkpoint: last, settled_below, .. } = &*self.view.0;
-        let old: Set<Named> = last.named().into_iter().collect();
+        let old: Set<Named> = Named::all(&last.layers, &last.segments).into_iter().collect();
         let is_new = |named: &Named| {
             let Named { file, .. } = named;
             let is_recent = self.view.position().epoch != file.epoch || file.number >= *settled_below;
             file.epoch == self.log.numbers.epoch && is_recent && file.kind != Kind::Log && !old.contains(named)
         };
-        checkpoint.named().into_iter().filter(is_new).collect()
+        Named::all(&checkpoint.layers, &checkpoint.segments).into_iter().filter(is_new).collect()
     }
 
     async fn write(&mut self, io: &impl Io, draft: Draft) -> Result<View> {
