@@ -51,7 +51,7 @@ These were read and not run, beyond the tests that were there.
 
 ## What is left open
 
-All of this is from reading, and has no test. The first three were passed on to `crates/disk`.
+All of this is from reading, and has no test. The first three are in `crates/disk`.
 
 - A reopen must use `Salvage`, or one bad sector in the last segment makes it fail for good.
 - On a full array something must call `Writer::make_room`. A job whose commit fails keeps its room until a later checkpoint counts.
