@@ -112,6 +112,19 @@ pub const CASES: &[Case] = &[
         ..case("array init --take-over", disk_and_no_hosts, Kind::DISK, Kind::DISK)
     },
     Case {
+        conclude: first_host_has_the_only_token,
+        ..case("disk attach NAME --host host-0 --force", disk_in_use, Kind::DISK, Kind::DISK)
+    },
+    Case {
+        conclude: first_host_has_the_only_token,
+        ..case("disk handover NAME TOKEN", disk_amid_migration, Kind::DISK, Kind::DISK)
+    },
+    Case { conclude: is_detached, ..case("disk detach NAME TOKEN", disk_in_use, Kind::DISK, Kind::DISK) },
+    Case {
+        conclude: is_detached,
+        ..case("disk run NAME --host host-0 -- true", dirty_clone, Kind::CLONE, Kind::CLONE)
+    },
+    Case {
         remark: "after a power cut",
         ..case("disk reopen NAME --accept-data-loss", disk_after_power_cut, Kind::Waiting, Kind::DURABLE)
     },
@@ -171,19 +184,6 @@ pub const CASES: &[Case] = &[
         ..case("disk durable-flush NAME on", disk_in_use, Kind::DISK, Kind::DURABLE)
     },
     Case { conclude: volume_has_every_write, ..case("drain NAME", disk_in_use, Kind::DISK, Kind::DISK) },
-    Case {
-        conclude: first_host_has_the_only_token,
-        ..case("disk attach NAME --host host-0 --force", disk_in_use, Kind::DISK, Kind::DISK)
-    },
-    Case {
-        conclude: first_host_has_the_only_token,
-        ..case("disk handover NAME TOKEN", disk_amid_migration, Kind::DISK, Kind::DISK)
-    },
-    Case { conclude: is_detached, ..case("disk detach NAME TOKEN", disk_in_use, Kind::DISK, Kind::DISK) },
-    Case {
-        conclude: is_detached,
-        ..case("disk run NAME --host host-0 -- true", dirty_clone, Kind::CLONE, Kind::CLONE)
-    },
 ];
 
 pub fn volume(site: &Site, name: &str) -> Result<()> {

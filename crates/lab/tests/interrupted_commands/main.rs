@@ -82,8 +82,8 @@ fn a_command_that_is_stopped_at_any_step_loses_nothing_and_is_finished_by_runnin
             }
         }
     };
-    // A series mostly waits, so even a small machine runs several.
-    let labs = std::thread::available_parallelism().map_or(1, usize::from).clamp(8, 32);
+    // A series mostly waits, so there are more of them than cores.
+    let labs = (std::thread::available_parallelism().map_or(1, usize::from) * 3 / 2).clamp(8, 48);
     std::thread::scope(|scope| (0..labs).for_each(|_| _ = scope.spawn(work)));
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "these series failed: {failures:#?}");
