@@ -15,7 +15,7 @@ use crate::named::Named;
 use crate::output::Output;
 use crate::position::{Epoch, Position};
 use crate::settings::Settings;
-use crate::upkeep::{Chore, Job, Prepared, Ticket, merge};
+use crate::upkeep::{Chore, Job, Prepared, Ticket, is_cleaning_due, merge};
 use crate::view::{State, View};
 use blockpool_block::{DiskId, Folder, Set};
 use std::sync::{Arc, Weak};
@@ -42,11 +42,22 @@ pub struct Writer {
     log: Log,
     job: Weak<Ticket>,
     last_chore: Chore,
+    /// The snapshot of a revert that has yet to be written.
+    reverting_to: Option<View>,
+    /// What the job's commit was writing after this position when it met a full array.
+    unfinished_commit: Option<(Position, Checkpoint)>,
 }
 
 impl Writer {
     pub fn new(base: View, epoch: Epoch, settings: Settings) -> Writer {
-        Writer { view: base, log: Log::new(epoch, settings), job: Weak::new(), last_chore: Chore::Fingerprint }
+        Writer {
+            view: base,
+            log: Log::new(epoch, settings),
+            job: Weak::new(),
+            last_chore: Chore::Fingerprint,
+            reverting_to: None,
+            unfinished_commit: None,
+        }
     }
 
     pub fn view(&self) -> &View {
@@ -85,9 +96,23 @@ impl Writer {
         self.write_checkpoint(io, checkpoint, self.view.sequence()).await
     }
 
+    /// Checks a change, and opens a revert's snapshot. It writes nothing, so the change may be given up if this fails.
+    /// Once it has succeeded, [`change`](Writer::change) doesn't read that snapshot again.
+    pub async fn prepare_change(&mut self, io: &impl Io, change: &Change) -> Result<()> {
+        self.view.description().check_change(change)?;
+        if let Change::Revert { name } = change {
+            let snapshot = self.view.description().snapshot(name).expect("the change was checked");
+            if self.reverting_to.as_ref().map(View::position) != Some(snapshot.position) {
+                self.reverting_to =
+                    Some(self.view.open_snapshot(self.view.files(io, Purpose::Logging), snapshot).await?);
+            }
+        }
+        Ok(())
+    }
+
     /// Writes a checkpoint with another description. A revert or a reset ends the job that is running (D12).
     pub async fn change(&mut self, io: &impl Io, change: &Change, sequence: u64) -> Result<View> {
-        self.view.description().check_change(change)?;
+        self.prepare_change(io, change).await?;
         let mut checkpoint = match change {
             Change::Snapshot { name, unix_seconds } => {
                 let position = self.checkpoint(io).await?.position();
@@ -108,9 +133,8 @@ impl Writer {
                 checkpoint.description.grow(*size_bytes);
                 checkpoint
             }
-            Change::Revert { name } => {
-                let snapshot = self.view.description().snapshot(name).expect("the change was checked");
-                let then = self.view.open_snapshot(self.view.files(io, Purpose::Logging), snapshot).await?;
+            Change::Revert { .. } => {
+                let then = self.reverting_to.as_ref().expect("the change was prepared");
                 Checkpoint { allowed_bytes: 0, ..(*then.0.checkpoint).clone() }
             }
             Change::Reset { origin } => {
@@ -125,6 +149,7 @@ impl Writer {
             checkpoint.logged_bytes = self.view.0.checkpoint.logged_bytes;
         }
         self.write_checkpoint(io, checkpoint, sequence).await?;
+        self.reverting_to = None;
         if discards && !planted!(JobOutlivesReset) {
             self.end_job();
         }
@@ -142,8 +167,14 @@ impl Writer {
 
     /// Like `upkeep`, for an array that is nearly full: a round of cleaning that leaves the disk no slack. With room
     /// for one checkpoint, it still drops the segments that are dead.
+    ///
+    /// Ask again after its commit, since a round doesn't see the batches after the last checkpoint. There is none once
+    /// another would gain nothing.
     pub fn make_room(&mut self, counted: Position) -> Option<Job> {
-        self.start(Chore::Clean, counted, Settings { slack_bytes: 0, ..self.log.settings })
+        let settings = Settings { slack_bytes: 0, ..self.log.settings };
+        let may_gain =
+            self.view.position() != self.view.checkpoint() || is_cleaning_due(&self.view.0.checkpoint, &settings);
+        may_gain.then(|| self.start(Chore::Clean, counted, settings))?
     }
 
     fn start(&mut self, chore: Chore, counted: Position, settings: Settings) -> Option<Job> {
@@ -151,19 +182,31 @@ impl Writer {
             return None;
         }
         let job = Job::new(chore, &self.view, &self.log.numbers, settings);
-        (self.job, self.last_chore) = (Arc::downgrade(job.ticket()), chore);
+        (self.job, self.last_chore, self.unfinished_commit) = (Arc::downgrade(job.ticket()), chore, None);
         Some(job)
     }
 
     /// Writes the checkpoint that puts a job's work to use. It is refused after a revert or a reset.
+    ///
+    /// On a full array, keep the result and call this again, which writes the same bytes to the same place. The job's
+    /// files can't be deleted before a later checkpoint counts, since a try that failed may be whole and name them.
     pub async fn commit(&mut self, io: &impl Io, prepared: &Prepared) -> Result<View> {
         if !self.job.ptr_eq(&Arc::downgrade(prepared.ticket())) {
             return Error::refused("the job's work has been used, or was for blocks that the disk has discarded");
         }
-        let mut checkpoint = self.last_checkpoint();
-        prepared.apply(&mut checkpoint);
-        let checkpoint = self.with_tail(io, checkpoint, 0).await?;
-        self.write_checkpoint(io, checkpoint, self.view.sequence()).await?;
+        let checkpoint = match self.unfinished_commit.take() {
+            Some((after, checkpoint)) if after == self.view.position() => checkpoint,
+            _ => {
+                let mut checkpoint = self.last_checkpoint();
+                prepared.apply(&mut checkpoint);
+                self.with_tail(io, checkpoint, 0).await?
+            }
+        };
+        let written = self.write_checkpoint(io, checkpoint.clone(), self.view.sequence()).await;
+        if let Err(Error::Full) = written {
+            self.unfinished_commit = Some((self.view.position(), checkpoint));
+        }
+        written?;
         self.end_job();
         Ok(self.view.clone())
     }

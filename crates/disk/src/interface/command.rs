@@ -53,6 +53,9 @@ pub struct Prospect {
     pub lost: Option<Position>,
     /// These stay unreadable until they are written again.
     pub unreadable_blocks: u64,
+    /// Some reads keep failing, and were taken for bad sectors. A last batch that has one and was never reported as
+    /// durable is given up, also if `lost` is None. So ask again later if the array may only be unwell.
+    pub is_salvaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

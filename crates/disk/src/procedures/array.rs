@@ -1,17 +1,21 @@
 //! The array as the store sees it: paced, and with home volumes written only through the head's session (S13).
 
 use crate::policy::pacer::Priority;
+use crate::runtime::io::Backoff;
 use crate::runtime::signal::Finally;
 use crate::state::disk::Disk;
 use blockpool_block::{
-    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, DiscardMode, FolderOp, FolderResult, Payload,
-    SessionId, Time, Volume,
+    ArrayError, ArrayOp, ArrayReply, ArrayResult, BLOCK_BYTES, Block, DiscardMode, FolderError, FolderOp, FolderResult,
+    Payload, SessionId, Time, Volume,
 };
 use blockpool_store::{HomeOp, Position, Purpose, View};
 use futures::channel::oneshot;
 
 /// The array counts each started piece of this size as one op.
 const OP_BYTES: usize = 64 << 10;
+
+/// They span at least a third of a second, and a bad sector fails them all.
+const PATIENT_TRIES: usize = 5;
 
 pub(crate) struct Array<'a> {
     disk: &'a Disk,
@@ -138,6 +142,27 @@ impl blockpool_store::Io for Array<'_> {
             }),
         }
         .map(|_| Vec::new())
+    }
+}
+
+/// Repeats a read that fails, for work that takes a failed read for damage.
+pub(crate) struct Patient<'a>(pub Array<'a>);
+
+impl blockpool_store::Io for Patient<'_> {
+    async fn folder(&self, op: FolderOp, purpose: Purpose) -> FolderResult {
+        let (mut backoff, is_read) =
+            (Backoff::default(), matches!(op, FolderOp::Read { .. } | FolderOp::ReadBack { .. }));
+        for _ in 1..PATIENT_TRIES {
+            match self.0.folder(op.clone(), purpose).await {
+                Err(FolderError::Failed(_)) if is_read => backoff.wait(&self.0.disk.io).await,
+                result => return result,
+            }
+        }
+        self.0.folder(op, purpose).await
+    }
+
+    async fn home(&self, volume: &Volume, op: HomeOp, purpose: Purpose) -> Result<Vec<Block>, ArrayError> {
+        self.0.home(volume, op, purpose).await
     }
 }
 

@@ -1,6 +1,6 @@
 //! Carries out operators' commands.
 
-use super::array::Array;
+use super::array::{Array, Patient};
 use super::ask::{ask, ask_patiently};
 use super::logging::replaces_content;
 use super::queries::{confirm_ownership, query};
@@ -15,7 +15,7 @@ use crate::runtime::signal::race;
 use crate::state::disk::{Aim, Disk, State};
 use crate::state::owner::Alteration;
 use blockpool_block::{AttachmentChange, Folder, FolderOp};
-use blockpool_store::{Change, Description, Epoch};
+use blockpool_store::{Change, Description, Epoch, View};
 use futures::channel::oneshot;
 
 /// Publishing a folder may be repeated, and an error leaves open whether the disk exists.
@@ -133,7 +133,7 @@ async fn drain(disk: &Disk) -> Result<Head> {
 /// A reset or revert is written only in the epoch that has removed the attachments (D12).
 async fn alter(disk: &Disk, change: Change) -> Result<Head> {
     let _waiting = disk.wait_for_array(false);
-    describe(disk).await?.1.check_change(&change)?;
+    check_change(disk, &change).await?;
     let mut head = if replaces_content(&change) { insist(disk, Aim::Clear).await? } else { own(disk).await? };
     loop {
         let result = alter_in(disk, head.epoch, change.clone()).await;
@@ -143,6 +143,19 @@ async fn alter(disk: &Disk, change: Change) -> Result<Head> {
         }
         return result.map(|()| head);
     }
+}
+
+/// Refuses what can't work before any attachment is removed for it.
+async fn check_change(disk: &Disk, change: &Change) -> Result<()> {
+    let (_, description) = describe(disk).await?;
+    description.check_change(change)?;
+    if let Change::Revert { name } = change
+        && let Some(snapshot) = description.snapshot(name)
+        && let Err(error) = View::open(&Patient(Array::of(disk)), &disk.pages, disk.id(), snapshot.position).await
+    {
+        return Err(CommandError::Invalid(format!("the snapshot {name:?} can't be opened: {error}")));
+    }
+    Ok(())
 }
 
 async fn alter_in(disk: &Disk, epoch: Epoch, change: Change) -> Result<()> {

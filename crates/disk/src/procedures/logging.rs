@@ -1,6 +1,7 @@
 //! Writes an owner's batches and checkpoints, one at a time (S3), and starts its upkeep.
 
-use super::array::{self, Array};
+use super::array::{self, Array, Patient};
+use super::room::Room;
 use super::witness::look;
 use super::{bookkeeping, home};
 use crate::interface::command::Trouble;
@@ -10,7 +11,7 @@ use crate::state::disk::{Disk, State};
 use crate::state::log::{self, to_store};
 use crate::state::marks::{Mark, Marks, needs_write_back};
 use crate::state::owner::{Owner, Upkeep, UpkeepConditions};
-use blockpool_block::{Block, Fingerprint, Time};
+use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Time};
 use blockpool_store::{Change, Content, Epoch, Error, Job, View, Writer};
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ pub(crate) fn start(disk: &Disk, epoch: Epoch) {
 }
 
 async fn run(disk: Disk, epoch: Epoch) {
-    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default() };
+    let mut logger = Logger { disk: &disk, epoch, backoff: Backoff::default(), room: Room::default() };
     let Some(mut writer) = logger.open().await else { return };
     loop {
         let done = match disk.when_due(|state| next_step(&disk, state, state.owner.as_ref()?)).await {
@@ -92,7 +93,8 @@ fn next_step(disk: &Disk, state: &State, owner: &Owner) -> Option<(Time, Step)> 
 
 fn upkeep_conditions(disk: &Disk, state: &State, owner: &Owner) -> Option<UpkeepConditions> {
     let counted = owner.marks.as_ref()?.counted().position();
-    Some(UpkeepConditions { counted, may_write_home: home::may_write(disk, state) })
+    let is_full = state.troubles.logging == Some(Trouble::Full);
+    Some(UpkeepConditions { counted, may_write_home: home::may_write(disk, state), is_full })
 }
 
 /// Whether closing the disk would leave no work undone.
@@ -116,6 +118,7 @@ struct Logger<'a> {
     disk: &'a Disk,
     epoch: Epoch,
     backoff: Backoff,
+    room: Room,
 }
 
 impl Logger<'_> {
@@ -179,7 +182,11 @@ impl Logger<'_> {
         if planted!(ForgetBeforeFlush) {
             self.owner(|owner| owner.log.forget(batch.sequence));
         }
-        if self.raise(writer.append(&array, &batch).await, Some(batch.sequence)).await? {
+        // A host that is stopping can't wait for the cleaner, and a batch of trims gives it something to free.
+        let fits =
+            disk.is_leaving() || blocks.is_empty() || self.room.take(disk, (blocks.len() * BLOCK_BYTES) as u64).await;
+        let written = if fits { writer.append(&array, &batch).await } else { Err(Error::Full) };
+        if self.raise(written, Some(batch.sequence)).await? {
             disk.admission.borrow_mut().logged(bytes);
             disk.io.stats().blocks_logged += blocks.len() as u64;
             disk.io.stats().batches += 1;
@@ -192,6 +199,10 @@ impl Logger<'_> {
     /// Nothing else is written until the change has been, since a try that failed may be in the folder (S10).
     async fn alter(&mut self, writer: &mut Writer) -> Option<()> {
         let alteration = self.owner(|owner| owner.alterations.pop_front())??;
+        if let Err(error) = writer.prepare_change(&Patient(Array::of(self.disk)), &alteration.change).await {
+            alteration.done.send(Err(error)).ok();
+            return Some(());
+        }
         let replaces = replaces_content(&alteration.change);
         if planted!(ResetForgetsEarly) && replaces {
             self.owner(|owner| owner.log.forget(alteration.after));
@@ -218,7 +229,15 @@ impl Logger<'_> {
     }
 
     fn ask_for_job(&self, writer: &mut Writer, conditions: UpkeepConditions) -> Option<()> {
-        let mut job = writer.upkeep(conditions.counted, conditions.may_write_home);
+        let UpkeepConditions { counted, may_write_home, is_full } = conditions;
+        let mut job = match is_full {
+            false => writer.upkeep(counted, may_write_home),
+            // Write-back frees more than cleaning does, and needs no room for copies.
+            true if may_write_home && needs_write_back(writer.view()) => {
+                writer.upkeep(counted, true).or_else(|| writer.make_room(counted))
+            }
+            true => writer.make_room(counted).or_else(|| writer.upkeep(counted, may_write_home)),
+        };
         if planted!(NoUpkeep) {
             job = job.filter(|job| job.chore() != blockpool_store::Chore::Clean);
         }
@@ -226,7 +245,8 @@ impl Logger<'_> {
         self.owner(|owner| owner.upkeep = job.map_or(Upkeep::Idle(Some(conditions)), running))
     }
 
-    /// The job's work is given up if this fails, so that it can't hold up batches.
+    /// The job's work is given up if this fails, so that it can't hold up batches. On a full array it is kept: its files
+    /// would stay anyway, and its commit is the cheapest way to room.
     async fn use_job(&mut self, writer: &mut Writer) -> Option<()> {
         let Upkeep::Prepared(prepared) =
             self.owner(|owner| std::mem::replace(&mut owner.upkeep, Upkeep::Idle(None)))?
@@ -235,6 +255,10 @@ impl Logger<'_> {
         };
         match writer.commit(&Array::of(self.disk), &prepared).await {
             Err(Error::Refused(_)) => Some(()),
+            Err(Error::Full) => {
+                self.fail(Error::Full).await;
+                self.owner(|owner| owner.upkeep = Upkeep::Prepared(prepared))
+            }
             written => self.raise(written, None).await.map(drop),
         }
     }

@@ -12,6 +12,7 @@ pub(crate) mod queries;
 pub(crate) mod reopen;
 pub(crate) mod requests;
 pub(crate) mod rescue;
+mod room;
 pub(crate) mod steward;
 pub(crate) mod stored;
 pub(crate) mod takeover;

@@ -1,6 +1,6 @@
 //! Goes on from the folder alone, when no holder can be sealed or the array has lost something (S10, D4).
 
-use super::array::Array;
+use super::array::{Array, Patient};
 use super::inherit::{Inheritance, inherit};
 use super::witness::{read_entry, read_head};
 use crate::interface::command::{CommandError, Prospect, Trouble};
@@ -8,7 +8,7 @@ use crate::interface::head::{Head, Tenure};
 use crate::state::disk::Disk;
 use crate::state::lease::LEASE_GIVEN;
 use blockpool_block::{FileName, FolderOp};
-use blockpool_store::{End, Error, View, check, find_end};
+use blockpool_store::{End, Error, Io, Position, Salvage, View, check, find_end};
 
 /// Also gives the files that a reopen would give up.
 pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), CommandError> {
@@ -20,12 +20,29 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), Com
     if known.as_ref().is_some_and(|known| known.tenure == Tenure::Deleted) {
         return Err(CommandError::Deleted);
     }
-    let (array, head) = (Array::of(disk), read_head(disk).await?);
+    let (array, head) = (Patient(Array::of(disk)), read_head(disk).await?);
     let witnessed = known.filter(|known| known.supersedes(head.epoch));
-    let end_of = async |head: &Head| find_end(&array, &disk.pages, disk.id(), head.epoch, head.base, drained).await;
-    let mut end = end_of(&head).await;
+    let strict = examine(disk, &array, &head, witnessed.as_ref(), drained).await;
+    let is_salvaged = matches!(strict, Err(Error::Array(_)));
+    let (End { view, lost, given_up }, unreadable_blocks) = match is_salvaged {
+        true => examine(disk, &Salvage(&array), &head, witnessed.as_ref(), drained).await?,
+        false => strict?,
+    };
+    Ok((Prospect { head, witnessed, position: view.position(), lost, unreadable_blocks, is_salvaged }, given_up))
+}
+
+/// Where the folder ends, and how many blocks are unreadable there.
+async fn examine(
+    disk: &Disk,
+    array: &impl Io,
+    head: &Head,
+    witnessed: Option<&Head>,
+    drained: Option<Position>,
+) -> Result<(End, u64), Error> {
+    let end_of = async |head: &Head| find_end(array, &disk.pages, disk.id(), head.epoch, head.base, drained).await;
+    let mut end = end_of(head).await;
     // An owner with leases doesn't see the head go back. It may have logged on, and deleted what that head needs.
-    if let Some(witnessed) = &witnessed {
+    if let Some(witnessed) = witnessed {
         end = match (end, end_of(witnessed).await) {
             (Ok(older), Ok(newer)) if older.view.position() > newer.view.position() => {
                 Ok(End { view: older.view, ..newer })
@@ -36,23 +53,24 @@ pub(crate) async fn survey(disk: &Disk) -> Result<(Prospect, Vec<FileName>), Com
         };
     }
     let end = end?;
-    let unreadable_blocks = check(&array, &end.view).await?.unreadable_blocks;
-    let (position, lost) = (end.view.position(), end.lost);
-    Ok((Prospect { head, witnessed, position, lost, unreadable_blocks }, end.given_up))
+    let unreadable_blocks = check(array, &end.view).await?.unreadable_blocks;
+    Ok((end, unreadable_blocks))
 }
 
 /// Takes the place of step 1. A log that can still be had is better than the folder, and so is tried first.
 pub(crate) async fn inherit_from_folder(disk: &Disk, accepted: &Prospect) -> Result<Inheritance, CommandError> {
     let array = Array::of(disk);
     match inherit(disk, accepted.witnessed.as_ref().unwrap_or(&accepted.head)).await {
-        Ok(log) if accepted.witnessed.is_none() && log.source.is_some() => {
+        Ok(log) if accepted.witnessed.is_none() && accepted.lost.is_none() && log.source.is_some() => {
             match View::open(&array, &disk.pages, disk.id(), log.mark).await {
-                Ok(_) if accepted.lost.is_none() => return Ok(log),
-                Ok(_) | Err(Error::Damaged(_)) => {}
+                Ok(_) => return Ok(log),
+                Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error.into()),
             }
         }
         Ok(_) | Err(Trouble::NoHolder(_)) => {}
+        // No holder has answered, and a rescue file has a bad sector.
+        Err(Trouble::Array(_)) if accepted.is_salvaged => {}
         Err(trouble) => return Err(trouble.into()),
     }
     // The holder that has died may have just given a lease.

@@ -59,6 +59,8 @@ pub(crate) enum Upkeep {
 pub(crate) struct UpkeepConditions {
     pub counted: Position,
     pub may_write_home: bool,
+    /// Logging waits for room on the array.
+    pub is_full: bool,
 }
 
 pub(crate) enum Base {

@@ -1,5 +1,8 @@
 //! What the simulator's tiny hosts can't show: costs and waits at real sizes. All times are simulated.
 
+mod damage;
+mod full;
+mod known_limits;
 mod rig;
 
 use blockpool_block::AttachmentChange;

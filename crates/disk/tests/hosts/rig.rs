@@ -2,8 +2,8 @@
 //! It is also the least that a driver must do.
 
 use blockpool_block::{
-    Attachment, AttachmentChange, BLOCK_BYTES, Block, Cell, CellMembers, DiskId, HostId, Incarnation, Member, Store,
-    Time, Token,
+    Attachment, AttachmentChange, BLOCK_BYTES, Block, Cell, CellMembers, DiskId, FileName, FolderError, FolderOp,
+    HostId, Incarnation, Member, Store, Time, Token,
 };
 use blockpool_disk::{
     Command, CommandError, Config, ConnectionId, Disks, Durability, EtcdOp, EtcdReply, Export, Head, Outcome, Output,
@@ -25,9 +25,11 @@ pub struct Rig {
     pub now: Time,
     pub hosts: Vec<Option<Disks>>,
     pub array: MemoryArray,
+    /// Reads of these blocks of these files fail.
+    pub bad_sectors: Vec<(FileName, u64)>,
     op_time: Duration,
     array_busy_until: Time,
-    etcd: BTreeMap<DiskId, Witness>,
+    pub etcd: BTreeMap<DiskId, Witness>,
     inputs: BTreeMap<(Time, u64), (usize, Input)>,
     last_serial: u64,
     replies: BTreeMap<u64, Reply>,
@@ -67,6 +69,7 @@ impl Rig {
             now: Time::default(),
             hosts: (0..hosts).map(start).collect(),
             array: MemoryArray::new(),
+            bad_sectors: Vec::new(),
             op_time: Duration::from_secs(1) / ops_per_second,
             array_busy_until: Time::default(),
             etcd: BTreeMap::new(),
@@ -137,7 +140,10 @@ impl Rig {
             Output::Folder { tag, op } => {
                 self.array_busy_until =
                     self.array_busy_until.max(self.now) + self.op_time * MemoryArray::cost(&op) as u32;
-                let result = self.array.apply(op);
+                let result = match self.meets_bad_sector(&op) {
+                    true => Err(FolderError::Failed("Input/output error".into())),
+                    false => self.array.apply(op),
+                };
                 self.give(host, self.array_busy_until + ARRAY_LATENCY, move |disks| disks.handle_folder(tag, result));
             }
             Output::Etcd { tag, op } => {
@@ -163,6 +169,12 @@ impl Rig {
         }
     }
 
+    fn meets_bad_sector(&self, op: &FolderOp) -> bool {
+        let (FolderOp::Read { file, bytes, .. } | FolderOp::ReadBack { file, bytes, .. }) = op else { return false };
+        let blocks = bytes.start / BLOCK_BYTES as u64..bytes.end.div_ceil(BLOCK_BYTES as u64);
+        self.bad_sectors.iter().any(|(bad, block)| bad == file && blocks.contains(block))
+    }
+
     pub fn run_until<T>(&mut self, mut found: impl FnMut(&mut Rig) -> Option<T>) -> T {
         let deadline = self.now + Duration::from_secs(120);
         loop {
@@ -180,8 +192,17 @@ impl Rig {
     }
 
     pub fn command(&mut self, host: usize, disk: DiskId, command: Command) -> Result<Outcome, CommandError> {
+        let tag = self.begin(host, disk, command);
+        self.finish(tag)
+    }
+
+    pub fn begin(&mut self, host: usize, disk: DiskId, command: Command) -> u64 {
         let tag = self.serial();
         self.give(host, self.now, move |disks| disks.handle_command(tag, disk, command));
+        tag
+    }
+
+    pub fn finish(&mut self, tag: u64) -> Result<Outcome, CommandError> {
         self.run_until(|rig| rig.finished.remove(&tag))
     }
 

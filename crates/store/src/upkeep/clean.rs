@@ -16,10 +16,13 @@ use crate::output::Output;
 use crate::segments::SegmentBuilder;
 use crate::settings::Settings;
 use crate::view::View;
-use blockpool_block::{BlockAddr, Set};
+use blockpool_block::{BLOCK_BYTES, BlockAddr, FolderOp, FolderReply, Set};
 
 /// A segment counts as at least this fraction of a full one, so that small files are cleaned before they are many.
 const SMALLEST_SEGMENT: u64 = 64;
+
+/// However little is copied, two layers are stored twice and a header three times, each in whole blocks.
+const LEAST_ROOM_FOR_COMMIT: u64 = 8 * BLOCK_BYTES as u64;
 
 fn allowance(live_bytes: u64) -> u64 {
     live_bytes.saturating_add(live_bytes / 2)
@@ -33,7 +36,7 @@ fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>, settings: &Setting
     segments.into_iter().map(|segment| charge(segment, settings)).fold(0, u64::saturating_add)
 }
 
-pub(super) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
+pub(crate) fn is_due(checkpoint: &Checkpoint, settings: &Settings) -> bool {
     let allowed = checkpoint.allowed_bytes.saturating_sub(allowance(checkpoint.freed_bytes));
     let limit = allowed.saturating_add(settings.slack_bytes);
     total(&checkpoint.segments, settings) > limit && !planted!(NeverCleans)
@@ -69,12 +72,26 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
         }
     }
 
-    let mut edit = match output.discard_on_error(evacuate(output, view, &map, &victims).await).await {
+    let wanted = victims.len();
+    keep_those_that_fit(output, &mut victims, live_in).await;
+    let is_cut_short = victims.len() < wanted;
+    if is_cut_short && !dead.is_empty() {
+        victims.clear();
+    }
+    let evacuated = match evacuate(output, view, &map, &victims).await {
+        Ok(edit) if is_cut_short && edit.dropped.is_empty() => Err(Error::Full),
+        result => result,
+    };
+    let mut edit = match output.discard_on_error(evacuated).await {
         // Dropping dead segments needs no room for copies, and makes some. Cleaning stays due.
         Err(Error::Full) if !dead.is_empty() => return Ok(Edit { dropped: dead, ..Edit::on_top(view, None) }),
         result => result?,
     };
     edit.dropped.extend(dead);
+    if is_cut_short {
+        // Cleaning stays due, and the next round has more room.
+        return Ok(edit);
+    }
 
     let left = || checkpoint.segments.iter().filter(|it| !edit.dropped.contains(&it.file)).chain(&edit.added);
     let bound = total(left().filter(|it| is_pinned(it)), settings).saturating_add(allowance(own_live));
@@ -82,6 +99,20 @@ pub(super) async fn clean<I: Io>(output: &Output<'_, I>, view: &View) -> Result<
     let reached = total(left(), settings).saturating_add(margin / 2).saturating_sub(settings.slack_bytes);
     let finding = Finding::Allowance { allowed_bytes: bound.max(reached), freed_bytes: checkpoint.freed_bytes };
     Ok(Edit { finding: Some(finding), ..edit })
+}
+
+/// The copies may take half of the array's free room. The rest is for their layer, the commit and other disks.
+async fn keep_those_that_fit<I: Io>(
+    output: &Output<'_, I>,
+    victims: &mut Vec<&Segment>,
+    live_in: impl Fn(&Segment) -> u64,
+) {
+    if !victims.is_empty()
+        && let Ok(FolderReply::Room(room)) = output.files.io.folder(FolderOp::Room, output.files.purpose).await
+    {
+        let mut left = room.free_bytes.saturating_sub(LEAST_ROOM_FOR_COMMIT) / 2;
+        victims.retain(|victim| left.checked_sub(live_in(victim)).inspect(|rest| left = *rest).is_some());
+    }
 }
 
 async fn live_bytes<I: Io>(output: &Output<'_, I>, map: &Map) -> Result<blockpool_block::Map<FileId, u64>> {

@@ -9,6 +9,7 @@ mod edit;
 mod home;
 mod job;
 
+pub(crate) use clean::is_due as is_cleaning_due;
 pub(crate) use edit::merge;
 pub(crate) use job::Ticket;
 pub use job::{Chore, Job, Prepared};

@@ -174,21 +174,35 @@ fn a_bad_sector_takes_one_block() {
     assert_eq!(read(&io, &view, 0..12).1, [4]);
 }
 
-#[test]
-fn a_bad_sector_of_a_home_volume_takes_one_block() {
-    struct BadSector<'a>(&'a MemoryArray);
-    impl Io for BadSector<'_> {
-        async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
-            self.0.apply(op)
-        }
+/// Block 5 of every home volume can't be read.
+struct BadSector<'a>(&'a MemoryArray);
 
-        async fn home(&self, volume: &Volume, op: HomeOp, _: Purpose) -> std::result::Result<Vec<Block>, ArrayError> {
-            match op {
-                HomeOp::Read(range) if range.contains(&5) => Err(ArrayError::Failed("bad sector".into())),
-                op => Ok(self.0.apply_home(volume, op)),
-            }
+impl Io for BadSector<'_> {
+    async fn folder(&self, op: FolderOp, _: Purpose) -> FolderResult {
+        self.0.apply(op)
+    }
+
+    async fn home(&self, volume: &Volume, op: HomeOp, _: Purpose) -> std::result::Result<Vec<Block>, ArrayError> {
+        match op {
+            HomeOp::Read(range) if range.contains(&5) => Err(ArrayError::Failed("bad sector".into())),
+            op => Ok(self.0.apply_home(volume, op)),
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "a bad sector stops the fingerprinting")]
+fn the_rest_of_an_adopted_volume_gets_fingerprints_despite_a_bad_sector() {
+    let mut description = plain(64);
+    description.home.as_mut().unwrap().adopted = 0..64;
+    let mut disk = Disk::new(description, Settings::tiny());
+    let job = disk.writer.upkeep(disk.position(), true).unwrap();
+    assert_eq!(job.chore(), Chore::Fingerprint);
+    assert!(block_on(job.run(&BadSector(&disk.array))).is_ok(), "a bad sector stops the fingerprinting");
+}
+
+#[test]
+fn a_bad_sector_of_a_home_volume_takes_one_block() {
     let mut disk = Disk::new(plain(64), Settings::tiny());
     disk.write(0..20);
     disk.checkpoint();

@@ -1,0 +1,35 @@
+//! Keeps batches from taking the array's last room, which the cleaner needs in order to free any (D6).
+
+use crate::state::disk::Disk;
+use blockpool_block::{FolderOp, FolderReply, Time};
+use std::time::Duration;
+
+/// Room for a checkpoint, and for the copies of a few segments.
+const RESERVE_SEGMENTS: u64 = 4;
+/// A small array holds back no more than one part in so many.
+const RESERVE_SHARE: u64 = 16;
+/// Other disks take room too. Asking before each batch would cost a small one a third more ops.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// What an owner may log before it asks the array again.
+#[derive(Default)]
+pub(crate) struct Room {
+    bytes: u64,
+    until: Time,
+}
+
+impl Room {
+    /// Whether a batch of this size leaves the reserve alone. If the array doesn't say, the batch is tried.
+    pub async fn take(&mut self, disk: &Disk, bytes: u64) -> bool {
+        if disk.io.now() < self.until && bytes <= self.bytes {
+            self.bytes -= bytes;
+            return true;
+        }
+        let Ok(FolderReply::Room(room)) = disk.io.folder(FolderOp::Room).await else { return true };
+        let reserve =
+            (room.total_bytes / RESERVE_SHARE).min(RESERVE_SEGMENTS * u64::from(disk.config.store.segment_bytes));
+        let left = room.free_bytes.checked_sub(reserve + bytes);
+        *self = Room { bytes: left.unwrap_or(0) / 2, until: disk.io.now() + ASK_AGAIN_AFTER };
+        left.is_some()
+    }
+}

@@ -1,0 +1,129 @@
+//! Reopens and reverts on a folder that is damaged.
+
+use crate::rig::{Client, Rig};
+use blockpool_block::{BLOCK_BYTES, DiskId, FileName, Folder};
+use blockpool_disk::{Command, CommandError, Outcome, Prospect, Trouble};
+use blockpool_store::Change;
+use std::time::Duration;
+
+fn last_segment(rig: &Rig, disk: DiskId) -> FileName {
+    rig.array.files(Folder::Disk(disk)).into_iter().rfind(|name| name.ends_with(".log")).unwrap()
+}
+
+fn blocks_in(rig: &Rig, disk: DiskId, file: &str) -> u64 {
+    (rig.array.file(Folder::Disk(disk), file).unwrap().len() / BLOCK_BYTES) as u64
+}
+
+/// Blocks 0 to 3 are in a batch that is recorded, and 4 to 7 in one that is not. Only the host that is given lives.
+fn orphan() -> (Rig, DiskId, usize) {
+    let mut rig = Rig::new(3, 64 << 20, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.write(client, 4, 4);
+    rig.run_for(Duration::from_secs(6));
+    let peer = rig.head(disk).peers()[0].host.0 as usize;
+    (rig.hosts[0], rig.hosts[peer]) = (None, None);
+    rig.list_living_hosts();
+    (rig, disk, 3 - peer)
+}
+
+fn reopen(rig: &mut Rig, host: usize, disk: DiskId) -> Prospect {
+    let Outcome::Prospect(prospect) = rig.command(host, disk, Command::Survey).unwrap() else { unreachable!() };
+    rig.command(host, disk, Command::Reopen(prospect.clone())).unwrap();
+    *prospect
+}
+
+#[test]
+fn a_reopen_gets_past_a_bad_sector_anywhere_in_the_last_segment() {
+    // Each batch is a header, four blocks and the header again.
+    for bad in 0..12 {
+        let (mut rig, disk, host) = orphan();
+        let segment = last_segment(&rig, disk);
+        assert_eq!(blocks_in(&rig, disk, &segment), 12);
+        rig.bad_sectors.push((segment.clone(), bad));
+        let prospect = reopen(&mut rig, host, disk);
+        let (is_in_first, is_in_second) = ((1..5).contains(&bad), (7..11).contains(&bad));
+        assert_eq!((prospect.lost, prospect.unreadable_blocks), (None, u64::from(is_in_first)), "at {bad}");
+        assert_eq!(rig.array.files(Folder::GivenUp(disk)).contains(&segment), is_in_second, "at {bad}");
+        assert!(prospect.is_salvaged || !is_in_second, "at {bad}");
+
+        let client = rig.attach(host, disk);
+        let kept = if is_in_second { 0..4 } else { 0..8 };
+        kept.filter(|block| !is_in_first || block + 1 != bad).for_each(|block| rig.assert_written(client, block, 1));
+    }
+}
+
+#[test]
+fn a_reopen_gives_up_nothing_for_a_read_that_fails_only_for_a_moment() {
+    let (mut rig, disk, host) = orphan();
+    rig.bad_sectors.push((last_segment(&rig, disk), 8));
+    let tag = rig.begin(host, disk, Command::Survey);
+    rig.run_for(Duration::from_millis(200));
+    rig.bad_sectors.clear();
+    assert_eq!(rig.finish(tag).unwrap(), rig.command(host, disk, Command::Survey).unwrap());
+}
+
+#[test]
+fn a_segment_that_is_lost_ten_seconds_after_its_batch_is_not_taken_for_the_end() {
+    let mut rig = Rig::new(3, 64 << 20, 20_000);
+    let disk = rig.create();
+    let (client, before) = (rig.attach(0, disk), last_segment(&rig, disk));
+    rig.write(client, 0, 4);
+    let segment = rig.run_until(|rig| Some(last_segment(rig, disk)).filter(|last| *last != before));
+    rig.run_for(Duration::from_secs(10));
+    rig.array.set_file(Folder::Disk(disk), &segment, None);
+    let Outcome::Prospect(prospect) = rig.command(1, disk, Command::Survey).unwrap() else { unreachable!() };
+    assert!(prospect.lost.is_some());
+}
+
+/// Also gives the files that hold the snapshot's checkpoint. The disk itself doesn't need them.
+pub fn with_snapshot() -> (Rig, DiskId, Client, Vec<FileName>) {
+    let mut rig = Rig::new(3, 64 << 20, 20_000);
+    let disk = rig.create();
+    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "then".into(), unix_seconds: 0 })).unwrap();
+    let files = rig.array.files(Folder::Disk(disk));
+    let client = rig.attach(0, disk);
+    rig.write(client, 0, 4);
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.command(0, disk, Command::Alter(Change::Snapshot { name: "now".into(), unix_seconds: 0 })).unwrap();
+    (rig, disk, client, files)
+}
+
+fn revert() -> Command {
+    Command::Alter(Change::Revert { name: "then".into() })
+}
+
+#[test]
+fn a_revert_to_a_snapshot_that_cant_be_opened_fails_and_changes_nothing() {
+    for is_gone in [true, false] {
+        let (mut rig, disk, client, files) = with_snapshot();
+        for file in files {
+            match is_gone {
+                true => rig.array.set_file(Folder::Disk(disk), &file, None),
+                false => rig.bad_sectors.extend((0..8).map(|block| (file.clone(), block))),
+            }
+        }
+        let head = rig.head(disk);
+        let Err(CommandError::Invalid(why)) = rig.command(0, disk, revert()) else { panic!("it was not refused") };
+        assert!(why.starts_with("the snapshot \"then\" can't be opened: "), "{why}");
+        assert_eq!(rig.head(disk), head);
+        rig.write(client, 4, 4);
+        rig.command(0, disk, Command::Drain).unwrap();
+        rig.assert_written(client, 0, 8);
+    }
+}
+
+#[test]
+fn a_revert_whose_snapshot_is_lost_meanwhile_ends_and_leaves_the_content() {
+    let (mut rig, disk, _, files) = with_snapshot();
+    let tag = rig.begin(0, disk, revert());
+    rig.run_until(|rig| rig.head(disk).attachments.is_empty().then_some(()));
+    files.iter().for_each(|file| rig.array.set_file(Folder::Disk(disk), file, None));
+    assert!(matches!(rig.finish(tag), Err(CommandError::Waits(Trouble::Damaged(_)))));
+    let client = rig.attach(0, disk);
+    rig.write(client, 4, 4);
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.assert_written(client, 0, 8);
+}

@@ -1,0 +1,87 @@
+//! Bugs that are open. Each test says what should happen, and is expected to fail with its own message.
+
+use crate::MIB_BLOCKS;
+use crate::damage::with_snapshot;
+use crate::rig::Rig;
+use blockpool_block::{AttachmentChange, BLOCK_BYTES, Folder};
+use blockpool_disk::{Command, Request};
+use blockpool_store::Change;
+use std::time::Duration;
+
+#[test]
+#[should_panic(expected = "reads wait for room on the array")]
+fn the_last_holder_serves_reads_on_a_full_array() {
+    let mut rig = Rig::new(2, 64 << 20, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    rig.array.set_capacity(Some(rig.array.used_bytes()));
+    rig.write(client, 0, 4);
+    let (reader, _) = rig.attach_as(1, disk, |attachment| AttachmentChange::AttachIncoming { attachment, from: None });
+    rig.assert_written(reader, 0, 4);
+    rig.hosts[0] = None;
+    rig.list_living_hosts();
+    let cookie = rig.submit(reader, Request::Read { offset: 0, length: BLOCK_BYTES as u32 });
+    rig.run_for(Duration::from_secs(60));
+    let in_time = rig.take_reply(cookie);
+
+    rig.array.set_capacity(None);
+    rig.assert_written(reader, 0, 4);
+    assert!(in_time.is_some(), "reads wait for room on the array");
+}
+
+#[test]
+#[should_panic(expected = "the host keeps a deleted disk's log and doesn't leave")]
+fn a_host_that_has_missed_a_delete_leaves_though_etcd_has_lost_the_entry() {
+    let mut rig = Rig::new(3, 64 << 20, 20_000);
+    let disk = rig.create();
+    let (client, token) = rig.attach_as(0, disk, AttachmentChange::Attach);
+    rig.write(client, 0, 4);
+    let peer = rig.head(disk).peers()[0].host.0 as usize;
+    let paused = rig.hosts[peer].take();
+    rig.list_living_hosts();
+    rig.command(0, disk, Command::ChangeAttachments { change: AttachmentChange::Detach(token), seen: 0 }).unwrap();
+    rig.command(0, disk, Command::Delete).unwrap();
+    rig.run_for(Duration::from_secs(60));
+    rig.etcd.clear();
+
+    rig.hosts[peer] = paused;
+    rig.list_living_hosts();
+    rig.give(peer, rig.now, |disks| disks.handle_leave());
+    rig.run_for(Duration::from_secs(60));
+    assert!(rig.hosts[peer].is_none(), "the host keeps a deleted disk's log and doesn't leave");
+}
+
+#[test]
+#[should_panic(expected = "the cleaner has no room for its checkpoint")]
+fn cleaning_frees_space_on_an_array_that_others_have_filled_to_the_last_byte() {
+    let mut rig = Rig::new(3, 1 << 30, 20_000);
+    let disk = rig.create();
+    let client = rig.attach(0, disk);
+    for _ in 0..10 {
+        rig.write(client, 0, 20 * MIB_BLOCKS);
+        rig.command(0, disk, Command::Drain).unwrap();
+    }
+    let used = rig.array.used_bytes();
+    rig.array.set_capacity(Some(used));
+    rig.write(client, 0, 1);
+    rig.run_for(Duration::from_secs(60));
+    assert!(rig.array.used_bytes() < used, "the cleaner has no room for its checkpoint");
+}
+
+#[test]
+#[should_panic(expected = "a snapshot that can't be opened keeps all files from being deleted")]
+fn a_disk_with_a_lost_snapshot_still_deletes_what_it_has_discarded() {
+    let (mut rig, disk, client, files) = with_snapshot();
+    files.iter().for_each(|file| rig.array.set_file(Folder::Disk(disk), file, None));
+    rig.command(0, disk, Command::Alter(Change::DeleteSnapshot { name: "now".into() })).unwrap();
+    rig.write(client, 0, 8 * MIB_BLOCKS);
+    rig.command(0, disk, Command::Drain).unwrap();
+    rig.command(0, disk, Command::Alter(Change::Reset { origin: None })).unwrap();
+    rig.run_for(Duration::from_secs(60));
+    let used = rig.array.used_bytes();
+
+    rig.command(0, disk, Command::Alter(Change::DeleteSnapshot { name: "then".into() })).unwrap();
+    rig.run_for(Duration::from_secs(60));
+    assert!(rig.array.used_bytes() < 1 << 20);
+    assert!(used < 1 << 20, "a snapshot that can't be opened keeps all files from being deleted");
+}
