@@ -22,7 +22,7 @@ Segments are named by epoch and never overwritten, so a deposed owner can't hurt
 | Claim files in place of a rename? | A stale taker can create one that has since been removed (`create_for_rename`) |
 | Can a change of peer stay in etcd? | No. After etcd has gone back, a taker seals the old peer and loses acknowledged writes (`peers_only_in_etcd`) |
 | When does a rescue file stand in for its holder? | If the holder sealed itself first, and the file is whole and of the head's epoch |
-| What works on a full array? | Failover, moves, attaching, reads, writes until the buffers are full, and deleting. Batches, rescues and cleaning wait |
+| What works on a full array? | Failover, moves, attaching, reads, writes until the buffers are full, and deleting. Batches, rescues and cleaning wait, so batches stop short of a reserve ([testing-the-store.md](testing-the-store.md)) |
 | What is left of `recover`? | For a disk's content, nothing |
 | Why is a token bound to one host? | A reconnect must end the connection before it, and two hosts can't do that (`any_host`) |
 | Why doesn't a migration's first write take the disk? | The manager may resume the source without telling anyone (`first_write_promotes`) |
@@ -81,7 +81,7 @@ cargo run -p blockpool-disk-sim -- --hunt ''           each planted bug
 ```
 
 About 70,000 trials were run while the code changed. The last bug took more than 60,000 of them to show, so there are probably more of its kind.
-The final code passes the tests' 1,000 seeds, and 8,000 new ones from 300,000 on. Those had 2.0 million acknowledged writes, 5.2 million reads, 243,000 renames, 5,300 reopens and 395,000 checks of a folder.
+Before the checker's second reading and the fixes in [testing-the-store.md](testing-the-store.md), the code passed 8,000 new seeds from 300,000 on. Those had 2.0 million acknowledged writes, 5.2 million reads, 243,000 renames, 5,300 reopens and 395,000 checks of a folder.
 The tests of both crates take about 180 s of CPU.
 
 There are 51 planted bugs, for every rule but D9 and D14, which are not in this crate. Each must be found by its own harm, and not by a panic. D1 and D2 have more in the store's tests.
@@ -105,13 +105,21 @@ And with full buffers, a death stopped its neighbours' writers for 4.6 s, becaus
 
 Reading the code found one that the simulator hadn't: a checkpoint that failed on a damaged folder was never tried again, and the disk's writes waited for ever.
 
-Seven alarms were the checker's fault, and each was traced before the checker was changed:
+### Changes to the checker
 
-- It took a batch that had no record yet for one that had been reported as durable.
-- It took a head that only added an incoming token for a reopen at the same position, and so reported stale reads.
-- It took a token for revoked whose first head had been rolled back before etcd had it, while its attach was still under way.
-- It started a VM after a trial's end, and let etcd come back before a scene without etcd had ended.
-- It expected two things that a rollback makes impossible: a reopen of a disk with no checkpoint left, and write-through with unreadable blocks. Both are under the known limits.
+Seven alarms were the checker's fault, and each was traced before the checker was changed. A second reading asked whether each change left the check as strict. Four did not.
+
+| The false alarm | The change | As strict? | Now |
+|---|---|---|---|
+| A batch with no record yet was taken for one that had been reported as durable | With its last segment removed, a folder need only have what was reported | No. It also excused closed disks, whose head records everything | A closed disk must have all that was acknowledged, or say that it hasn't. D3's 10 s for an open disk has a test in `tests/hosts` |
+| A head that only added or removed a token was taken for a reopen at the same position | A head that changes the attachments and keeps some is no reopen | Yes. Such a head must match a command, and gets no leave to lose writes | Unchanged |
+| A token was taken for revoked whose first head was rolled back before etcd had it | A rollback forgets every token that etcd hasn't had | No. It also forgot tokens of a head that the array kept, and any that a VM had been given too early | Both kinds are kept |
+| A VM was started after a trial's end | A disk that is created late gets no VM at once | Yes. No check changed, and the ending starts a VM on each disk | Unchanged |
+| etcd came back before the scene without it had ended | That trial's length grows with its hosts | Yes. etcd is now away for all of the scene | The scene asserts that |
+| A disk with no checkpoint left after a rollback was expected to reopen | Any disk for which `find_end` fails is given up | No. That excused every cause, also a bug in `find_end`, or an owner that sweeps after the rollback | It must open once the deletes that were on their way are undone: those of hosts that hadn't listed the folder since |
+| Write-through was expected to go on with unreadable blocks | After a rollback, all plain disks have it switched off | No. Undamaged disks were excused too | A disk that `check` finds clean has it switched on again for its last VM |
+
+Two excuses remain that are not among the seven. A trial with a rollback ends without the checks of a disk at rest. A host that can't know of a delete is killed, as under the known limits.
 
 ## Figures
 
@@ -126,9 +134,9 @@ From `crates/disk/tests/hosts`, with N = 1, an array of 5 ms and a network of 0.
 
 | On an array of 200 ops a second, with full buffers | |
 |---|--:|
-| One writer: the longest write | 0.21 s |
-| Six hosts of 64 MiB: each one's writes in 20 s, of 667 that the array could take; the longest | 591 to 631; 64 ms |
-| One of them dies: the longest write on the others | 0.82 s |
+| One writer: the longest write | 0.22 s |
+| Six hosts of 64 MiB: each one's writes in 20 s, of 667 that the array could take; the longest | 567 to 645; 64 ms |
+| One of them dies: the longest write on the others | 0.86 s |
 
 These are real, from three runs of a test build on a busy machine, and include the test's own driver. A 4 KiB write costs 4 to 7 µs on the owner and its peer together, without hashing or copying. A read from the log costs 0.5 to 1.1 µs.
 A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,000. The crate has 6,800 lines, and `log` has 20,246.
@@ -147,7 +155,7 @@ A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,0
 7. **Commands.** They have no time limit, so cancel them. Repeat `ChangeAttachments` with the same token and `seen`, and draw a new token after `Overtaken`. Follow `OwnedBy`.
    Ask the attachment's host for an attach or a handover. Refusing an attach for a live connection is the command's job, from `DiskStatus::connections`. Never repeat `Create` with the same id, or a reset or revert unasked.
 8. **Plain disks.** Make the home volume before `Create`, grow it before `Grow`, and remove it after `Delete`. Sessions are no longer recorded in etcd: `Fence` gets only the id that the head names.
-9. **Reopen.** Show `Survey`'s prospect, make sure that a holder is dead (R28), and pass the prospect to `Reopen`.
+9. **Reopen.** Show `Survey`'s prospect with its `is_salvaged`, make sure that a holder is dead (R28), and pass the prospect to `Reopen`.
 10. **Stopping.** Call `handle_leave`, mark the member as leaving, and go on driving until `Left`.
 11. **Sweeps.** One host of each cell should send `Tidy` for open disks whose holders have all ended, and now and then for closed ones (D6). It should also remove old drafts.
 
@@ -156,7 +164,8 @@ A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,0
 - **Restore** (D10), **export**, **check** and the **upgrade** (D14). They need no host: `find_end`, `Head::first` and `Publish` are their parts.
 - **Reading a snapshot** through `DISK/SNAPSHOT`, and an image from a disk. `LookUp` gives each snapshot's position.
 - **Releasing a plain disk**, apart from `Drain` and `Delete`, and comparing its whole volume with the map (D13).
-- **Room held back** on the array for the cleaner and for renames, and the warning in `status` (D6).
+- **The warning in `status`** before the array is full (D6). Only a disk whose own logging lacks room gives up its slack, so idle and closed disks keep theirs.
+  A snapshot, growth or reset that meets a full array is repeated until it fits, and its disk starts and commits no cleaning meanwhile.
 - **Copying most of a log before the seal** (D7 allows it). A move holds writes while the log is pulled, one MiB for each round trip.
 - From `log`: leaving a peer that is full, the split of memory with the cache, widened reads, `first_block`, and the hint that the array is unreachable.
   Blocks go by fingerprint only if the same peer got them within 2 s, where `log` guessed from its own store.
@@ -165,8 +174,16 @@ A tick of two hosts takes 2 to 6 µs with one idle disk, and 2 to 3 µs with 4,0
 
 ## Known limits
 
-- A host that takes a disk over with no peer to be had is its only holder. If it then crashes, the disk waits for a reopen, which loses nothing.
-- With too few peers and a full array, a takeover of a log that has writes waits for room, and so do reads.
+These are bugs. Each has a test in `crates/disk/tests/hosts/known_limits.rs` that is expected to fail.
+
+- With too few peers and a full array, a takeover of a log that has writes waits for room, and so do reads. That falls short of P28.
+- If the array is full to the last byte, the cleaner has no room for its checkpoint and frees nothing. That falls short of P28 too. Only batches leave the reserve alone, so other users of the array can take it.
+- A snapshot that can't be opened stops its disk's cleaning and deleting, since nobody knows which files it needs. Deleting the snapshot ends that.
+- If etcd loses a deleted disk's entry, a host that missed the delete keeps its log, and doesn't leave until it is killed. It can't tell that folder from one that is away.
+
+These follow from the rules.
+
+- A host that takes a disk over with no peer to be had is its only holder. If it then crashes, the disk waits for a reopen, which loses nothing (S10).
 - Deletes that are on their way when the array goes back may take the last checkpoint that it had. The disk then refuses to be reopened. That happened in 2 of 3,200 trials with a rollback.
-- Unreadable blocks stop a plain disk's write-back. Its drain waits, and so do its writes under write-through, until the operator switches that off. `status` names the file.
-- If etcd loses a deleted disk's entry, a host that missed the delete keeps its log, and doesn't leave until it is killed.
+- Unreadable blocks stop a plain disk's write-back (D13). Its drain waits, and so do its writes under write-through, until the operator switches that off. `status` names the file.
+- A revert whose snapshot is lost between its check and its takeover fails with the attachments removed (D12). The content stays.

@@ -49,14 +49,33 @@ These were read and not run, beyond the tests that were there.
 - A header stays within the array's longest read up to about two million segments. Each checkpoint lists all segments three times, which is some 20 MB for 16 TiB.
 - Seals, marks and inherited logs in `crates/disk`, and the head's procedures in `crates/array`.
 
+## What broke in `crates/disk`
+
+Each has tests in `crates/disk/tests/hosts` that failed before the fix.
+
+| Events | Result | Now |
+|---|---|---|
+| A bad sector in the last segment, and no holder left | Every survey and reopen failed | A survey tries each read five times. If one still fails it starts again with `Salvage`, and the prospect says so |
+| A revert to a snapshot that can't be opened | All tokens were removed, and the disk logged nothing more | The command opens the snapshot first, and is refused with nothing changed. The writer opens it once, before it writes, so later damage can't make it try for ever |
+| A disk fills the array while it is within its slack | It waited for ever, though most of its segments were dead | Logging that lacks room calls `make_room`, until a round would gain nothing |
+| A job's commit meets a full array | Its copies stayed unused, and the next job needed room for new ones | The result is kept, and its commit is repeated with the same bytes |
+
+Calling `make_room` isn't enough. A batch that meets a full array takes all that was left, and the cleaner then can't write its checkpoint.
+So batches leave a reserve of four segments, or a sixteenth of a small array, and a round copies no more than half of the free room.
+An owner asks for the free room every 10 s, and sooner once it has used half of it. The 400 MiB above now take 41.95 s. Many owners at once can still overrun the reserve, which was not measured.
+
+Deleting a failed commit's files was not chosen. Its header may be whole in the folder, and a reopen would then go on from a checkpoint without its blocks.
+
 ## What is left open
 
-All of this is from reading, and has no test. The first three are in `crates/disk`.
+The bugs of `crates/disk` are under the known limits of [ownership-on-the-array.md](ownership-on-the-array.md).
 
-- A reopen must use `Salvage`, or one bad sector in the last segment makes it fail for good.
-- On a full array something must call `Writer::make_room`. A job whose commit fails keeps its room until a later checkpoint counts.
-- A revert to a snapshot that can't be opened must end with an error, and not be tried for ever.
+- A bad sector in an adopted volume stops its fingerprinting until that block is written. Its test in `tests/store/rules.rs` is expected to fail.
+
+The rest is from reading, and has no test.
+
+- A revert checks only that its snapshot opens. Blocks that the snapshot has lost are unreadable afterwards.
+- The simulator has no bad sectors, so salvage is tested only in the cases above.
 - `Settings::write_bytes` must be set from the mount's `wsize`. A longer write can be visible before it is durable, and `find_end` can't flush it from another host.
-- A bad sector in an adopted volume stops its fingerprinting until that block is written.
 - If a sampled block of a home volume is damaged, write-back and cleaning both stop until it is written again. D13 asks for that, but the folder then has no bound.
 - If a plain disk's folder is set back and its adopted volume is not, blocks that have no fingerprint yet may be from a later moment.

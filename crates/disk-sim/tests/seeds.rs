@@ -41,6 +41,7 @@ fn no_seed_breaks_a_rule() {
     for what in REACHED {
         assert!(findings.coverage.get(what).is_some_and(|count| *count >= 50), "{what}: {:#?}", findings.coverage);
     }
+    assert!(findings.coverage.contains_key("write-through after a rollback"), "{:#?}", findings.coverage);
 }
 
 #[test]

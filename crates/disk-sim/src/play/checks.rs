@@ -8,7 +8,7 @@ use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::{Attachments, Block, DiskId, Folder, HeadName};
 use blockpool_disk::{Head, Tenure};
 use blockpool_store::testing::MemoryArray;
-use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, find_end};
+use blockpool_store::{Content, End, HomeOp, PageCache, Position, Purpose, View, check, find_end};
 use futures::executor::block_on;
 use std::time::Duration;
 
@@ -149,8 +149,9 @@ impl World {
         let last = files.iter().rfind(|name| name.ends_with(".log")).expect("a folder has a segment");
         array.set_file(Folder::Disk(subject.id), last, None);
         if let Some(end) = end_of(&array, subject.id, &head).ok().filter(|end| end.lost.is_none()) {
-            let durable = subject.history.durable_floor();
-            subject.history.check_state(&durable, &read_all(&array, &end.view), Verdict::DurableLost)?;
+            // An open disk's last batch may have no record yet. A closed one's head records all that it has.
+            let recorded = if head.tenure == Tenure::Closed { floor.clone() } else { subject.history.durable_floor() };
+            subject.history.check_state(&recorded, &read_all(&array, &end.view), Verdict::DurableLost)?;
         }
         self.count("folder checked");
         Ok(())
@@ -162,13 +163,25 @@ impl World {
         self.run_for(Duration::from_secs(10))?;
         for subject in self.live_subjects() {
             let id = self.subjects[subject].id;
-            let mut heads = self.head(subject).into_iter().chain(self.etcd.get(&id).map(|entry| entry.head.clone()));
-            if heads.all(|head| end_of(&self.array.contents.fork(), id, &head).is_err()) {
+            let witnessed = self.etcd.get(&id).map(|entry| entry.head.clone());
+            let heads: Vec<Head> = self.head(subject).into_iter().chain(witnessed).collect();
+            let has_a_state = |array: MemoryArray| heads.iter().any(|head| end_of(&array, id, head).is_ok());
+            if !has_a_state(self.array.contents.fork()) {
+                Verdict::NeededMissing.unless(has_a_state(self.array.without_late_deletes()), || {
+                    format!("{id:?} has no state left, and not through deletes that were on their way")
+                })?;
                 self.subjects[subject].is_deleted = true;
                 self.count("disk ruined by a rollback");
             }
         }
         Ok(())
+    }
+
+    /// Whether the folder, and a plain disk's volume, hold all that its map names.
+    pub fn is_undamaged(&self, subject: usize) -> bool {
+        let array = self.array.contents.fork();
+        let end = self.head(subject).and_then(|head| end_of(&array, self.subjects[subject].id, &head).ok());
+        end.is_some_and(|end| block_on(check(&array, &end.view)).is_ok_and(|report| report.is_clean()))
     }
 
     /// The folder alone has all that was acknowledged.

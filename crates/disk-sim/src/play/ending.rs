@@ -13,6 +13,7 @@ const STEP: Duration = Duration::from_millis(500);
 impl World {
     pub fn end_trial(&mut self) -> Checked {
         self.trace(|| "CALM".into());
+        let durabilities: Vec<Durability> = self.subjects.iter().map(|subject| subject.durability).collect();
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
             // Write-through waits for a write-back, which unreadable blocks stop (D13). So the operator switches it off.
@@ -33,8 +34,25 @@ impl World {
         self.wait_until(30, "requests to be answered", is_answered, |_| {})
             .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
+        self.restore_write_through(&durabilities)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
+    }
+
+    /// Only a disk that is damaged has an excuse. Guests that connected without it are stopped first.
+    fn restore_write_through(&mut self, durabilities: &[Durability]) -> Checked {
+        for subject in self.live_subjects() {
+            let Some(&wanted) = durabilities.get(subject) else { continue };
+            if wanted != self.subjects[subject].durability && self.is_undamaged(subject) {
+                let is_unused =
+                    |world: &World| world.connections.values().all(|it| world.guests[it.guest].subject != subject);
+                self.stop_guests(subject);
+                self.wait_until(30, "guests to stop", is_unused, |_| {})?;
+                self.subjects[subject].durability = wanted;
+                self.count("write-through after a rollback");
+            }
+        }
+        Ok(())
     }
 
     /// If etcd has lost a deleted disk's last head, a host that missed the delete can't tell that from a folder that is

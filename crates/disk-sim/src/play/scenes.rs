@@ -3,6 +3,8 @@
 use super::world::World;
 use crate::model::plan::{Fault, Scene};
 use crate::model::verdict::{Checked, Verdict};
+use blockpool_block::Token;
+use blockpool_disk::Head;
 use std::time::Duration;
 
 impl World {
@@ -78,9 +80,12 @@ impl World {
         for (index, subject) in self.subjects.iter_mut().enumerate() {
             subject.history.forget_durable(self.now);
             subject.snapshots.clear();
-            // Nobody was told of a head that etcd never had, so its attach may still be under way.
+            // An attach may still be under way if its head is gone, etcd never had that, and no VM was given its token.
             let witnessed = self.etcd.get(&subject.id).map_or(0, |entry| entry.head.epoch.number);
-            subject.tokens.retain(|_, since| *since <= witnessed);
+            let restored = earlier.head(subject.id).and_then(|name| Head::try_from(name).ok());
+            let known = restored.map_or(0, |head| head.epoch.number).max(witnessed);
+            let is_given = |token: Token| self.guests.iter().any(|guest| guest.role.token() == Some(token));
+            subject.tokens.retain(|token, since| *since <= known || is_given(*token));
             subject.is_deleted |= index >= disks;
         }
         Ok(())
@@ -117,6 +122,7 @@ impl World {
         let Some(owner) = self.head(0).and_then(|head| head.owner()) else { return Ok(()) };
         self.crash(owner.host.0 as usize)?;
         self.run_for(Duration::from_secs(13))?;
+        assert!(self.has(Fault::EtcdDown), "the trial is too short for this scene");
         self.check_all_is_logged(0)?;
         (0..self.nodes.len()).try_for_each(|host| self.crash(host))
     }
