@@ -82,6 +82,7 @@ cargo run -p blockpool-disk-sim -- --hunt ''           each planted bug
 
 About 70,000 trials were run while the code changed. The last bug took more than 60,000 of them to show, so there are probably more of its kind.
 Before the checker's second reading and the fixes in [testing-the-store.md](testing-the-store.md), the code passed 8,000 new seeds from 300,000 on. Those had 2.0 million acknowledged writes, 5.2 million reads, 243,000 renames, 5,300 reopens and 395,000 checks of a folder.
+Since then it passes the tests' 1,000 seeds, and all but one of 7,000 new ones from 400,000 on. That one is a false alarm, and is described below.
 The tests of both crates take about 180 s of CPU.
 
 There are 51 planted bugs, for every rule but D9 and D14, which are not in this crate. Each must be found by its own harm, and not by a panic. D1 and D2 have more in the store's tests.
@@ -120,6 +121,8 @@ Seven alarms were the checker's fault, and each was traced before the checker wa
 | Write-through was expected to go on with unreadable blocks | After a rollback, all plain disks have it switched off | No. Undamaged disks were excused too | A disk that `check` finds clean has it switched on again for its last VM |
 
 Two excuses remain that are not among the seven. A trial with a rollback ends without the checks of a disk at rest. A host that can't know of a delete is killed, as under the known limits.
+
+One false alarm is open: seed 404347 ends as `Stuck`. With N = 0, a crashed host's rename lands after the ending's last look for disks to reopen. The disk rightly waits for a reopen, and the simulated operator never gives one.
 
 ## Figures
 
