@@ -30,7 +30,10 @@ There a `move` guest once lost its connection, probably to one that it had left 
 So 4,000 fit into a minute even there. But one attach takes tens of milliseconds, and not a few. It asks the array for two reads and two flushes.
 
 About 200 a second looked like one request of 5 ms after another. That guess was wrong: 2,000 attaches took 4.9, 8.0 and 4.6 s on arrays of 0, 5 and 20 ms, at a load of 160.
-Each took 3.4 to 3.8 ms of the hosts' CPU and 2.9 ms of etcd's, so the busy machine is the likelier limit. Nothing has been measured on an idle one.
+Each took 3.4 to 3.8 ms of the hosts' CPU and 2.9 ms of etcd's, so the busy machine is the likelier limit. 
+That guess was wrong too. A release build at a load of 10 took 20.4, 20.7 and 20.7 s for the three rows of 4,000, with a p50 of 51, 171 and 118 ms and a p99 of 102, 716 and 235. A lone attach took 33 ms by the library,
+and 47 ms as a process. Equal totals with so short a p99 meant a few stragglers. The stand-in array had run out of its 20,000 file descriptors, at five for each open disk, and the last attaches
+waited until hosts closed idle connections after 20 s. So the totals are the lab's limit. By the p50, the cluster attaches about 600 disks a second.
 
 The `handover` scenario, with 67 MiB dirty, had a median of 1.0 s, and 0.7 s on d766f73. That is one run of each, at a load of about 100.
 

@@ -14,3 +14,8 @@ The checker is stricter: a write that was given up may not land after the next `
 | `trims_…`, `reserve_on_a_full_array`, `forgeries` | P17, P28, P60 | ported | Each flood or write attaches first |
 | `failed_migrations`, `vms_run_twice` | P16 | new | A second copy reads, writes and reconnects amid faults. None of its writes may be acknowledged or seen |
 | `check/planted-bugs` | | ported | `GhostsMayWrite` is gone from the product. Bugs of A4 to A6 take its place |
+
+## A scene that demanded too much
+
+In a later run `finish_reply_lost` failed: the destination's copy had read blocks that the running source had since overwritten, and said so. The source's guest found nothing wrong.
+Nothing promises that such a copy reads what its memory expects, and the scene already discarded its complaints at the end. It now ignores them while it waits too. All that it demands of the source is unchanged.

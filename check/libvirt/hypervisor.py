@@ -135,10 +135,15 @@ class Hypervisor:
                 self._logged += self._syslog.recv(65536).decode(errors="replace") + "\n"
         return self._logged
 
-    def ticks(self) -> list[Tick]:
-        """All that the guest has reported while it ran here."""
+    def ticks(self, *, is_stray: bool = False) -> list[Tick]:
+        """All that the guest has reported while it ran here.
+
+        A stray is a destination's copy whose source has run again. It reads the source's later writes, which its own
+        memory knows nothing of.
+        """
         path = self.folder / "run" / "console"
         text = path.read_text(errors="replace") if path.exists() else ""
-        expect("WRONG" not in text, f"the guest on {self.name} says {text[text.find('WRONG') :][:200]}")
+        complaint = f"the guest on {self.name} says {text[text.find('WRONG') :][:200]}"
+        expect(is_stray or "WRONG" not in text, complaint)
         lines = re.findall(r"^tick \d+ longest_ms (\d+) sweeps([ \d]*)\n", text, re.MULTILINE)
         return [Tick(int(longest), [int(count) for count in sweeps.split()]) for longest, sweeps in lines]

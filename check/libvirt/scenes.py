@@ -100,10 +100,10 @@ def finish_reply_lost(stage: Stage) -> None:
     expect(is_lost.is_set(), "the migration failed before its last step")
     states = [host.state(VM) for host in (stage.here, stage.there)]
     expect(all(state.startswith("running") for state in states), f"libvirt doesn't run both copies: {states}")
-    seen = len(stage.there.ticks())
+    seen = len(stage.there.ticks(is_stray=True))
     for _ in range(3):
         stage.assert_works()
-    sweeps = {tuple(tick.sweeps) for tick in stage.there.ticks()[seen + 1 :]}
+    sweeps = {tuple(tick.sweeps) for tick in stage.there.ticks(is_stray=True)[seen + 1 :]}
     expect(len(sweeps) <= 1, "the destination's copy has gone on writing")
     wait_until("the copy is destroyed", lambda: stage.there.virsh("destroy", VM).finish()[0])
     # What that copy has read needn't match its memory.
