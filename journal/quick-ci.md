@@ -1,0 +1,66 @@
+# CI whose parts run side by side
+
+## The problem
+
+At d766f73 CI took 76 of its 90 minutes on 32 cores, and twice a test that fails now and then refused finished work. Its parts ran one after another, and most of them wait more than they compute.
+These figures were estimated from samples, on an overloaded machine.
+
+| Part | Minutes | CPU-seconds |
+|---|--:|--:|
+| Lint and build | 6 | 2,200 |
+| The simulator | 12 | 18,000 |
+| `interrupted_commands` | 11 | 14,000 |
+| `end_to_end` | 12 | 4,200 |
+| `known_issues` | 9 | 1,800 |
+| `torture` | 6 | 4,600 |
+| The scoreboard | 5 | 2,400 |
+| Others | 8 | 1,500 |
+
+Even perfectly packed, that is 25 minutes. So some work had to get cheaper too.
+
+## What was done
+
+| Change | What it gains by itself |
+|---|---|
+| A redo log's header is compared by position before it is hashed, and the last search for a bad bit is remembered | BLAKE3 had taken 89% of the simulator's time. Most kinds of seed ran 3 to 5 times faster, with the same digest |
+| P-256 certificates in the place of rcgen's default, P-384 | ring has no fast code for P-384, which took about a fifth of the CPU of `interrupted_commands` in a profile. The gain was not timed alone |
+| nextest, with a process for each test and a limit for each kind | Test programs no longer wait for each other's slowest test |
+| Parts side by side (`scripts/run-tests`). What has no clock runs at idle priority | Most of the rest |
+| One and a half labs for each core in `interrupted_commands` | With one, a quarter of the machine was idle, and the last 80 s ran nearly alone |
+
+The order is: the build; then torture beside all other tests on real processes; then NFS beside `interrupted_commands`, which is niced; and last the three timed tests, alone.
+The locks that kept those three alone hold only within one process, so the order takes their place. No check was dropped, and nothing is retried.
+
+## Runs
+
+Seconds from the start, in a fresh clone, with the crates already downloaded.
+
+| | Build | Lint | Scoreboard | No clock | Torture | Others | NFS | Commands | Timed | In all |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| One lab for each core, beside other builds | 124 | 540 | didn't compile | 548 | 580 | 733 | 975 | 1,509 | 1,566 | 26 min 18 s |
+
+The load reaches 300 while torture runs. `make quick` took 2 min 39 s, of which 87 s were the build. On a machine without nextest, building it adds about 6.5 minutes of CPU.
+
+## Options that lost
+
+- **Fewer seeds, series or scenes.** Each has found bugs.
+- **Retries.** A fault test that fails once has found a bug, in the product or in itself.
+- **etcd's files in memory.** An fsync takes 0.3 ms here.
+- **Starting `interrupted_commands` at once.** The machine has no idle time while torture runs, so it would only crowd the tests that go by the clock. Not tried.
+
+Going under 20 minutes needs a cheaper `interrupted_commands`. Half of its time is the kernel's, in starting processes and in FUSE.
+
+## Tests that were at risk
+
+| Test | Finding |
+|---|---|
+| Torture, which left three of its own preconditions to chance | [It now plays on until each is met](attachments-tests-lab.md) |
+| Torture's drains on a starved machine | [Not reproduced](attachments-tests-lab.md#drains-on-a-starved-machine), so the cause is not established |
+| `floods::abusive_nbd_clients…` | [Its peak is 101 to 103 MiB of 112](attachments-tests-e2e.md). What varies is the program's own pages |
+| `half-certificates-outgrow-memory` | [The flood adds 17 to 19 MiB of 23](attachments-tests-known.md), and less when it is starved |
+| `handover-waits-for-notices` | Still the likeliest to fail. One move in five may take a second. The first takes 0.99 s and the others 0.8, and one that meets the disk's first batch 0.5 s more. The cause is R35's notices, which go with the redo log |
+
+## Linting scripts
+
+`scripts/lint-scripts` runs ShellCheck, Ruff and mypy on every script that `scripts/unlinted` doesn't list. That list has the older files, less the shell scripts that passed as they were.
+Asking git which files are new would fail in a shallow clone.
