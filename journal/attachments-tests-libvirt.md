@@ -18,4 +18,5 @@ The checker is stricter: a write that was given up may not land after the next `
 ## A scene that demanded too much
 
 In a later run `finish_reply_lost` failed: the destination's copy had read blocks that the running source had since overwritten, and said so. The source's guest found nothing wrong.
-Nothing promises that such a copy reads what its memory expects, and the scene already discarded its complaints at the end. It now ignores them while it waits too. All that it demands of the source is unchanged.
+Nothing promises that such a copy reads what its memory expects, and the scene already discarded its complaints at the end. It now ignores that one complaint while it waits too. All that it demands of the source is unchanged.
+The first version of this change also hid the copy's failed reads, writes and flushes, which a review caught.

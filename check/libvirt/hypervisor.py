@@ -143,7 +143,8 @@ class Hypervisor:
         """
         path = self.folder / "run" / "console"
         text = path.read_text(errors="replace") if path.exists() else ""
-        complaint = f"the guest on {self.name} says {text[text.find('WRONG') :][:200]}"
-        expect(is_stray or "WRONG" not in text, complaint)
+        said = re.findall(r"WRONG.*\n" if is_stray else "WRONG.*", text)
+        complaints = [line for line in said if not (is_stray and "other bytes than were written" in line)]
+        expect(not complaints, f"the guest on {self.name} says {complaints[:2]}")
         lines = re.findall(r"^tick \d+ longest_ms (\d+) sweeps([ \d]*)\n", text, re.MULTILINE)
         return [Tick(int(longest), [int(count) for count in sweeps.split()]) for longest, sweeps in lines]
