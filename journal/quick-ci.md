@@ -26,7 +26,7 @@ Even perfectly packed, that is 25 minutes. So some work had to get cheaper too.
 | P-256 certificates in the place of rcgen's default, P-384 | ring has no fast code for P-384, which took about a fifth of the CPU of `interrupted_commands` in a profile. The gain was not timed alone |
 | nextest, with a process for each test and a limit for each kind | Test programs no longer wait for each other's slowest test |
 | Parts side by side (`scripts/run-tests`). What has no clock runs at idle priority | Most of the rest |
-| One and a half labs for each core in `interrupted_commands` | With one, a quarter of the machine was idle, and the last 80 s ran nearly alone |
+| One and a half labs for each core in `interrupted_commands` | 862 s against 929, in one run each. The guess was that it would fill the quarter of the machine that was idle, but that stayed idle |
 
 The order is: the build; then torture beside all other tests on real processes; then NFS beside `interrupted_commands`, which is niced; and last the three timed tests, alone.
 The locks that kept those three alone hold only within one process, so the order takes their place. No check was dropped, and nothing is retried.
@@ -38,6 +38,7 @@ Seconds from the start, in a fresh clone, with the crates already downloaded.
 | | Build | Lint | Scoreboard | No clock | Torture | Others | NFS | Commands | Timed | In all |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | One lab for each core, beside other builds | 124 | 540 | didn't compile | 548 | 580 | 733 | 975 | 1,509 | 1,566 | 26 min 18 s |
+| One and a half, on a quiet machine | 131 | 490 | 837 | 603 | 544 | 741 | 1,059 | 1,406 | 1,462 | 24 min 38 s |
 
 The load reaches 300 while torture runs. `make quick` took 2 min 39 s, of which 87 s were the build. On a machine without nextest, building it adds about 6.5 minutes of CPU.
 
@@ -59,6 +60,14 @@ Going under 20 minutes needs a cheaper `interrupted_commands`. Half of its time 
 | `floods::abusive_nbd_clients…` | [Its peak is 101 to 103 MiB of 112](attachments-tests-e2e.md). What varies is the program's own pages |
 | `half-certificates-outgrow-memory` | [The flood adds 17 to 19 MiB of 23](attachments-tests-known.md), and less when it is starved |
 | `handover-waits-for-notices` | Still the likeliest to fail. One move in five may take a second. The first takes 0.99 s and the others 0.8, and one that meets the disk's first batch 0.5 s more. The cause is R35's notices, which go with the redo log |
+
+## A crash at the end of a command
+
+In the second run one of 231 series failed, because `blockpool drain` ended with SIGSEGV. The kernel's log had the instructions: a `lock cmpxchg`, and then a read of the same structure, which was unmapped by then.
+That is the shape of glibc's `pthread_detach`, if the thread ends between the two. The fault was in the main thread. A command ended with tokio's `shutdown_background`, which wakes every idle blocking thread so that it ends, and
+detaches them all at once. 0.2.0 did the same, and a crowded machine makes the gap longer. A command now leaves its runtime alone, since the process ends anyway. The crash was not reproduced, so the cause is inferred.
+
+The daemon still ends with that call, after all its work is done. It could crash there in the same way.
 
 ## Linting scripts
 
