@@ -41,11 +41,11 @@ mod runtime;
 mod state;
 
 pub use dispatch::Disks;
-pub use interface::client::{ConnectionId, Durability, Export, Reply, Request, RequestId, blocks_of};
+pub use interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
 pub use interface::command::{Command, CommandError, Outcome, Prospect, Trouble};
-pub use interface::config::Config;
+pub use interface::config::{Config, USUAL_LOG_INTERVAL};
 pub use interface::etcd::{EtcdOp, EtcdReply, Witness};
-pub use interface::head::{BadHead, Head, MAX_REPLICAS, Tenure};
+pub use interface::head::{BadHead, Head, MAX_REPLICAS, Switches, Tenure};
 pub use interface::message::{self, Message};
 pub use interface::output::{Output, Work};
 pub use interface::status::{DiskStatus, LogStatus, Role, Stats, Throttled};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Links agree on this when they are made.
-pub const PROTOCOL_VERSION: u32 = 15;
+pub const PROTOCOL_VERSION: u32 = 16;
 
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -11,7 +11,7 @@ pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Pool(blockpool_pool::Message),
-    Log(blockpool_log::Message),
+    Disk(blockpool_disk::Message),
 }
 
 #[derive(Debug, thiserror::Error)]

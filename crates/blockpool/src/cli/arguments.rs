@@ -21,7 +21,7 @@ use std::path::PathBuf;
 pub struct Cli {
     /// The configuration file
     #[arg(long, global = true, value_name = "FILE", env = "BLOCKPOOL_CONFIG", hide_env_values = true)]
-    #[arg(default_value = crate::config::DEFAULT_PATH)]
+    #[arg(default_value = blockpool_config::DEFAULT_PATH)]
     pub config: PathBuf,
     #[command(subcommand)]
     pub command: Command,

@@ -3,7 +3,7 @@
 use super::arguments::{AttachArguments, AttachTarget, AttachmentCommand};
 use super::print;
 use crate::commands::{AttachMode, AttachOptions, Handover, Operator};
-use crate::config::Config;
+use blockpool_config::Config;
 use anyhow::{Context, Result, bail};
 use futures::stream::{self, Stream, StreamExt};
 use rustix::process::{Pid, Signal, kill_process};

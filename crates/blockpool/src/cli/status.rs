@@ -2,7 +2,7 @@
 
 use super::print::{self, bytes, seconds};
 use crate::commands::{DiskState, HostRow, HostState, Operator, Severity, Status, Totals};
-use crate::config::Config;
+use blockpool_config::Config;
 use anyhow::Result;
 use blockpool_cluster::etcd::EtcdError;
 use std::io::IsTerminal;

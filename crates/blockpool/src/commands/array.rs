@@ -2,7 +2,7 @@
 
 use super::notice;
 use super::recover::take_array;
-use crate::config::Config;
+use blockpool_config::Config;
 use crate::saved_files::{Kind, SavedFile};
 use anyhow::{Result, bail, ensure};
 use blockpool_array::notices::{Notices, Request};

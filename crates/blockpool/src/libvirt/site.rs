@@ -3,7 +3,7 @@
 use super::domain::{Access, Domain, Layer, Source};
 use super::ledger::Ledger;
 use crate::commands::{AttachMode, AttachOptions, Operator};
-use crate::config::Config;
+use blockpool_config::Config;
 use anyhow::{Context, Result, bail, ensure};
 use blockpool_block::Token;
 use std::path::{Path, PathBuf};

@@ -4,16 +4,10 @@
 //! interrupted leaves a claim, and never an export that is half made.
 
 use super::client::{count_all, decode, delete, delete_all, encode, get, get_all, put, unchanged};
-use super::records::decode_record;
-use super::registry::unix_seconds;
 use super::{Etcd, EtcdError, keys};
-use blockpool_block::{DiskId, Image, ImageId, Volume, VolumeId};
-use blockpool_host::Export;
-use blockpool_log::redo::Damage;
-use blockpool_log::{Record, Revised};
-use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, SortOrder, SortTarget, TxnOp};
+use blockpool_block::{DiskId, DiskRecord, Image, ImageId, Volume, VolumeId};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
 
 const NAMES_AT_ONCE: i64 = 32;
 
@@ -21,7 +15,7 @@ const NAMES_AT_ONCE: i64 = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Named {
     Image(Image),
-    Disk(DiskId),
+    Disk(DiskRecord),
     Claimed(Claim),
 }
 
@@ -113,8 +107,8 @@ pub struct Claimed {
 }
 
 impl Claimed {
-    pub fn new_disk_id(&self) -> DiskId {
-        keys::disk_id(&self.name, rand::random())
+    pub fn disk_id(&self) -> DiskId {
+        DiskId(self.claim.volume.0)
     }
 
     pub fn volume(&self, size_bytes: u64) -> Volume {
@@ -145,31 +139,6 @@ fn is_published(image: &Image) -> Compare {
 }
 
 impl Etcd {
-    /// What a client gets under this name, in one linearizable round trip.
-    pub async fn lookup(&self, name: &str) -> Result<Option<Export>, EtcdError> {
-        let newest = GetOptions::new().with_prefix().with_sort(SortTarget::Create, SortOrder::Descend).with_limit(1);
-        let gets = vec![get(&keys::name(name)), TxnOp::get(keys::records_named(name), Some(newest))];
-        let outcome = self.read(gets).await?;
-        let id = match outcome.first(0).map(decode).transpose()? {
-            None | Some(Named::Claimed(_)) => return Ok(None),
-            Some(Named::Image(image)) => return Ok(Some(Export::Image(image))),
-            Some(Named::Disk(id)) => id,
-        };
-        let stored = match outcome.first(1).map(decode_record).transpose()? {
-            Some(stored) if stored.record.id == id => Some(stored),
-            _another_name_with_this_hash => self.record(id).await?,
-        };
-        let live = stored.filter(|stored| !stored.record.deleted);
-        Ok(live.map(Box::new).map(Export::Disk))
-    }
-
-    /// Whether a disk of this name has been deleted or released lately, so that its tombstone is still there.
-    pub async fn has_tombstone(&self, name: &str) -> Result<bool, EtcdError> {
-        let stored = self.list(&keys::records_named(name)).await?;
-        let mut records = stored.iter().flat_map(decode_record).map(|it| it.record);
-        Ok(records.any(|record| record.deleted && *record.volume.name == *name))
-    }
-
     pub async fn former_disk(&self, name: &str) -> Result<Option<FormerDisk>, EtcdError> {
         self.read(vec![get(&keys::former_disk(name))]).await?.first(0).map(decode).transpose()
     }
@@ -201,19 +170,15 @@ impl Etcd {
         self.list(keys::NAMES).await?.iter().map(decode_name).collect()
     }
 
+    /// In alphabetical order.
+    pub async fn disks(&self) -> Result<Vec<DiskRecord>, EtcdError> {
+        let names = self.names().await?.into_iter();
+        Ok(names.filter_map(|name| if let Named::Disk(record) = name.named { Some(record) } else { None }).collect())
+    }
+
     /// Those that are half made or half removed count too.
     pub async fn count_clones(&self, image: ImageId) -> Result<usize, EtcdError> {
         Ok(self.read(vec![count_all(&keys::clones_of(image))]).await?.count(0))
-    }
-
-    /// Notes a draft of the disk's volume before it is made, so that it is found if its command is killed. This raises
-    /// the record's revision, so no earlier draft can be claimed any more. Gives `None` if the record has changed.
-    pub async fn begin_draft(&self, disk: &Revised, draft: VolumeId) -> Result<Option<Revised>, EtcdError> {
-        let key = keys::record(disk.record.id);
-        let note = put(&format!("{}{draft}", keys::drafts_of(disk.record.volume.id)), encode(&draft));
-        let then = vec![put(&key, encode(&disk.record)), note, get(&key)];
-        let outcome = self.txn(vec![unchanged(&key, disk.revision.0.cast_signed())], then, vec![get(&key)]).await?;
-        outcome.first(0).filter(|_| outcome.held).map(decode_record).transpose()
     }
 
     /// Every draft of this volume that has been begun. The array need not have them.
@@ -253,58 +218,6 @@ impl Etcd {
         self.claim_when(&name.name, claim, vec![name.is_unchanged()], vec![]).await
     }
 
-    /// Marks a disk's record deleted, and takes its name. Gives `None` if the record has changed since it was read.
-    pub async fn claim_disk(&self, disk: &Revised, fate: Fate) -> Result<Option<Claimed>, EtcdError> {
-        let key = keys::record(disk.record.id);
-        let tombstone = put(&key, encode(&disk.record.tombstone()));
-        let date = put(&keys::tombstone(unix_seconds(), disk.record.id), encode(&disk.record.id));
-        let image = disk.record.origin.as_ref().map(|origin| origin.image.id);
-        let filled_draft = if let Fate::Replaced { draft } = fate { Some(draft) } else { None };
-        let redo_log = disk.record.redo_log.as_ref().map(|redo_log| redo_log.id);
-        let claim = Claim {
-            redo_log,
-            image,
-            filled_draft,
-            ..Claim::to_remove("disk", &disk.record.volume, fate == Fate::Deleted)
-        };
-        let when = vec![unchanged(&key, disk.revision.0.cast_signed())];
-        let former = FormerDisk { was_released: fate != Fate::Deleted };
-        let memory = put(&keys::former_disk(&disk.record.volume.name), encode(&former));
-        let report = delete(&keys::reported_damage(disk.record.id));
-        let pair = delete(&keys::map_pair(disk.record.id));
-        self.claim_when(&disk.record.volume.name, claim, when, vec![tombstone, date, memory, report, pair]).await
-    }
-
-    /// Notes that the operator is being told of this damage. Gives whether that is news since the disk's last reopen or
-    /// drain, and since a takeover last ended. That takeover may have found the disk sound, and only a host that has told
-    /// of damage ends the note itself.
-    /// Nothing is noted, and nothing is news, if the disk has been reopened or removed since the record was read.
-    pub async fn report_damage(&self, record: &Record, damage: Damage) -> Result<bool, EtcdError> {
-        let key = keys::reported_damage(record.id);
-        let is_current = |now: &Revised| !now.record.deleted && now.record.reopen_number == record.reopen_number;
-        while let Some(now) = self.record(record.id).await?.filter(is_current) {
-            let value = encode(&(record.reopen_number, now.record.writer.map(|writer| writer.epoch), damage));
-            let when = vec![unchanged(&keys::record(record.id), now.revision.0.cast_signed())];
-            let outcome = self.txn(when, vec![get(&key), put(&key, value.clone())], vec![]).await?;
-            if outcome.held {
-                return Ok(outcome.first(0).is_none_or(|known| known.value() != value));
-            }
-        }
-        Ok(false)
-    }
-
-    /// Those of the disks whose damage has been noted.
-    pub async fn with_reported_damage(&self, mut disks: HashSet<DiskId>) -> Result<HashSet<DiskId>, EtcdError> {
-        let outcome = self.read(vec![get_all(keys::REPORTED_DAMAGE)]).await?;
-        let noted: HashSet<&[u8]> = outcome.all(0).iter().map(KeyValue::key).collect();
-        disks.retain(|disk| noted.contains(keys::reported_damage(*disk).as_bytes()));
-        Ok(disks)
-    }
-
-    pub async fn forget_reported_damage(&self, disk: DiskId) -> Result<(), EtcdError> {
-        self.txn(vec![], vec![delete(&keys::reported_damage(disk))], vec![]).await.map(drop)
-    }
-
     /// Whether the claim still stood.
     pub async fn publish_image(&self, claimed: &Claimed, image: Image) -> Result<bool, EtcdError> {
         let forget = delete(&keys::former_disk(&claimed.name));
@@ -317,11 +230,9 @@ impl Etcd {
     }
 
     /// Whether the claim still stood.
-    pub async fn publish_disk(&self, claimed: &Claimed, record: &Record) -> Result<bool, EtcdError> {
-        let key = keys::record(record.id);
-        let when = vec![claimed.is_held(), unchanged(&key, 0)];
-        let also = vec![put(&key, encode(record)), delete(&keys::former_disk(&claimed.name))];
-        self.set_name(&claimed.name, Named::Disk(record.id), when, also).await
+    pub async fn publish_disk(&self, claimed: &Claimed, record: DiskRecord) -> Result<bool, EtcdError> {
+        let forget = delete(&keys::former_disk(&claimed.name));
+        self.set_name(&claimed.name, Named::Disk(record), vec![claimed.is_held()], vec![forget]).await
     }
 
     pub async fn still_holds(&self, claimed: &Claimed) -> Result<bool, EtcdError> {

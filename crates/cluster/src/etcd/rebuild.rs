@@ -4,12 +4,10 @@
 //! written last, by the transaction that ends the claim, and no host or command does anything without that name.
 
 use super::client::{GETS_PER_TXN, decode, delete, delete_all, encode, get, put, unchanged};
-use super::{Etcd, EtcdError, HostEntry, Named, keys};
-use blockpool_block::{ClusterId, Image, Incarnation, SessionId};
-use blockpool_log::Record;
+use super::{Etcd, EtcdError, Named, keys};
+use blockpool_block::{ClusterId, DiskRecord, Image};
 use etcd_client::{Compare, CompareOp, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
-use std::net::{Ipv4Addr, SocketAddr};
 
 /// The array's passing from the cluster whose etcd was lost to the one that is being built.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +54,7 @@ impl Vacancy {
     pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
         let claim = Claim { token: rand::random(), succession };
         let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
-        let mut then = Vec::from([keys::NAMES, keys::RECORDS, keys::CLONES, keys::SESSIONS].map(delete_all));
+        let mut then = Vec::from([keys::NAMES, keys::CLONES].map(delete_all));
         then.push(put(keys::RECOVERY, encode(&claim)));
         self.etcd.txn(when, then, vec![]).await?;
         let rebuild = Rebuild { etcd: self.etcd, claim };
@@ -65,36 +63,13 @@ impl Vacancy {
 }
 
 impl Rebuild {
-    /// Records a session of the old cluster that is not fenced, and gives the former owner that stands for its holder.
-    /// That is an incarnation of the host with this name, and earlier than any that will run.
-    pub async fn add_session(&self, host_name: &str, session: SessionId) -> Result<Incarnation, EtcdError> {
-        let id = Incarnation { host: self.etcd.host_number(host_name).await?, run: 0 };
-        let (name, address) = (host_name.to_owned(), SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
-        // A retired host isn't missed, and a daemon at any address may take its name.
-        let entry = HostEntry {
-            id,
-            domain: name.clone(),
-            name,
-            address,
-            is_forwarded: false,
-            nbd_socket: None,
-            replicas: 0,
-            wished_replicas: None,
-            retired: true,
-            powered_off: false,
-            replaced: Vec::new(),
-        };
-        let puts = [(keys::host(id.host), encode(&entry)), (keys::session(id, session), encode(&(id, session)))];
-        self.write(puts.into_iter().map(|(key, value)| put(&key, value)).collect()).await.map(|()| id)
-    }
-
     /// No two of these may have the same name or id.
-    pub async fn add(&self, images: &[Image], disks: &[Record]) -> Result<(), EtcdError> {
+    pub async fn add(&self, images: &[Image], disks: &[DiskRecord]) -> Result<(), EtcdError> {
         let name = |name: &str, named| put(&keys::name(name), encode(&named));
         let mut puts: Vec<_> = images.iter().map(|it| name(&it.volume.name, Named::Image(it.clone()))).collect();
         for disk in disks {
-            puts.extend([name(&disk.volume.name, Named::Disk(disk.id)), put(&keys::record(disk.id), encode(disk))]);
-            puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.image.id, disk.volume.id), Vec::new())));
+            puts.push(name(&disk.name, Named::Disk(disk.clone())));
+            puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.id, disk.identity()), Vec::new())));
         }
         for puts in puts.chunks(GETS_PER_TXN) {
             self.write(puts.to_vec()).await?;

@@ -38,7 +38,7 @@ pub enum Lane {
 impl Lane {
     pub fn of(message: &Message) -> Lane {
         match message {
-            Message::Log(_) => Lane::Log,
+            Message::Disk(_) => Lane::Log,
             Message::Pool(message) if message.is_bulk() => Lane::Bulk,
             Message::Pool(_) => Lane::Pool,
         }

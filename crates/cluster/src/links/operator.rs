@@ -4,8 +4,8 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{AttachmentChange, DiskId, Fingerprint, Image, Incarnation, Token, Volume};
-use blockpool_log::{AttachError, DrainError, Epoch, FirstBlock, QuiesceError, Revised};
+use blockpool_block::{DiskId, Fingerprint, Image, Incarnation, Token, Volume};
+use blockpool_disk::{Command, CommandError, Outcome};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -46,11 +46,10 @@ pub enum Question {
     Status,
     /// Forget any earlier reading of these exports, which are gone or may be about to be removed. Gives `Status`.
     Withdraw(Vec<String>),
-    Drain(Box<Revised>),
-    Quiesce(Box<Revised>),
-    /// With the record as the command has read it.
-    ChangeAttachments(Box<Revised>, AttachmentChange),
+    /// It is cancelled if the operator hangs up.
+    Disk(DiskId, Box<Command>),
     HasClient(Token),
+    /// As a reader would get it. It waits for as long as the disk does.
     FirstBlock(DiskId),
     /// Start loading the image's boot trace into the pool of this host's cell.
     Warm(Image),
@@ -66,11 +65,10 @@ pub enum Question {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Status(Box<HostStatus>),
-    Drained(Result<(), DrainError>),
-    Quiesced(Result<Epoch, QuiesceError>),
-    AttachmentsChanged(Result<(), AttachError>),
+    Disk(Box<Result<Outcome, CommandError>>),
     HasClient(bool),
-    FirstBlock(FirstBlock),
+    /// None if it is unreadable.
+    FirstBlock(Option<Vec<u8>>),
     Noted,
     Holds(Vec<bool>),
     Left,
@@ -107,29 +105,10 @@ impl HostClient {
         Ok(status.clients)
     }
 
-    /// Returns once all that the disk had acknowledged is flushed on the array.
-    pub async fn drain(&self, disk: Revised) -> io::Result<Result<(), DrainError>> {
-        let question = Question::Drain(Box::new(disk));
-        let Answer::Drained(result) = self.ask(question).await? else { return Err(wrong_answer()) };
-        Ok(result)
-    }
-
-    /// Gives the epoch at which the disk may be deleted (R22). The host answers within about a second.
-    pub async fn quiesce(&self, disk: Revised) -> io::Result<Result<Epoch, QuiesceError>> {
-        let question = Question::Quiesce(Box::new(disk));
-        let Answer::Quiesced(result) = self.ask(question).await? else { return Err(wrong_answer()) };
-        Ok(result)
-    }
-
-    /// Returns once no write of a token that the change has removed can land any more. It is safe to repeat.
-    pub async fn change_attachments(
-        &self,
-        disk: Revised,
-        change: AttachmentChange,
-    ) -> io::Result<Result<(), AttachError>> {
-        let question = Question::ChangeAttachments(Box::new(disk), change);
-        let Answer::AttachmentsChanged(result) = self.ask(question).await? else { return Err(wrong_answer()) };
-        Ok(result)
+    pub async fn command(&self, disk: DiskId, command: Command) -> io::Result<Result<Outcome, CommandError>> {
+        let question = Question::Disk(disk, Box::new(command));
+        let Answer::Disk(result) = self.ask(question).await? else { return Err(wrong_answer()) };
+        Ok(*result)
     }
 
     /// Whether the token has a connection there whose client has neither said goodbye nor hung up.
@@ -138,7 +117,7 @@ impl HostClient {
         Ok(has)
     }
 
-    pub async fn first_block(&self, disk: DiskId) -> io::Result<FirstBlock> {
+    pub async fn first_block(&self, disk: DiskId) -> io::Result<Option<Vec<u8>>> {
         let Answer::FirstBlock(block) = self.ask(Question::FirstBlock(disk)).await? else { return Err(wrong_answer()) };
         Ok(block)
     }

@@ -5,7 +5,7 @@ mod messages;
 mod status;
 mod table;
 
-use crate::interface::client::{ConnectionId, Durability, Export, Reply, Request, RequestId};
+use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId};
 use crate::interface::command::Command;
 use crate::interface::config::Config;
 use crate::interface::etcd::EtcdReply;
@@ -82,11 +82,6 @@ impl Disks {
             self.image_reads.insert(tag, id);
             disk.io.output(Output::ReadImage { tag, disk: disk.id(), image, range });
         }
-    }
-
-    /// The operator has changed it for a disk that has connections here. It holds for requests that are yet to come.
-    pub fn set_durability(&mut self, disk: DiskId, durability: Durability) {
-        self.table.get(disk).inspect(|disk| disk.state().durability = durability);
     }
 
     /// It is answered by [`Output::Finished`], unless it is cancelled. No two that are open may share a tag.

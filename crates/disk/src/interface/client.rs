@@ -3,7 +3,6 @@
 use super::head::Head;
 use blockpool_block::{BLOCK_BYTES, Block, BlockRange, DiskId, Token};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 
 /// Chosen by the driver, and never used twice.
@@ -25,22 +24,6 @@ pub struct Export {
     pub head: Head,
     /// None is read-only.
     pub token: Option<Token>,
-    pub durability: Durability,
-}
-
-/// What an answer to a write or a flush says. The operator sets it for each disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Durability {
-    /// A write is answered once it is committed, and a flush at once.
-    #[default]
-    Mirrored,
-    /// A flush waits until all that was acknowledged before it counts on the array, and so outlives a power cut of all
-    /// hosts. It is not the default because each flush then takes several round trips to the array
-    /// (journal/ownership-on-the-array.md). Choose it for a disk that must not lose its last seconds.
-    DurableFlush,
-    /// Each write waits for that, and on a plain disk also for its write-back. Choose it while a backup reads the
-    /// home volume.
-    WriteThrough,
 }
 
 /// Offsets and lengths are in bytes, with any alignment. The driver has checked that they are not empty and lie

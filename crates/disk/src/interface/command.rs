@@ -1,6 +1,6 @@
 //! What operators and the daemon ask of a disk.
 
-use super::head::Head;
+use super::head::{Head, Switches};
 use blockpool_block::{AttachmentChange, Incarnation, Refusal, SessionId};
 use blockpool_store::{Change, Description, Position};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,9 @@ pub enum Command {
     /// Gives `Done` once no write of a removed token can land any more. `seen` is the [`Head::attachments_since`]
     /// that the caller has read: a change that adds a token fails if that is out of date, so repeating it is safe.
     ChangeAttachments { change: AttachmentChange, seen: u32 },
+    /// Gives `Done` once they hold for every answer from now on. What was acknowledged before needs a `Drain`. `seen`
+    /// is the number of the epoch that the caller has read. In a later one this fails, so a late command does nothing.
+    Switch { switches: Switches, seen: u32 },
     /// Gives `Done` once all that was acknowledged before is durable, and on a plain disk's home volume. A disk with
     /// no connection is then closed.
     Drain,
@@ -62,7 +65,7 @@ pub struct Prospect {
 pub enum CommandError {
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("its attachments have changed meanwhile")]
+    #[error("it has changed since the command read it")]
     Overtaken,
     /// Nothing has changed. Ask that host.
     #[error("another host owns it")]

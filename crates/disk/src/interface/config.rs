@@ -3,6 +3,9 @@
 use blockpool_block::Incarnation;
 use std::time::Duration;
 
+/// Half of the 10 s that a power cut may cost. The rest is for the array.
+pub const USUAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: Incarnation,

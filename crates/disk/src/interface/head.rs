@@ -13,7 +13,8 @@
 //! | 9 | the last writer: present, token |
 //! | 4 | the number of the epoch that last changed the attachments |
 //! | 9 | the home writer: present, session |
-//! | 5 | the start of the BLAKE3 hash of the epoch's number and all the above |
+//! | 1 | the switches: 1 durable flush, 2 write-through |
+//! | 4 | the start of the BLAKE3 hash of the epoch's number and all the above |
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -26,8 +27,8 @@ use serde::{Deserialize, Serialize};
 pub const MAX_REPLICAS: usize = 4;
 
 const PREFIX: &str = "h1-";
-const FIELD_BYTES: usize = 145;
-const CHECK_BYTES: usize = 5;
+const FIELD_BYTES: usize = 146;
+const CHECK_BYTES: usize = 4;
 const DELETED: u8 = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,21 @@ pub struct Head {
     pub attachments_since: u32,
     /// The only session that may write a plain disk's home volume (S13).
     pub home_writer: Option<SessionId>,
+    pub switches: Switches,
+}
+
+/// What an answer to a write or a flush says. With both off, a write is answered once it is committed, and a flush at
+/// once. They are in the head, so that no owner can miss a change (journal/switches-in-the-head.md).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Switches {
+    /// A flush waits until all that was acknowledged before it counts on the array, and so outlives a power cut of all
+    /// hosts. It is off because each flush then takes several round trips to the array. Turn it on for a disk that
+    /// must not lose its last seconds, such as a database's (journal/switches-in-the-head.md).
+    pub durable_flush: bool,
+    /// Each write waits for that, and on a plain disk also for its write-back, so the home volume has every
+    /// acknowledged write. It is off because each write then costs what such a flush does, or more. Turn it on while a
+    /// backup reads the home volume (journal/switches-in-the-head.md).
+    pub write_through: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,8 +80,16 @@ impl Head {
 
     /// That of a new disk.
     pub fn first(epoch: Epoch, base: Position) -> Head {
-        let attachments = Attachments::default();
-        Head { epoch, tenure: Tenure::Closed, base, attachments, attachments_since: epoch.number, home_writer: None }
+        let (attachments, home_writer, switches) = Default::default();
+        Head {
+            epoch,
+            tenure: Tenure::Closed,
+            base,
+            attachments,
+            attachments_since: epoch.number,
+            home_writer,
+            switches,
+        }
     }
 
     pub fn owner(&self) -> Option<Incarnation> {
@@ -103,6 +127,7 @@ impl Head {
         put_optional(&mut bytes, self.attachments.last_writer.map(|token| token.0));
         bytes.put_u32(self.attachments_since);
         put_optional(&mut bytes, self.home_writer.map(|session| session.0));
+        bytes.put_u8(u8::from(self.switches.durable_flush) | u8::from(self.switches.write_through) << 1);
         let check = blake3::hash(&bytes);
         bytes.put_slice(&check.as_bytes()[..CHECK_BYTES]);
         let name = format!("{PREFIX}{:010}-{}", self.epoch.number, URL_SAFE_NO_PAD.encode(&bytes[size_of::<u32>()..]));
@@ -133,6 +158,7 @@ impl Head {
             attachments: Attachments { current, incoming, last_writer: get_optional(bytes).map(Token) },
             attachments_since: bytes.get_u32(),
             home_writer: get_optional(bytes).map(SessionId),
+            switches: get_switches(bytes),
         })
     }
 }
@@ -159,6 +185,11 @@ fn put_optional(bytes: &mut Vec<u8>, number: Option<u64>) {
 
 fn get_optional(bytes: &mut &[u8]) -> Option<u64> {
     (bytes.get_u8() != 0).then_some(bytes.get_u64())
+}
+
+fn get_switches(bytes: &mut &[u8]) -> Switches {
+    let flags = bytes.get_u8();
+    Switches { durable_flush: flags & 1 != 0, write_through: flags & 2 != 0 }
 }
 
 fn put_attachment(bytes: &mut Vec<u8>, attachment: Option<Attachment>) {
@@ -192,6 +223,7 @@ mod tests {
             attachments: Attachments { current: Some(current), incoming: Some(incoming), last_writer: Some(Token(1)) },
             attachments_since: 11,
             home_writer: Some(SessionId(0)),
+            switches: Switches { durable_flush: false, write_through: true },
         }
     }
 

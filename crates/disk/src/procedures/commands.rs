@@ -29,6 +29,10 @@ pub(crate) async fn run(disk: &Disk, command: Command) -> Result<Outcome> {
         Command::Survey => return Ok(Outcome::Prospect(Box::new(reopen::survey(disk).await?.0))),
         Command::Create(description) => create(disk, description).await,
         Command::ChangeAttachments { change, seen } => change_attachments(disk, change, seen).await,
+        Command::Switch { switches, seen } => {
+            check_not_served_elsewhere(disk).await?;
+            insist(disk, Aim::Switch { switches, seen }).await
+        }
         Command::Drain => drain(disk).await,
         Command::Tidy => own(disk).await,
         Command::Alter(change) => alter(disk, change).await,

@@ -3,7 +3,8 @@
 use super::queries::{query, read};
 use super::stored::Gathering;
 use super::writes;
-use crate::interface::client::{ConnectionId, Durability, Export, Reply, Request, RequestId, blocks_of};
+use crate::interface::client::{ConnectionId, Export, Reply, Request, RequestId, blocks_of};
+use crate::interface::head::Switches;
 use crate::interface::message::{MESSAGE_BLOCKS, Query};
 use crate::runtime::signal::race;
 use crate::state::connection::{Access, Connection, Data, Write};
@@ -17,7 +18,7 @@ pub(crate) struct ImageRead {
     pub range: BlockRange,
 }
 
-pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, durability, .. }: Export) {
+pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, .. }: Export) {
     disk.learn(&head);
     disk.change(|state| {
         let attachments = state.head().expect("a head has just been learnt").attachments;
@@ -38,7 +39,6 @@ pub(crate) fn connect(disk: &Disk, id: ConnectionId, Export { head, token, durab
         let standing = attachment.map_or(Standing::Revoked, |attachment| attachments.standing(attachment.token));
         let access = token.map_or(Access::ReadOnly, |token| Access::Token(token, standing));
         state.connections.insert(id, Connection { access, writes: Default::default(), tasks: Default::default() });
-        state.durability = durability;
     });
 }
 
@@ -58,7 +58,7 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
     }
     let (offset, data) = match request {
         Request::Flush => {
-            flush(disk, state, id);
+            answer(disk, state, id, Query::Flush, |switches| switches.durable_flush || switches.write_through);
             return None;
         }
         _ if matches!(access, Access::Token(_, Standing::Revoked)) => {
@@ -102,17 +102,17 @@ fn spawn(disk: &Disk, state: &mut State, id: RequestId, work: impl AsyncFnOnce(&
     connection.tasks.insert(key, task);
 }
 
-fn flush(disk: &Disk, state: &mut State, id: RequestId) {
-    match state.durability {
-        Durability::Mirrored => disk.io.reply(id, Reply::Written),
-        Durability::DurableFlush | Durability::WriteThrough => answer_after(disk, state, id, Query::Flush),
+/// While the switches demand it, the answer waits for the query.
+fn answer(disk: &Disk, state: &mut State, id: RequestId, durable: Query, is_demanded: fn(Switches) -> bool) {
+    if is_demanded(state.switches()) {
+        spawn(disk, state, id, async move |disk| {
+            let answered = async { query(disk, &durable).await.map_or(Reply::Failed, |_| Reply::Written) };
+            let waived = disk.until(|state| (!is_demanded(state.switches())).then_some(Reply::Written));
+            Some(race(answered, waived).await)
+        });
+    } else if state.connections.contains_key(&id.connection) {
+        disk.io.reply(id, Reply::Written);
     }
-}
-
-fn answer_after(disk: &Disk, state: &mut State, id: RequestId, durable: Query) {
-    spawn(disk, state, id, async move |disk| {
-        Some(query(disk, &durable).await.map_or(Reply::Failed, |_| Reply::Written))
-    });
 }
 
 /// With a lease, what is in memory is answered at once.
@@ -185,10 +185,6 @@ pub(crate) fn advance(disk: &Disk) {
         }
     }
     for id in std::mem::take(&mut state.committed) {
-        match state.durability {
-            Durability::WriteThrough => answer_after(disk, state, id, Query::WriteBack),
-            _ if state.connections.contains_key(&id.connection) => disk.io.reply(id, Reply::Written),
-            _ => {}
-        }
+        answer(disk, state, id, Query::WriteBack, |switches| switches.write_through);
     }
 }

@@ -4,7 +4,7 @@ use super::inherit::{Inheritance, ask_for_rescue, inherit, while_telling_holders
 use super::witness::{read_head, witness};
 use super::{logging, reopen};
 use crate::interface::command::{CommandError, Trouble};
-use crate::interface::head::{Head, Tenure};
+use crate::interface::head::{Head, Switches, Tenure};
 use crate::interface::message::Message;
 use crate::runtime::io::Backoff;
 use crate::state::disk::{Aim, Disk, State};
@@ -18,6 +18,7 @@ use blockpool_store::Epoch;
 /// What the next head is to say.
 struct Plan {
     attachments: Attachments,
+    switches: Switches,
     tenure: Wanted,
 }
 
@@ -69,10 +70,14 @@ pub(crate) async fn take_over(disk: &Disk, head: Head, aim: &Aim) -> Result<Head
 
 /// None if the head meets the aim already.
 fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandError> {
-    let (state, mut attachments) = (disk.state(), head.attachments);
+    let (state, mut attachments, mut switches) = (disk.state(), head.attachments, head.switches);
     if head.tenure == Tenure::Deleted {
         return if let Aim::Delete = aim { Ok(None) } else { Err(CommandError::Deleted) };
     }
+    let where_written = |attachments: &Attachments| {
+        let is_written_here = attachments.current.is_some_and(|current| current.host == disk.io.me.host);
+        if is_written_here || head.owner() == Some(disk.io.me) { Wanted::Open } else { Wanted::Closed }
+    };
     let tenure = match aim {
         Aim::Open => Wanted::Open,
         Aim::Close if state.serving().is_some_and(|owner| owner.head == *head && owner.is_logged()) => Wanted::Closed,
@@ -82,8 +87,13 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             if attachments == head.attachments {
                 return Ok(None);
             }
-            let is_written_here = attachments.current.is_some_and(|current| current.host == disk.io.me.host);
-            if is_written_here || head.owner() == Some(disk.io.me) { Wanted::Open } else { Wanted::Closed }
+            where_written(&attachments)
+        }
+        Aim::Switch { seen, .. } if *seen != head.epoch.number => return Err(CommandError::Overtaken),
+        // The head changes even if it has these switches, which stops every earlier command that is still on its way.
+        Aim::Switch { switches: wanted, .. } => {
+            switches = *wanted;
+            where_written(&attachments)
         }
         Aim::Clear if planted!(ResetKeepsAttachments) => Wanted::Open,
         Aim::Clear => {
@@ -97,12 +107,13 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             _ => Wanted::Deleted,
         },
         Aim::Reopen(_) if planted!(ReopenKeepsTokens) => Wanted::Closed,
-        Aim::Reopen(_) => {
+        Aim::Reopen(accepted) => {
+            switches = accepted.witnessed.as_ref().unwrap_or(head).switches;
             attachments = Attachments::default();
             Wanted::Closed
         }
     };
-    Ok(Some(Plan { attachments, tenure }))
+    Ok(Some(Plan { attachments, switches, tenure }))
 }
 
 /// A token that the head lacks may have been added and removed since the command read it, and must not come back.
@@ -146,6 +157,7 @@ fn successor(disk: &Disk, head: &Head, aim: &Aim, plan: &Plan, log: &Inheritance
         attachments: plan.attachments,
         attachments_since: if keeps_attachments { head.attachments_since } else { number },
         home_writer: home_writer(disk, &disk.state(), newest, log, matches!(tenure, Tenure::Open { .. })),
+        switches: plan.switches,
         tenure,
     })
 }

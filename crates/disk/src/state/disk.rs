@@ -4,9 +4,9 @@ use super::connection::{Access, Connection};
 use super::mirror::{Mirror, Rescue, Sealed};
 use super::owner::{Owner, completed};
 use super::shared::Shared;
-use crate::interface::client::{ConnectionId, Durability, Reply, RequestId};
+use crate::interface::client::{ConnectionId, Reply, RequestId};
 use crate::interface::command::{CommandError, Prospect, Trouble};
-use crate::interface::head::Head;
+use crate::interface::head::{Head, Switches};
 use crate::interface::message::LogId;
 use crate::interface::output::Output;
 use crate::runtime::signal::{Finally, Signal, race};
@@ -50,7 +50,6 @@ pub(crate) struct State {
     pub sealed: BTreeMap<Epoch, Sealed>,
 
     pub connections: BTreeMap<ConnectionId, Connection>,
-    pub durability: Durability,
     /// Writes that have committed and have yet to be answered.
     pub committed: Vec<RequestId>,
     in_doubt: Option<InDoubt>,
@@ -84,6 +83,10 @@ pub(crate) enum Aim {
     Close,
     Attach {
         change: AttachmentChange,
+        seen: u32,
+    },
+    Switch {
+        switches: Switches,
         seen: u32,
     },
     /// This host owns it, and it has no attachments (D12).
@@ -254,6 +257,10 @@ impl Disk {
 impl State {
     pub fn head(&self) -> Option<&Head> {
         self.head.as_ref()
+    }
+
+    pub fn switches(&self) -> Switches {
+        self.head().map(|head| head.switches).unwrap_or_default()
     }
 
     /// Of all its logs.

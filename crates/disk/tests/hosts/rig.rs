@@ -6,8 +6,8 @@ use blockpool_block::{
     HostId, Incarnation, Member, Store, Time, Token,
 };
 use blockpool_disk::{
-    Command, CommandError, Config, ConnectionId, Disks, Durability, EtcdOp, EtcdReply, Export, Head, Outcome, Output,
-    Reply, Request, RequestId, Witness,
+    Command, CommandError, Config, ConnectionId, Disks, EtcdOp, EtcdReply, Export, Head, Outcome, Output, Reply,
+    Request, RequestId, Witness,
 };
 use blockpool_store::testing::MemoryArray;
 use blockpool_store::{Codec, Description, Settings};
@@ -228,7 +228,7 @@ impl Rig {
         let command =
             Command::ChangeAttachments { change: change(attachment), seen: self.head(disk).attachments_since };
         let Ok(Outcome::Done(head)) = self.command(host, disk, command) else { panic!("the attach has failed") };
-        let export = Export { disk, head, token: Some(attachment.token), durability: Durability::Mirrored };
+        let export = Export { disk, head, token: Some(attachment.token) };
         let connection = ConnectionId(self.serial());
         self.give(host, self.now, move |disks| disks.handle_connect(connection, export));
         (Client { host, connection }, attachment.token)

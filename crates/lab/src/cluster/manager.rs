@@ -3,7 +3,7 @@
 use super::{Attached, Lab, Node};
 use anyhow::{Context, Result, ensure};
 use blockpool::commands::{AttachMode, AttachOptions, Handover, Operator};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_block::Token;
 use serde::Deserialize;
 

@@ -2,7 +2,7 @@
 
 use super::{Backend, Lab, Node};
 use anyhow::{Context, Result, ensure};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_block::OWN_VOLUME_PREFIX;
 use serde::{Deserialize, Serialize};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use blockpool::commands::{CloneSource, Companions, Content, Operator};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;

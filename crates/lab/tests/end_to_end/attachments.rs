@@ -2,7 +2,7 @@
 
 use crate::harness::nbd::{self, Client};
 use crate::harness::{Cluster, Held, MIB, Run, assert_same, libnbd, random_bytes, tool, wait_until};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_lab::abilities::Ability;
 use blockpool_lab::cluster::{Backend, Node};
 use rustix::process::Signal;

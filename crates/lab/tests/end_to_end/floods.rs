@@ -1,7 +1,7 @@
 //! Thousands of abusive connections neither take a host's memory nor lock honest callers out.
 
 use crate::harness::{Cluster, MIB, Run, Workload, assert_same, nbd, random_bytes, tool, wait_until};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_lab::cluster::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{Read, Write};

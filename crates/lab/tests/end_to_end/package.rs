@@ -41,7 +41,7 @@ fn the_package_holds_all_that_an_operator_needs_and_runs_a_cluster() {
     let switched_on = config.lines().map(|line| line.strip_prefix('#').filter(is_option).unwrap_or(line));
     for config in [config.clone(), switched_on.collect::<Vec<_>>().join("\n")] {
         std::fs::write(dir.path().join("blockpool.toml"), config).unwrap();
-        assert!(blockpool::config::Config::load(&dir.path().join("blockpool.toml")).unwrap().host.is_some());
+        assert!(blockpool_config::Config::load(&dir.path().join("blockpool.toml")).unwrap().host.is_some());
     }
 
     symlink(program("blockpool-lab"), root.join("usr/bin/blockpool-lab")).unwrap();

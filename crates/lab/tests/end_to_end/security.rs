@@ -1,7 +1,7 @@
 //! A stranger, or a host of another cluster, gets nothing. Each refusal is paired with the same request succeeding.
 
 use crate::harness::{Cluster, MIB, Run, assert_same, random_bytes, tool};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_block::{HostId, Incarnation};
 use blockpool_cluster::links::{HostClient, Lane, dial};
 use blockpool_cluster::tls::Credentials;

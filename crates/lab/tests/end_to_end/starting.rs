@@ -1,7 +1,7 @@
 //! Who may start under a host's name, and with what settings, clock and log.
 
 use crate::harness::{Background, Cluster, MIB, PATIENCE, Run, assert_same, program, random_bytes, tool, wait_until};
-use blockpool::config::{Config, HostConfig};
+use blockpool_config::{Config, HostConfig};
 use blockpool_lab::cluster::Node;
 use rustix::process::Signal;
 use std::io::{ErrorKind, Read, Write};

@@ -6,7 +6,7 @@ use crate::relay;
 use crate::state::SIZE_BYTES;
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool::commands::{Attached, Companions, Content, Indexing, Operator};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
 use blockpool_lab::array::{Loss, Lost};
 use blockpool_lab::cluster::{ArraySpec, Backend, Lab, LabSpec, Node, OPERATORS_MOUNT};

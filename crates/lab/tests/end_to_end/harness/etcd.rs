@@ -1,7 +1,7 @@
 //! A lab's etcd, reached as a host would and as its administrator would.
 
 use super::{Cluster, tool};
-use blockpool::config::Config;
+use blockpool_config::Config;
 use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::tls::{CA_FILE, CERT_FILE, KEY_FILE};
 use std::process::Command;

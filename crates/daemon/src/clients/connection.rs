@@ -2,8 +2,8 @@
 
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
-use crate::daemon::access::Transport;
-use crate::daemon::clock;
+use crate::access::Transport;
+use crate::clock;
 use blockpool_block::{DiskId, Volume, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;

@@ -2,7 +2,7 @@
 
 use blockpool_array::ArrayConfig;
 use blockpool_cluster::tls::{Credentials, TlsError};
-use blockpool_log::MAX_REPLICAS;
+use blockpool_disk::MAX_REPLICAS;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -54,7 +54,7 @@ pub struct RedoConfig {
 
 impl Default for RedoConfig {
     fn default() -> RedoConfig {
-        RedoConfig { interval: blockpool_log::USUAL_REDO_INTERVAL }
+        RedoConfig { interval: blockpool_disk::USUAL_LOG_INTERVAL }
     }
 }
 

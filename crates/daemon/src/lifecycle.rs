@@ -16,7 +16,7 @@ use super::recovery::Responder;
 use super::reported_damage::ReportedDamage;
 use super::saving::Saver;
 use super::{logged_marks, metrics, name, process};
-use crate::config::{Config, HostConfig};
+use blockpool_config::{Config, HostConfig};
 use blockpool_array::notices::Notices;
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};

@@ -36,7 +36,7 @@ mod reported_damage;
 mod saving;
 mod tombstones;
 
-use crate::config::{Config, HostConfig};
+use blockpool_config::{Config, HostConfig};
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;
 use log_writer::{LastLines, LogWriter};

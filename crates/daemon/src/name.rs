@@ -3,7 +3,7 @@
 //! Silence can't tell a dead host from one that is paused or cut off. So a name stays with its address until the
 //! operator forgets the host, and a daemon that holds that address knows that the one before it has ended.
 
-use crate::config::HostConfig;
+use blockpool_config::HostConfig;
 use anyhow::{Result, bail, ensure};
 use blockpool_cluster::etcd::{Etcd, HostEntry};
 use blockpool_cluster::links::HostClient;

@@ -1,6 +1,6 @@
 //! The daemon's listening sockets.
 
-use crate::config::HostConfig;
+use blockpool_config::HostConfig;
 use anyhow::{Context, bail};
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::fs;

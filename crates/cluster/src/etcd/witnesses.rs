@@ -1,0 +1,56 @@
+//! The newest head that etcd has seen of each disk: all that the disks ask of etcd (S7).
+
+use super::client::{decode, encode, get, put, unchanged};
+use super::{Etcd, EtcdError, keys};
+use blockpool_block::DiskId;
+use blockpool_disk::{EtcdOp, EtcdReply, Witness};
+use etcd_client::KeyValue;
+use std::collections::HashMap;
+
+impl Etcd {
+    pub async fn execute(&self, op: EtcdOp) -> EtcdReply {
+        let entry = match op {
+            EtcdOp::Read { disk } => self.witness(disk).await,
+            EtcdOp::Raise { disk, entry } => self.raise_witness(disk, *entry).await.map(Some),
+        };
+        match entry {
+            Ok(entry) => EtcdReply::Entry(entry.map(Box::new)),
+            Err(error) => {
+                tracing::debug!(%error, "a request to etcd has no known outcome");
+                EtcdReply::Unknown
+            }
+        }
+    }
+
+    /// None if nobody has looked at the disk since etcd was filled.
+    pub async fn witness(&self, disk: DiskId) -> Result<Option<Witness>, EtcdError> {
+        let outcome = self.read(vec![get(&keys::witness(disk))]).await?;
+        Ok(outcome.first(0).map(decode_entry).transpose()?.map(|(_, witness)| witness))
+    }
+
+    /// Those of deleted disks too.
+    pub async fn witnesses(&self) -> Result<HashMap<DiskId, Witness>, EtcdError> {
+        self.list(keys::WITNESSES).await?.iter().map(decode_entry).collect()
+    }
+
+    /// Only for a head that has landed on the array. Gives the entry as it is afterwards.
+    pub async fn raise_witness(&self, disk: DiskId, witness: Witness) -> Result<Witness, EtcdError> {
+        let key = keys::witness(disk);
+        let mut outcome = self.read(vec![get(&key)]).await?;
+        loop {
+            let stored = outcome.first(0);
+            if let Some((_, stored)) = stored.map(decode_entry).transpose()?.filter(|(_, it)| !witness.replaces(it)) {
+                return Ok(stored);
+            }
+            let when = vec![unchanged(&key, stored.map_or(0, KeyValue::mod_revision))];
+            outcome = self.txn(when, vec![put(&key, encode(&(disk, &witness)))], vec![get(&key)]).await?;
+            if outcome.held {
+                return Ok(witness);
+            }
+        }
+    }
+}
+
+fn decode_entry(stored: &KeyValue) -> Result<(DiskId, Witness), EtcdError> {
+    decode(stored)
+}
