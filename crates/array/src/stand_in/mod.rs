@@ -326,11 +326,6 @@ impl StandIn {
         self.command(Command::PostNotice { folder: folder.into(), name: name.into() }).await.map(drop)
     }
 
-    pub async fn post_and_list_notices(&self, folder: &str, name: &str) -> Result<Vec<String>, Error> {
-        self.post_notice(folder, name).await?;
-        self.list_notices(folder).await
-    }
-
     pub async fn remove_notice(&self, folder: &str, name: &str) -> Result<(), Error> {
         self.command(Command::RemoveNotice { folder: folder.into(), name: name.into() }).await.map(drop)
     }

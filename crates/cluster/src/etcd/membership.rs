@@ -133,7 +133,6 @@ impl Watcher {
         loop {
             if let Err(error) = self.follow().await {
                 tracing::debug!(%error, "can't follow the membership");
-                self.etcd.memory.note_break();
                 sleep(RETRY_AFTER.mul_f64(0.5 + rand::random::<f64>())).await;
             }
         }
