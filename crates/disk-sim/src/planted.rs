@@ -51,6 +51,8 @@ fn expectation(bug: Bug) -> (Scene, &'static [Verdict]) {
         SealBeforeLooking => (NoEtcd, &[Stuck]),
         SilentOwnerNotRescued => (NoEtcd, &[DurableLost]),
         ReaderTakesOver => (NoEtcd, &[Restless]),
+        LateSwitchApplies | TakeoverDropsSwitches => (Chaos, &[Switched]),
+        FlushIgnoresSwitch => (Chaos, &[DurableLost]),
         UnpublishedIsDone => (Chaos, &[FalseReport]),
     }
 }

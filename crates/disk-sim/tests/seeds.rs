@@ -24,6 +24,7 @@ const REACHED: &[&str] = &[
     "session fenced",
     "snapshot",
     "snapshot deleted or disk grown",
+    "switch",
     "takeover from a rescue file",
     "write",
     "write refused",

@@ -34,4 +34,5 @@ blockpool_block::plantable_bugs! {
     "D11": DeleteAttached;
     "D12": ResetKeepsAttachments, ResetForgetsEarly, ResetTriedAgain;
     "D13": HomeFailureIgnored;
+    "switches": LateSwitchApplies, TakeoverDropsSwitches, FlushIgnoresSwitch;
 }

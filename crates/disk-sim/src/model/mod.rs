@@ -7,4 +7,5 @@ pub(crate) mod history;
 pub(crate) mod node;
 pub(crate) mod plan;
 pub(crate) mod subject;
+pub(crate) mod switch;
 pub(crate) mod verdict;

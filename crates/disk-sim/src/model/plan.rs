@@ -3,7 +3,7 @@
 use super::content::Kind;
 use super::dice::Dice;
 use blockpool_block::{Cell, HostId};
-use blockpool_disk::Durability;
+use blockpool_disk::Switches;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ pub struct Plan {
     pub replicas: usize,
     pub memory_bytes: usize,
     pub log_interval: Duration,
-    pub disks: Vec<(Kind, Durability)>,
+    pub disks: Vec<(Kind, Switches)>,
     /// A trial has only some kinds of fault, so that each gets a chance to go deep.
     pub faults: Vec<Fault>,
     pub fault_gap_millis: f64,
@@ -75,16 +75,18 @@ impl Scene {
     }
 }
 
+pub(crate) fn draw_switches(dice: &mut Dice) -> Switches {
+    Switches { durable_flush: dice.percent(50), write_through: dice.percent(20) }
+}
+
 impl Plan {
     pub(crate) fn draw(scene: Scene, dice: &mut Dice) -> Plan {
-        use {Durability::*, Fault::*};
+        use Fault::*;
         let replicas = dice.one_of(if scene == Scene::NoEtcd { &[1, 2] } else { &[0, 1, 1, 1, 1, 2, 2, 3] });
         // What an adopted volume holds has no fingerprints, so nothing could show that it has gone back.
         let kinds = [Kind::Blank, Kind::Clone, Kind::Clone, Kind::Plain, Kind::Adopted];
         let kinds = &kinds[..if scene == Scene::GoingBack { 4 } else { 5 }];
-        let disk = |dice: &mut Dice| {
-            (dice.one_of(kinds), dice.one_of(&[Mirrored, Mirrored, DurableFlush, DurableFlush, WriteThrough]))
-        };
+        let disk = |dice: &mut Dice| (dice.one_of(kinds), draw_switches(dice));
         let mut faults = vec![Crash, PowerCut, Stop, Pause, Partition, LossyNetwork, EtcdDown, EtcdLost, EtcdGoesBack];
         faults.extend([ArraySilent, ArraySlow, ArrayHangs, ArrayFlaky, FoldersAway, ArrayFull, ArrayRestart]);
         faults.retain(|fault| match (scene, fault) {

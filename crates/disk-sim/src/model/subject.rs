@@ -2,15 +2,21 @@
 
 use super::content::{Kind, Value};
 use super::history::{Floor, History, Source};
+use super::switch::Switch;
 use blockpool_block::{Attachment, AttachmentChange, DiskId, Incarnation, Time, Token};
-use blockpool_disk::{ConnectionId, Durability, Head, Prospect};
+use blockpool_disk::{ConnectionId, Head, Prospect, Switches};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub(crate) struct Subject {
     pub id: DiskId,
     pub kind: Kind,
-    pub durability: Durability,
+    /// Those that it is given before its first VM starts.
+    pub first_switches: Switches,
+    /// All that commands have asked for, each with the epoch that it had seen.
+    pub switchings: Vec<(Switches, u32)>,
+    pub durable_flush: Switch,
+    pub write_through: Switch,
     pub history: History,
 
     /// Each token that a head has had, with the number of the first such head.
@@ -57,6 +63,8 @@ pub(crate) struct Connection {
     pub host: Incarnation,
     /// Requests arrive in order, so none before this.
     pub next_arrival: Time,
+    /// Of the last write that was acknowledged.
+    pub last_write_asked_at: Time,
     pub open: BTreeMap<u64, (Time, Asked)>,
 }
 
@@ -81,11 +89,14 @@ pub(crate) enum Asked {
 }
 
 impl Subject {
-    pub fn new(id: DiskId, kind: Kind, durability: Durability) -> Subject {
+    pub fn new(id: DiskId, kind: Kind, first_switches: Switches) -> Subject {
         Subject {
             id,
             kind,
-            durability,
+            first_switches,
+            switchings: Vec::new(),
+            durable_flush: Switch::Off,
+            write_through: Switch::Off,
             history: History::new(&kind.first_values()),
 
             tokens: BTreeMap::new(),
@@ -104,6 +115,8 @@ impl Subject {
         let present: BTreeSet<Token> = head.attachments.iter().map(|attachment| attachment.token).collect();
         let gone = self.tokens.iter().filter(|(token, since)| **since < head.epoch.number && !present.contains(token));
         gone.for_each(|(token, _)| self.history.revoke(*token, now));
+        self.durable_flush.command_returned(now, head.epoch.number, head.switches.durable_flush);
+        self.write_through.command_returned(now, head.epoch.number, head.switches.write_through);
     }
 }
 

@@ -19,6 +19,8 @@ pub enum Verdict {
     RevokedWrites,
     /// The attachments have changed as no command asked, or a token that is there is refused.
     VmDetached,
+    /// The switches have changed as no command asked of that head.
+    Switched,
     /// A command reports what isn't so.
     FalseReport,
     /// Something still waits although its cause has ended.

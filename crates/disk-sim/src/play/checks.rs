@@ -50,6 +50,7 @@ impl World {
             self.count("takeover from a rescue file");
         }
         self.check_attachments(index, &from, &to)?;
+        self.check_switches(index, &from, &to)?;
         let subject = &mut self.subjects[index];
 
         if to.attachments.is_empty() && to.attachments_since == to.epoch.number {
@@ -64,10 +65,10 @@ impl World {
             self.accept_reopen(index, &from, &to)?;
         }
         if to.tenure == Tenure::Deleted {
-            let Subject { kind, durability, .. } = self.subjects[index];
+            let Subject { kind, first_switches, .. } = self.subjects[index];
             self.subjects[index].is_deleted = true;
             if !self.is_calm() {
-                self.create(kind, durability)?;
+                self.create(kind, first_switches)?;
             }
         }
         if self.dice.percent(30) { self.check_folder(index) } else { Ok(()) }
@@ -89,6 +90,18 @@ impl World {
             subject.history.make_current(current.token, to.epoch.number);
         }
         Ok(())
+    }
+
+    /// Only a command that has seen the head before changes them, or a reopen that brings back those of etcd's head.
+    fn check_switches(&mut self, subject: usize, from: &Head, to: &Head) -> Checked {
+        let subject = &mut self.subjects[subject];
+        subject.durable_flush.head_landed(to.epoch.number, to.switches.durable_flush);
+        subject.write_through.head_landed(to.epoch.number, to.switches.write_through);
+        let mut witnessed = subject.prospects.iter().filter(|it| it.head == *from).flat_map(|it| &it.witnessed);
+        let is_right = to.switches == from.switches
+            || subject.switchings.contains(&(to.switches, from.epoch.number))
+            || witnessed.any(|head| head.switches == to.switches);
+        Verdict::Switched.unless(is_right, || format!("{from:?} has become {to:?}"))
     }
 
     /// Acknowledged writes may be given up only if there were N peers to hold them.

@@ -5,7 +5,7 @@ use crate::model::content::{CELLS, Kind};
 use crate::model::subject::{Guest, Role};
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::AttachmentChange;
-use blockpool_disk::{Command, Durability, Tenure};
+use blockpool_disk::{Command, Switches, Tenure};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -13,12 +13,8 @@ const STEP: Duration = Duration::from_millis(500);
 impl World {
     pub fn end_trial(&mut self) -> Checked {
         self.trace(|| "CALM".into());
-        let durabilities: Vec<Durability> = self.subjects.iter().map(|subject| subject.durability).collect();
         if self.array.has_gone_back() {
             (0..self.nodes.len()).try_for_each(|host| self.crash(host))?;
-            // Write-through waits for a write-back, which unreadable blocks stop (D13). So the operator switches it off.
-            let plain = self.subjects.iter_mut().filter(|subject| subject.kind == Kind::Plain);
-            plain.for_each(|subject| subject.durability = subject.durability.min(Durability::DurableFlush));
             self.give_up_ruined_disks()?;
         }
         self.end_hosts_that_cannot_know()?;
@@ -28,31 +24,48 @@ impl World {
             (0..world.nodes.len()).for_each(|host| world.start(host))
         })?;
         self.wait_until(30, "reopens", |world| world.awaiting_reopen().is_empty(), World::reopen_all)?;
+        let suspended = self.suspend_write_through()?;
 
         let calm = self.now;
         let is_answered = |world: &World| world.check_answered_within(world.now.since(calm)).is_ok();
         self.wait_until(30, "requests to be answered", is_answered, |_| {})
             .or_else(|_| self.check_answered_within(self.now.since(calm)))?;
         self.wait_until(30, "commands", |world| world.commands.is_empty(), |_| {})?;
-        self.restore_write_through(&durabilities)?;
+        self.restore_write_through(suspended)?;
         self.live_subjects().into_iter().try_for_each(|subject| self.use_once_more(subject))?;
         self.come_to_rest()
     }
 
-    /// Only a disk that is damaged has an excuse. Guests that connected without it are stopped first.
-    fn restore_write_through(&mut self, durabilities: &[Durability]) -> Checked {
-        for subject in self.live_subjects() {
-            let Some(&wanted) = durabilities.get(subject) else { continue };
-            if wanted != self.subjects[subject].durability && self.is_undamaged(subject) {
-                let is_unused =
-                    |world: &World| world.connections.values().all(|it| world.guests[it.guest].subject != subject);
-                self.stop_guests(subject);
-                self.wait_until(30, "guests to stop", is_unused, |_| {})?;
-                self.subjects[subject].durability = wanted;
+    /// Write-through waits for a write-back, which unreadable blocks stop (D13). So after a rollback the operator
+    /// switches it off. Returns those disks.
+    fn suspend_write_through(&mut self) -> Checked<Vec<usize>> {
+        let mut subjects = self.live_subjects();
+        subjects.retain(|subject| self.array.has_gone_back() && self.subjects[*subject].kind == Kind::Plain);
+        subjects.retain(|subject| self.head(*subject).is_some_and(|head| head.switches.write_through));
+        subjects.iter().try_for_each(|subject| self.set_write_through(*subject, false))?;
+        Ok(subjects)
+    }
+
+    /// Only a disk that is damaged has an excuse.
+    fn restore_write_through(&mut self, suspended: Vec<usize>) -> Checked {
+        for subject in suspended {
+            if self.is_undamaged(subject) {
+                self.set_write_through(subject, true)?;
                 self.count("write-through after a rollback");
             }
         }
         Ok(())
+    }
+
+    fn set_write_through(&mut self, subject: usize, write_through: bool) -> Checked {
+        let is_set =
+            |world: &World| world.head(subject).is_some_and(|head| head.switches.write_through == write_through);
+        self.wait_until(30, "a switch", is_set, |world| {
+            if let Some(head) = world.head(subject) {
+                let host = head.owner().map_or_else(|| world.any_host(), |owner| owner.host.0 as usize);
+                world.switch(subject, host, Switches { write_through, ..head.switches }, head.epoch.number);
+            }
+        })
     }
 
     /// If etcd has lost a deleted disk's last head, a host that missed the delete can't tell that from a folder that is

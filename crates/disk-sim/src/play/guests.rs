@@ -4,10 +4,11 @@ use super::world::World;
 use crate::model::content::{CELL_BYTES, CELLS, Value, bytes_of, values_of};
 use crate::model::history::Source;
 use crate::model::plan::Scene;
-use crate::model::subject::{Asked, Connection, Guest, Role};
+use crate::model::subject::{Asked, Connection, Guest, Role, Subject};
+use crate::model::switch::Switch;
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::{Standing, Time};
-use blockpool_disk::{ConnectionId, Durability, Export, Head, Reply, Request, RequestId};
+use blockpool_disk::{ConnectionId, Export, Head, Reply, Request, RequestId};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -48,13 +49,20 @@ impl World {
     pub fn connect(&mut self, guest: usize) -> Option<ConnectionId> {
         let Guest { subject, host, role, ref head, .. } = self.guests[guest];
         let (subject, host) = (&self.subjects[subject], self.nodes[host].id);
-        let export =
-            Export { disk: subject.id, head: head.clone(), token: role.token(), durability: subject.durability };
+        let export = Export { disk: subject.id, head: head.clone(), token: role.token() };
         self.process(host)?;
         let connection = ConnectionId(self.serial());
         self.trace(|| format!("guest {guest} opens {connection:?}"));
-        self.connections
-            .insert(connection, Connection { guest, host, next_arrival: self.now, open: Default::default() });
+        self.connections.insert(
+            connection,
+            Connection {
+                guest,
+                host,
+                next_arrival: self.now,
+                last_write_asked_at: Time::default(),
+                open: Default::default(),
+            },
+        );
         self.guests[guest].connection = Some(connection);
         self.give(host, move |disks| disks.handle_connect(connection, export));
         Some(connection)
@@ -148,7 +156,10 @@ impl World {
         let Some((asked_at, asked)) = connection.open.remove(&id.cookie) else {
             return Verdict::FalseReport.because(format!("{id:?} is answered twice"));
         };
-        let guest = connection.guest;
+        if let (Asked::Write { .. }, Reply::Written) = (&asked, &reply) {
+            connection.last_write_asked_at = connection.last_write_asked_at.max(asked_at);
+        }
+        let Connection { guest, last_write_asked_at, .. } = *connection;
         self.trace(|| format!("{id:?} gets {:.200}", format!("{reply:?}")));
         let (subject, role) = (self.guests[guest].subject, self.guests[guest].role);
         match reply {
@@ -156,7 +167,9 @@ impl World {
             Reply::Failed => self.check_failed(subject, asked_at)?,
             _ => {}
         }
-        let (durability, history) = (self.subjects[subject].durability, &mut self.subjects[subject].history);
+        let Subject { durable_flush, write_through, ref mut history, .. } = self.subjects[subject];
+        let binds_flush =
+            |switch: Switch| switch.binds_flush(self.guests[guest].head.epoch.number, last_write_asked_at);
         match (asked, reply) {
             (Asked::Read { floor, cells }, Reply::Blocks(blocks)) => {
                 let values = values_of(&blocks);
@@ -167,9 +180,9 @@ impl World {
                 self.count("read");
             }
             (Asked::Write { source, cells }, Reply::Written) => {
-                match durability {
-                    Durability::WriteThrough => history.acknowledge_durably(source, cells)?,
-                    _ => history.acknowledge(source, cells)?,
+                match write_through.binds_write(asked_at) {
+                    true => history.acknowledge_durably(source, cells)?,
+                    false => history.acknowledge(source, cells)?,
                 }
                 self.count("write");
             }
@@ -181,7 +194,7 @@ impl World {
                 history.observe(&floor, start, &values)?;
                 self.count("rewrite under an incoming token");
             }
-            (Asked::Flush(floor), Reply::Written) if durability != Durability::Mirrored => {
+            (Asked::Flush(floor), Reply::Written) if binds_flush(durable_flush) || binds_flush(write_through) => {
                 history.report_durable(&floor, 0..CELLS);
                 self.count("durable flush");
                 if self.dice.percent(10) {

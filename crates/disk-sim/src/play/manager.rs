@@ -3,11 +3,11 @@
 use super::world::{Finished, World};
 use crate::model::content::{BLOCKS, CELLS, Kind, Value, image, original};
 use crate::model::history::Source;
-use crate::model::plan::{Fault, Scene};
+use crate::model::plan::{Fault, Scene, draw_switches};
 use crate::model::subject::{Role, Subject};
 use crate::model::verdict::{Checked, Verdict};
 use blockpool_block::{Attachment, AttachmentChange, BLOCK_BYTES, DiskId, Folder, HostId, Time, Token};
-use blockpool_disk::{Command, Durability, Head, Outcome};
+use blockpool_disk::{Command, Head, Outcome, Switches};
 use blockpool_store::{Change, HomeOp};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const FOR_EVER: Time = Time { nanos: u64::MAX };
 
 impl World {
     /// Tries new identities until one has worked, and then starts a VM.
-    pub fn create(&mut self, kind: Kind, durability: Durability) -> Checked {
+    pub fn create(&mut self, kind: Kind, switches: Switches) -> Checked {
         let (id, host) = (DiskId(self.serial() + 1), self.any_host());
         let description = kind.description(id.0);
         if let Some(home) = description.home.as_ref().filter(|_| kind == Kind::Adopted) {
@@ -24,10 +24,10 @@ impl World {
         }
         self.command(host, id, Command::Create(description), move |world, finished| {
             let Some(Ok(_)) = finished else {
-                world.soon(100.0, 1000.0, move |world| world.create(kind, durability));
+                world.soon(100.0, 1000.0, move |world| world.create(kind, switches));
                 return Ok(());
             };
-            world.subjects.push(Subject::new(id, kind, durability));
+            world.subjects.push(Subject::new(id, kind, switches));
             let subject = world.subjects.len() - 1;
             let is_there = world.head(subject).is_some() || world.array.has_gone_back();
             Verdict::FalseReport.unless(is_there, || format!("{id:?} was created, and has no head"))?;
@@ -35,7 +35,14 @@ impl World {
             world.check_folder(subject)?;
             if !world.is_calm() {
                 let host = world.any_host();
-                world.start_vm(subject, host);
+                let seen = world.head(subject).map_or(0, |head| head.epoch.number);
+                world.subjects[subject].switchings.push((switches, seen));
+                world.command(host, id, Command::Switch { switches, seen }, move |world, _| {
+                    if !world.is_calm() {
+                        world.start_vm(subject, host);
+                    }
+                    Ok(())
+                });
             }
             Ok(())
         });
@@ -58,7 +65,7 @@ impl World {
         if (is_impatient || self.has_lost_its_holders(&head)) && !self.has(Fault::ArrayFlaky) {
             self.reopen(subject, host);
         }
-        match self.dice.within(0..100) {
+        match self.dice.within(0..112) {
             0..18 => self.start_vm(subject, host),
             18..33 => self.migrate(subject, host, &head),
             33..41 => {
@@ -78,6 +85,15 @@ impl World {
             89..93 => self.alter_harmlessly(subject, at_owner),
             93..95 => self.stop_guests(subject),
             95..97 => _ = self.command(host, self.subjects[subject].id, Command::Tidy, |_, _| Ok(())),
+            97..104 => {
+                let switches = draw_switches(&mut self.dice);
+                self.switch(subject, at_owner, switches, head.epoch.number);
+            }
+            104..109 => {
+                if let Some((switches, seen)) = self.dice.any(self.subjects[subject].switchings.clone()) {
+                    self.switch(subject, at_owner, switches, seen);
+                }
+            }
             _ if self.plan.scene == Scene::GoingBack => {}
             _ => self.delete(subject, host),
         }
@@ -156,6 +172,14 @@ impl World {
     pub fn change_attachments(&mut self, subject: usize, host: usize, change: AttachmentChange, seen: u32) {
         self.subjects[subject].changes.push((change, seen));
         self.order(subject, host, Command::ChangeAttachments { change, seen }, |_, _| Ok(()));
+    }
+
+    pub fn switch(&mut self, subject: usize, host: usize, switches: Switches, seen: u32) {
+        self.subjects[subject].switchings.push((switches, seen));
+        self.order(subject, host, Command::Switch { switches, seen }, move |world, head| {
+            world.count("switch");
+            Verdict::FalseReport.unless(head.switches == switches, || format!("{switches:?} are done under {head:?}"))
+        });
     }
 
     pub fn add_reader(&mut self, subject: usize, host: usize) {

@@ -18,7 +18,7 @@ impl World {
             self.soon(1.0, 4000.0, World::keep_causing_faults);
             self.soon(100.0, 1000.0, World::keep_managing);
         }
-        self.plan.disks.clone().into_iter().try_for_each(|(kind, durability)| self.create(kind, durability))?;
+        self.plan.disks.clone().into_iter().try_for_each(|(kind, switches)| self.create(kind, switches))?;
         self.keep_checking_folders()?;
         match self.plan.scene {
             Scene::Chaos => {}

@@ -57,6 +57,10 @@ pub(crate) fn handle(disk: &Disk, id: RequestId, request: Request) -> Option<Ima
         is_read_only = false;
     }
     let (offset, data) = match request {
+        Request::Flush if planted!(FlushIgnoresSwitch) => {
+            disk.io.reply(id, Reply::Written);
+            return None;
+        }
         Request::Flush => {
             answer(disk, state, id, Query::Flush, |switches| switches.durable_flush || switches.write_through);
             return None;

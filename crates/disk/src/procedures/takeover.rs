@@ -74,6 +74,9 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
     if head.tenure == Tenure::Deleted {
         return if let Aim::Delete = aim { Ok(None) } else { Err(CommandError::Deleted) };
     }
+    if planted!(TakeoverDropsSwitches) {
+        switches = Switches::default();
+    }
     let where_written = |attachments: &Attachments| {
         let is_written_here = attachments.current.is_some_and(|current| current.host == disk.io.me.host);
         if is_written_here || head.owner() == Some(disk.io.me) { Wanted::Open } else { Wanted::Closed }
@@ -87,6 +90,10 @@ fn plan(disk: &Disk, head: &Head, aim: &Aim) -> Result<Option<Plan>, CommandErro
             if attachments == head.attachments {
                 return Ok(None);
             }
+            where_written(&attachments)
+        }
+        Aim::Switch { switches: wanted, .. } if planted!(LateSwitchApplies) => {
+            switches = *wanted;
             where_written(&attachments)
         }
         Aim::Switch { seen, .. } if *seen != head.epoch.number => return Err(CommandError::Overtaken),
