@@ -2,17 +2,15 @@
 //! dialling.
 
 use super::addresses::Addresses;
-use super::array_watch::Probe;
+use super::array_watch::{Probe, Probed};
+use super::compute::Compute;
 use super::fence_agent::FenceAgent;
 use super::mailbox::{Event, Mailbox};
-use super::parting::Parting;
-use super::progress::Witness;
-use super::tombstones::once_on_array;
 use blockpool_array::{Array, Operation, Outcome};
-use blockpool_block::{ArrayOp, BLOCK_BYTES, Incarnation};
+use blockpool_block::{ArrayOp, BLOCK_BYTES, Folder, FolderOp, Incarnation};
+use blockpool_cluster::etcd::Etcd;
 use blockpool_cluster::links::{self, Dial};
-use blockpool_log::EtcdOp;
-use blockpool_log::saved::Holdings;
+use blockpool_disk::{EtcdOp, Work};
 use futures::FutureExt;
 use rustls::ClientConfig;
 use std::sync::Arc;
@@ -33,8 +31,8 @@ pub struct BackgroundIo {
     pub mailbox: Mailbox,
     pub array: Array,
     pub fence_agent: Option<Arc<FenceAgent>>,
-    pub etcd: Witness,
-    pub parting: Parting,
+    pub etcd: Etcd,
+    pub compute: Compute,
     pub addresses: Addresses,
     pub tls: Arc<ClientConfig>,
     pub stats: BackgroundStats,
@@ -70,39 +68,42 @@ impl BackgroundIo {
         });
     }
 
+    pub fn folder(&mut self, tag: u64, op: FolderOp) {
+        match op {
+            FolderOp::Read { .. } | FolderOp::ReadBack { .. } => self.stats.array_reads += 1,
+            FolderOp::Write { .. } => self.stats.array_writes += 1,
+            _ => self.stats.array_others += 1,
+        }
+        let array = self.array.clone();
+        self.run(async move { Event::Folder { tag, result: array.folder(op).await } });
+    }
+
+    pub fn compute(&self, tag: u64, work: Work) {
+        let mailbox = self.mailbox.clone();
+        self.compute.run(move || {
+            work.run();
+            mailbox.post(Event::Computed { tag });
+        });
+    }
+
     pub fn probe(&self, probe: Probe) {
         let array = self.array.clone();
         self.run(async move {
             let result = match &probe {
-                Probe::Marker => array.probe().await,
-                Probe::Volume(volume) => array.read(volume, 0, BLOCK_BYTES).await.map(drop),
+                Probe::Marker => Probed::Volume(array.probe().await),
+                Probe::Volume(volume) => Probed::Volume(array.read(volume, 0, BLOCK_BYTES).await.map(drop)),
+                Probe::Folder(disk) => {
+                    Probed::Folder(array.folder(FolderOp::ListFiles { folder: Folder::Disk(*disk) }).await)
+                }
+                Probe::Room => Probed::Folder(array.folder(FolderOp::Room).await),
             };
             Event::Probed(probe, result)
         });
     }
 
     pub fn etcd(&self, tag: u64, op: EtcdOp) {
-        let (etcd, array) = (self.etcd.clone(), self.array.clone());
-        self.run(
-            async move { Event::Etcd { tag, reply: once_on_array(&etcd.etcd, &array, etcd.execute(op).await).await } },
-        );
-    }
-
-    pub fn save_logs(&self, holdings: Holdings) {
-        let parting = self.parting.clone();
-        self.run(async move { Event::LogsSaved(parting.save(holdings).await) });
-    }
-
-    pub fn post_logs(&self, holdings: Holdings) {
-        self.runtime.spawn(self.parting.save_and_post(holdings));
-    }
-
-    pub fn part(&self) {
-        let parting = self.parting.clone();
-        self.run(async move {
-            parting.post().await;
-            Event::Parted
-        });
+        let etcd = self.etcd.clone();
+        self.run(async move { Event::Etcd { tag, reply: etcd.execute(op).await } });
     }
 
     pub fn dial(&self, dial: Dial) {

@@ -1,22 +1,27 @@
-//! Finding an export by its name, also while etcd is down.
+//! Finding an export by its name, also while etcd or the array is down.
 
 use super::access::{self, Access, Transport};
 use super::clock;
 use super::log_limit::LogLimit;
-use blockpool_block::{Attachment, HostId, Image};
-use blockpool_cluster::etcd::{Etcd, EtcdError};
+use super::mailbox::{Event, Mailbox};
+use super::opened::{Opened, Opening};
+use blockpool_block::{Attachment, DiskRecord, HostId, Image};
+use blockpool_cluster::etcd::{Etcd, EtcdError, Named};
+use blockpool_disk::{Command, CommandError, Head, Outcome, Tenure};
 use blockpool_host::Export;
 use blockpool_nbd::{ExportInfo, Exports};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Outlasts an election in etcd. One follows the death of a host that led it, just when that host's VMs are started
 /// elsewhere, and QEMU doesn't start if its first connection is refused.
-const WAIT_FOR_ETCD: Duration = Duration::from_secs(30);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const WAIT_FOR_NEWS: Duration = Duration::from_secs(30);
+/// A disk that takes longer to describe itself may be waiting. Its client is let in, and waits with its first request.
+const DESCRIBE_WITHIN: Duration = Duration::from_millis(500);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const NAMES_AT_ONCE: usize = 32;
 /// Each request to etcd takes buffers, and stands in the way of those that disks wait for.
 const LISTINGS_AT_ONCE: usize = 8;
@@ -24,6 +29,7 @@ const LISTINGS_AT_ONCE: usize = 8;
 #[derive(Clone)]
 pub struct Catalog {
     etcd: Etcd,
+    mailbox: Mailbox,
     state: Arc<Mutex<State>>,
     listings: Arc<Semaphore>,
     /// Each handshake has a clone, and waits for a silent etcd only once in a listing.
@@ -37,31 +43,31 @@ pub struct Catalog {
 
 #[derive(Default)]
 struct State {
-    /// The newest reading of each export that has been opened or attached here. An old one is safe, since the host
-    /// checks a token at each write (A4).
-    seen: BTreeMap<String, Export>,
-    opening: BTreeMap<String, usize>,
+    /// The last reading of each name that has been opened or attached here.
+    seen: BTreeMap<String, Reading>,
+    opening: BTreeMap<String, Weak<()>>,
     refusals: LogLimit,
 }
 
-pub struct Opened {
-    pub export: Export,
-    pub access: Access,
-    pub via: Transport,
-    _opening: Opening,
+#[derive(Clone)]
+enum Reading {
+    Image(Image),
+    /// With a head that etcd has had. An old one is safe, since the host checks a token at each request (A4).
+    Disk(DiskRecord, Option<Box<Head>>),
 }
 
-/// Counts a client from before its lookup until the driver counts it, so that an image's removal can't miss it.
-struct Opening {
-    catalog: Catalog,
-    name: String,
+enum Refusal {
+    Final(String),
+    /// For lack of an answer from etcd or the array.
+    ForNow(String),
 }
 
 impl Catalog {
-    pub fn new(etcd: Etcd, host: HostId, is_on_files: bool) -> Catalog {
+    pub fn new(etcd: Etcd, mailbox: Mailbox, host: HostId, is_on_files: bool) -> Catalog {
         let listings = Arc::new(Semaphore::new(LISTINGS_AT_ONCE));
         Catalog {
             etcd,
+            mailbox,
             state: Arc::default(),
             listings,
             is_listing_without_etcd: false,
@@ -76,76 +82,143 @@ impl Catalog {
     pub fn opening(&self, withdrawn: &[String]) -> BTreeMap<String, usize> {
         let mut state = self.state();
         withdrawn.iter().for_each(|name| drop(state.seen.remove(name)));
-        state.opening.clone()
+        state.opening.retain(|_, opening| opening.strong_count() > 0);
+        state.opening.iter().map(|(name, opening)| (name.clone(), opening.strong_count())).collect()
     }
 
-    /// Keeps this reading unless it has a later one of the disk. Gives the one that it keeps.
-    pub fn remember(&self, export: Export) -> Export {
-        let name = match &export {
-            Export::Image(image) => image.volume.name.to_string(),
-            Export::Disk(disk) => disk.record.volume.name.to_string(),
-        };
-        let seen = &mut self.state().seen;
-        let newest = match (seen.remove(&name), export) {
-            (Some(Export::Disk(known)), Export::Disk(disk)) if known.revision > disk.revision => Export::Disk(known),
-            (_, export) => export,
-        };
-        seen.entry(name).or_insert(newest).clone()
+    pub fn expect(&self, record: DiskRecord) {
+        self.remember_disk(record, None);
     }
 
-    async fn find(&self, name: &str, asked: &str) -> Result<Export, String> {
-        match self.look_up(name, asked).await {
-            Ok(Some(export)) => Ok(self.remember(export)),
-            Err(error) if error.is_transient() => self.earlier_reading(name, asked).ok_or(error.to_string()),
+    /// Gives the newest head that is known of the disk.
+    fn remember_disk(&self, record: DiskRecord, head: Option<Head>) -> Option<Head> {
+        let (seen, name) = (&mut self.state().seen, record.name.to_string());
+        let kept = match seen.remove(&name) {
+            Some(Reading::Disk(known, head)) if known.id == record.id => head.map(|head| *head),
+            _ => None,
+        };
+        let newest = newest([kept, head]);
+        seen.insert(name, Reading::Disk(record, newest.clone().map(Box::new)));
+        newest
+    }
+
+    fn begin_opening(&self, name: &str) -> Opening {
+        let all = &mut self.state().opening;
+        all.retain(|_, opening| opening.strong_count() > 0);
+        let opening = all.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(name.into(), Arc::downgrade(&opening));
+        opening
+    }
+
+    async fn try_to_open(&self, name: &str, asked: &str) -> Result<(ExportInfo, Opened), Refusal> {
+        match self.etcd.name(name).await.map(|found| found.map(|it| it.named)) {
+            Ok(Some(Named::Image(image))) => {
+                self.state().seen.insert(name.into(), Reading::Image(image.clone()));
+                self.open_image(image, asked).map_err(Refusal::Final)
+            }
+            Ok(Some(Named::Disk(record))) => self.find_disk(record, asked, None).await,
+            Err(error) if error.is_transient() => {
+                let earlier = self.state().seen.get(name).cloned();
+                match earlier {
+                    Some(Reading::Disk(record, _)) => self.find_disk(record, asked, Some(error)).await,
+                    Some(Reading::Image(image)) => self.open_image(image, asked).map_err(|_| error.into()),
+                    None => Err(error.into()),
+                }
+            }
             refusal => {
                 self.state().seen.remove(name);
-                let unknown =
-                    || format!("there is no image or disk named {name:?}; `blockpool disk list` shows the disks");
-                Err(refusal.err().map_or_else(unknown, |error| error.to_string()))
+                Err(Refusal::Final(refusal.err().map_or_else(|| unknown(name), |error| error.to_string())))
             }
         }
     }
 
-    /// A client that asks for something which that reading lacks may know better.
-    fn earlier_reading(&self, name: &str, asked: &str) -> Option<Export> {
-        self.state().seen.get(name).filter(|export| self.attachment_for(export, asked).is_ok()).cloned()
-    }
-
-    /// None if the name is one for reading.
-    fn attachment_for(&self, export: &Export, asked: &str) -> Result<Option<Attachment>, String> {
-        match (export, asked.split_once('@')) {
-            (_, None) => Ok(None),
-            (Export::Image(image), _) if image.pinned_name() == asked => Ok(None),
-            (Export::Image(_), _) => Err(format!("{asked:?} is gone, and an image has its name")),
-            (Export::Disk(disk), Some((name, suffix))) => {
-                let found = access::resolve(suffix, &disk.record.attachments, self.host, self.via);
-                found.map(Some).map_err(|denial| {
-                    format!(
-                        "{asked:?} is refused: disk {name} {denial}; start a VM with `blockpool disk attach {name}`"
-                    )
-                })
+    /// Asks the disk itself, which costs no op where it has been attached. Failing that, goes by the newest head that
+    /// this host or etcd has. `no_etcd` is why etcd has just failed, if it has.
+    async fn find_disk(
+        &self,
+        record: DiskRecord,
+        asked: &str,
+        no_etcd: Option<EtcdError>,
+    ) -> Result<(ExportInfo, Opened), Refusal> {
+        let mut look_up = std::pin::pin!(self.mailbox.command(record.id, Command::LookUp));
+        let mut answer = timeout(DESCRIBE_WITHIN, &mut look_up).await.ok();
+        if !matches!(answer, Some(Some(Ok(_) | Err(CommandError::Deleted)))) {
+            let witnessed = match no_etcd {
+                None => self.etcd.witness(record.id).await.map(|entry| entry.map(|it| it.head)),
+                Some(error) => Err(error),
+            };
+            let known = self.mailbox.ask(|asker| Event::KnownHead(record.id, asker)).await.flatten();
+            let head = self.remember_disk(record.clone(), newest([known, witnessed.as_ref().ok().cloned().flatten()]));
+            match (head.map(|head| self.open_disk(&record, head, asked)), witnessed) {
+                (Some(Ok(opened)), _) => return Ok(opened),
+                // The client may know of an attachment that this host has missed.
+                (_, Err(error)) => return Err(error.into()),
+                (Some(Err(why)), Ok(_)) => return Err(Refusal::Final(why)),
+                (None, Ok(_)) if answer.is_none() => answer = timeout(WAIT_FOR_NEWS, look_up).await.ok(),
+                (None, Ok(_)) => {}
             }
+        }
+        match answer.flatten() {
+            Some(Ok(Outcome::Found(head, description))) => {
+                let (size_bytes, origin) = (description.size_bytes, description.origin);
+                let record = DiskRecord { size_bytes, origin, home: description.home.map(|it| it.volume), ..record };
+                self.remember_disk(record.clone(), Some(head.clone()));
+                self.open_disk(&record, head, asked).map_err(Refusal::Final)
+            }
+            Some(Err(CommandError::Deleted)) => Err(Refusal::Final(unknown(&record.name))),
+            Some(Err(error)) => Err(Refusal::ForNow(format!("disk {} waits: {error}", record.name))),
+            _ => Err(Refusal::ForNow(format!("disk {} waits: the array doesn't answer", record.name))),
         }
     }
 
-    /// Waits for etcd only if this host has no earlier reading of the export to fall back on.
-    async fn look_up(&self, name: &str, asked: &str) -> Result<Option<Export>, EtcdError> {
-        let deadline = Instant::now() + WAIT_FOR_ETCD;
-        loop {
-            let found = self.etcd.lookup(name).await;
-            let is_unanswered = matches!(found, Err(EtcdError::Unreachable(_)));
-            if !is_unanswered || self.earlier_reading(name, asked).is_some() || Instant::now() >= deadline {
-                return found;
-            }
-            sleep(RETRY_PAUSE).await;
+    fn open_image(&self, image: Image, asked: &str) -> Result<(ExportInfo, Opened), String> {
+        let name = image.volume.name.clone();
+        self.check_index(&name, &image)?;
+        if asked != &*name && asked != image.pinned_name() {
+            return Err(self.log_refusal(&name, format!("{asked:?} is gone, and an image has its name")));
         }
+        let info = ExportInfo { size_bytes: image.volume.size_bytes, read_only: true, multi_conn: true };
+        let (volumes, _opening) = (vec![image.volume.clone()], self.begin_opening(&name));
+        Ok((
+            info,
+            Opened { name, export: Export::Image(image), volumes, access: Access::ReadOnly, via: self.via, _opening },
+        ))
+    }
+
+    fn open_disk(&self, record: &DiskRecord, head: Head, asked: &str) -> Result<(ExportInfo, Opened), String> {
+        let name = record.name.clone();
+        if head.tenure == Tenure::Deleted {
+            return Err(unknown(&name));
+        }
+        record.origin.iter().try_for_each(|image| self.check_index(&name, image))?;
+        let resolve = |(_, suffix)| access::resolve(suffix, &head.attachments, self.host, self.via);
+        let attachment = asked.split_once('@').map(resolve).transpose().map_err(|denial| {
+            let advice = format!("start a VM with `blockpool disk attach {name}`");
+            self.log_refusal(&name, format!("{asked:?} is refused: disk {name} {denial}; {advice}"))
+        })?;
+        let token = attachment.map(|Attachment { token, .. }| token);
+        let multi_conn = attachment.is_none_or(|attachment| attachment.multi_conn);
+        let info = ExportInfo { size_bytes: record.size_bytes, read_only: token.is_none(), multi_conn };
+        let access = token.map_or(Access::ReadOnly, |token| Access::of(token, &head.attachments));
+        let volumes = record.origin.iter().map(|image| &image.volume).chain(&record.home).cloned().collect();
+        let export = Export::Disk(Box::new(blockpool_disk::Export { disk: record.id, head, token }));
+        Ok((info, Opened { _opening: self.begin_opening(&name), name, export, volumes, access, via: self.via }))
+    }
+
+    fn check_index(&self, name: &str, Image { volume, index, .. }: &Image) -> Result<(), String> {
+        if index.is_some() || !self.is_on_files {
+            return Ok(());
+        }
+        let advice = format!("make sure of its content, and run `blockpool image index {volume}`");
+        Err(self.log_refusal(name, format!("image {volume} has no index; {advice}")))
     }
 
     /// QEMU keeps the reason to itself while it tries to reconnect, and its guest hangs.
-    fn log_refusal(&self, name: &str, why: &str) {
+    fn log_refusal(&self, name: &str, why: String) -> String {
         if self.state().refusals.is_due(clock::now(), name) {
             tracing::warn!("refusing a client: {why}");
         }
+        why
     }
 
     fn seen_after(&self, last: &str) -> Vec<String> {
@@ -182,38 +255,32 @@ impl Exports for Catalog {
 
     async fn open(&mut self, asked: &str) -> Result<(ExportInfo, Opened), String> {
         let name = asked.split_once('@').map_or(asked, |(name, _)| name);
-        *self.state().opening.entry(name.into()).or_default() += 1;
-        let opening = Opening { catalog: self.clone(), name: name.into() };
-        let export = self.find(name, asked).await?;
-        let image = match &export {
-            Export::Image(image) => Some(image),
-            Export::Disk(disk) => disk.record.origin.as_ref().map(|origin| &origin.image),
-        };
-        if let Some(Image { volume, index: None, .. }) = image.filter(|_| self.is_on_files) {
-            tracing::warn!(export = name, image = %volume, "refusing a client, since the image has no index");
-            return Err(format!(
-                "image {volume} has no index; make sure of its content, and run `blockpool image index {volume}`"
-            ));
-        }
-        let attachment = self.attachment_for(&export, asked).inspect_err(|why| self.log_refusal(name, why))?;
-        let (size_bytes, access) = match (&export, attachment) {
-            (Export::Image(image), _) => (image.volume.size_bytes, Access::ReadOnly),
-            (Export::Disk(disk), None) => (disk.record.volume.size_bytes, Access::ReadOnly),
-            (Export::Disk(disk), Some(Attachment { token, .. })) => {
-                (disk.record.volume.size_bytes, Access::of(token, &disk.record.attachments))
+        let (_opening, deadline) = (self.begin_opening(name), Instant::now() + WAIT_FOR_NEWS);
+        loop {
+            // Without the box, every handshake would have room for a lookup from its first byte on (R30).
+            match Box::pin(self.try_to_open(name, asked)).await {
+                Ok(opened) => return Ok(opened),
+                Err(Refusal::ForNow(_)) if Instant::now() < deadline => {}
+                Err(Refusal::ForNow(why) | Refusal::Final(why)) => return Err(why),
             }
-        };
-        let multi_conn = attachment.is_none_or(|attachment| attachment.multi_conn);
-        let info = ExportInfo { size_bytes, read_only: attachment.is_none(), multi_conn };
-        Ok((info, Opened { export, access, via: self.via, _opening: opening }))
+            sleep(RETRY_PAUSE).await;
+        }
     }
 }
 
-impl Drop for Opening {
-    fn drop(&mut self) {
-        let opening = &mut self.catalog.state().opening;
-        if let Some(count) = opening.remove(&self.name).filter(|count| *count > 1) {
-            opening.insert(std::mem::take(&mut self.name), count - 1);
+impl From<EtcdError> for Refusal {
+    fn from(error: EtcdError) -> Refusal {
+        match error {
+            EtcdError::Unreachable(_) => Refusal::ForNow(error.to_string()),
+            _ => Refusal::Final(error.to_string()),
         }
     }
+}
+
+fn newest(heads: [Option<Head>; 2]) -> Option<Head> {
+    heads.into_iter().flatten().max_by_key(|head| head.epoch.number)
+}
+
+fn unknown(name: &str) -> String {
+    format!("there is no image or disk named {name:?}; `blockpool disk list` shows the disks")
 }

@@ -4,21 +4,20 @@
 use super::array_watch::ArrayWatch;
 use super::background_io::BackgroundIo;
 use super::bulk::{Bulk, Job};
-use super::catalog::Opened;
 use super::clients::Clients;
 use super::clock::{self, Alarm};
+use super::errands::Errands;
 use super::heap::Heap;
 use super::mailbox::{Event, Mailbox};
 use super::metrics::Snapshot;
 use super::overrun::Overrun;
 use super::process;
 use blockpool_array::Outcome;
-use blockpool_block::{ArrayResult, Incarnation, Map, Time};
+use blockpool_block::{ArrayResult, FolderError, Incarnation, Time};
 use blockpool_cluster::links::{HostStatus, Lane, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
+use blockpool_disk::EtcdReply;
 use blockpool_host::{Host, Input, Output};
-use blockpool_log::{AttachError, DrainError, Epoch, EtcdReply, QuiesceError, Revised};
-use blockpool_nbd::Negotiated;
 use std::io;
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -26,9 +25,13 @@ use tokio::sync::oneshot;
 const MAILBOX_TOKEN: u64 = 0;
 const ALARM_TOKEN: u64 = 1;
 const FIRST_CLIENT_TOKEN: u64 = 2;
+/// Clients' connections are numbered by their tokens, which stay below this.
+const FIRST_ERRAND: u64 = 1 << 62;
 const FIRST_LINK_TOKEN: u64 = 1 << 63;
 
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+/// How soon a command is cancelled once its asker has gone, and a handover is noticed.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 
 enum Phase {
     Serving,
@@ -45,18 +48,13 @@ pub struct Driver {
     bulk: Bulk,
     background: BackgroundIo,
     array_watch: ArrayWatch,
-    /// How many mounts of the array the host has been told of.
-    mounts: u64,
     mailbox: Mailbox,
     poller: Poller,
     alarm: Alarm,
     buffers: Buffers,
     phase: Phase,
-    is_suspended: bool,
-    drains: Map<u64, oneshot::Sender<Result<(), DrainError>>>,
-    quiesces: Map<u64, oneshot::Sender<Result<Epoch, QuiesceError>>>,
-    attachment_changes: Map<u64, oneshot::Sender<Result<Box<Revised>, AttachError>>>,
-    last_operator_tag: u64,
+    errands: Errands,
+    next_review: Time,
     next_tidy: Time,
     overrun: Overrun,
     about: About,
@@ -92,18 +90,14 @@ impl Driver {
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
-            mounts: background.array.mounts(),
             background,
             mailbox,
             poller,
             alarm,
             buffers: Buffers::default(),
             phase: Phase::Serving,
-            is_suspended: false,
-            drains: Map::default(),
-            quiesces: Map::default(),
-            last_operator_tag: 0,
-            attachment_changes: Map::default(),
+            errands: Errands::new(FIRST_ERRAND..),
+            next_review: now,
             next_tidy: now + TIDY_INTERVAL,
             overrun: Overrun::new(memory_bytes),
             about: About {
@@ -164,25 +158,14 @@ impl Driver {
             self.next_tidy = now + TIDY_INTERVAL;
             self.links.forget_idle_routes();
             self.bulk.post(Job::Tidy);
-            self.drains.retain(|_, operator| !operator.is_closed());
-            self.attachment_changes.retain(|_, operator| !operator.is_closed());
         }
         if let Some(bytes) = self.overrun.check(now) {
             self.host.withhold_memory(bytes);
         }
-        if let Some(is_reachable) = self.array_watch.poll_reachable(now) {
-            self.host.handle(now, Input::ArrayReachable(is_reachable));
-            self.settle();
-        }
         if self.host.poll_timeout().is_some_and(|due| due <= now) {
-            self.clients.close_stalled(now);
-            if matches!(self.phase, Phase::Leaving(_)) {
-                self.clients.close_departed(now);
-            }
-            let probes = self.array_watch.poll_probes(now, || self.clients.volumes());
-            probes.into_iter().for_each(|probe| self.background.probe(probe));
-            if let Some(session) = self.background.array.session_of_dead_writer() {
-                self.host.handle(now, Input::SessionEnded(session));
+            if self.next_review <= now {
+                self.next_review = now + REVIEW_INTERVAL;
+                self.review(now);
             }
             self.host.handle(now, Input::Timeout);
             self.settle();
@@ -192,6 +175,18 @@ impl Driver {
             return Ok(false);
         }
         self.alarm.ring_by(deadline).map(|()| true)
+    }
+
+    /// Looks for what no event tells of.
+    fn review(&mut self, now: Time) {
+        self.errands.end_abandoned().for_each(|input| self.host.handle(now, input));
+        self.clients.note_handovers(|disk| self.host.known_head(disk).map(|head| head.attachments));
+        self.clients.close_stalled(now);
+        let probes = self.array_watch.poll_probes(now, || self.clients.probes());
+        probes.into_iter().for_each(|probe| self.background.probe(probe));
+        if let Some(session) = self.background.array.session_of_dead_writer() {
+            self.host.handle(now, Input::SessionEnded(session));
+        }
     }
 
     fn exchange_with_host(&mut self) {
@@ -212,6 +207,11 @@ impl Driver {
 
     fn carry_out(&mut self, output: Output) {
         match output {
+            Output::Reply { id, reply } if id.connection.0 >= FIRST_ERRAND => {
+                let disconnect = self.errands.handle_reply(id.connection, reply);
+                self.tell_host(disconnect);
+            }
+            Output::Close { connection } if connection.0 >= FIRST_ERRAND => self.errands.handle_close(connection),
             Output::Reply { id, reply } => self.clients.handle_reply(id, reply),
             Output::Close { connection } => self.clients.close(connection),
             Output::Send { to, message } if Lane::of(&message) == Lane::Bulk => self.bulk.send(to, message),
@@ -221,24 +221,12 @@ impl Driver {
                 self.background.array(tag, op);
             }
             Output::Etcd { tag, op } => self.background.etcd(tag, op),
-            Output::Drained { tag, result } => {
-                if let Some(operator) = self.drains.remove(&tag) {
-                    let _ = operator.send(result);
-                }
+            Output::Folder { tag, op } => {
+                self.array_watch.handle_folder_request(clock::now(), tag, &op);
+                self.background.folder(tag, op);
             }
-            Output::Quiesced { tag, result } => {
-                if let Some(operator) = self.quiesces.remove(&tag) {
-                    let _ = operator.send(result);
-                }
-            }
-            Output::AttachmentsChanged { tag, result } => {
-                if let Some(operator) = self.attachment_changes.remove(&tag) {
-                    let _ = operator.send(result);
-                }
-            }
-            Output::SaveLogs(holdings) => self.background.save_logs(*holdings),
-            Output::PostLogs(holdings) => self.background.post_logs(*holdings),
-            Output::Parted => self.background.part(),
+            Output::Compute { tag, work } => self.background.compute(tag, work),
+            Output::Finished { tag, result } => self.errands.handle_finished(tag, *result),
             Output::Left => {
                 if let Phase::Leaving(waiting) = &mut self.phase {
                     waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or(()));
@@ -251,10 +239,8 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Client(stream, client) if matches!(self.phase, Phase::Serving) && !self.is_suspended => {
-                let Negotiated { export: Opened { export, access, via, .. }, info, style } = *client;
-                let client = Negotiated { export, info, style };
-                if let Err(error) = self.clients.add(stream, client, access, via, &mut self.buffers) {
+            Event::Client(stream, client) if matches!(self.phase, Phase::Serving) => {
+                if let Err(error) = self.clients.add(stream, *client, &mut self.buffers) {
                     tracing::warn!(%error, "turning a client away");
                 }
             }
@@ -275,7 +261,6 @@ impl Driver {
                 self.tell_host(Input::Members(members));
             }
             Event::Array { tag, outcome } => {
-                self.report_remount();
                 let error = if let Outcome::Failed(error) = &outcome { Some(error) } else { None };
                 self.array_watch.handle_answer(clock::now(), tag, error);
                 let result = ArrayResult::from(outcome);
@@ -284,33 +269,23 @@ impl Driver {
             }
             Event::Etcd { tag, reply } => {
                 self.background.stats.etcd_failures += u64::from(matches!(reply, EtcdReply::Unknown));
-                if let EtcdReply::Record(disk) = &reply {
-                    self.clients.note_attachments(&disk.record.attachments);
-                }
                 self.tell_host(Input::Etcd { tag, reply });
             }
-            Event::Probed(probe, result) => {
-                self.report_remount();
-                self.array_watch.handle_probed(clock::now(), &probe, result.err().as_ref());
+            Event::Folder { tag, result } => {
+                self.array_watch.handle_folder_answer(clock::now(), tag, &result);
+                self.background.stats.array_errors += u64::from(!matches!(result, Ok(_) | Err(FolderError::Missing)));
+                self.tell_host(Input::Folder { tag, result });
             }
+            Event::Computed { tag } => self.tell_host(Input::Computed { tag }),
+            Event::Probed(probe, result) => self.array_watch.handle_probed(clock::now(), &probe, &result),
             Event::Snapshot(asker) => drop(asker.send(self.snapshot())),
-            Event::Drain(disk, operator) => {
-                self.last_operator_tag += 1;
-                self.drains.insert(self.last_operator_tag, operator);
-                self.tell_host(Input::Drain { tag: self.last_operator_tag, disk });
+            Event::Command(disk, command, asker) => {
+                let input = self.errands.begin_command(disk, command, asker);
+                self.tell_host(input);
             }
-            Event::Abandoned(disk) if !self.is_suspended => self.tell_host(Input::Abandoned(disk)),
-            Event::Abandoned(_) => {}
-            Event::Quiesce(disk, operator) => {
-                self.last_operator_tag += 1;
-                self.quiesces.insert(self.last_operator_tag, operator);
-                self.tell_host(Input::Quiesce { tag: self.last_operator_tag, disk });
-            }
-            Event::FirstBlock(disk, operator) => drop(operator.send(self.host.first_block(disk))),
-            Event::ChangeAttachments(disk, change, operator) => {
-                self.last_operator_tag += 1;
-                self.attachment_changes.insert(self.last_operator_tag, operator);
-                self.tell_host(Input::ChangeAttachments { tag: self.last_operator_tag, disk, change });
+            Event::KnownHead(disk, asker) => drop(asker.send(self.host.known_head(disk))),
+            Event::FirstBlock(disk, head, asker) => {
+                self.errands.read_first_block(disk, *head, asker).into_iter().for_each(|input| self.tell_host(input));
             }
             Event::HasClient(token, operator) => drop(operator.send(self.clients.has_client(token))),
             Event::Warm(image, operator) => {
@@ -322,22 +297,8 @@ impl Driver {
                 _ = operator.send(());
             }
             Event::Holds(blocks, operator) => drop(operator.send(self.host.holds(&blocks))),
-            Event::CloseClients => self.clients.close_all(),
             Event::Leave(waiter) => self.leave(waiter),
-            Event::Suspend(is_suspended) => self.suspend(is_suspended),
-            Event::SaveLogs(asker) if self.is_suspended => drop(asker.send(self.host.save_logs())),
-            Event::SaveLogs(_) => {}
-            Event::LogsSaved(is_saved) => self.tell_host(Input::LogsSaved(is_saved)),
-            Event::Parted => self.carry_out(Output::Left),
             Event::Exit => self.phase = Phase::Exiting,
-        }
-    }
-
-    /// The count of mounts rises before any request goes to a new one, so the host hears of that before any result (R25).
-    fn report_remount(&mut self) {
-        let mounts = self.background.array.mounts();
-        if std::mem::replace(&mut self.mounts, mounts) != mounts {
-            self.tell_host(Input::Remounted);
         }
     }
 
@@ -355,15 +316,6 @@ impl Driver {
             Phase::Leaving(waiting) => waiting.push(waiter),
             Phase::Left | Phase::Exiting => waiter.send(()).unwrap_or(()),
         }
-    }
-
-    fn suspend(&mut self, is_suspended: bool) {
-        self.is_suspended = is_suspended;
-        if is_suspended {
-            self.clients.close_all();
-            self.exchange_with_host();
-        }
-        self.tell_host(Input::LogNow(is_suspended));
     }
 
     fn snapshot(&self) -> Snapshot {

@@ -5,14 +5,14 @@
 
 use super::acceptor::{Heard, accept_forever};
 use super::access::Transport;
-use super::catalog::{Catalog, Opened};
+use super::catalog::{Catalog, RETRY_PAUSE};
 use super::mailbox::{Event, Mailbox};
-use super::reported_damage::ReportedDamage;
+use super::opened::Opened;
 use blockpool_array::Array;
-use blockpool_block::Incarnation;
+use blockpool_block::{DiskId, Incarnation};
 use blockpool_cluster::links::{self, Answer, Caller, Question};
 use blockpool_cluster::socket::Established;
-use blockpool_host::Export;
+use blockpool_disk::{Command, CommandError};
 use blockpool_nbd::{ExportInfo, Exports, Handshake, Outcome, Tls};
 use rustls::ServerConfig;
 use std::io;
@@ -33,7 +33,6 @@ pub struct Handshakes {
     pub mailbox: Mailbox,
     pub catalog: Catalog,
     pub array: Array,
-    pub reported_damage: ReportedDamage,
     /// Told when an operator asks the host to leave.
     pub evacuation: Arc<Notify>,
     pub background: Handle,
@@ -94,23 +93,15 @@ impl Handshakes {
                 tokio::spawn(async move { array.withdraw(&volumes).await });
                 self.status(&exports).await
             }
-            Question::Drain(disk) => {
-                self.mailbox.ask(|operator| Event::Drain(disk, operator)).await.map(Answer::Drained)
-            }
-            Question::Quiesce(disk) => {
-                self.mailbox.ask(|operator| Event::Quiesce(disk, operator)).await.map(Answer::Quiesced)
-            }
-            Question::ChangeAttachments(disk, change) => {
-                let result = self.mailbox.ask(|operator| Event::ChangeAttachments(disk, change, operator)).await?;
-                // The new token must be found if etcd fails before its VM connects.
-                Some(Answer::AttachmentsChanged(result.map(|disk| drop(self.catalog.remember(Export::Disk(disk))))))
+            Question::Disk(disk, command) => self.mailbox.command(disk, *command).await.map(Box::new).map(Answer::Disk),
+            Question::Expect(disk) => {
+                self.catalog.expect(*disk);
+                Some(Answer::Noted)
             }
             Question::HasClient(token) => {
                 self.mailbox.ask(|operator| Event::HasClient(token, operator)).await.map(Answer::HasClient)
             }
-            Question::FirstBlock(disk) => {
-                self.mailbox.ask(|operator| Event::FirstBlock(disk, operator)).await.map(Answer::FirstBlock)
-            }
+            Question::FirstBlock(disk) => self.first_block(disk).await.map(Answer::FirstBlock),
             Question::Warm(image) => {
                 self.mailbox.ask(|operator| Event::Warm(image, operator)).await.map(|()| Answer::Noted)
             }
@@ -126,9 +117,19 @@ impl Handshakes {
             })),
             Question::Leave => {
                 self.evacuation.notify_one();
-                // `evacuate` comes this far only if there are no clients, or the operator has said to disconnect them.
-                self.mailbox.post(Event::CloseClients);
                 self.mailbox.ask(Event::Leave).await.map(|()| Answer::Left)
+            }
+        }
+    }
+
+    async fn first_block(&self, disk: DiskId) -> Option<Option<Vec<u8>>> {
+        loop {
+            match self.mailbox.command(disk, Command::LookUp).await? {
+                Ok(blockpool_disk::Outcome::Found(head, _)) => {
+                    return self.mailbox.ask(|operator| Event::FirstBlock(disk, Box::new(head), operator)).await;
+                }
+                Err(CommandError::Waits(_)) => tokio::time::sleep(RETRY_PAUSE).await,
+                _ => return Some(None),
             }
         }
     }
@@ -137,7 +138,6 @@ impl Handshakes {
         let opening = self.catalog.opening(withdrawn);
         let mut status = self.mailbox.ask(Event::Snapshot).await?.status;
         opening.into_iter().for_each(|(name, count)| *status.clients.entry(name).or_default() += count);
-        self.reported_damage.note(&status.host.disks);
         Some(Answer::Status(Box::new(status)))
     }
 

@@ -2,9 +2,9 @@
 //!
 //! Three threads do nearly all the work. The [`driver`] owns the host, and every socket that a request waits on. The
 //! [`bulk`] thread carries what is fetched ahead. The background thread runs what is slow or rare: most [`handshakes`],
-//! the array, etcd and dialling ([`background_io`]), and the metrics page. Both report through the [`mailbox`].
+//! the array, etcd and dialling ([`background_io`]), and the metrics page. A few more threads compress batches
+//! ([`compute`]). All report through the [`mailbox`].
 
-mod abandoned_disks;
 mod acceptor;
 mod access;
 mod addresses;
@@ -14,7 +14,9 @@ mod bulk;
 mod catalog;
 mod clients;
 mod clock;
+mod compute;
 mod driver;
+mod errands;
 mod fence_agent;
 mod former_owners;
 mod handshakes;
@@ -23,22 +25,17 @@ mod lifecycle;
 mod listeners;
 mod log_limit;
 mod log_writer;
-mod logged_marks;
 mod mailbox;
 mod metrics;
 mod name;
+mod opened;
 mod overrun;
-mod parting;
 mod process;
-mod progress;
-mod recovery;
-mod reported_damage;
-mod saving;
-mod tombstones;
+mod sweeper;
 
-use blockpool_config::{Config, HostConfig};
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;
+use blockpool_config::{Config, HostConfig};
 use log_writer::{LastLines, LogWriter};
 use std::io::IsTerminal;
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -80,7 +77,7 @@ pub fn run_writer() -> anyhow::Result<()> {
     blockpool_array::serve_writes().context("writer")
 }
 
-/// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_log=debug`.
+/// `BLOCKPOOL_LOG` takes a level, or a list such as `info,blockpool_disk=debug`.
 fn start_logging() -> anyhow::Result<LastLines> {
     let filter = match std::env::var("BLOCKPOOL_LOG") {
         Ok(text) => text.parse().context("BLOCKPOOL_LOG must be a level, such as debug")?,

@@ -1,27 +1,22 @@
 //! Joining the cluster, and leaving it.
 
-use super::abandoned_disks::{Lookout, Stranded};
 use super::addresses::Addresses;
 use super::background_io::{BackgroundIo, BackgroundStats};
 use super::catalog::Catalog;
+use super::compute::Compute;
 use super::driver::Driver;
 use super::fence_agent::{self, FenceAgent};
 use super::former_owners::FormerOwners;
 use super::handshakes::Handshakes;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
-use super::parting::Parting;
-use super::progress::Witness;
-use super::recovery::Responder;
-use super::reported_damage::ReportedDamage;
-use super::saving::Saver;
-use super::{logged_marks, metrics, name, process};
-use blockpool_config::{Config, HostConfig};
-use blockpool_array::notices::Notices;
+use super::sweeper::{Stranded, Sweeper};
+use super::{metrics, name, process};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts};
 use blockpool_cluster::tls::Credentials;
+use blockpool_config::{Config, HostConfig};
 use sd_notify::NotifyState;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -52,11 +47,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     process::ignore_hangups();
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
-    // Only the witness knows when this host's key may be written (R35).
-    let (keyless_etcd, etcd) = (etcd.clone(), etcd.with_progress_of(&Witness::name_of(&host.name)));
     let array = find_array(&etcd, cluster, config, host).await?;
-    let notices = Notices::new(array.clone(), cluster);
-    let witness = Witness::start(&host.name, etcd.clone(), notices.clone()).await?;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
         .await?;
@@ -71,29 +62,23 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
 
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
     tokio::spawn(follow_members(membership.members(), addresses.clone(), mailbox.clone()));
-    let (name, replicas) = (host.name.clone(), config.replicas);
-    let saver = Saver { host: name, array: array.clone(), cluster, replicas, mailbox: mailbox.clone() };
-    let parting = Parting::new(saver.clone(), me);
-    tokio::spawn(logged_marks::post(keyless_etcd.clone(), me, config.redo.interval, mailbox.clone()));
     let fence_agent = agent.map(|agent| Arc::new(FenceAgent::new(agent, etcd.clone(), array.clone())));
     let (stranded_sender, stranded) = watch::channel(Stranded::new());
-    let lookout = Lookout {
+    let sweeper = Sweeper {
         stranded: stranded_sender,
         me,
-        etcd: keyless_etcd.clone(),
+        etcd: etcd.clone(),
         array: array.clone(),
         fence_agent: fence_agent.clone(),
         mailbox: mailbox.clone(),
     };
-    tokio::spawn(lookout.run(membership.members()));
-    tokio::spawn(parting.clone().look_for_others(keyless_etcd.clone()));
-    let signing_in = Responder::start(notices.clone(), etcd.clone(), saver, membership.members()).await;
-    let catalog = Catalog::new(etcd.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
+    tokio::spawn(sweeper.run(membership.members()));
+    let catalog =
+        Catalog::new(etcd.clone(), mailbox.clone(), me.host, matches!(config.array, ArrayConfig::Files { .. }));
     let handshakes = Handshakes {
         mailbox: mailbox.clone(),
         catalog,
         array: array.clone(),
-        reported_damage: ReportedDamage::start(keyless_etcd.clone(), mailbox.clone()),
         evacuation: evacuation.clone(),
         background: Handle::current(),
     };
@@ -101,22 +86,13 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     nbd.spawn(handshakes.clone().serve_nbd_unix(listeners.nbd_unix));
     let nbd_thread = if beyond_loopback { tls_thread } else { &Handle::current() };
     listeners.nbd_tcp.map(|listener| nbd.spawn_on(handshakes.clone().serve_nbd_tcp(listener, nbd_tls), nbd_thread));
-    let former_owners = FormerOwners::new(etcd.clone());
-    let serve_metrics = |listener| metrics::serve(listener, mailbox.clone(), former_owners.clone(), stranded);
+    let serve_metrics =
+        |listener| metrics::serve(listener, mailbox.clone(), FormerOwners::new(array.clone()), stranded);
     listeners.metrics.map(serve_metrics).map(tokio::spawn);
     tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let departure = Departure {
-        mailbox: mailbox.clone(),
-        membership,
-        nbd,
-        nbd_socket: host.nbd_socket.clone(),
-        notices,
-        signing_in,
-        former_owners,
-        name: host.name.clone(),
-    };
+    let departure = Departure { mailbox: mailbox.clone(), membership, nbd, nbd_socket: host.nbd_socket.clone() };
     tokio::spawn(departure.when_asked(signals, evacuation));
 
     let background = BackgroundIo {
@@ -125,8 +101,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         mailbox: mailbox.clone(),
         fence_agent,
         array,
-        etcd: witness,
-        parting,
+        etcd,
+        compute: Compute::start()?,
         addresses,
         tls: dial_tls,
         stats: BackgroundStats::default(),
@@ -140,7 +116,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         sharing,
         seed: rand::random(),
         time_of_day,
-        redo_interval: config.redo.interval,
+        log_interval: config.redo.interval,
+        store: blockpool_store::Settings::default(),
     };
     let driver = Driver::new(&host.name, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
@@ -250,10 +227,6 @@ struct Departure {
     membership: Membership,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
-    notices: Notices,
-    signing_in: tokio::task::AbortHandle,
-    former_owners: FormerOwners,
-    name: String,
 }
 
 impl Departure {
@@ -264,7 +237,7 @@ impl Departure {
             _ = interrupt.recv() => {}
             () = evacuation.notified() => {}
         }
-        tracing::info!("leaving: handing over or destaging all that this host holds");
+        tracing::info!("leaving: putting all that this host holds on the array");
         tell_systemd(NotifyState::Stopping);
         self.membership.set_leaving();
         let _ = std::fs::remove_file(&self.nbd_socket);
@@ -272,12 +245,7 @@ impl Departure {
         while timeout(REMINDER_INTERVAL, self.mailbox.ask(Event::Leave)).await.is_err() {
             self.say_what_remains().await;
         }
-        self.signing_in.abort();
-        _ = tokio::join!(
-            self.membership.leave(),
-            timeout(PROBE_TIMEOUT, self.notices.sign_out(&self.name)),
-            sleep(LAST_WORDS)
-        );
+        _ = tokio::join!(self.membership.leave(), sleep(LAST_WORDS));
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
     }
@@ -293,12 +261,6 @@ impl Departure {
             log.mirrored_bytes,
             "still leaving; see `blockpool status`"
         );
-        for host in self.former_owners.unfenced(&disks).await.keys() {
-            tracing::warn!(
-                "some disks can't be drained until their former owner {host} is fenced; if it is off, run \
-                 `blockpool fence {host} --powered-off`"
-            );
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The daemon's listening sockets.
 
-use blockpool_config::HostConfig;
 use anyhow::{Context, bail};
+use blockpool_config::HostConfig;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::fs;
 use std::net::SocketAddr;

@@ -1,15 +1,15 @@
 //! How other threads reach the one that owns the host.
 
-use super::array_watch::Probe;
+use super::array_watch::{Probe, Probed};
 use super::bulk::Delivery;
-use super::catalog::Opened;
+use super::errands::{BlockAsker, CommandAsker};
 use super::metrics::Snapshot;
+use super::opened::Opened;
 use blockpool_array::Outcome;
-use blockpool_block::{AttachmentChange, CellMembers, DiskId, Fingerprint, Image, Token};
+use blockpool_block::{CellMembers, DiskId, Fingerprint, FolderResult, Image, Token};
 use blockpool_cluster::links::{Dial, Greeted};
 use blockpool_cluster::socket::Established;
-use blockpool_log::saved::Holdings;
-use blockpool_log::{AttachError, DrainError, Epoch, EtcdReply, FirstBlock, QuiesceError, Revised};
+use blockpool_disk::{Command, CommandError, EtcdReply, Head};
 use blockpool_nbd::Negotiated;
 use rustix::event::{EventfdFlags, eventfd};
 use std::io;
@@ -27,32 +27,29 @@ pub enum Event {
         tag: u64,
         outcome: Outcome,
     },
+    Folder {
+        tag: u64,
+        result: FolderResult,
+    },
+    Computed {
+        tag: u64,
+    },
     Etcd {
         tag: u64,
         reply: EtcdReply,
     },
-    Probed(Probe, Result<(), blockpool_array::Error>),
+    Probed(Probe, Probed),
     Snapshot(oneshot::Sender<Snapshot>),
-    Drain(Box<Revised>, oneshot::Sender<Result<(), DrainError>>),
-    Quiesce(Box<Revised>, oneshot::Sender<Result<Epoch, QuiesceError>>),
-    ChangeAttachments(Box<Revised>, AttachmentChange, oneshot::Sender<Result<Box<Revised>, AttachError>>),
+    Command(DiskId, Box<Command>, CommandAsker),
+    KnownHead(DiskId, oneshot::Sender<Option<Head>>),
     /// Whether this token has a connection whose client is still there.
     HasClient(Token, oneshot::Sender<bool>),
-    FirstBlock(DiskId, oneshot::Sender<FirstBlock>),
+    FirstBlock(DiskId, Box<Head>, BlockAsker),
     Warm(Image, oneshot::Sender<()>),
     ImageChecked(Image, oneshot::Sender<()>),
     Holds(Vec<Fingerprint>, oneshot::Sender<Vec<bool>>),
-    CloseClients,
     /// Answered once nothing depends on this host.
     Leave(oneshot::Sender<()>),
-    /// While this holds, the host has no clients and logs every write at once (R27).
-    Suspend(bool),
-    /// Answered only while it is suspended. From then on it also takes no writes as a peer.
-    SaveLogs(oneshot::Sender<Holdings>),
-    LogsSaved(bool),
-    Abandoned(Box<Revised>),
-    /// The logs that this host has saved now stand in for it (R29).
-    Parted,
     /// From the bulk thread.
     Dial(Dial),
     Delivery(Delivery),
@@ -98,6 +95,17 @@ impl<E> Mailbox<E> {
 
     fn events(&self) -> MutexGuard<'_, Vec<E>> {
         self.0.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Mailbox {
+    /// Dropping this cancels the command. Gives `None` if the daemon is ending.
+    pub async fn command(
+        &self,
+        disk: DiskId,
+        command: Command,
+    ) -> Option<Result<blockpool_disk::Outcome, CommandError>> {
+        self.ask(|asker| Event::Command(disk, Box::new(command), asker)).await
     }
 }
 

@@ -3,11 +3,11 @@
 //! Silence can't tell a dead host from one that is paused or cut off. So a name stays with its address until the
 //! operator forgets the host, and a daemon that holds that address knows that the one before it has ended.
 
-use blockpool_config::HostConfig;
 use anyhow::{Result, bail, ensure};
 use blockpool_cluster::etcd::{Etcd, HostEntry};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
+use blockpool_config::HostConfig;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use tokio::net::TcpListener;

@@ -1,6 +1,6 @@
 //! How a host finds the array.
 
-use blockpool_block::VolumeName;
+use blockpool_block::{DiskId, Room, VolumeName};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -10,6 +10,10 @@ pub struct ArrayHealth {
     pub array: Option<Trouble>,
     /// By name. Empty while the whole array is in trouble.
     pub volumes: BTreeMap<String, Trouble>,
+    /// The same for disks' folders.
+    pub folders: BTreeMap<DiskId, Trouble>,
+    /// As the array last said. It is asked at least every 30 s.
+    pub room: Option<Room>,
 }
 
 impl ArrayHealth {

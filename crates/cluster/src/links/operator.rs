@@ -4,7 +4,7 @@ use super::frame::{read_json, write_json};
 use super::health::ArrayHealth;
 use super::hello::{CallFor, greet};
 use crate::tls::Credentials;
-use blockpool_block::{DiskId, Fingerprint, Image, Incarnation, Token, Volume};
+use blockpool_block::{DiskId, DiskRecord, Fingerprint, Image, Incarnation, Token, Volume};
 use blockpool_disk::{Command, CommandError, Outcome};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -48,6 +48,8 @@ pub enum Question {
     Withdraw(Vec<String>),
     /// It is cancelled if the operator hangs up.
     Disk(DiskId, Box<Command>),
+    /// A VM is about to ask for this disk by its name, which must work even if etcd has failed by then.
+    Expect(Box<DiskRecord>),
     HasClient(Token),
     /// As a reader would get it. It waits for as long as the disk does.
     FirstBlock(DiskId),
@@ -109,6 +111,11 @@ impl HostClient {
         let question = Question::Disk(disk, Box::new(command));
         let Answer::Disk(result) = self.ask(question).await? else { return Err(wrong_answer()) };
         Ok(*result)
+    }
+
+    pub async fn expect(&self, disk: DiskRecord) -> io::Result<()> {
+        let Answer::Noted = self.ask(Question::Expect(Box::new(disk))).await? else { return Err(wrong_answer()) };
+        Ok(())
     }
 
     /// Whether the token has a connection there whose client has neither said goodbye nor hung up.

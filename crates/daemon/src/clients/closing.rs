@@ -5,7 +5,7 @@
 
 use blockpool_block::Time;
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
-use blockpool_log::ConnectionId;
+use blockpool_disk::ConnectionId;
 use std::collections::VecDeque;
 use std::time::Duration;
 

@@ -3,8 +3,10 @@
 use super::overhead::Charge;
 use super::transmission::{Pause, Shared, Transmission};
 use crate::access::Transport;
+use crate::array_watch::Probe;
 use crate::clock;
-use blockpool_block::{DiskId, Volume, VolumeName};
+use crate::opened::Opened;
+use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::socket::{Buffers, Interest, Socket};
 use blockpool_host::Export;
 use std::io;
@@ -27,8 +29,8 @@ enum Presence {
 pub struct Connection {
     pub export: VolumeName,
     pub disk: Option<DiskId>,
-    /// The export's own volume, that of a clone's image, and a disk's redo log.
-    pub volumes: Vec<Volume>,
+    /// One for each part of the array that its requests may go to.
+    pub probes: Vec<Probe>,
     via: Transport,
     pub transmission: Transmission,
     /// Gone once the client has hung up. What it sent before that may still end in a proper goodbye.
@@ -47,20 +49,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(export: &Export, transmission: Transmission, socket: Socket, via: Transport) -> Connection {
-        let (own, record) = match export {
-            Export::Image(image) => (&image.volume, None),
-            Export::Disk(disk) => (&disk.record.volume, Some(&disk.record)),
-        };
-        let image = record.and_then(|record| record.origin.as_ref()).map(|origin| &origin.image.volume);
-        let redo_log = record.and_then(|record| record.redo_log.as_ref());
-        let volumes = [own].into_iter().chain(image).chain(redo_log).cloned().collect();
+    pub fn new(opened: &Opened, transmission: Transmission, socket: Socket) -> Connection {
+        let disk = if let Export::Disk(export) = &opened.export { Some(export.disk) } else { None };
         let (socket, unread, pause) = (Some(socket), Vec::new(), Pause::NeedsBytes);
         Connection {
-            export: own.name.clone(),
-            disk: record.map(|record| record.id),
-            volumes,
-            via,
+            export: opened.name.clone(),
+            disk,
+            probes: opened.volumes.iter().cloned().map(Probe::Volume).chain(disk.map(Probe::Folder)).collect(),
+            via: opened.via,
             transmission,
             socket,
             presence: Presence::Here,
@@ -80,11 +76,6 @@ impl Connection {
     /// Its client has said goodbye or hung up.
     pub fn has_departed(&self) -> bool {
         self.pause == Pause::Goodbye || self.has_hung_up()
-    }
-
-    /// Its client has gone, and only the requests that it has left keep it open.
-    pub fn has_left_requests_behind(&self) -> bool {
-        self.socket.is_none() || self.pause != Pause::NeedsBytes && self.has_hung_up()
     }
 
     pub fn is_finished(&self) -> bool {

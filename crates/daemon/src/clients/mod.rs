@@ -10,14 +10,16 @@ mod overhead;
 mod tests;
 mod transmission;
 
-use super::access::{Access, Transport};
+use super::access::Access;
+use super::array_watch::Probe;
 use super::clock;
 use super::log_limit::LogLimit;
 use super::metrics::ClientStats;
-use blockpool_block::{Attachments, Map, Time, Token, Volume};
+use super::opened::Opened;
+use blockpool_block::{Attachments, DiskId, Map, Standing, Time, Token};
 use blockpool_cluster::socket::{Buffers, Established, Interest, Poller, Socket};
+use blockpool_disk::{ConnectionId, Reply, RequestId};
 use blockpool_host::{Export, Input};
-use blockpool_log::{ConnectionId, Reply, RequestId};
 use blockpool_nbd::Negotiated;
 use budget::Budget;
 use closing::Closing;
@@ -45,13 +47,12 @@ pub struct Clients {
     to_attend: VecDeque<ConnectionId>,
     /// The connections that each token has.
     by_token: BTreeSet<(Token, ConnectionId)>,
+    /// Those of migrations' destinations, until their handovers.
+    incoming: Map<ConnectionId, (DiskId, Token)>,
     hints: LogLimit,
     shared: Shared,
     max_connections: usize,
     next_sweep: Time,
-    /// Those whose clients had gone at the last sweep of a host that is leaving, and when the next is due.
-    departed: Vec<ConnectionId>,
-    next_parting_sweep: Time,
 }
 
 impl Clients {
@@ -64,6 +65,7 @@ impl Clients {
             closing: Closing::default(),
             to_attend: VecDeque::new(),
             by_token: BTreeSet::new(),
+            incoming: Map::default(),
             hints: LogLimit::default(),
             shared: Shared {
                 reads,
@@ -76,28 +78,22 @@ impl Clients {
             max_connections: (buffer_bytes / BUFFER_BYTES_PER_CONNECTION)
                 .clamp(*MAX_CONNECTIONS.start(), *MAX_CONNECTIONS.end()),
             next_sweep: Time::default(),
-            departed: Vec::new(),
-            next_parting_sweep: Time::default(),
         }
     }
 
-    pub fn add(
-        &mut self,
-        stream: Established,
-        client: Negotiated<Export>,
-        access: Access,
-        via: Transport,
-        buffers: &mut Buffers,
-    ) -> io::Result<()> {
+    pub fn add(&mut self, stream: Established, client: Negotiated<Opened>, buffers: &mut Buffers) -> io::Result<()> {
         if self.connections.len() >= self.max_connections {
             self.make_room();
         }
         let id = ConnectionId(self.tokens.next().expect("tokens never run out"));
         let socket = Socket::new(stream, &self.poller, id.0)?;
-        let transmission = Transmission::new(id, client.info, client.style, access);
-        let (connection, token) = (Connection::new(&client.export, transmission, socket, via), access.token());
-        self.by_token.extend(token.map(|token| (token, id)));
-        self.shared.inputs.push_back(Input::Connect { connection: id, export: client.export, token });
+        let Negotiated { export: opened, info, style } = client;
+        let connection = Connection::new(&opened, Transmission::new(id, info, style, opened.access), socket);
+        self.by_token.extend(opened.access.token().map(|token| (token, id)));
+        if let (Export::Disk(export), Access::Incoming(token)) = (&opened.export, opened.access) {
+            self.incoming.insert(id, (export.disk, token));
+        }
+        self.shared.inputs.push_back(Input::Connect { connection: id, export: opened.export });
         self.connections.insert(id, Box::new(connection));
         // TLS may have read past the handshake.
         self.handle_ready(id.0, Interest::READ, buffers);
@@ -118,9 +114,10 @@ impl Clients {
         });
     }
 
-    /// Call with every record that the host reads or writes, since that is how it learns of a handover.
-    pub fn note_attachments(&mut self, attachments: &Attachments) {
-        for id in attachments.current.iter().flat_map(|current| connections_of(&self.by_token, current.token)) {
+    /// Finds the incoming connections whose writes no longer wait. Call it often.
+    pub fn note_handovers(&mut self, attachments_of: impl Fn(DiskId) -> Option<Attachments>) {
+        let is_current = |disk, token| attachments_of(disk).is_some_and(|it| it.standing(token) == Standing::Current);
+        for (id, _) in self.incoming.extract_if(|_, (disk, token)| is_current(*disk, *token)) {
             self.connections.entry(id).and_modify(|it| it.transmission.note_handover(&mut self.shared));
         }
     }
@@ -145,6 +142,7 @@ impl Clients {
     /// Hangs up. If the host asked for that, the `Disconnect` that follows does no harm.
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
+            self.incoming.remove(&id);
             let transmission = &connection.transmission;
             match (transmission.access().token(), connection.disk) {
                 (Some(token), _) => _ = self.by_token.remove(&(token, id)),
@@ -196,32 +194,24 @@ impl Clients {
         self.connections.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
     }
 
-    /// For a host that is leaving (R29): gives up the requests that a client has left behind, if they are not done within a
-    /// sweep. They may be waiting for etcd, and would keep this host and its peers from saving their logs. Call it often.
-    pub fn close_departed(&mut self, now: Time) {
-        if now >= self.next_parting_sweep {
-            self.next_parting_sweep = now + SWEEP_INTERVAL;
-            std::mem::take(&mut self.departed).into_iter().for_each(|id| self.close(id));
-            let departed = self.connections.iter().filter(|(_, it)| it.has_left_requests_behind());
-            self.departed = departed.map(|(id, _)| *id).collect();
-        }
-    }
-
     pub fn count_by_export(&self) -> BTreeMap<String, usize> {
         let mut counts = BTreeMap::new();
         self.connections.values().for_each(|connection| *counts.entry(connection.export.to_string()).or_default() += 1);
         counts
     }
 
-    /// Those that the clients' reads may go to, with repeats.
-    pub fn volumes(&self) -> Vec<Volume> {
-        self.connections.values().flat_map(|connection| connection.volumes.iter().cloned()).collect()
+    /// Those of all that the clients' requests may go to, with repeats.
+    pub fn probes(&self) -> Vec<Probe> {
+        self.connections.values().flat_map(|connection| connection.probes.iter().cloned()).collect()
     }
 
     pub fn stats(&self) -> ClientStats {
-        let incoming = self.connections.values().filter(|it| matches!(it.transmission.access(), Access::Incoming(_)));
         ClientStats {
-            incoming_disks: incoming.filter_map(|it| Some((it.disk?, it.export.clone()))).collect(),
+            incoming_disks: self
+                .incoming
+                .iter()
+                .map(|(id, (disk, _))| (*disk, self.connections[id].export.clone()))
+                .collect(),
             requests: self.shared.stats.clone(),
             read_buffer_bytes: self.shared.reads.used_bytes(),
             write_buffer_bytes: self.shared.writes.used_bytes() + self.shared.incoming_writes.used_bytes(),

@@ -10,8 +10,8 @@ use super::overhead::Overhead;
 use crate::access::Access;
 use crate::metrics::RequestStats;
 use blockpool_block::{BLOCK_BYTES, Time};
+use blockpool_disk::{self as disk, ConnectionId, Reply, RequestId};
 use blockpool_host::Input;
-use blockpool_log::{self as log, ConnectionId, Reply, RequestId};
 use blockpool_nbd::{Command, Errno, ExportInfo, ProtocolError, ReplyStyle, Request};
 use slab::Slab;
 use std::borrow::Cow;
@@ -347,7 +347,7 @@ impl Transmission {
             }
             Command::Read if shared.reads.try_take(&mut self.reads, cost(offset, length)) => {
                 let whole = self.open(request, arrived);
-                self.submit(whole, log::Request::Read { offset, length }, shared);
+                self.submit(whole, disk::Request::Read { offset, length }, shared);
                 Ok(Step::Header)
             }
             Command::Read if self.has_open_reads() || !self.outbox.is_empty() => wait(Pause::NeedsRoom),
@@ -357,7 +357,7 @@ impl Transmission {
             Command::Write => Ok(Step::Write(self.open(request, arrived))),
             _ if shared.writes_of(self.access).try_take(&mut self.writes, BLOCK_BYTES) => {
                 let whole = self.open(request, arrived);
-                self.submit(whole, log::Request::Zero { offset, length }, shared);
+                self.submit(whole, disk::Request::Zero { offset, length }, shared);
                 Ok(Step::Header)
             }
             _ => wait(Pause::NeedsRoom),
@@ -380,7 +380,7 @@ impl Transmission {
             if read.has_failed() {
                 read.answer((offset, piece.length), None, &mut self.outbox)?;
             } else {
-                self.submit(piece, log::Request::Read { offset, length: piece.length }, shared);
+                self.submit(piece, disk::Request::Read { offset, length: piece.length }, shared);
             }
         }
         if !read.is_over() {
@@ -423,7 +423,7 @@ impl Transmission {
             }
             Cow::Owned(data)
         };
-        self.submit(piece, log::Request::write(piece.offset, data), shared);
+        self.submit(piece, disk::Request::write(piece.offset, data), shared);
         Ok(if rest.length == 0 { Step::Header } else { Step::Write(rest) })
     }
 
@@ -439,14 +439,14 @@ impl Transmission {
         Piece { open, offset: request.offset, length: request.length }
     }
 
-    fn submit(&mut self, piece: Piece, request: log::Request, shared: &mut Shared) {
+    fn submit(&mut self, piece: Piece, request: disk::Request, shared: &mut Shared) {
         let id = RequestId { connection: self.id, cookie: self.pieces.insert(piece) as u64 };
         shared.inputs.push_back(Input::Request { id, request });
     }
 
     fn submit_flush(&mut self, open: usize, shared: &mut Shared) {
         self.open_flushes += 1;
-        self.submit(Piece { open, offset: 0, length: 0 }, log::Request::Flush, shared);
+        self.submit(Piece { open, offset: 0, length: 0 }, disk::Request::Flush, shared);
     }
 
     fn finish(&mut self, now: Time, open: usize, stats: &mut RequestStats) {

@@ -7,10 +7,10 @@ mod server;
 pub use requests::RequestStats;
 pub use server::serve;
 
-use super::abandoned_disks::Stranded;
 use super::background_io::BackgroundStats;
 use super::former_owners::Unfenced;
 use super::process::Usage;
+use super::sweeper::Stranded;
 use blockpool_block::{DiskId, VolumeName};
 use blockpool_cluster::links::{HostStatus, LinkStats};
 use std::collections::BTreeMap;

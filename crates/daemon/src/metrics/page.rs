@@ -3,7 +3,7 @@
 use super::{Scrape, Snapshot};
 use blockpool_block::BLOCK_BYTES;
 use blockpool_cluster::links::Trouble;
-use blockpool_log::{DiskStatus, Throttled};
+use blockpool_disk::{self as disk, DiskStatus, Role, Throttled};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -32,8 +32,12 @@ impl Scrape {
         let Snapshot { status, clients, .. } = &self.snapshot;
         let help = "For each migration to this host, how long its oldest write has waited for the handover";
         let mut family = page.0.encode_descriptor("blockpool_handover_wait_seconds", help, None, MetricType::Gauge)?;
-        for (disk, token, waited) in &status.host.waiting_for_handover {
-            let Some(name) = clients.incoming_disks.get(disk) else { continue };
+        for disk in &status.host.disks {
+            let Some(name) = clients.incoming_disks.get(&disk.id) else { continue };
+            // A token may have several connections.
+            let Some((token, waited)) = disk.waiting_for_handover.iter().max_by_key(|(_, waited)| *waited) else {
+                continue;
+            };
             let labels = [("disk", name.to_string()), ("token", token.to_string())];
             family.encode_family(&labels)?.encode_gauge(&waited.as_secs_f64())?;
         }
@@ -45,11 +49,10 @@ impl Scrape {
     }
 
     fn former_owners(&self, page: &mut Page) -> Result {
-        let help = "For each unfenced former owner, how soon a disk that waits for it has its writes slowed";
-        let mut family = page.0.encode_descriptor("blockpool_unfenced_seconds_left", help, None, MetricType::Gauge)?;
-        self.unfenced.iter().try_for_each(|(name, ring_lasts)| {
-            let seconds = ring_lasts.map_or(f64::INFINITY, |left| left.as_secs_f64());
-            family.encode_family(&[("former_owner", name.as_str())])?.encode_gauge(&seconds)
+        let help = "For each unfenced former owner, how many plain disks can't be written back until it is fenced";
+        let mut family = page.0.encode_descriptor("blockpool_unfenced_disks", help, None, MetricType::Gauge)?;
+        self.unfenced.iter().try_for_each(|(name, disks)| {
+            family.encode_family(&[("former_owner", name.as_str())])?.encode_gauge(&(*disks as f64))
         })
     }
 }
@@ -76,7 +79,7 @@ impl Snapshot {
         let sources = [
             ("local", pool.blocks_from_local),
             ("remote", pool.blocks_from_remote),
-            ("array", pool.blocks_from_array + log.blocks_from_array + log.blocks_from_ring),
+            ("array", pool.blocks_from_array + log.blocks_from_array),
             ("zero", pool.blocks_zero),
             ("log", log.blocks_from_log),
         ];
@@ -126,63 +129,63 @@ impl Snapshot {
 
     fn log(&self, page: &mut Page) -> Result {
         let log = &self.status.host.log;
-        page.gauge("dirty_bytes", "Acknowledged and not yet flushed on its volume", log.dirty_bytes as f64)?;
-        let help = "Acknowledged and not yet in a redo log: what the loss of every host would cost";
-        page.gauge("unlogged_bytes", help, log.unlogged_bytes as f64)?;
-        page.gauge("oldest_unlogged_seconds", "The age of the oldest such write", log.oldest_unlogged.as_secs_f64())?;
+        page.gauge("dirty_bytes", "In the logs of the disks that this host owns", log.dirty_bytes as f64)?;
+        // A peer's copy would count an owner's writes again.
+        let logs = || self.status.host.disks.iter().flat_map(|disk| &disk.logs);
+        let unlogged_bytes: u64 = logs().filter(|it| it.role == Role::Owner).map(|it| it.unlogged_bytes).sum();
+        let help = "Acknowledged and not yet on the array: what the loss of every host would cost";
+        page.gauge("unlogged_bytes", help, unlogged_bytes as f64)?;
+        let ages = logs().filter(|it| !matches!(it.role, Role::Peer | Role::Rescued)).map(|it| it.oldest_unlogged);
+        let oldest = ages.max().unwrap_or_default();
+        page.gauge("oldest_unlogged_seconds", "The age of the oldest such write", oldest.as_secs_f64())?;
+        page.gauge("inherited_bytes", "Dirty data that takeovers have brought here", log.inherited_bytes as f64)?;
         page.gauge("mirrored_bytes", "Dirty data held for other hosts", log.mirrored_bytes as f64)?;
         page.gauge("pinned_bytes", "Dirty and mirrored data after deduplication", log.pinned_bytes as f64)?;
         page.gauge("dirty_limit_bytes", "Writes wait when unlogged data reaches this", log.dirty_limit_bytes as f64)?;
-        page.gauge("oldest_dirty_seconds", "The age of the oldest dirty block", log.oldest_dirty.as_secs_f64())?;
         page.gauge("drain_estimate_seconds", "A drain at the recent pace", log.drain_estimate.as_secs_f64())?;
-        page.gauge("destage_ops_per_second", "The pace of destage", log.destage_ops_per_second)?;
+        page.gauge("paced_ops_per_second", "The pace of logging and upkeep", log.paced_ops_per_second)?;
         let mirrored = [("content", log.blocks_mirrored_whole), ("fingerprint", log.blocks_mirrored_by_fingerprint)];
         page.counters("mirrored_blocks", "Blocks sent to peers", "by", mirrored)?;
         page.counter("written_blocks", "Blocks that clients wrote", log.blocks_written)?;
-        page.counter("logged_blocks", "Blocks written to redo logs", log.blocks_logged)?;
-        let help = "Blocks written to their volumes without going through a redo log";
-        page.counter("directly_written_blocks", help, log.blocks_written_directly)?;
-        page.counter("destaged_blocks", "Blocks written to their volumes", log.blocks_destaged)?;
+        page.counter("logged_blocks", "Blocks written to disks' folders", log.blocks_logged)?;
+        page.counter("batches", "Batches written to disks' folders", log.batches)?;
+        page.counter("deleted_files", "Files that disks no longer needed", log.files_deleted)?;
         page.counter("reads_forwarded", "Reads passed on to a disk's owner", log.reads_forwarded)?;
-        page.counter("takeovers", "Disks taken over", log.takeovers)?;
-        page.counter(
-            "rings_opened",
-            "Takeovers that served a disk before its former owner was fenced",
-            log.rings_opened,
-        )?;
-        page.counter("handovers", "Disks handed over", log.handovers)?;
-        page.counter("peers_replaced", "Times that a disk changed its peers", log.peers_replaced)?;
+        page.counter("takeovers", "Changes of a disk's owner, peers or attachments, and closes", log.takeovers)?;
+        page.counter("rescues", "Logs that were written to rescue files", log.rescues)?;
         page.counter("array_sessions", "Sessions opened at the array", log.sessions_opened)
     }
 
     fn disks(&self, page: &mut Page) -> Result {
         let count =
             |test: &dyn Fn(&DiskStatus) -> bool| self.status.host.disks.iter().filter(|disk| test(disk)).count();
-        let waits = |disk: &DiskStatus| {
-            !disk.waits_to_seal.is_empty() || !disk.waits_to_fence.is_empty() || disk.redo_damage.is_some()
+        let has = |disk: &DiskStatus, role| disk.logs.iter().any(|log| log.role == role);
+        let is_damaged = |disk: &DiskStatus| {
+            matches!(
+                disk.trouble,
+                Some(disk::Trouble::Damaged(_) | disk::Trouble::NoFolder | disk::Trouble::WentBack { .. })
+            )
         };
-        let damaged = count(&|disk| disk.redo_damage.is_some());
-        page.gauge("damaged_redo_logs", "Disks that wait because their redo log is damaged", damaged as f64)?;
+        let waits = |disk: &DiskStatus| is_damaged(disk) || matches!(disk.trouble, Some(disk::Trouble::NoHolder(_)));
+        let recovers =
+            |disk: &DiskStatus| has(disk, Role::Candidate) || has(disk, Role::Sealed) || disk.trouble.is_some();
+        let help = "Disks whose files are damaged, missing or older than they were";
+        page.gauge("damaged_disks", help, count(&is_damaged) as f64)?;
         let states = [
-            ("serving", count(&|disk| disk.serving)),
-            ("recovering", count(&|disk| !disk.serving && !waits(disk))),
+            ("serving", count(&|disk| has(disk, Role::Owner) && !waits(disk))),
+            ("recovering", count(&|disk| !has(disk, Role::Owner) && !waits(disk) && recovers(disk))),
             ("waiting", count(&waits)),
             ("short_of_copies", count(&|disk| disk.short_of_copies)),
-            ("unfenced", count(&|disk| !disk.unfenced.is_empty())),
+            ("unfenced", count(&|disk| matches!(disk.trouble, Some(disk::Trouble::Unfenced(_))))),
         ];
-        page.gauges(
-            "disks",
-            "Disks that this host owns; one that is short of copies or has an unfenced former owner is in another state too",
-            "state",
-            states,
-        )?;
+        let help =
+            "Disks that this host serves or tries to; one that is short of copies or unfenced is in another state too";
+        page.gauges("disks", help, "state", states)?;
         let reasons = [
             ("heavy_writer", Throttled::HeavyWriter),
             ("buffers_full", Throttled::BuffersFull),
             ("peer_full", Throttled::PeerFull),
             ("no_peers", Throttled::NoPeers),
-            ("block_map_full", Throttled::BlockMapFull),
-            ("no_etcd", Throttled::NoEtcd),
         ];
         let throttled = reasons.map(|(name, reason)| (name, count(&|disk| disk.throttled == Some(reason))));
         page.gauges("disks_throttled", "Disks whose writes are waiting", "reason", throttled)
@@ -198,7 +201,7 @@ impl Snapshot {
         page.counter("link_sent_messages", "Sent to other hosts", links.sent_messages)?;
         page.counter("link_dropped_messages", "Dropped because a link was down or full", links.dropped_messages)?;
         page.counter("link_failures", "Links that broke or could not be made", links.failures)?;
-        page.counter("etcd_ops", "Operations on disks' records and sessions", self.status.host.log.etcd_ops)?;
+        page.counter("etcd_ops", "Operations on disks' heads in etcd", self.status.host.log.etcd_ops)?;
         page.counter("etcd_failures", "Those of them that got no answer", background.etcd_failures)?;
         let ops =
             [("read", background.array_reads), ("write", background.array_writes), ("other", background.array_others)];
@@ -210,8 +213,17 @@ impl Snapshot {
         let health = &self.status.array;
         let help = "1 if the array, or this host's path to it, has that trouble";
         page.gauges("array_trouble", help, "kind", count_by_kind(health.array.iter()))?;
-        let help = "Volumes that have that trouble while the rest of the array works";
-        page.gauges("volumes_in_trouble", help, "kind", count_by_kind(health.volumes.values()))?;
+        let help = "Volumes and disks' folders that have that trouble while the rest of the array works";
+        page.gauges(
+            "volumes_in_trouble",
+            help,
+            "kind",
+            count_by_kind(health.volumes.values().chain(health.folders.values())),
+        )?;
+        if let Some(room) = health.room {
+            page.gauge("array_free_bytes", "The room that the array has left", room.free_bytes as f64)?;
+            page.gauge("array_size_bytes", "All the room that it has", room.total_bytes as f64)?;
+        }
         let help = "Hosts that answer this one far later than the others do";
         page.gauge("slow_peers", help, self.status.host.log.slow_peers.len() as f64)
     }
