@@ -129,6 +129,11 @@ impl StandIn {
         }
     }
 
+    /// It fences any session when asked, so nobody needs to know whose that is.
+    pub async fn session_holders(&self) -> Result<Vec<(String, SessionId)>, Error> {
+        Ok(Vec::new())
+    }
+
     pub async fn fence(&self, session: SessionId) -> Result<(), Error> {
         self.command(Command::Fence(session)).await.map(drop)
     }

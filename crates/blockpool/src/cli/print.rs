@@ -1,6 +1,6 @@
 //! Tables, figures and errors, as people read them.
 
-use crate::commands::{AttachmentRow, AttachmentState, DiskRow, DiskState, ImageRow, throttle_words};
+use crate::commands::{AttachmentRow, AttachmentState, DiskRow, ImageRow, Layout, throttle_words};
 use bytesize::ByteSize;
 use clap::error::ErrorKind;
 use comfy_table::{Table, presets};
@@ -75,7 +75,7 @@ pub fn images(rows: &[ImageRow], as_json: bool) {
 
 pub fn disks(rows: &[DiskRow], as_json: bool) {
     let header = [
-        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST", "UNLOGGED",
+        "DISK", "SIZE", "IMAGE", "STATE", "OWNER", "PEERS", "EPOCH", "CLIENTS", "DIRTY", "OLDEST",
         "ATTACHED", "NOTES",
     ];
     if as_json {
@@ -92,14 +92,13 @@ fn attachment_cell(AttachmentRow { token, host, state, .. }: &AttachmentRow) -> 
     }
 }
 
-fn disk_cells(row: &DiskRow) -> [String; 13] {
+fn disk_cells(row: &DiskRow) -> [String; 12] {
     let or_dash = |cell: Option<String>| cell.filter(|cell| !cell.is_empty()).unwrap_or_else(|| "-".into());
-    let is_served = matches!(row.state, DiskState::Clean | DiskState::Dirty);
     let notes = [
-        row.linked.then(|| "linked".to_owned()),
+        (row.layout == Layout::Layered).then(|| "layered".to_owned()),
         row.write_through.then(|| "write-through".to_owned()),
         row.durable_flush.then(|| "durable flush".to_owned()),
-        row.redo_log_damage.clone(),
+        row.trouble.clone().filter(|_| row.waits_for.is_empty() && row.unfenced.is_empty()),
         row.short_of_copies.then(|| "short of copies".to_owned()),
         (!row.unconfirmed.is_empty()).then(|| format!("not confirmed by {}", row.unconfirmed.join(", "))),
         row.throttled.map(|reason| format!("throttled: {}", throttle_words(reason))),
@@ -115,9 +114,8 @@ fn disk_cells(row: &DiskRow) -> [String; 13] {
         or_dash(Some(row.peers.join(","))),
         row.epoch.to_string(),
         row.clients.to_string(),
-        if is_served || row.dirty_bytes > 0 { bytes(row.dirty_bytes) } else { "unknown".into() },
-        or_dash((row.dirty_bytes > 0).then(|| seconds(row.oldest_dirty_seconds))),
         row.unlogged_bytes.map_or("unknown".into(), bytes),
+        or_dash((row.dirty_bytes > 0).then(|| seconds(row.oldest_dirty_seconds))),
         or_dash(Some(Vec::from_iter(row.attachments.iter().map(attachment_cell)).join(","))),
         notes.into_iter().flatten().collect::<Vec<_>>().join("; "),
     ]

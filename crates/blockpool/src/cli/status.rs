@@ -1,7 +1,7 @@
 //! `blockpool status`, once or live.
 
 use super::print::{self, bytes, seconds};
-use crate::commands::{DiskState, HostRow, HostState, Operator, Severity, Status, Totals};
+use crate::commands::{HostRow, HostState, Operator, Severity, Status, Totals};
 use blockpool_config::Config;
 use anyhow::Result;
 use blockpool_cluster::etcd::EtcdError;
@@ -108,8 +108,7 @@ fn describe(status: &Status, period: &str) -> String {
             bytes(totals.cached_bytes),
             bytes(totals.memory_bytes)
         ),
-        format!("Dirty  {}", describe_dirty(status)),
-        format!("Redo   {}", describe_unlogged(totals)),
+        format!("Dirty  {}", describe_dirty(totals)),
     ];
     for problem in &status.problems {
         let label = if problem.severity == Severity::Ok { "note" } else { word(problem.severity) };
@@ -138,33 +137,19 @@ fn describe_reads(totals: &Totals) -> String {
     format!("{local} from the same host, {remote} from another, {array} from the array,")
 }
 
-/// Only a disk's owner knows what is dirty, and only while it serves the disk.
-fn unserved_disks(status: &Status) -> usize {
-    [DiskState::Recovering, DiskState::Waiting].iter().map(|state| status.disks[state.word()]).sum()
-}
-
-fn describe_unlogged(totals: &Totals) -> String {
+fn describe_dirty(totals: &Totals) -> String {
     let loss = match totals.unlogged_bytes.zip(totals.oldest_unlogged_seconds) {
         None => "an unknown amount; `blockpool disk list` shows of which disks".into(),
-        Some((0, _)) => "nothing".into(),
-        Some((unlogged, oldest)) => format!("{}, written in the last {}", bytes(unlogged), seconds(oldest)),
+        Some((0, _)) => "nothing: the array has every write".into(),
+        Some((unlogged, oldest)) => {
+            let drain = match totals.drain_estimate_seconds {
+                Some(estimate) => format!("logging that would take about {}", seconds(estimate)),
+                None => "a drain would have to wait".into(),
+            };
+            format!("{}, written in the last {}; {drain}", bytes(unlogged), seconds(oldest))
+        }
     };
     format!("a power cut now would lose {loss}")
-}
-
-fn describe_dirty(status: &Status) -> String {
-    let totals = &status.totals;
-    if totals.dirty_bytes == 0 {
-        return match unserved_disks(status) {
-            0 => "nothing: the array has every write".into(),
-            disks => format!("unknown for {disks} of the disks, and nothing on the others"),
-        };
-    }
-    let drain = match totals.drain_estimate_seconds {
-        Some(estimate) => format!("a drain would take about {}", seconds(estimate)),
-        None => "a drain would have to wait".into(),
-    };
-    format!("{}, the oldest for {}; {drain}", bytes(totals.dirty_bytes), seconds(totals.oldest_dirty_seconds))
 }
 
 fn share(reads: u64, totals: &Totals) -> String {

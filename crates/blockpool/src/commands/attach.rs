@@ -1,19 +1,23 @@
 //! `disk attach`, `detach` and `handover`: the commands that say who may write to a disk (A1 to A6).
 //!
 //! They are on the path of every VM's start. So unless a host is slow or gone, they read only the keys of their own disk
-//! and its hosts, and never touch the array.
+//! and its hosts. Only the host that they ask touches the array.
 
 use super::Operator;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blockpool_block::{Attachment, AttachmentChange, Refusal, Token};
 use blockpool_cluster::etcd::EtcdError;
-use blockpool_log::AttachError;
+use blockpool_disk::{Command, CommandError, Head};
 use blockpool_nbd::{Address, Uri};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
+use tokio::time::timeout;
 
-/// Outlasts a restart of a daemon, an election in etcd and a takeover, one after the other.
+/// For how long an attach starts again after other commands have got in first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// A host that is dead must not hold up the start of its VMs elsewhere.
+const CLIENTS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct AttachOptions {
@@ -62,7 +66,7 @@ impl Operator {
     pub async fn attach(&self, disk: &str, options: AttachOptions) -> Result<Attached> {
         let deadline = Instant::now() + GIVE_UP_AFTER;
         let name = options.name.as_deref().map(str::parse).transpose().map_err(|why| anyhow!("bad --as: {why}"))?;
-        let (mut stored, host) = tokio::try_join!(self.disk(disk), self.host(&options.host))?;
+        let (record, host) = tokio::try_join!(self.disk(disk), self.host(&options.host))?;
         ensure!(!host.retired, "{} has been forgotten; start its daemon, or choose another host", host.name);
         let socket = host.nbd_socket.with_context(|| format!("{} runs an older version; upgrade it", host.name))?;
         let source = match &options.mode {
@@ -70,7 +74,7 @@ impl Operator {
             _ => None,
         };
         let token = loop {
-            let token = Token(rand::random());
+            let (head, token) = (self.head(&record).await?, Token(rand::random()));
             let attachment = Attachment { token, host: host.id.host, name, multi_conn: options.multi_conn };
             let change = match options.mode {
                 AttachMode::Start => AttachmentChange::Attach(attachment),
@@ -80,18 +84,18 @@ impl Operator {
             let revokes = !matches!(options.mode, AttachMode::Incoming { .. });
             if revokes
                 && !options.force
-                && let Some(user) = self.host_with_client(&stored.record).await?
+                && let Some(user) = self.host_with_client(&head).await?
             {
                 bail!("disk {disk} is in use on {user}; stop its client first, or take the disk from it with --force");
             }
-            match self.change_attachments(&stored, change, deadline).await? {
-                Ok(()) => break token,
-                Err(AttachError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
-                Err(AttachError::Deleted) => bail!("disk {disk} has just been deleted"),
-                Err(AttachError::Overtaken | AttachError::NotYet) => {
+            match self.command(&record, Command::ChangeAttachments { change, seen: head.attachments_since }).await? {
+                Ok(_) => break token,
+                Err(CommandError::Refused(refusal)) => bail!("can't attach disk {disk}: {}", explain(disk, refusal)),
+                Err(CommandError::Deleted) => bail!("disk {disk} has just been deleted"),
+                Err(CommandError::Overtaken) => {
                     ensure!(Instant::now() < deadline, "other commands keep attaching disk {disk}; end those first");
-                    stored = self.read_again(&stored).await?;
                 }
+                Err(error) => bail!("can't attach disk {disk}: {error}"),
             }
         };
         let export = format!("{disk}@{token}");
@@ -119,19 +123,35 @@ impl Operator {
         self.revoke(disk, change).await
     }
 
-    /// A host is asked even if the record shows the change, since the run that made it may have ended before it took effect.
+    /// A host is asked even if etcd shows the change, since the array's head may be ahead of etcd's.
     async fn revoke(&self, disk: &str, change: AttachmentChange) -> Result<()> {
-        let deadline = Instant::now() + GIVE_UP_AFTER;
-        let stored = match self.disk(disk).await {
-            Ok(stored) => stored,
+        let record = match self.disk(disk).await {
+            Ok(record) => record,
             // The token has gone with its disk.
-            Err(error) if !error.is::<EtcdError>() && self.etcd.has_tombstone(disk).await? => return Ok(()),
+            Err(error) if !error.is::<EtcdError>() && self.etcd.former_disk(disk).await?.is_some() => return Ok(()),
             Err(error) => return Err(error),
         };
-        match self.change_attachments(&stored, change, deadline).await? {
-            Ok(()) | Err(AttachError::Deleted) => Ok(()),
+        // `seen` matters only to a change that adds a token.
+        match self.command(&record, Command::ChangeAttachments { change, seen: 0 }).await? {
+            Ok(_) | Err(CommandError::Deleted) => Ok(()),
             Err(error) => bail!("a host has refused to change the attachments of disk {disk}: {error}"),
         }
+    }
+
+    /// The name of a host where one of the disk's tokens has a client. A silent host counts as having none, which is
+    /// safe, since the caller goes on to revoke the tokens (A2).
+    async fn host_with_client(&self, head: &Head) -> Result<Option<String>> {
+        let ask = async |attachment: &Attachment| {
+            let Some(host) = self.etcd.host(attachment.host).await? else { return Ok(None) };
+            let ask = async { self.contacts.client(host.address).await.ok()?.has_client(attachment.token).await.ok() };
+            let has_client = timeout(CLIENTS_KNOWN_WITHIN, ask).await.ok().flatten();
+            if has_client.is_none() {
+                self.contacts.hang_up(host.address).await;
+            }
+            anyhow::Ok((has_client == Some(true)).then_some(host.name))
+        };
+        let questions = Vec::from_iter(head.attachments.iter().map(ask));
+        Ok(try_join_all(questions).await?.into_iter().flatten().next())
     }
 }
 

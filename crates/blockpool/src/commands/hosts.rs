@@ -1,28 +1,34 @@
 //! Commands about one host.
 
-use super::contacts::Survey;
-use super::drain::Since;
-use super::list::Wait;
+use super::list::unfenced_sessions;
+use super::waits::patience;
 use super::{Operator, notice, some_of};
 use anyhow::{Context, Result, anyhow, ensure};
 use blockpool_block::{Incarnation, SessionId};
 use blockpool_cluster::etcd::HostEntry;
-use blockpool_cluster::links::Trouble;
-use blockpool_log::{DiskStatus, Record};
+use blockpool_disk::{Stats, Trouble};
 use futures::future::join_all;
-use std::time::Duration;
-use tokio::time::timeout;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
 
 /// A writer process that is alive answers in under a second. Without an answer, the operator's word stands.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const MARK_WITHIN: Duration = Duration::from_secs(30);
+/// A host with nothing in its way has left well within this.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
+/// Outlasts the membership of a daemon that has ended without giving it up.
+const ENDED_WITHIN: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(200);
 
 impl Operator {
     /// The operator's word of R12: no process of this host but the one that runs now can write to the array. Gives the
     /// number of sessions that need no fence any more.
     pub async fn fence(&self, name: &str) -> Result<usize> {
+        let unreachable =
+            || format!("can't mark the sessions of {name} on the array; run this again where the array can be reached");
         // In this order: a process that starts meanwhile has no session in the list, or is seen running.
-        let mut sessions = self.etcd.sessions_of_host(self.host(name).await?.id.host).await?;
+        self.host(name).await?;
+        let mut sessions = on_array(self.array.sessions_of(name)).await.with_context(unreachable)?;
         let entry = self.host(name).await?;
         let running = self.running(&entry).await?;
         // Its session must stay, since it may be alive. To succeed now would say that its disks no longer wait.
@@ -30,16 +36,15 @@ impl Operator {
             running.is_empty() || self.contacts.status_now(entry.address).await.is_ok_and(|it| running == [it.id]),
             "{name} is still a member, but doesn't answer; if it is off, try again in a few seconds"
         );
-        sessions.retain(|(host, _)| !running.contains(host));
-        ensure!(running.is_empty() || !sessions.is_empty(), "{name} is running, and has left nothing to fence");
+        if !running.is_empty() {
+            // The array doesn't say which writer is the running daemon's. That one gives up any session that a disk
+            // waits for, or says below that it can't.
+            sessions = self.awaited_sessions(name).await?;
+            ensure!(!sessions.is_empty(), "{name} is running, and has left nothing to fence");
+        }
         self.ensure_no_writer_answers(name, &sessions).await?;
-        for (host, session) in &sessions {
-            // The mark comes first, since it makes a host that is on after all give the session up.
-            let marked = timeout(MARK_WITHIN, self.array.mark_fenced(*session)).await;
-            marked.unwrap_or(Err(blockpool_array::Error::Failed("it doesn't answer".into()))).with_context(|| {
-                format!("can't mark the sessions of {name} on the array; run this again where the array can be reached")
-            })?;
-            self.etcd.forget_session(*host, *session).await?;
+        for session in &sessions {
+            on_array(self.array.mark_fenced(*session)).await.with_context(unreachable)?;
         }
         if running.is_empty() {
             self.etcd.mark_powered_off(&entry).await?;
@@ -47,9 +52,18 @@ impl Operator {
         Ok(sessions.len())
     }
 
+    /// The sessions of this host for whose end some disk's write-back waits (S13).
+    async fn awaited_sessions(&self, name: &str) -> Result<Vec<SessionId>> {
+        let mut sessions = Vec::new();
+        for session in unfenced_sessions(&self.contacts.survey().await?) {
+            sessions.extend(self.holder_of(session).await.filter(|holder| holder == name).map(|_| session));
+        }
+        Ok(sessions)
+    }
+
     /// A writer process outlives its daemon, so a host that looks dead may still be on, with writes in flight.
-    async fn ensure_no_writer_answers(&self, name: &str, sessions: &[(Incarnation, SessionId)]) -> Result<()> {
-        let answers = join_all(sessions.iter().map(|(_, session)| timeout(ANSWER_WITHIN, self.array.fence(*session))));
+    async fn ensure_no_writer_answers(&self, name: &str, sessions: &[SessionId]) -> Result<()> {
+        let answers = join_all(sessions.iter().map(|session| timeout(ANSWER_WITHIN, self.array.fence(*session))));
         let is_writing = |answer: &_| matches!(answer, Ok(Err(blockpool_array::Error::StillWriting { .. })));
         ensure!(
             !answers.await.iter().any(is_writing),
@@ -59,7 +73,7 @@ impl Operator {
         Ok(())
     }
 
-    /// Returns once nothing depends on the host. Its daemon then ends. Fails once only a reboot can free the rest.
+    /// Returns once nothing depends on the host, and its daemon has ended.
     pub async fn evacuate(&self, name: &str, disconnect_clients: bool) -> Result<()> {
         let entry = self.host(name).await?;
         let silent = |why| anyhow!("{name} doesn't answer at {} ({why}); see `blockpool status`", entry.address);
@@ -71,52 +85,39 @@ impl Operator {
             "{name} has clients of {}; migrate or stop their VMs first, or add --disconnect",
             some_of(&used)
         );
-        let held = |log: &blockpool_log::Stats| log.dirty_bytes + log.mirrored_bytes;
+        let held = |log: &Stats| log.dirty_bytes + log.mirrored_bytes + log.inherited_bytes;
         let at_first = held(&status.host.log);
         let bar = self.byte_bar("evacuating", at_first);
         let client = self.contacts.client(entry.address).await.map_err(silent)?;
         let mut left = std::pin::pin!(client.leave());
-        let (mut waiting, mut has_explained) = (Since::default(), false);
+        let (began, mut has_explained) = (Instant::now(), false);
         loop {
-            if let Ok(left) = timeout(Duration::from_millis(500), &mut left).await {
-                return left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"));
+            if let Ok(left) = timeout(POLL, &mut left).await {
+                left.with_context(|| format!("{name} ended before it had left; see `blockpool status`"))?;
+                return self.wait_until_ended(&entry, status.id).await;
             }
-            if let Ok(status) = self.contacts.status(entry.address).await {
-                bar.set_position(at_first.saturating_sub(held(&status.host.log)));
-                let wait = status.host.disks.iter().find_map(Wait::of_drain);
-                let waited = waiting.note(wait.is_some());
-                if let Some(wait) = wait.filter(|wait| waited >= wait.patience() && !has_explained) {
-                    let why = wait.explain("DISK", &self.contacts.survey().await?);
-                    bar.suspend(|| notice(&format!("{name} is still leaving, since one of its disks is {why}")));
-                    has_explained = true;
-                }
-                if status.array.volumes.values().any(|trouble| *trouble == Trouble::WriteLost) {
-                    self.ensure_evacuation_can_go_on(&entry).await?;
-                }
+            let Ok(status) = self.contacts.status(entry.address).await else { continue };
+            bar.set_position(at_first.saturating_sub(held(&status.host.log)));
+            let trouble = status.host.disks.iter().flat_map(|disk| &disk.trouble).find(|it| patience(it).is_some());
+            let of_array = status.array.array.as_ref().map(|_| Trouble::Array("the array is out of its reach".into()));
+            if let Some(trouble) = trouble.cloned().or(of_array)
+                && began.elapsed() >= EXPLAIN_AFTER
+                && !std::mem::replace(&mut has_explained, true)
+            {
+                let wait = self.wait_for(trouble).await?;
+                let (cause, step) = (wait.cause(), wait.next_step("DISK"));
+                bar.suspend(|| notice(&format!("{name} is still leaving, since one of its disks is {cause}; {step}")));
             }
         }
     }
 
-    /// For a host whose writer process has died in a write. Fails once all the disks whose records still name the host
-    /// wait to fence it, and have their logs on other hosts.
-    async fn ensure_evacuation_can_go_on(&self, host: &HostEntry) -> Result<()> {
-        let (records, survey) = (self.etcd.records().await?, self.contacts.survey().await?);
-        let is_copy = |other| survey.has_answered(other);
-        let needs_only_a_reboot = |record: &&Record| {
-            let by_owner = record.owner.and_then(|owner| survey.disk(owner, record.id));
-            by_owner.is_some_and(|disk| waits_to_fence(disk, host)) && !record.is_lost_without(host.id, is_copy)
-        };
-        let names_host = |record: &&Record| {
-            record.relies_on(host.id) || record.former_owners.iter().any(|former| former.host == host.id)
-        };
-        let left: Vec<&Record> = records.iter().map(|stored| &stored.record).filter(names_host).collect();
-        let names: Vec<&str> = left.iter().map(|record| &*record.volume.name).collect();
-        ensure!(
-            left.is_empty() || !left.iter().all(needs_only_a_reboot),
-            "{} can't leave, since a write to {} may still land; other hosts hold all its writes, so reboot it now",
-            host.name,
-            some_of(&names)
-        );
+    /// A daemon says that it has left a moment before it ends, and until then other commands take it for running.
+    async fn wait_until_ended(&self, entry: &HostEntry, daemon: Incarnation) -> Result<()> {
+        let deadline = Instant::now() + ENDED_WITHIN;
+        while self.running(entry).await?.contains(&daemon) {
+            ensure!(Instant::now() < deadline, "{} has left, but its daemon doesn't end; it is safe to kill", entry.name);
+            sleep(POLL).await;
+        }
         Ok(())
     }
 
@@ -125,9 +126,7 @@ impl Operator {
         let entry = self.host(name).await?;
         ensure!(self.running(&entry).await?.is_empty(), "{name} is running; evacuate it first");
         ensure!(self.etcd.retire(&entry).await?, "{name} has just started again; evacuate it first");
-        // If this fails, `blockpool recover` will only name one host too many.
-        _ = timeout(ANSWER_WITHIN, self.notices.sign_out(name)).await;
-        if is_awaited(&self.contacts.survey().await?, &entry) {
+        if !self.awaited_sessions(name).await?.is_empty() {
             notice(&format!(
                 "{name} is still not fenced, and disks wait for that; if it is off, run `blockpool fence {name} --powered-off`"
             ));
@@ -148,12 +147,4 @@ impl Operator {
         running.dedup();
         Ok(running)
     }
-}
-
-fn waits_to_fence(disk: &DiskStatus, host: &HostEntry) -> bool {
-    disk.waits_to_fence.iter().chain(&disk.unfenced).any(|former| former.host == host.id.host)
-}
-
-fn is_awaited(survey: &Survey, host: &HostEntry) -> bool {
-    survey.disks().into_values().any(|disk| waits_to_fence(disk, host))
 }

@@ -1,13 +1,20 @@
 //! Questions that a VM manager asks about one disk. None of them moves it.
 
 use super::Operator;
+use super::asking::choose_host;
 use anyhow::{Context, Result};
-use blockpool_block::{Attachments, Token};
+use blockpool_block::{Attachments, DiskRecord, Token};
 use blockpool_cluster::etcd::Named;
+use blockpool_disk::{Command, Outcome};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// For one block of a disk that has just been found to answer.
+const READ_WITHIN: Duration = Duration::from_secs(30);
 
 impl Operator {
     pub(crate) async fn attachments_of(&self, disk: &str) -> Result<Attachments> {
-        Ok(self.disk(disk).await?.record.attachments)
+        Ok(self.head(&self.disk(disk).await?).await?.attachments)
     }
 
     pub(crate) async fn has_disk(&self, name: &str) -> Result<bool> {
@@ -20,13 +27,26 @@ impl Operator {
 
     /// Its first block.
     pub(crate) async fn header_of(&self, disk: &str) -> Result<Vec<u8>> {
-        let (record, members) = (self.disk(disk).await?.record, self.contacts.members().await?);
-        self.first_block(&record, &members).await.with_context(|| format!("can't read the header of disk {disk}"))
+        let record = self.disk(disk).await?;
+        self.first_block(&record).await.with_context(|| format!("can't read the header of disk {disk}"))
+    }
+
+    /// As a reader would get it, which needs no drain and so no room on the array.
+    pub(super) async fn first_block(&self, disk: &DiskRecord) -> Result<Vec<u8>> {
+        // This waits out a failover, and fails with the reason if the disk can't be read.
+        let head = if let Outcome::Found(head, _) = self.command(disk, Command::LookUp).await?? { Some(head) } else { None };
+        let members = self.contacts.members().await?;
+        let host = choose_host(disk.id, head.as_ref(), &members, 0).context("no host is running")?;
+        let read = async {
+            let client = self.contacts.client(host.address).await.map_err(anyhow::Error::msg)?;
+            client.first_block(disk.id).await?.context("its first block is unreadable")
+        };
+        timeout(READ_WITHIN, read).await.with_context(|| format!("{} doesn't answer", host.name))?
     }
 
     /// Whether a write of that incoming token waits (A5).
     pub(crate) async fn waits_for_handover(&self, token: Token) -> Result<bool> {
         let survey = self.contacts.survey().await?;
-        Ok(survey.answers().flat_map(|status| &status.host.waiting_for_handover).any(|waiting| waiting.1 == token))
+        Ok(survey.disks().flat_map(|disk| &disk.waiting_for_handover).any(|(waiter, _)| *waiter == token))
     }
 }

@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use blockpool_block::Incarnation;
 use blockpool_cluster::etcd::HostEntry;
 use blockpool_cluster::links::HostStatus;
-use blockpool_log::Revised;
 use futures::future::join_all;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -44,7 +43,7 @@ enum Silence {
 
 impl Operator {
     /// Asks again for a while if a member is silent.
-    pub(super) async fn call_roll(&self, disks: &[Revised]) -> Result<RollCall> {
+    pub(super) async fn call_roll(&self, holders: &[Incarnation]) -> Result<RollCall> {
         let start = Instant::now();
         loop {
             let waited = start.elapsed();
@@ -55,7 +54,7 @@ impl Operator {
             let mut roll_call = RollCall(join_all(hosts.chain(replaced).map(call)).await);
             let is_settled = roll_call.0.iter().all(|host| !host.is_member || host.status.is_ok());
             if is_settled || waited >= SETTLED_WITHIN {
-                let is_holder = |host: &&mut Called| disks.iter().any(|disk| disk.record.relies_on(host.entry.id));
+                let is_holder = |host: &&mut Called| holders.contains(&host.entry.id);
                 join_all(roll_call.0.iter_mut().filter(is_holder).map(|host| self.ask_agent_about(host))).await;
                 return Ok(roll_call);
             }
@@ -63,15 +62,20 @@ impl Operator {
         }
     }
 
-    /// Whether a reopen would take all these hosts for gone. Only they are asked.
-    pub(super) async fn are_gone(&self, holders: &[Incarnation]) -> Result<bool> {
-        let (mut entries, members) = (Vec::new(), self.contacts.members().await?);
-        for holder in holders {
-            let Some(entry) = self.etcd.host(holder.host).await? else { continue };
-            entries.extend(entry.predecessors().chain([entry.clone()]).filter(|entry| entry.id == *holder));
+    /// Whether one of these hosts is a member, or answers although it is not.
+    pub(super) async fn is_any_running(&self, hosts: &[Incarnation]) -> Result<bool> {
+        let members = self.contacts.members().await?;
+        for host in hosts {
+            if members.contains_key(host) {
+                return Ok(true);
+            }
+            if let Some(entry) = self.etcd.host(host.host).await?.filter(|entry| entry.id == *host)
+                && self.contacts.status(entry.address).await.is_ok_and(|status| status.id == *host)
+            {
+                return Ok(true);
+            }
         }
-        let calls = Vec::from_iter(entries.into_iter().map(|entry| self.call(members.contains_key(&entry.id), entry)));
-        Ok(RollCall(join_all(calls).await).ensure_gone(holders).is_ok())
+        Ok(false)
     }
 
     async fn call(&self, is_member: bool, entry: HostEntry) -> Called {

@@ -171,6 +171,12 @@ impl Sessions {
         Ok(unfenced.map(|(holder, _)| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
     }
 
+    /// The last session of each writer that has not been cleared away, with its host's name.
+    pub fn holders(&self, directory: &Directory) -> io::Result<Vec<(String, SessionId)>> {
+        let holders = if_present(holder::list(&self.root_of(directory)?))?.unwrap_or_default();
+        Ok(holders.into_iter().map(|holder| (holder.host, holder.writer.session(ALL_SESSIONS - 1))).collect())
+    }
+
     pub fn mark_fenced(&self, directory: &Directory, session: SessionId) -> io::Result<()> {
         let (writer, number) = WriterId::of(session);
         block_on(fencing::report_off(&self.root_of(directory)?.marks(writer), number))

@@ -6,10 +6,12 @@ pub use problems::{Problem, Severity};
 
 use super::Operator;
 use super::contacts::Survey;
-use super::list::{DiskRow, DiskState, Wait};
+use super::list::{DiskRow, DiskState};
+use super::power_off::PowerOffAdvice;
 use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
 use blockpool_cluster::links::{ArrayHealth, HostStatus};
+use blockpool_disk::Role;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -42,6 +44,7 @@ pub struct HostRow {
     pub domain: String,
     pub state: HostState,
     pub version: Option<String>,
+    /// Those that it serves as their owner.
     pub disks: usize,
     #[serde(flatten)]
     pub totals: Totals,
@@ -71,19 +74,22 @@ impl Totals {
     fn of(status: &HostStatus) -> Totals {
         let (pool, log) = (&status.host.pool, &status.host.log);
         let can_drain = status.array == ArrayHealth::default()
-            && status.host.disks.iter().all(|disk| Wait::of_drain(disk).is_none());
+            && status.host.disks.iter().all(|disk| disk.trouble.is_none());
+        let owned = || status.host.disks.iter().flat_map(|disk| &disk.logs).filter(|log| log.role == Role::Owner);
+        let dirty_bytes = owned().map(|log| log.unlogged_bytes).sum();
+        let oldest_dirty_seconds = owned().map(|log| log.oldest_unlogged).max().unwrap_or_default().as_secs_f64();
         Totals {
             clients: status.clients.values().sum(),
             memory_bytes: status.memory_bytes,
             cached_bytes: pool.kept_bytes,
             reads_local: pool.blocks_from_local + pool.blocks_zero + log.blocks_from_log,
             reads_remote: pool.blocks_from_remote,
-            reads_array: pool.blocks_from_array + log.blocks_from_array + log.blocks_from_ring,
-            dirty_bytes: log.dirty_bytes,
+            reads_array: pool.blocks_from_array + log.blocks_from_array,
+            dirty_bytes,
             mirrored_bytes: log.mirrored_bytes,
-            oldest_dirty_seconds: log.oldest_dirty.as_secs_f64(),
-            unlogged_bytes: Some(log.unlogged_bytes),
-            oldest_unlogged_seconds: Some(log.oldest_unlogged.as_secs_f64()),
+            oldest_dirty_seconds,
+            unlogged_bytes: Some(dirty_bytes),
+            oldest_unlogged_seconds: Some(oldest_dirty_seconds),
             drain_estimate_seconds: can_drain.then_some(log.drain_estimate.as_secs_f64()),
         }
     }
@@ -136,11 +142,11 @@ impl Totals {
 impl Operator {
     pub async fn status(&self) -> Result<Status> {
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
-        let (disks, survey) = self.look_at_disks().await?;
+        let (disks, survey) = self.look_at(self.etcd.disks().await?).await?;
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        let advice = self.power_off_advice(&survey).await?;
+        let advice = PowerOffAdvice { survey: &survey, disks: &disks };
         let mut problems =
             problems::find(replicas, self.etcd.is_full().await?, &hosts, &disks, &names, &survey, &advice);
         if self.folder.is_some() {
@@ -161,6 +167,7 @@ impl Operator {
 fn host_row(entry: &HostEntry, survey: &Survey) -> HostRow {
     let answer = survey.statuses.get(&entry.id);
     let status = answer.and_then(|answer| answer.as_deref().ok());
+    let logs = status.into_iter().flat_map(|status| &status.host.disks).flat_map(|disk| &disk.logs);
     HostRow {
         name: entry.name.clone(),
         domain: entry.domain.clone(),
@@ -171,7 +178,7 @@ fn host_row(entry: &HostEntry, survey: &Survey) -> HostRow {
             None => HostState::Down,
         },
         version: status.map(|status| status.version.clone()),
-        disks: status.map_or(0, |status| status.host.disks.len()),
+        disks: logs.filter(|log| log.role == Role::Owner).count(),
         totals: status.map(Totals::of).unwrap_or_default(),
     }
 }

@@ -1,0 +1,48 @@
+//! What only the array can tell a listing: the head of a disk that etcd has none of, and whether a log has been rescued.
+//!
+//! A listing must work while this machine's mount hangs, so the first question that takes too long is the last.
+
+use super::folders::ArrayIo;
+use blockpool_array::Array;
+use blockpool_block::{DiskId, FolderOp, FolderReply};
+use blockpool_disk::{Head, Trouble};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+/// Few enough that each is answered in time by an array of 200 ops a second.
+const QUESTIONS_IN_FLIGHT: usize = 16;
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+
+pub(super) struct Glance<'a> {
+    array: &'a Array,
+    turns: Semaphore,
+    is_silent: AtomicBool,
+}
+
+impl<'a> Glance<'a> {
+    pub fn at(array: &'a Array) -> Glance<'a> {
+        Glance { array, turns: Semaphore::new(QUESTIONS_IN_FLIGHT), is_silent: AtomicBool::new(false) }
+    }
+
+    /// None if the array is silent. etcd has not witnessed it, so it must reach no host (S7).
+    pub async fn head(&self, disk: DiskId) -> Option<Result<Head, Trouble>> {
+        Some(match self.ask(self.array.folder(FolderOp::ReadHead { disk })).await? {
+            Ok(FolderReply::Head(name)) => Head::try_from(name).map_err(|error| Trouble::Damaged(error.to_string())),
+            Ok(_) => Err(Trouble::Array("reading the head has got the wrong kind of answer".into())),
+            Err(error) => Err(error.into()),
+        })
+    }
+
+    /// Whether a whole rescue file is known to stand in for the head's holders (S9).
+    pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
+        let io = ArrayIo::new(self.array);
+        matches!(self.ask(blockpool_store::find_rescue(&io, disk, head.epoch)).await, Some(Ok(Some(_))))
+    }
+
+    async fn ask<T>(&self, question: impl Future<Output = T>) -> Option<T> {
+        let _turn = self.turns.acquire().await.ok().filter(|_| !self.is_silent.load(Ordering::Relaxed))?;
+        timeout(ANSWER_WITHIN, question).await.inspect_err(|_| self.is_silent.store(true, Ordering::Relaxed)).ok()
+    }
+}
