@@ -1,9 +1,9 @@
-//! Asks the fence agent whether a silent host is off, and marks that host's sessions as fenced if it is (R12).
+//! Asks the fence agent whether a silent host is off, and marks its session as fenced if it is (R12).
 //!
 //! No fence waits for the agent. A fence that found its session's holder silent is tried again, and then finds the mark.
 
 use blockpool_array::{Agent, AgentConfigError, Array, FenceConfig};
-use blockpool_block::{HostId, SessionId};
+use blockpool_block::SessionId;
 use blockpool_cluster::etcd::Etcd;
 use std::collections::HashSet;
 use std::hash::Hash;
@@ -28,9 +28,9 @@ pub struct FenceAgent {
     agent: Agent,
     etcd: Etcd,
     array: Array,
-    /// All of a dead host's disks find its session silent at once, and only one of them needs to read etcd.
+    /// All of a dead host's disks find its session silent at once, and only one of them needs to find its holder.
     sessions: Busy<SessionId>,
-    hosts: Busy<HostId>,
+    hosts: Busy<String>,
 }
 
 impl FenceAgent {
@@ -41,14 +41,14 @@ impl FenceAgent {
     /// Call when a fence has found the session's holder silent.
     pub async fn handle_silence(&self, session: SessionId) {
         let ask = async {
-            let Ok(Some(holder)) = self.etcd.holder_of(session).await else { return };
-            self.hosts.unless_busy(holder.host, self.ask_and_rest(holder.host)).await;
+            let Ok(Some(host)) = self.array.holder_of(session).await else { return };
+            self.hosts.unless_busy(host.clone(), self.ask_and_rest(&host, session)).await;
         };
         self.sessions.unless_busy(session, ask).await;
     }
 
-    async fn ask_and_rest(&self, host: HostId) {
-        match self.ask(host).await {
+    async fn ask_and_rest(&self, host: &str, session: SessionId) {
+        match self.ask(host, session).await {
             Ok(Asked::NotYet) => return,
             Ok(Asked::Yes) => {}
             Err(error) => tracing::warn!(%error, "can't fence a silent host by the fence agent's report"),
@@ -56,10 +56,8 @@ impl FenceAgent {
         tokio::time::sleep(REST).await;
     }
 
-    async fn ask(&self, host: HostId) -> anyhow::Result<Asked> {
-        // The sessions are listed first. One that is opened later may belong to a host that has been switched on again.
-        let sessions = self.etcd.sessions_of_host(host).await?;
-        let Some(entry) = self.etcd.host(host).await? else { return Ok(Asked::NotYet) };
+    async fn ask(&self, host: &str, silent: SessionId) -> anyhow::Result<Asked> {
+        let Some(entry) = self.etcd.host_named(host).await? else { return Ok(Asked::NotYet) };
         // A member renews its lease, so it is on. An agent that says otherwise has been given another machine's plug.
         if self.etcd.is_member(entry.id).await? {
             return Ok(Asked::NotYet);
@@ -67,9 +65,8 @@ impl FenceAgent {
         match self.agent.is_off(&entry.name).await {
             Ok(true) => {
                 tracing::info!(host = entry.name, "the fence agent says that a silent host is off");
-                for (_, session) in sessions {
-                    self.array.mark_fenced(session).await?;
-                }
+                // Only this one is known to be older than the answer. The host may have been switched on again since.
+                self.array.mark_fenced(silent).await?;
             }
             Ok(false) => tracing::warn!(host = entry.name, "the fence agent says that a silent host is on"),
             Err(error) => tracing::warn!(host = entry.name, %error, "the fence agent failed"),
@@ -92,10 +89,10 @@ impl<T> Default for Busy<T> {
     }
 }
 
-impl<T: Copy + Eq + Hash> Busy<T> {
+impl<T: Clone + Eq + Hash> Busy<T> {
     async fn unless_busy(&self, subject: T, work: impl Future<Output = ()>) {
         let subjects = || self.0.lock().expect("nothing panics under this lock");
-        if subjects().insert(subject) {
+        if subjects().insert(subject.clone()) {
             work.await;
             subjects().remove(&subject);
         }

@@ -4,7 +4,7 @@
 //! waits for, and gives up on what only the operator can mend.
 
 use super::contacts::LiveHosts;
-use super::waits::patience;
+use super::waits::{patience, stops_disk};
 use super::{Operator, notice};
 use anyhow::{Context, Result, bail};
 use blockpool_block::{AttachmentChange, DiskId, DiskRecord, HostId, Incarnation, Token};
@@ -27,7 +27,8 @@ const UNREACHABLE_FOR_GOOD: Duration = Duration::from_secs(30);
 /// A VM's manager must get an answer. This outlasts a restart of a daemon, an election in etcd and a takeover in a row.
 const ATTACHED_WITHIN: Duration = Duration::from_secs(60);
 
-/// What a host has answered. It is never [`CommandError::OwnedBy`] or [`CommandError::Waits`].
+/// What a host has answered. It is never [`CommandError::OwnedBy`]. Only a `Delete` gets [`CommandError::Waits`], for a
+/// disk that no host can take over.
 pub(super) type Verdict = Result<Outcome, CommandError>;
 
 /// Why one attempt has got no verdict.
@@ -102,6 +103,9 @@ impl Errand<'_> {
             match setback {
                 Setback::OwnedBy(_) if self.is_overdue() => bail!("can't {verb} disk {name}: it keeps moving"),
                 Setback::OwnedBy(owner) => (hint, self.waiting) = (Some(owner), None),
+                Setback::Waits(trouble) if matches!(self.command, Command::Delete) && stops_disk(&trouble) => {
+                    return Ok(Err(trouble.into()));
+                }
                 Setback::Waits(trouble) => {
                     self.silent_since = None;
                     self.bear(Some(trouble)).await?;
@@ -292,7 +296,11 @@ pub(super) fn choose_host<'a>(
 
 /// What this host finds wrong with the array, or with the disk's files there.
 fn array_trouble(host: &HostStatus, disk: &DiskRecord) -> Option<String> {
-    let of_disk = || Some((format!("a file of disk {}", disk.name), host.array.volumes.get(&*disk.name)?));
+    let of_disk = || {
+        let of_volume = host.array.volumes.get(&*disk.name).map(|trouble| ("volume", trouble));
+        let (part, trouble) = of_volume.or(host.array.folders.get(&disk.id).map(|trouble| ("folder", trouble)))?;
+        Some((format!("the {part} of disk {}", disk.name), trouble))
+    };
     let (subject, trouble) = host.array.array.as_ref().map(|trouble| ("the array".to_owned(), trouble)).or_else(of_disk)?;
     let what = match trouble {
         links::Trouble::Hung => "doesn't answer",

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 /// For how long an attach starts again after other commands have got in first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 /// A host that is dead must not hold up the start of its VMs elsewhere.
-const CLIENTS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct AttachOptions {
@@ -98,6 +98,9 @@ impl Operator {
                 Err(error) => bail!("can't attach disk {disk}: {error}"),
             }
         };
+        // Its VM then finds the name even if etcd fails first. Otherwise the host asks etcd, so a failure costs nothing.
+        let announce = async { self.contacts.client(host.address).await.ok()?.expect(record).await.ok() };
+        _ = timeout(ANSWER_WITHIN, announce).await;
         let export = format!("{disk}@{token}");
         let named = options.name.map(|name| format!("{disk}@{name}"));
         let uri = Uri { address: Address::Unix(socket.into()), export: named.unwrap_or(export.clone()) };
@@ -144,7 +147,7 @@ impl Operator {
         let ask = async |attachment: &Attachment| {
             let Some(host) = self.etcd.host(attachment.host).await? else { return Ok(None) };
             let ask = async { self.contacts.client(host.address).await.ok()?.has_client(attachment.token).await.ok() };
-            let has_client = timeout(CLIENTS_KNOWN_WITHIN, ask).await.ok().flatten();
+            let has_client = timeout(ANSWER_WITHIN, ask).await.ok().flatten();
             if has_client.is_none() {
                 self.contacts.hang_up(host.address).await;
             }

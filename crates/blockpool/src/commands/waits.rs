@@ -24,6 +24,11 @@ pub(super) struct Wait {
     pub hosts: Vec<String>,
 }
 
+/// Whether the disk takes no writes until its holders or its files are back, or the operator gives them up.
+pub(super) fn stops_disk(trouble: &Trouble) -> bool {
+    matches!(trouble, Trouble::NoHolder(_) | Trouble::NoFolder | Trouble::Damaged(_) | Trouble::WentBack { .. })
+}
+
 /// For how long a command lets it last before it gives up. None if it passes by itself.
 pub(super) fn patience(trouble: &Trouble) -> Option<Duration> {
     match trouble {
