@@ -9,8 +9,7 @@ mod json_file;
 pub mod results;
 pub mod scenario;
 pub mod single_requests;
-pub mod stored;
-pub mod torture;
+mod stored;
 
 pub use blockpool_workload::content;
 

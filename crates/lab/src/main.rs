@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, single_requests, torture};
+use blockpool_lab::{array, cluster, desktops, fleet, results, scenario, single_requests};
 use clap::{Parser, Subcommand};
 
 /// Runs, measures and tests blockpool clusters on stand-ins for the array and the desktops.
@@ -19,9 +19,9 @@ enum Command {
     Up(cluster::cli::Up),
     /// Start a host again, ending it first if it runs
     Restart(cluster::cli::Restart),
-    /// Make the mounts of a lab hang, fail, fill up or vanish
+    /// Make a lab's mounts or its stand-in array hang, fail, fill up or vanish
     MountFault(cluster::cli::MountFault),
-    /// End the mounts' faults
+    /// End those faults
     MountHeal(cluster::cli::MountHeal),
     /// Make the mounts' server lose what wasn't flushed
     MountPowerCut(cluster::cli::MountPowerCut),
@@ -29,8 +29,6 @@ enum Command {
     PowerOff(cluster::cli::PowerOff),
     /// End every process of a lab
     Down(cluster::cli::Down),
-    /// Faults under load, then a check of the record against each promise
-    Torture(torture::cli::Torture),
     /// Serve the stand-in array
     Array(array::Options),
     /// Time single requests with fio, in turn with `nbdkit memory`
@@ -48,9 +46,6 @@ enum Command {
     /// One load generator, as `run` starts it
     #[command(hide = true)]
     Desktops(desktops::cli::Desktops),
-    /// The fence agent that `torture` gives its hosts
-    #[command(hide = true)]
-    FenceAgent(torture::FenceAgent),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -62,7 +57,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::MountPowerCut(cut) => cut.run(),
         Command::PowerOff(power_off) => power_off.run(),
         Command::Down(down) => down.run(),
-        Command::Torture(torture) => torture.run(),
         Command::Array(array) => array.run(),
         Command::SingleRequests(single_requests) => single_requests.run(),
         Command::Run(run) => run.run(),
@@ -70,7 +64,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fleet(fleet) => fleet.run(),
         Command::Results(results) => results.run(),
         Command::Desktops(desktops) => desktops.run(),
-        Command::FenceAgent(agent) => agent.run(),
     }
 }
 

@@ -2,6 +2,7 @@
 //! latency after it started. Idle time is not saved up.
 
 use super::Options;
+use super::faults::Aspect;
 use blockpool_nbd::Command;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -26,8 +27,9 @@ impl Work {
         matches!(self.command, Command::Write | Command::Trim | Command::WriteZeroes)
     }
 
-    pub fn is_about_content(self) -> bool {
-        self.changes_content() || matches!(self.command, Command::Read | Command::Flush)
+    pub(super) fn aspect(self) -> Aspect {
+        let is_about_content = self.changes_content() || matches!(self.command, Command::Read | Command::Flush);
+        if is_about_content { Aspect::Content } else { Aspect::Names }
     }
 
     pub fn bytes(self) -> u32 {

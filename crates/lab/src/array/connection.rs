@@ -1,7 +1,9 @@
 //! One client's connection. A request takes effect at the end of its time, also if the client has gone by then, as a
 //! write that was held up on its way to a real array does.
 
-use super::Array;
+use super::{Array, MountFault};
+use crate::content::pieces;
+use futures::FutureExt;
 use super::budget::Work;
 use super::control::{self, Instruction};
 use super::folders;
@@ -161,13 +163,30 @@ impl Connection {
             let turn = self.visitor.metered.then(|| self.visitor.array.budget.spend(work));
             let connection = self.clone();
             tokio::spawn(async move {
-                if let Some(turn) = turn {
-                    turn.await;
-                }
-                connection.send(&connection.execute(&request, work, &payload)).await;
+                let fault = match turn {
+                    Some(turn) => turn.then(|()| connection.meet_faults(&request, work)).await,
+                    None => None,
+                };
+                connection.send(&fault.unwrap_or_else(|| connection.execute(&request, work, &payload))).await;
                 drop(permit);
             });
         }
+    }
+
+    /// Gives the reply, if a fault decides it.
+    async fn meet_faults(&self, request: &Request, work: Work) -> Option<Vec<u8>> {
+        let (array, export) = (&self.visitor.array, &self.negotiated.export);
+        array.wait_while_hung(&export.path, work.aspect()).await;
+        if array.has_fault(MountFault::Fail, &export.path, work.aspect()) {
+            return Some(self.error(request, Errno::IO, "Input/output error"));
+        }
+        let needs_space = |volume: &Volume| {
+            let written = volume.written();
+            Ok(pieces(request.offset, request.payload_bytes()).any(|(block, ..)| !written.contains(block)))
+        };
+        let is_full = array.has_fault(MountFault::Full, &export.path, work.aspect());
+        let is_refused = is_full && export.view(needs_space).unwrap_or(false);
+        is_refused.then(|| self.error(request, Errno::NO_SPACE, "No space left on device"))
     }
 
     /// Gives the reply.

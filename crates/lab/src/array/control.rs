@@ -1,5 +1,6 @@
 //! The lab's own way into the array, to set a run up and to check it. Nothing here uses the budget or is counted.
 
+use super::faults::Target;
 use super::layer::Base;
 use super::mount::Mounts;
 use super::volume::Volume;
@@ -7,8 +8,8 @@ use super::volumes::failed;
 use super::{Array, Counters, Loss, Lost, MountFault, Scope};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use anyhow::Context;
-use blockpool_array::Error;
-use blockpool_nbd::{Address, Client, Negotiation, Stream};
+use blockpool_array::{Error, command};
+use blockpool_nbd::{Address, Client, ExportInfo, Negotiation, Stream};
 use rustix::fs::{SeekFrom, seek};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ const PAGE_BLOCKS: usize = 380;
 /// Blocks, each with its pattern if it is generated content.
 type Page = Vec<(u64, Option<u64>)>;
 
-/// New orders go at the end: the first five are also sent to other builds' arrays.
+/// New orders go at the end: these are also sent to other builds' arrays.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Instruction {
     CreateImage {
@@ -59,6 +60,19 @@ pub(super) enum Instruction {
 pub enum Written {
     Pattern(Pattern),
     Bytes(Vec<u8>),
+    Zeros,
+}
+
+impl Written {
+    pub fn bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![0; BLOCK_BYTES];
+        match self {
+            Written::Pattern(pattern) => pattern.fill(0, &mut bytes),
+            Written::Bytes(stored) => bytes.clone_from(stored),
+            Written::Zeros => {}
+        }
+        bytes
+    }
 }
 
 /// Clones share one connection, and take turns on it.
@@ -139,10 +153,18 @@ impl Control {
 
     /// A client whose requests take no time.
     pub async fn open(&self, volume: &str) -> anyhow::Result<Client> {
+        self.open_unmetered(volume).await.map(|(stream, info)| Client::new(stream, info))
+    }
+
+    /// A connection for operations on folders, which take no time and meet no faults.
+    pub async fn open_folders(&self) -> anyhow::Result<Box<dyn Stream>> {
+        Ok(self.open_unmetered(command::FOLDERS_EXPORT).await?.0)
+    }
+
+    async fn open_unmetered(&self, export: &str) -> anyhow::Result<(Box<dyn Stream>, ExportInfo)> {
         let mut negotiation = negotiate(&self.address).await?;
         ask::<()>(&mut negotiation, Instruction::Unmetered).await?;
-        let (stream, info) = negotiation.go(volume).await?;
-        Ok(Client::new(stream, info))
+        Ok(negotiation.go(export).await?)
     }
 
     async fn instruct<T: DeserializeOwned>(&self, instruction: Instruction) -> anyhow::Result<T> {
@@ -174,7 +196,11 @@ impl Array {
             Instruction::Clone { volume, from } => {
                 encode(&self.volumes.clone_volume(&volume, None, &from).and_then(|()| self.export(&volume)))
             }
-            Instruction::BreakMount(fault, scope) => encode(&self.with_mounts(|mounts| mounts.inject(fault, &scope))),
+            Instruction::BreakMount(fault, scope) => encode(&self.inject(fault, &scope)),
+            Instruction::HealMounts(_) if self.mounts.is_none() => {
+                self.faults.clear(None);
+                encode(&Ok::<_, Error>(()))
+            }
             Instruction::HealMounts(mount) => encode(&self.with_mounts(|mounts| mounts.heal(mount.as_deref()))),
             Instruction::CutMountsPower(loss) => encode(&self.with_mounts(|mounts| mounts.cut_power(&loss))),
             Instruction::SuperviseMount(mount, socket) => encode(&self.with_mounts(|mounts| {
@@ -186,6 +212,18 @@ impl Array {
             Instruction::Written { volume, from_block } => encode(&self.written(&volume, from_block)),
             Instruction::Unmetered => encode(&Ok::<_, Error>(())),
         }
+    }
+
+    fn inject(&self, fault: MountFault, scope: &Scope) -> Result<(), Error> {
+        if self.mounts.is_some() {
+            return self.with_mounts(|mounts| mounts.inject(fault, scope));
+        }
+        if scope.mount.is_some() || !matches!(fault, MountFault::Hang | MountFault::Fail | MountFault::Full) {
+            let why = "the stand-in array can only hang, fail or be full, and for all hosts alike; use --backend mount";
+            return Err(Error::Failed(why.into()));
+        }
+        self.faults.add(fault, None, Target::named(&self.folders.root, scope).map_err(failed)?);
+        Ok(())
     }
 
     /// Shows the volume as a file on the mounts, if there are any.

@@ -1,14 +1,16 @@
 //! A connection that carries operations on disks' folders. Each takes effect at the end of its time, also if the
 //! client has gone by then.
 
-use super::Array;
+use super::{Array, MountFault};
 use super::budget::Work;
 use blockpool_array::MOST_FOLDER_BYTES;
 use blockpool_array::command::{FolderAnswer, FolderCall, folder_frames};
-use blockpool_block::{FolderOp, FolderReply, FolderResult, Payload};
+use blockpool_block::{FolderError, FolderOp, FolderReply, FolderResult, Payload, Room};
 use blockpool_nbd::Command;
+use futures::future::join_all;
 use futures::{SinkExt, TryStreamExt};
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Semaphore};
@@ -23,11 +25,15 @@ pub(super) async fn serve(stream: TcpStream, array: Arc<Array>, is_metered: bool
         let first = is_metered.then(|| array.spend(work));
         let (array, outgoing) = (array.clone(), outgoing.clone());
         tokio::spawn(async move {
-            if let Some(first) = first {
-                first.await;
-                futures::future::join_all((0..further_requests(&array, &op).await).map(|_| array.spend(work))).await;
-            }
-            let answer = FolderAnswer { id, result: run(&array, op).await };
+            let result = match first {
+                Some(first) => {
+                    first.await;
+                    join_all((0..further_requests(&array, &op).await).map(|_| array.spend(work))).await;
+                    run_with_faults(&array, op).await
+                }
+                None => run(&array, op).await,
+            };
+            let answer = FolderAnswer { id, result };
             let frame = postcard::to_stdvec(&answer).expect("an answer can be encoded");
             // If the client has gone, the reading side notices.
             _ = outgoing.lock().await.send(frame.into()).await;
@@ -35,6 +41,34 @@ pub(super) async fn serve(stream: TcpStream, array: Arc<Array>, is_metered: bool
         });
     }
     Ok(())
+}
+
+async fn run_with_faults(array: &Arc<Array>, op: FolderOp) -> FolderResult {
+    use FolderOp::{Create, KeepGivenUp, MakeDraft, Publish, Write};
+    let (path, aspect) = (path_of(array, &op), work_of(&op).aspect());
+    array.wait_while_hung(&path, aspect).await;
+    if array.has_fault(MountFault::Fail, &path, aspect) {
+        return Err(FolderError::Failed("Input/output error".to_owned()));
+    }
+    let is_full = array.has_fault(MountFault::Full, &path, aspect);
+    if is_full && matches!(op, Create { .. } | Write { .. } | MakeDraft { .. } | Publish { .. } | KeepGivenUp { .. }) {
+        return Err(FolderError::Full);
+    }
+    match run(array, op).await? {
+        FolderReply::Room(room) if is_full => Ok(FolderReply::Room(Room { free_bytes: 0, ..room })),
+        reply => Ok(reply),
+    }
+}
+
+/// What the operation is addressed to.
+fn path_of(array: &Array, op: &FolderOp) -> PathBuf {
+    use FolderOp::{ConfirmHead, Flush, Read, ReadBack, ReadHead, SwapHead, Write};
+    let folder = op.folder().map_or_else(|| array.folders.root.clone(), |folder| array.folders.path_of(folder));
+    match op {
+        ReadHead { .. } | ConfirmHead { .. } | SwapHead { .. } => folder.join("head"),
+        Read { file, .. } | ReadBack { file, .. } | Write { file, .. } | Flush { file, .. } => folder.join(&**file),
+        _ => folder,
+    }
 }
 
 async fn run(array: &Arc<Array>, op: FolderOp) -> FolderResult {

@@ -8,25 +8,31 @@ mod budget;
 mod connection;
 mod control;
 mod counters;
+mod faults;
+mod folder_files;
 mod folders;
 mod layer;
 mod mount;
 mod notices;
+mod patterns;
 mod sessions;
 mod volume;
 mod volumes;
 
 pub use control::{Control, Written};
 pub use counters::{Count, Counters};
-pub use mount::{Loss, Lost, MountFault, Scope, unmount};
+pub use faults::{MountFault, Scope};
+pub use mount::{Loss, Lost, unmount};
 
 use anyhow::{Context, ensure};
-use blockpool_array::LocalFolders;
 use budget::Budget;
 use bytesize::ByteSize;
 use counters::Meter;
+use faults::{Aspect, Faults};
+use folder_files::FolderFiles;
 use mount::Mounts;
 use notices::Notices;
+use patterns::Patterns;
 use sessions::Sessions;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -79,12 +85,26 @@ pub struct Options {
 /// What all connections share.
 struct Array {
     volumes: Volumes,
-    folders: LocalFolders,
+    folders: FolderFiles,
     notices: Notices,
     sessions: Sessions,
     budget: Arc<Budget>,
     meter: Arc<Meter>,
+    /// Of requests over NBD. The mounts have their own.
+    faults: Faults,
     mounts: Option<Mounts>,
+}
+
+impl Array {
+    fn has_fault(&self, fault: MountFault, path: &PathBuf, aspect: Aspect) -> bool {
+        self.faults.has(fault, "", path, aspect)
+    }
+
+    async fn wait_while_hung(&self, path: &PathBuf, aspect: Aspect) {
+        while self.has_fault(MountFault::Hang, path, aspect) {
+            self.faults.change(faults::LOOK_EVERY).await;
+        }
+    }
 }
 
 impl Options {
@@ -106,10 +126,11 @@ impl Options {
         ensure!(self.bandwidth != Some(ByteSize(0)), "--bandwidth must be more than 0");
         let volumes = Volumes::load(self).with_context(|| format!("can't use {}", self.dir.display()))?;
         let (sessions, budget, meter) = (Sessions::default(), Arc::new(Budget::new(self)), Arc::<Meter>::default());
-        let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone());
+        let patterns = self.store_patterns.then(|| Patterns::open(&self.dir)).transpose()?;
+        let export = |folder| Mounts::new(folder, self, budget.clone(), meter.clone(), patterns.clone());
         let mounts = self.export.as_deref().map(export).transpose().context("can't use the exported folder")?;
-        let (folders, notices) = (LocalFolders::open(&self.dir)?, Notices::new(&self.dir));
-        let array = Arc::new(Array { volumes, folders, notices, sessions, budget, meter, mounts });
+        let (folders, notices) = (FolderFiles::open(self, patterns)?, Notices::new(&self.dir));
+        let array = Arc::new(Array { volumes, folders, notices, sessions, budget, meter, faults: Faults::default(), mounts });
         if let Some(mounts) = &array.mounts {
             array.volumes.names().iter().try_for_each(|name| array.export(name))?;
             mounts.heal(None).context("can't mount, which needs root and /dev/fuse")?;

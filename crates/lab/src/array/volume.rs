@@ -8,11 +8,12 @@ use roaring::RoaringTreemap;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A real cache writes some blocks back before it is asked to, so a crash leaves a mixture. This is one in how many.
-const WRITTEN_BACK_EARLY: u64 = 4;
+pub(super) const WRITTEN_BACK_EARLY: u64 = 4;
 /// The cache is flushed when a volume has this many blocks in it.
 const MAX_CACHED_BLOCKS: usize = 1 << 16;
 
@@ -27,6 +28,10 @@ pub struct Volume {
 impl Volume {
     pub fn new(name: &str, shelf: Arc<Shelf>, top: Arc<Layer>) -> Volume {
         Volume { name: name.into(), shelf, top, cache: BTreeMap::new(), writes: 0 }
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.shelf.dir.join(&self.name)
     }
 
     /// `from_image` is told of each block that came from a generated image.

@@ -20,7 +20,7 @@ const MARKER: &str = ".marker";
 
 /// Where and how layers are stored.
 pub struct Shelf {
-    dir: PathBuf,
+    pub dir: PathBuf,
     pub volatile_cache: bool,
     pub store_patterns: bool,
     next_layer: AtomicU64,
@@ -30,6 +30,8 @@ pub struct Shelf {
 /// A volume as its connections see it.
 pub struct Shared {
     pub size_bytes: u64,
+    /// By which faults name it.
+    pub path: PathBuf,
     volume: RwLock<Option<Volume>>,
     /// Connections end with the volume, so that a new one of the same name is not mistaken for it.
     pub deleted: SetOnce<()>,
@@ -74,7 +76,7 @@ impl Shelf {
 impl Shared {
     fn new(volume: Volume) -> Arc<Shared> {
         let size_bytes = volume.top.header.size_bytes;
-        Arc::new(Shared { size_bytes, volume: RwLock::new(Some(volume)), deleted: SetOnce::new() })
+        Arc::new(Shared { size_bytes, path: volume.path(), volume: RwLock::new(Some(volume)), deleted: SetOnce::new() })
     }
 
     pub fn view<T>(&self, view: impl FnOnce(&Volume) -> io::Result<T>) -> io::Result<T> {
@@ -90,6 +92,7 @@ impl Volumes {
     pub fn load(options: &Options) -> io::Result<Volumes> {
         let Options { dir, volatile_cache, store_patterns, .. } = options.clone();
         fs::create_dir_all(&dir)?;
+        let dir = dir.canonicalize()?;
         let lock = File::open(&dir)?;
         lock.try_lock().map_err(|_| io::Error::other("another array is using it"))?;
         let paths = fs::read_dir(&dir)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;

@@ -137,14 +137,21 @@ pub struct MountFault {
     /// Only this host's mount, such as host-0, or the operator's [default: all]
     #[arg(long)]
     host: Option<String>,
-    /// Only the content of this file in DIR/volumes [default: the whole mount]
-    #[arg(long)]
+    /// Only this in DIR/volumes: a file's content, a folder with all in it, or as FOLDER/* the content of its files
+    #[arg(long, value_name = "PATH")]
     volume: Option<String>,
+    /// Only this disk's folder and home volume
+    #[arg(long, conflicts_with = "volume")]
+    disk: Option<String>,
 }
 
 impl MountFault {
     pub fn run(self) -> Result<()> {
-        Lab::open(&self.dir)?.break_mount(self.fault, Scope { mount: self.host, volume: self.volume })
+        let lab = Lab::open(&self.dir)?;
+        match self.disk {
+            Some(disk) => lab.break_disk(self.fault, &disk, self.host.as_deref()),
+            None => lab.break_mount(self.fault, Scope { mount: self.host, volume: self.volume }),
+        }
     }
 }
 

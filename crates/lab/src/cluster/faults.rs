@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-/// A host that was asked to end may have a full buffer to destage first.
+/// A host that was asked to end may have a full buffer to log first.
 const EXIT_LIMIT: Duration = Duration::from_secs(180);
 /// A writer that ends normally needs far less, so one that is still there after this has a hung write.
 const WRITER_EXIT_LIMIT: Duration = Duration::from_secs(5);

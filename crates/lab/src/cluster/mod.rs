@@ -6,6 +6,7 @@ mod attachments;
 mod boots;
 pub mod cli;
 mod configure;
+mod disks;
 mod faults;
 mod layout;
 mod lifecycle;
@@ -22,6 +23,7 @@ mod spec;
 
 pub use blockpool::commands::Attached;
 pub use boots::move_writers_to_earlier_boot;
+pub use disks::folder_of;
 pub use manager::{Arrival, Manager, export_name};
 pub use manifest::{ArrayInfo, EtcdInfo, HostInfo};
 pub use metrics::{Metrics, scrape};

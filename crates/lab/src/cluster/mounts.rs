@@ -1,7 +1,7 @@
 //! The mounts of a lab with [`Backend::Mount`], and doing harm to them.
 
 use super::layout::Layout;
-use super::{Backend, Lab, Node};
+use super::{Backend, Lab, Node, folder_of};
 use crate::array::{Control, Loss, Lost, MountFault, Scope};
 use anyhow::{Result, ensure};
 use std::path::{Path, PathBuf};
@@ -32,27 +32,34 @@ impl Lab {
 
     /// In force when this returns, on top of any others, until it is healed.
     pub fn break_mount(&self, fault: MountFault, scope: Scope) -> Result<()> {
-        self.control_mounts(async |array| array.break_mount(fault, scope).await)
+        self.control_array(async |array| array.break_mount(fault, scope).await)
+    }
+
+    /// The same for all of one disk: its folder, and its home volume if it has one.
+    pub fn break_disk(&self, fault: MountFault, disk: &str, mount: Option<&str>) -> Result<()> {
+        let record = self.disk_record(disk)?;
+        let mut paths = std::iter::once(folder_of(&record)).chain(record.home.map(|home| home.name.to_string()));
+        paths.try_for_each(|path| self.break_mount(fault, Scope { mount: mount.map(str::to_owned), volume: Some(path) }))
     }
 
     /// Ends the faults whose scope names this mount, or all faults, and mounts again what is missing.
     pub fn heal_mounts(&self, mount: Option<&str>) -> Result<()> {
-        self.control_mounts(async |array| array.heal_mounts(mount).await)
+        self.control_array(async |array| array.heal_mounts(mount).await)
     }
 
     /// The file server loses what wasn't flushed, and is back at once. The array must have `--volatile-cache`.
     pub fn cut_mounts_power(&self, loss: Loss) -> Result<Lost> {
-        self.control_mounts(async |array| array.cut_mounts_power(loss).await)
+        self.control_array(async |array| array.cut_mounts_power(loss).await)
     }
 
     /// Before each change or flush, the mount connects to `socket` and describes it in one line. It goes ahead once it
     /// gets a byte, and fails with `EREMOTEIO` if the connection is closed instead.
     pub fn supervise_mount(&self, mount: &str, socket: &Path) -> Result<()> {
-        self.control_mounts(async |array| array.supervise_mount(mount, socket).await)
+        self.control_array(async |array| array.supervise_mount(mount, socket).await)
     }
 
-    fn control_mounts<T: Send>(&self, order: impl AsyncFnOnce(Control) -> Result<T> + Send) -> Result<T> {
-        ensure!(self.spec().backend == Backend::Mount, "this needs a lab that was started with --backend mount");
+    pub(super) fn control_array<T: Send>(&self, order: impl AsyncFnOnce(Control) -> Result<T> + Send) -> Result<T> {
+        ensure!(self.spec().backend != Backend::Files, "this needs a lab that was started with --backend mount");
         let address = self.layout.address(Node::Array);
         let run = || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -19,7 +19,7 @@ pub struct DiskStatus {
     pub dirty_bytes: u64,
     pub clients: usize,
     pub short_of_copies: bool,
-    /// Earlier programs have none.
+    /// Only the programs of 0.2.0 have one.
     #[serde(default)]
     pub redo_log: Option<String>,
 }

@@ -6,7 +6,6 @@ use super::isolation::{self, Trouble};
 use super::rig::Then;
 use super::{Conditions, Coverage, Overrides, Rival, Scenario, Setup};
 use crate::cluster::Backend;
-use crate::torture;
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -39,7 +38,7 @@ pub struct Run {
     /// How many processes run the desktops [default: one for every four cores]
     #[arg(long)]
     generators: Option<usize>,
-    /// End with the load, without draining and checking the array. A burst's backlog takes 20 minutes to apply
+    /// End with the load, without draining and checking the array
     #[arg(long)]
     no_drain: bool,
     /// In `isolation`, play only this. May be given more than once [default: all]
@@ -74,7 +73,6 @@ impl Run {
         };
         setup.check()?;
         match self.scenario {
-            Scenario::Move | Scenario::BacklogCrash => torture::cli::run_scenario(&setup, self.out.as_deref()),
             Scenario::Isolation => isolation::run(&setup, &self.troubles)?.publish(self.out.as_deref()),
             _ => super::run(&setup)?.publish(self.out.as_deref()),
         }

@@ -1,4 +1,4 @@
-//! What a fault costs the desktops. Whether it can cost them data is the question of `torture`.
+//! What a fault costs the desktops. Whether it can cost them data is the question of `make check`.
 
 use std::time::{Duration, Instant};
 

@@ -148,7 +148,7 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Handover => faults::handover,
         Scenario::Qemu => qemu::run,
         Scenario::Isolation => return isolation::run(setup, &[]),
-        Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is played by the torture module"),
+        Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is being rewritten"),
     };
     Rig::with(setup, play)
 }

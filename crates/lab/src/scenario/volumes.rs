@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use blockpool::commands::{CloneSource, Companions, Content, Operator};
 use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
+use blockpool_block::{BlockRange, DiskRecord};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -18,7 +19,7 @@ use crate::array::{Control, Written};
 use crate::cluster::{Backend, DiskStatus, Lab};
 use crate::content::{BLOCK_BYTES, IMAGE_BYTES, IMAGES, Image, REGION_BYTES};
 use crate::desktops::{Assignment, Ledger, disk_name, image_name};
-use crate::stored::{Blocks, DiskManifest, Storage, StoredDisk};
+use crate::stored;
 
 const CHECKS_AT_ONCE: usize = 4;
 const CLEAN_LIMIT: Duration = Duration::from_secs(60);
@@ -27,10 +28,8 @@ pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
     admin: Admin,
-    /// The hosts reach the array through mounts.
-    has_mounts: bool,
-    /// Set if the hosts are of this build, whose manifests and block maps the lab can read.
-    storage: Option<Storage>,
+    /// Absent if the desktops use the bare array.
+    lab: Option<Lab>,
     runtime: Runtime,
 }
 
@@ -50,11 +49,10 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.has_mounts = lab.spec().backend == Backend::Mount;
-        volumes.admin = if lab.spec().programs.is_some() && !volumes.has_mounts {
+        volumes.lab = Some(Lab::open(lab.dir())?);
+        volumes.admin = if lab.spec().programs.is_some() {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
-            volumes.storage = Some(Storage::of_thin_volumes(&lab.volumes_dir(), volumes.array_address));
             Admin::Library(Box::new(volumes.runtime.block_on(Operator::connect(&operators_config(lab)?))?))
         };
         Ok(volumes)
@@ -63,7 +61,7 @@ impl Volumes {
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, admin: Admin::Nobody, has_mounts: false, storage: None, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, lab: None, runtime })
     }
 
     pub fn create_images(&self, setup: &Setup) -> Result<()> {
@@ -130,30 +128,34 @@ impl Volumes {
                 .iter()
                 .try_for_each(|(disk, image)| self.runtime.block_on(self.array.clone_volume(disk, image)))?,
             Admin::Library(operator) => self.runtime.block_on(operator.clone_disks(&clones, CloneSource::Trusted))?,
-            Admin::Commands(lab) => clone_by_command(lab, &clones)?,
+            Admin::Commands(lab) => {
+                clone_by_command(lab, &clones)?;
+                self.make_old_disks_thin(lab, &clones)?;
+            }
         }
-        if self.has_mounts { self.make_thin(&clones) } else { Ok(()) }
+        Ok(())
     }
 
-    /// Moves the disks' content to thin volumes. As files they would take as much space as the desktops write.
-    fn make_thin(&self, clones: &[(String, String)]) -> Result<()> {
-        let manifests = self.manifests()?;
+    /// A disk of 0.2.0 is two files, which behind a mount would take as much space as its desktop writes.
+    fn make_old_disks_thin(&self, lab: &Lab, clones: &[(String, String)]) -> Result<()> {
+        if lab.spec().backend != Backend::Mount {
+            return Ok(());
+        }
+        let redo_logs: BTreeMap<String, String> =
+            lab.disks()?.into_iter().filter_map(|disk| Some((disk.name, disk.redo_log?))).collect();
         self.runtime.block_on(async {
             for (disk, image) in clones {
-                let manifest = manifests.get(disk).with_context(|| format!("{disk} has no manifest"))?;
-                if manifest.is_linked() {
+                let Some(redo_log) = redo_logs.get(disk) else { continue };
+                let has_label = lab.volumes_dir().join(disk).metadata()?.len() > IMAGE_BYTES;
+                if has_label {
                     self.array.make_thin(disk).await?;
                 } else {
                     self.array.clone_volume(disk, image).await?;
                 }
-                self.array.make_thin(&manifest.redo_log.name).await?;
+                self.array.make_thin(redo_log).await?;
             }
             Ok(())
         })
-    }
-
-    fn manifests(&self) -> Result<BTreeMap<String, DiskManifest>> {
-        self.storage.as_ref().map_or_else(|| Ok(BTreeMap::new()), Storage::manifests)
     }
 
     /// Says whether there was a cache to drain.
@@ -202,27 +204,35 @@ impl Volumes {
         }
     }
 
-    /// Checks the volume and the block map of every desktop that has a ledger in this folder.
+    /// Checks what the array holds of every desktop that has a ledger in this folder.
     pub fn check(&self, ledgers: &Path) -> Result<()> {
-        let manifests = &self.manifests()?;
-        let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| {
-            let (address, path) = (self.array_address, Ledger::path(ledgers, desktop));
-            async move {
-                let volume = disk_name(desktop);
-                let mut written = Control::connect(address).await?.written(&volume).await?;
-                let ledger = Ledger::load(&path)?;
-                if let Some(storage) = &self.storage {
-                    let manifest = manifests.get(&volume).with_context(|| format!("{volume} has no manifest"))?;
-                    let disk = StoredDisk::described_by(storage, manifest).await?;
-                    // A linked clone's label follows the disk.
-                    written.pop_if(|(block, _)| disk.is_linked && *block == IMAGE_BYTES / BLOCK_BYTES as u64);
-                    check_block_map(&volume, &disk, &written, &ledger)?;
-                }
-                compare(&volume, &written, &ledger)
-            }
+        let records = &self.records()?;
+        let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| async move {
+            let (disk, array) = (disk_name(desktop), Control::connect(self.array_address).await?);
+            let written = match records.get(&disk) {
+                Some(record) => stored::written(&array, record.id).await.with_context(|| disk.clone())?,
+                None => written_to_volume(&array, &disk).await?,
+            };
+            compare(&disk, &written, &Ledger::load(&Ledger::path(ledgers, desktop))?)
         });
         self.runtime.block_on(futures::stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect())
     }
+
+    /// What a drained disk has written, if it has a folder.
+    pub fn written_to_folder(&self, disk: &str) -> Result<Option<Vec<(BlockRange, Written)>>> {
+        let read = |record: &DiskRecord| self.runtime.block_on(stored::written(&self.array, record.id));
+        self.records()?.get(disk).map(read).transpose()
+    }
+
+    fn records(&self) -> Result<BTreeMap<String, DiskRecord>> {
+        self.lab.as_ref().map_or_else(|| Ok(BTreeMap::new()), Lab::disk_records)
+    }
+}
+
+/// For the bare array and the programs of 0.2.0 or earlier, where a disk is a volume. A label may follow its end.
+async fn written_to_volume(array: &Control, volume: &str) -> Result<Vec<(BlockRange, Written)>> {
+    let of_disk = array.written(volume).await?.into_iter().filter(|(block, _)| block * (BLOCK_BYTES as u64) < IMAGE_BYTES);
+    Ok(of_disk.map(|(block, content)| (block..block + 1, content)).collect())
 }
 
 fn clone_by_command(lab: &Lab, clones: &[(String, String)]) -> Result<()> {
@@ -242,39 +252,41 @@ fn operators_config(lab: &Lab) -> Result<Config> {
     Ok(config)
 }
 
-/// A block that the map doesn't list must be right as the image has it. A listed block of a linked clone must have been
-/// sent to its volume, which began empty.
-fn check_block_map(volume: &str, disk: &StoredDisk, written: &[(u64, Written)], ledger: &Ledger) -> Result<()> {
-    let mut of_image = [0; BLOCK_BYTES];
-    for block in ledger.written_blocks().filter(|block| !disk.on_volume.contains(*block)) {
-        ledger.image().pattern(block).fill(0, &mut of_image);
-        let is_right = ledger.first_wrong(block * BLOCK_BYTES as u64, &of_image, &[]).is_none();
-        ensure!(is_right, "after the drain, block {block} of {volume} is missing from its block map");
-    }
-    let never_sent = &disk.on_volume - written.iter().map(|(block, _)| *block).collect::<Blocks>();
-    match never_sent.min().filter(|_| disk.is_linked) {
-        Some(block) => bail!("after the drain, block {block} of {volume} is listed, and was never sent to its volume"),
-        None => Ok(()),
-    }
-}
-
 /// Blocks that the array was never sent are still the image's, so only those that either side wrote can differ.
-fn compare(volume: &str, written: &[(u64, Written)], ledger: &Ledger) -> Result<()> {
-    let sent: BTreeSet<u64> = written.iter().map(|(block, _)| *block).collect();
-    let never_sent = ledger.written_blocks().filter(|block| !sent.contains(block));
-    let untouched: Vec<_> = never_sent.map(|block| (block, Written::Pattern(ledger.image().pattern(block)))).collect();
-    let mut generated = [0; BLOCK_BYTES];
-    for (block, content) in written.iter().chain(&untouched) {
-        let bytes: &[u8] = match content {
-            Written::Pattern(pattern) if ledger.whole_pattern(*block) == Some(*pattern) => continue,
-            Written::Pattern(pattern) => {
-                pattern.fill(0, &mut generated);
-                &generated
-            }
-            Written::Bytes(bytes) => bytes,
-        };
-        let is_right = ledger.first_wrong(block * BLOCK_BYTES as u64, bytes, &[]).is_none();
-        ensure!(is_right, "after the drain, block {block} of {volume} is wrong on the array");
+fn compare(disk: &str, written: &[(BlockRange, Written)], ledger: &Ledger) -> Result<()> {
+    let never_sent = ledger.written_blocks().filter(|block| content_of(written, *block).is_none());
+    let of_image = |block| (block..block + 1, Written::Pattern(ledger.image().pattern(block)));
+    let untouched: Vec<_> = never_sent.map(of_image).collect();
+    for (blocks, content) in written.iter().chain(&untouched) {
+        for block in blocks.clone() {
+            let is_right = ledger.whole_pattern(block).is_some_and(|pattern| *content == Written::Pattern(pattern))
+                || ledger.first_wrong(block * BLOCK_BYTES as u64, &content.bytes(), &[]).is_none();
+            ensure!(is_right, "after the drain, block {block} of {disk} is wrong on the array");
+        }
     }
     Ok(())
+}
+
+/// `written` is in order.
+pub(super) fn content_of(written: &[(BlockRange, Written)], block: u64) -> Option<&Written> {
+    let (blocks, content) = written.get(written.partition_point(|(blocks, _)| blocks.end <= block))?;
+    blocks.contains(&block).then_some(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::content::Pattern;
+    use blockpool_workload::ledger::Write;
+
+    #[test]
+    fn a_missing_a_stale_and_a_stray_block_are_each_found() {
+        let mut ledger = Ledger::new(Image::new(1, 0));
+        ledger.acknowledge(&Write { offset: 4096, length: 4096, patterns: vec![Pattern(7)] });
+        let right = (1..2, Written::Pattern(Pattern(7)));
+        compare("disk", std::slice::from_ref(&right), &ledger).unwrap();
+        for wrong in [vec![], vec![(1..2, Written::Pattern(Pattern(6)))], vec![right, (5..9, Written::Zeros)]] {
+            assert!(compare("disk", &wrong, &ledger).is_err(), "{wrong:?}");
+        }
+    }
 }

@@ -68,11 +68,7 @@ impl FolderFile<'_> {
     }
 
     pub fn write(&self, offset: u64, payload: &[Payload]) -> io::Result<()> {
-        let bytes = Payload::join(payload);
-        let range = offset..offset.saturating_add(bytes.len() as u64);
-        if checked_length(&range)? % BLOCK_BYTES != 0 || !offset.is_multiple_of(BLOCK_BYTES as u64) {
-            return Err(io::Error::new(ErrorKind::InvalidInput, "a write must be of whole blocks"));
-        }
+        let bytes = whole_blocks(offset, payload)?;
         self.with_handle(self.handle()?, |handle| {
             handle.file.write(offset, &bytes)?;
             let mut unflushed = self.contents.unflushed();
@@ -150,7 +146,16 @@ fn add_once(handles: &mut Vec<Arc<Handle>>, handle: &Arc<Handle>) {
     }
 }
 
-fn checked_length(bytes: &Range<u64>) -> io::Result<usize> {
+pub(super) fn whole_blocks(offset: u64, payload: &[Payload]) -> io::Result<Bytes> {
+    let bytes = Payload::join(payload);
+    let range = offset..offset.saturating_add(bytes.len() as u64);
+    if checked_length(&range)? % BLOCK_BYTES != 0 || !offset.is_multiple_of(BLOCK_BYTES as u64) {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "a write must be of whole blocks"));
+    }
+    Ok(bytes)
+}
+
+pub(super) fn checked_length(bytes: &Range<u64>) -> io::Result<usize> {
     // No file is that long, and rounding up to a block must not pass the largest offset that the kernel takes.
     const MOST_OFFSET: u64 = 1 << 62;
     match bytes.end.checked_sub(bytes.start) {

@@ -15,7 +15,7 @@ use super::directory::{Attributes, Directory, if_present, remove_folder};
 use blockpool_block::{DiskId, FileName, Folder, FolderError, FolderOp, FolderReply, FolderResult, Room};
 use contents::Contents;
 use names::{Medium, Place};
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
@@ -41,12 +41,46 @@ impl LocalFolders {
     }
 
     pub fn run(&self, op: &FolderOp) -> FolderResult {
-        let array = Place::new(&self.directory, Medium::Private);
-        self.folders.run(&array, op).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => FolderError::Missing,
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => FolderError::Full,
-            _ => FolderError::Failed(error.to_string()),
-        })
+        self.folders.run(&Place::new(&self.directory, Medium::Private), op).map_err(folder_error)
+    }
+
+    /// Like [`LocalFolders::run`], but what is about a file's content goes to `contents`.
+    pub fn run_with(&self, contents: &impl LocalContents, op: &FolderOp) -> FolderResult {
+        let open = |folder: &Folder, file: &FileName| {
+            let folder = Place::new(&self.directory, Medium::Private).inside(DISKS_FOLDER).inside(&name_of(*folder));
+            File::options().read(true).write(true).open(folder.entry(file)?.path())
+        };
+        let run = || match op {
+            FolderOp::Write { folder, file, offset, payload } => {
+                let bytes = contents::whole_blocks(*offset, payload)?;
+                contents.write(open(folder, file)?, *offset, &bytes).map(|()| FolderReply::Done)
+            }
+            FolderOp::Flush { folder, file } => contents.flush(open(folder, file)?).map(|()| FolderReply::Done),
+            FolderOp::Read { folder, file, bytes } | FolderOp::ReadBack { folder, file, bytes } => {
+                let bytes = contents.read(open(folder, file)?, bytes.start, contents::checked_length(bytes)?)?;
+                Ok(FolderReply::Bytes(bytes.into()))
+            }
+            FolderOp::Length { folder, file } => contents.length(open(folder, file)?).map(FolderReply::Length),
+            _ => self.folders.run(&Place::new(&self.directory, Medium::Private), op),
+        };
+        run().map_err(folder_error)
+    }
+}
+
+/// How the stand-in array keeps the content of files. Requests have been checked.
+pub trait LocalContents {
+    fn write(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn flush(&self, file: File) -> io::Result<()>;
+    /// Gives fewer bytes only where the file ends.
+    fn read(&self, file: File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    fn length(&self, file: File) -> io::Result<u64>;
+}
+
+fn folder_error(error: io::Error) -> FolderError {
+    match error.kind() {
+        ErrorKind::NotFound => FolderError::Missing,
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => FolderError::Full,
+        _ => FolderError::Failed(error.to_string()),
     }
 }
 
@@ -150,6 +184,11 @@ fn keep_given_up(file: &Place, given_up: &Place) -> io::Result<()> {
         }
     }
     given_up.sync()
+}
+
+/// Relative to the array.
+pub fn path_of_folder(folder: Folder) -> String {
+    format!("{DISKS_FOLDER}/{}", name_of(folder))
 }
 
 pub(super) fn name_of(folder: Folder) -> String {

@@ -8,17 +8,15 @@ use super::supervisor::{self, Change};
 use super::unflushed::{Edit, Unflushed};
 use super::{MountFault, Server};
 use crate::array::budget::Work;
+use crate::array::faults::{Aspect, LOOK_EVERY, Subject};
 use crate::content::Image;
+use blockpool_array::DISKS_FOLDER;
 use blockpool_nbd::Command;
 use fuser::{Errno, FileHandle, INodeNo, Notifier};
 use slab::Slab;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
-
-/// How often a hung request looks whether its process has been killed.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Client {
     name: Arc<str>,
@@ -168,7 +166,8 @@ impl Client {
     pub fn open(&self, inode: Arc<Inode>, flags: i32) -> Result<FileHandle, Errno> {
         let generated = self.server.generated.read().expect("not poisoned");
         let volume = generated.get(&inode.number).map(|(_, volume)| volume.clone());
-        let file = Arc::new(OpenFile::new(inode, flags, volume)?);
+        let patterns = self.server.patterns.clone().filter(|_| inode.is_under(&self.server.folder.join(DISKS_FOLDER)));
+        let file = Arc::new(OpenFile::new(inode, flags, volume, patterns)?);
         Ok(FileHandle(self.files.lock().expect("not poisoned").insert(file) as u64))
     }
 
@@ -180,21 +179,22 @@ impl Client {
         self.server.meter.count_image_blocks(blocks);
     }
 
-    /// Fails if there is no space for this file, or for a new one.
-    pub fn check_space(&self, inode: Option<u64>) -> Result<(), Errno> {
-        if self.server.faults.has(MountFault::Full, &self.name, inode) { Err(Errno::ENOSPC) } else { Ok(()) }
+    /// Fails if there is no space for this file, or for a new one in this folder.
+    pub fn check_space(&self, inode: &Inode, aspect: Aspect) -> Result<(), Errno> {
+        if self.server.faults.has(MountFault::Full, &self.name, inode, aspect) { Err(Errno::ENOSPC) } else { Ok(()) }
     }
 
-    pub fn lacks_fallocate(&self, inode: u64) -> bool {
-        self.server.faults.has(MountFault::NoFallocate, &self.name, Some(inode))
+    pub fn lacks_fallocate(&self, inode: &Inode) -> bool {
+        self.server.faults.has(MountFault::NoFallocate, &self.name, inode, Aspect::Content)
     }
 
-    pub fn has_vanished(&self, inode: u64) -> bool {
-        self.is_severed.load(Ordering::Relaxed) || self.server.faults.has(MountFault::Vanish, &self.name, Some(inode))
+    pub fn has_vanished(&self, inode: &Inode) -> bool {
+        let is_severed = self.is_severed.load(Ordering::Relaxed);
+        is_severed || self.server.faults.has(MountFault::Vanish, &self.name, inode, Aspect::Content)
     }
 
     fn check(&self, call: &Call) -> Result<(), Errno> {
-        if self.has_vanished(call.inode.number) {
+        if self.has_vanished(&call.inode) {
             return Err(Errno::ESTALE);
         }
         let failure =
@@ -207,9 +207,8 @@ impl Client {
         hangs && !self.is_severed.load(Ordering::Relaxed)
     }
 
-    /// A volume's fault strikes its content. Its name and its attributes are the file server's.
     fn has(&self, fault: MountFault, call: &Call) -> bool {
-        self.server.faults.has(fault, &self.name, call.work.is_about_content().then_some(call.inode.number))
+        self.server.faults.has(fault, &self.name, &*call.inode, call.work.aspect())
     }
 }
 

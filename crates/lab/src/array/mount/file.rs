@@ -1,6 +1,7 @@
 //! An open file or folder: its content and its locks.
 
 use super::inodes::Inode;
+use crate::array::patterns::Patterns;
 use crate::array::volumes::Shared;
 use crate::content::Image;
 use fuser::{Errno, FileType, LockType, Whence};
@@ -17,6 +18,8 @@ pub(super) struct OpenFile {
     file: File,
     /// Holds the content in place of the file.
     generated: Option<Arc<Shared>>,
+    /// Holds the generated blocks of a file in a disk's folder.
+    patterns: Option<Patterns>,
     /// Of a folder, as of when it was last read from its start.
     listing: Mutex<Arc<[Entry]>>,
 }
@@ -36,11 +39,11 @@ pub(super) struct RangeLock {
 }
 
 impl OpenFile {
-    pub fn new(inode: Arc<Inode>, flags: i32, generated: Option<Arc<Shared>>) -> io::Result<OpenFile> {
+    pub fn new(inode: Arc<Inode>, flags: i32, generated: Option<Arc<Shared>>, patterns: Option<Patterns>) -> io::Result<OpenFile> {
         let (access, append) = (flags & libc::O_ACCMODE, flags & libc::O_APPEND);
         let mut options = File::options();
         options.read(access != libc::O_WRONLY).write(access != libc::O_RDONLY).custom_flags(append);
-        Ok(OpenFile { file: options.open(inode.path())?, inode, generated, listing: Mutex::default() })
+        Ok(OpenFile { file: options.open(inode.path())?, inode, generated, patterns, listing: Mutex::default() })
     }
 
     pub fn is_regular(&self) -> bool {
@@ -59,6 +62,7 @@ impl OpenFile {
             Some(volume) => volume.view(|volume| volume.read(offset, &mut bytes, from_image))?,
             None => self.file.read_exact_at(&mut bytes, offset)?,
         }
+        self.patterns.iter().try_for_each(|patterns| patterns.fill_in(&self.file, offset, &mut bytes))?;
         Ok(bytes)
     }
 
@@ -66,7 +70,10 @@ impl OpenFile {
         match &self.generated {
             Some(volume) if offset + bytes.len() as u64 > volume.size_bytes => Err(rustix::io::Errno::FBIG.into()),
             Some(volume) => volume.change(|volume| volume.write(offset, bytes)),
-            None => self.file.write_all_at(bytes, offset),
+            None => match &self.patterns {
+                Some(patterns) => patterns.write(&self.file, offset, bytes),
+                None => self.file.write_all_at(bytes, offset),
+            },
         }
     }
 

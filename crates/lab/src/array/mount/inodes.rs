@@ -1,6 +1,7 @@
 //! The files that one mount's kernel knows of. Each goes by the number that it has in the exported folder.
 
 use super::name_cache::NameCache;
+use crate::array::faults::Subject;
 use fuser::{Errno, FileAttr, INodeNo};
 use rustix::fs::OFlags;
 use std::collections::HashMap;
@@ -74,6 +75,16 @@ impl Inode {
             return Err(Errno::ESTALE);
         }
         Ok(())
+    }
+}
+
+impl Subject for Inode {
+    fn inode_number(&self) -> Option<u64> {
+        Some(self.number)
+    }
+
+    fn is_under(&self, path: &Path) -> bool {
+        std::fs::read_link(self.path()).is_ok_and(|own| own.starts_with(path))
     }
 }
 

@@ -7,7 +7,6 @@
 //! name and the size, and the content is in a volume of the stand-in array (`file`).
 
 mod client;
-mod faults;
 mod file;
 mod inodes;
 mod name_cache;
@@ -16,15 +15,15 @@ mod protocol;
 mod supervisor;
 mod unflushed;
 
-pub use faults::{MountFault, Scope};
 pub use unflushed::{Loss, Lost};
 
 use super::Options;
 use super::budget::Budget;
 use super::counters::Meter;
+use super::faults::{Faults, MountFault, Scope, Target};
+use super::patterns::Patterns;
 use super::volumes::Shared;
 use client::Client;
-use faults::Faults;
 use rustix::mount::{MountFlags, UnmountFlags};
 use std::collections::HashMap;
 use std::ffi::CString;
@@ -48,6 +47,8 @@ struct Server {
     budget: Arc<Budget>,
     meter: Arc<Meter>,
     faults: Faults,
+    /// For the files in disks' folders.
+    patterns: Option<Patterns>,
     /// By inode number. The file is kept open, so that its number is never given to another.
     generated: RwLock<HashMap<u64, (File, Arc<Shared>)>>,
     /// Absent unless the array has a volatile cache.
@@ -71,11 +72,11 @@ struct MountPoint {
 
 impl Mounts {
     /// Mounts nothing until [`Mounts::heal`].
-    pub fn new(folder: &Path, options: &Options, budget: Arc<Budget>, meter: Arc<Meter>) -> io::Result<Mounts> {
+    pub fn new(folder: &Path, options: &Options, budget: Arc<Budget>, meter: Arc<Meter>, patterns: Option<Patterns>) -> io::Result<Mounts> {
         let (folder, runtime) = (folder.canonicalize()?, tokio::runtime::Handle::current());
         let (faults, generated, power, supervisors) = Default::default();
         let unflushed = options.volatile_cache.then(Mutex::default);
-        let server = Server { folder, budget, meter, faults, generated, unflushed, power, supervisors, runtime };
+        let server = Server { folder, budget, meter, faults, patterns, generated, unflushed, power, supervisors, runtime };
         let point = |path: &PathBuf| {
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
             MountPoint { name, path: path.clone(), client: None, detached: Vec::new() }
@@ -102,9 +103,8 @@ impl Mounts {
         if !points.iter().any(is_meant) {
             return Err(io::Error::other("there is no mount of that name"));
         }
-        let inode_of = |name| self.server.folder.join(name).metadata().map(|metadata| metadata.ino());
-        match (fault, scope.volume.as_ref().map(inode_of).transpose()?) {
-            (MountFault::Vanish | MountFault::Detach, None) => {
+        match (fault, Target::resolved(&self.server.folder, scope)?) {
+            (MountFault::Vanish | MountFault::Detach, Target::Everything) => {
                 for point in points.iter_mut().filter(|point| is_meant(point)) {
                     unmount(&point.path);
                     match point.client.take() {
@@ -113,8 +113,8 @@ impl Mounts {
                     }
                 }
             }
-            (MountFault::Detach, Some(_)) => return Err(io::Error::other("only a whole mount can be detached")),
-            (_, inode) => self.server.faults.add(fault, scope.mount.clone(), inode),
+            (MountFault::Detach, _) => return Err(io::Error::other("only a whole mount can be detached")),
+            (_, target) => self.server.faults.add(fault, scope.mount.clone(), target),
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use super::client::Client;
 use super::inodes::Inode;
 use super::unflushed::Edit;
+use crate::array::faults::Aspect;
 use blockpool_array::DISKS_FOLDER;
 use fuser::{Errno, FileAttr, SetAttr, TimeOrNow};
 use rustix::fs::{AtFlags, CWD, RenameFlags};
@@ -40,14 +41,14 @@ impl Client {
         let known = name.folder.names().get(&name.name)?;
         let attributes = self.inodes.attributes(&known).ok()?;
         // A client that meets a stale file looks its name up again.
-        let is_stale = attributes.nlink == 0 || self.has_vanished(known.number);
+        let is_stale = attributes.nlink == 0 || self.has_vanished(&known);
         (!is_stale).then(|| self.inodes.remember(known)).map(|_| attributes)
     }
 
     /// The kernel must be told the result, since it counts as a lookup.
     pub fn look_up(&self, name: &Name) -> Result<FileAttr, Errno> {
         let found = Inode::open(&name.forget())?;
-        if self.has_vanished(found.number) {
+        if self.has_vanished(&found) {
             return Err(Errno::ENOENT);
         }
         let inode = self.inodes.remember(Arc::new(found));
@@ -66,7 +67,7 @@ impl Client {
     /// Adds a name with `make`, if there is space, and looks it up.
     pub fn add(&self, name: &Name, make: impl FnOnce(&Path) -> io::Result<()>) -> Result<FileAttr, Errno> {
         if name.path().symlink_metadata().is_err() {
-            self.check_space(None)?;
+            self.check_space(&name.folder, Aspect::Names)?;
             self.change_names(&[name], || make(&name.path()))?;
         } else {
             make(&name.path())?;

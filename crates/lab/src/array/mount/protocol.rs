@@ -7,6 +7,7 @@ use super::names::{self, Name};
 use super::supervisor::Change;
 use super::unflushed::Edit;
 use crate::array::budget::Work;
+use crate::array::faults::Aspect;
 use blockpool_nbd::Command;
 use fuser::*;
 use std::ffi::OsStr;
@@ -307,11 +308,11 @@ impl Filesystem for Protocol {
     }
 
     fn write(
-        &self, request: &Request, id: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (length, bytes) = (bytes.len() as u32, bytes.to_vec());
-        let write = move |client: &Client, file: &OpenFile| match client.check_space(Some(id.0)) {
+        let write = move |client: &Client, file: &OpenFile| match client.check_space(&file.inode, Aspect::Content) {
             Err(full) if file.needs_space(offset, length.into()) => Err(full),
             _ => {
                 let edit = Edit::Write(offset..offset + u64::from(length));
@@ -323,16 +324,16 @@ impl Filesystem for Protocol {
     }
 
     fn fallocate(
-        &self, request: &Request, id: INodeNo, handle: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64, mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
         let mode = rustix::fs::FallocateFlags::from_bits_retain(mode.bits().cast_unsigned());
         let allocate = move |client: &Client, file: &OpenFile| {
-            if client.lacks_fallocate(id.0) {
+            if client.lacks_fallocate(&file.inode) {
                 return Err(Errno::EOPNOTSUPP);
             }
             if !mode.contains(rustix::fs::FallocateFlags::PUNCH_HOLE) {
-                client.check_space(Some(id.0))?;
+                client.check_space(&file.inode, Aspect::Content)?;
             }
             if mode.is_empty() {
                 return Ok(client.edit(&file.inode, Edit::Write(offset..offset + length), || file.fill_holes(offset, length))?);
@@ -368,7 +369,7 @@ impl Filesystem for Protocol {
     fn statfs(&self, request: &Request, id: INodeNo, reply: ReplyStatfs) {
         let measure = |client: &Client, inode: &Inode| {
             let space = rustix::fs::statvfs(inode.path()).map_err(io::Error::from)?;
-            Ok((client.check_space(None).map_or(0, |()| space.f_bavail), space))
+            Ok((client.check_space(inode, Aspect::Names).map_or(0, |()| space.f_bavail), space))
         };
         self.ask(request, id, None, measure, answer!(reply, |(free, space)| {
             let rustix::fs::StatVfs { f_blocks, f_files, f_ffree, f_bsize, f_namemax, f_frsize, .. } = space;

@@ -11,6 +11,9 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep_until;
 
 use super::Schedule;
+use crate::array::Written;
+use crate::scenario::rig::Rig;
+use crate::scenario::volumes::content_of;
 use crate::cluster::{Arrival, Lab, Manager, export_name};
 use crate::content::{self, BLOCK_BYTES, IMAGE_BYTES, Image, Pattern};
 use crate::desktops::disk_name;
@@ -125,7 +128,17 @@ impl Guest {
     }
 
     /// After a drain, and past the cache.
-    pub fn check_volume(&self, lab: &Lab, log: &Log) -> Result<()> {
+    pub fn check_array(&self, rig: &Rig, log: &Log) -> Result<()> {
+        let disk = disk_name(self.desktop);
+        let Some(written) = rig.volumes.written_to_folder(&disk)? else { return self.check_volume(rig.lab, log) };
+        log.written.iter().try_for_each(|(block, content)| {
+            let stored = content_of(&written, *block).map(Written::bytes).unwrap_or_default();
+            check(*block, *content, &stored).with_context(|| format!("{disk} on the array"))
+        })
+    }
+
+    /// With the programs of 0.2.0 or earlier, a disk is a volume.
+    fn check_volume(&self, lab: &Lab, log: &Log) -> Result<()> {
         self.with_client(&lab.array().context("the lab has no array")?.nbd, &Manager::Needless, async |client| {
             let reads = log.written.iter().map(async |(block, content)| {
                 check(*block, *content, &client.read(block * BLOCK, BLOCK as u32).await?).context("on the array")

@@ -71,7 +71,7 @@ fn play(rig: &Rig, trouble: Trouble) -> Result<Findings> {
         threads.into_iter().map(|thread| thread.join().expect("a guest doesn't panic")).collect::<Result<_>>()
     })?;
     rig.volumes.drain()?;
-    guests.iter().zip(&logs).try_for_each(|(guest, log)| guest.check_volume(rig.lab, log))?;
+    guests.iter().zip(&logs).try_for_each(|(guest, log)| guest.check_array(rig, log))?;
 
     let is_bystander = |guest: &Guest| guest.habit == Habit::Ordinary && Some(guest.host) != trouble.host();
     let bystanders = guests.iter().zip(&logs).filter(|(guest, _)| is_bystander(guest));

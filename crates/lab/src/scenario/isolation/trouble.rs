@@ -19,9 +19,9 @@ const LOST_PERCENT: u32 = 5;
 pub enum Trouble {
     /// Nothing happens, which shows the noise
     None,
-    /// One disk's volume hangs, while its guest reads and writes as fast as it can
+    /// One disk's folder hangs, while its guest reads and writes as fast as it can
     HungVolume,
-    /// The same, but every request to the volume fails
+    /// The same, but every request to the folder fails
     FailingVolume,
     /// Two guests trim without end, 1 GiB at a time
     Trims,
@@ -53,11 +53,16 @@ impl Trouble {
 
     /// From now until `end`. `culprit` is the first culprit's desktop.
     pub(super) fn inflict(self, lab: &Lab, culprit: u32, end: Instant) -> Result<()> {
-        let (host, volume) = (Node::Host(TROUBLED_HOST), Scope::volume(&disk_name(culprit)));
+        let (host, disk) = (Node::Host(TROUBLED_HOST), disk_name(culprit));
+        let break_disk = |fault| match lab.disk_records()?.contains_key(&disk) {
+            true => lab.break_disk(fault, &disk, None),
+            // With the programs of 0.2.0 or earlier, a disk is a volume.
+            false => lab.break_mount(fault, Scope::volume(&disk)),
+        };
         match self {
             Trouble::None | Trouble::Trims | Trouble::Flood => {}
-            Trouble::HungVolume => lab.break_mount(MountFault::Hang, volume)?,
-            Trouble::FailingVolume => lab.break_mount(MountFault::Fail, volume)?,
+            Trouble::HungVolume => break_disk(MountFault::Hang)?,
+            Trouble::FailingVolume => break_disk(MountFault::Fail)?,
             Trouble::NoArrayPath => lab.break_mount(MountFault::Hang, Scope::mount(host))?,
             Trouble::LossyPeer => {
                 let others: Vec<Node> = (0..lab.spec().hosts).map(Node::Host).filter(|other| *other != host).collect();

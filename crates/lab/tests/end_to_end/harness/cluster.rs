@@ -2,7 +2,6 @@
 
 use super::{Run, assert_same, nbd, program, tool, wait_until};
 use blockpool_lab::cluster::{Lab, LabSpec, Metrics, Node, scrape};
-use blockpool_lab::stored::{self, Rings, Storage};
 use serde_json::Value;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -127,38 +126,6 @@ impl Cluster {
         let copy = tempfile::NamedTempFile::new_in(self.dir.path()).unwrap();
         tool("nbdcopy").arg(uri).arg(copy.path()).succeeds();
         std::fs::read(copy.path()).unwrap()
-    }
-
-    /// What the array holds of a drained disk: its origin, overlaid by the listed blocks of its volume. Unless it is a
-    /// linked clone, its volume alone must be the same. An image or a released disk is just its volume.
-    #[track_caller]
-    pub fn stored(&self, disk: &str) -> Vec<u8> {
-        self.lab.within_network(|| stored::read_drained(&Storage::of_lab(&self.lab), disk)).unwrap()
-    }
-
-    /// The same for a disk that was reopened or restored, whose volume may hold lost writes in unlisted blocks.
-    #[track_caller]
-    pub fn stored_after_loss(&self, disk: &str) -> Vec<u8> {
-        self.lab.within_network(|| stored::read_reopened(&Storage::of_lab(&self.lab), disk)).unwrap()
-    }
-
-    /// Checks the disk through a host, then drains it and checks what the array holds of it.
-    #[track_caller]
-    pub fn assert_holds(&self, host: usize, disk: &str, expected: &[u8]) {
-        assert_same(&format!("{disk} through host {host}"), &self.content(&self.uri(host, disk)), expected);
-        self.ok(&format!("drain {disk}"));
-        assert_same(&format!("{disk} on the array"), &self.stored(disk), expected);
-    }
-
-    /// The file of a volume, as it is now.
-    #[track_caller]
-    pub fn volume(&self, name: &str) -> Vec<u8> {
-        std::fs::read(self.volumes_dir().join(name)).unwrap()
-    }
-
-    #[track_caller]
-    pub fn rings(&self, disk: &str) -> Rings {
-        stored::read_rings(&Storage::of_lab(&self.lab), disk).unwrap()
     }
 
     /// Checks that for some seconds a drain of the disk neither ends nor changes its volume.

@@ -6,11 +6,13 @@ mod held;
 mod manager;
 pub mod nbd;
 mod programs;
+mod stored;
 mod workload;
 
 pub use cluster::Cluster;
 pub use held::Held;
 pub use programs::{Background, Run, copy_array_folder, libnbd, program, repository, target_dir, tool};
+pub use stored::LAYOUTS;
 pub use workload::{Workload, random_bytes};
 
 use std::time::{Duration, Instant};
