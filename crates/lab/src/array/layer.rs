@@ -1,5 +1,6 @@
-//! The blocks that one volume has written, over a base that never changes. Each layer is one sparse file: a header,
-//! then every block at its own place, then a journal of which blocks the layer has.
+//! The blocks that one volume has written, over a base that never changes. Each layer is a sparse file with every
+//! block at its own place, and a journal: a header, and then which blocks the layer has. So a volume that is neither a
+//! clone nor generated can be read as a raw file.
 
 use crate::content::{BLOCK_BYTES, Image, Pattern};
 use roaring::RoaringTreemap;
@@ -10,13 +11,14 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A journal entry is two words: a block and how many follow it in the file, or a block with this bit and its pattern.
 const PATTERN_ENTRY: u64 = 1 << 63;
 const ENTRY_BYTES: usize = 16;
+const HEADER_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Base {
@@ -37,6 +39,7 @@ pub struct Layer {
     /// Set if the base is a layer.
     pub parent: Option<Arc<Layer>>,
     file: File,
+    journal: File,
     stored: RoaringTreemap,
     /// These count before `stored`.
     patterns: BTreeMap<u64, Pattern>,
@@ -49,23 +52,30 @@ impl Layer {
         format!(".{id}.layer")
     }
 
+    /// Of its blocks, and of its journal.
+    pub fn paths(dir: &Path, id: u64) -> [PathBuf; 2] {
+        [dir.join(Layer::file_name(id)), dir.join(format!(".{id}.journal"))]
+    }
+
     pub fn create(dir: &Path, id: u64, header: Header, parent: Option<Arc<Layer>>) -> io::Result<Layer> {
-        let mut layer = Layer::empty(id, header, File::create_new(dir.join(Layer::file_name(id)))?);
-        layer.file.write_all_at(&postcard::to_stdvec(&header).map_err(io::Error::other)?, 0)?;
-        layer.file.set_len(layer.journal_end)?;
+        let [file, journal] = Layer::paths(dir, id).map(File::create_new);
+        let mut layer = Layer::empty(id, header, file?, journal?);
+        layer.journal.write_all_at(&postcard::to_stdvec(&header).map_err(io::Error::other)?, 0)?;
+        layer.journal.set_len(HEADER_BYTES as u64)?;
+        layer.file.set_len(header.size_bytes)?;
         layer.parent = parent;
         Ok(layer)
     }
 
     /// The caller finds the parent.
     pub fn load(dir: &Path, id: u64) -> io::Result<Layer> {
-        let file = File::options().read(true).write(true).open(dir.join(Layer::file_name(id)))?;
-        let mut header = [0; BLOCK_BYTES];
-        file.read_exact_at(&mut header, 0)?;
-        let mut layer = Layer::empty(id, postcard::from_bytes(&header).map_err(io::Error::other)?, file);
-        let journal_bytes = layer.file.metadata()?.len().saturating_sub(layer.journal_end) as usize;
+        let [file, journal] = Layer::paths(dir, id).map(|path| File::options().read(true).write(true).open(path));
+        let (journal, mut header) = (journal?, [0; HEADER_BYTES]);
+        journal.read_exact_at(&mut header, 0)?;
+        let mut layer = Layer::empty(id, postcard::from_bytes(&header).map_err(io::Error::other)?, file?, journal);
+        let journal_bytes = layer.journal.metadata()?.len().saturating_sub(layer.journal_end) as usize;
         let mut journal = vec![0; journal_bytes - journal_bytes % ENTRY_BYTES];
-        layer.file.read_exact_at(&mut journal, layer.journal_end)?;
+        layer.journal.read_exact_at(&mut journal, layer.journal_end)?;
         layer.journal_end += journal.len() as u64;
         for entry in journal.as_chunks::<8>().0.chunks_exact(2) {
             layer.apply(u64::from_le_bytes(entry[0]), u64::from_le_bytes(entry[1]));
@@ -73,10 +83,10 @@ impl Layer {
         Ok(layer)
     }
 
-    fn empty(id: u64, header: Header, file: File) -> Layer {
+    fn empty(id: u64, header: Header, file: File, journal: File) -> Layer {
         let (stored, patterns, unjournaled) = Default::default();
-        let journal_end = place(header.size_bytes.div_ceil(BLOCK));
-        Layer { id, header, parent: None, file, stored, patterns, journal_end, unjournaled }
+        let journal_end = HEADER_BYTES as u64;
+        Layer { id, header, parent: None, file, journal, stored, patterns, journal_end, unjournaled }
     }
 
     /// Reads one block. Gives the generated image that it came from, if one.
@@ -84,7 +94,9 @@ impl Layer {
         if let Some(pattern) = self.patterns.get(&block) {
             pattern.fill(0, out);
         } else if self.stored.contains(block) {
-            self.file.read_exact_at(out, place(block))?;
+            let (within, beyond) = out.split_at_mut(self.bytes_within(block, BLOCK_BYTES));
+            self.file.read_exact_at(within, block * BLOCK)?;
+            beyond.fill(0);
         } else if let Some(parent) = &self.parent {
             return parent.read(block, out);
         } else if let Base::Generated { seed, index } = self.header.base {
@@ -124,7 +136,7 @@ impl Layer {
 
     pub fn zero(&mut self, blocks: Range<u64>) -> io::Result<()> {
         let (hole, count) = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, blocks.end - blocks.start);
-        rustix::fs::fallocate(&self.file, hole, place(blocks.start), count * BLOCK)?;
+        rustix::fs::fallocate(&self.file, hole, blocks.start * BLOCK, count * BLOCK)?;
         self.note(blocks.start, count);
         self.write_journal()
     }
@@ -135,12 +147,17 @@ impl Layer {
     }
 
     fn store(&mut self, start: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, place(start))?;
+        self.file.write_all_at(&bytes[..self.bytes_within(start, bytes.len())], start * BLOCK)?;
         let count = bytes.len() as u64 / BLOCK;
         if (start..start + count).any(|block| !self.stored.contains(block) || self.patterns.contains_key(&block)) {
             self.note(start, count);
         }
         Ok(())
+    }
+
+    /// How many of these bytes lie before the volume's end.
+    fn bytes_within(&self, first_block: u64, length: usize) -> usize {
+        self.header.size_bytes.saturating_sub(first_block * BLOCK).min(length as u64) as usize
     }
 
     fn note(&mut self, first: u64, second: u64) {
@@ -158,12 +175,8 @@ impl Layer {
     }
 
     fn write_journal(&mut self) -> io::Result<()> {
-        self.file.write_all_at(&self.unjournaled, self.journal_end)?;
+        self.journal.write_all_at(&self.unjournaled, self.journal_end)?;
         self.journal_end += std::mem::take(&mut self.unjournaled).len() as u64;
         Ok(())
     }
-}
-
-fn place(block: u64) -> u64 {
-    (1 + block) * BLOCK
 }

@@ -237,7 +237,7 @@ impl Volumes {
     fn remove_layers(&self, volume: Option<Volume>) -> Result<(), Error> {
         let mut next = volume.map(|volume| volume.top);
         while let Some(layer) = next.and_then(Arc::into_inner) {
-            fs::remove_file(self.shelf.dir.join(Layer::file_name(layer.id))).map_err(failed)?;
+            Layer::paths(&self.shelf.dir, layer.id).into_iter().try_for_each(fs::remove_file).map_err(failed)?;
             next = layer.parent;
         }
         Ok(())

@@ -4,8 +4,9 @@ use super::{Backend, Lab, Node};
 use anyhow::{Context, Result, ensure};
 use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
-use blockpool_block::OWN_VOLUME_PREFIX;
+use blockpool_block::{DiskId, OWN_VOLUME_PREFIX};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 /// A row of `blockpool disk list --json`.
@@ -22,6 +23,16 @@ pub struct DiskStatus {
     /// Only the programs of 0.2.0 have one.
     #[serde(default)]
     pub redo_log: Option<String>,
+    /// Relative to the array. The programs of 0.2.0 or earlier have none.
+    #[serde(default)]
+    pub folder: Option<String>,
+}
+
+impl DiskStatus {
+    pub fn id(&self) -> Option<DiskId> {
+        let name = Path::new(self.folder.as_ref()?).file_name()?;
+        u64::from_str_radix(name.to_str()?, 16).ok().map(DiskId)
+    }
 }
 
 impl Lab {

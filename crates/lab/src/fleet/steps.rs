@@ -59,8 +59,8 @@ impl Machine {
         Ok(Machine { lab: Lab::open(dir)?, description: Description::load(&work)?, work })
     }
 
-    fn volumes(&self, with_operator: bool) -> Result<Volumes> {
-        Volumes::of_lab(&self.lab, with_operator)
+    fn volumes(&self) -> Result<Volumes> {
+        Volumes::of_lab(&self.lab, true)
     }
 
     fn ledger_copy_address(&self) -> Option<SocketAddr> {
@@ -99,7 +99,7 @@ impl Machine {
         let start = Instant::now() + start.duration_since(SystemTime::now()).context("the start has passed")?;
         let read_early = self.read_since_earlier_storm()?;
         let watch = Watch::start(&self.lab, start)?;
-        let volumes = self.volumes(true)?;
+        let volumes = self.volumes()?;
         let power_ons = desktops.iter().map(|desktop| desktop.power_on);
         let last_boot = power_ons.chain(play.outages.iter().map(|outage| outage.until)).max();
         let all_connected = start + last_boot.unwrap_or_default() + Duration::from_secs(1);
@@ -152,7 +152,7 @@ pub fn up(folder: &Path, dir: &Path, machine: &str) -> Result<()> {
 
 pub fn prepare(dir: &Path, earlier: bool) -> Result<()> {
     let machine = Machine::open(dir)?;
-    let (volumes, setup) = (machine.volumes(true)?, &machine.description.setup);
+    let (volumes, setup) = (machine.volumes()?, &machine.description.setup);
     if earlier {
         let desktops = machine.description.earlier_desktops()?;
         volumes.create_images(setup)?;
@@ -203,7 +203,7 @@ pub fn play(play: &Play) -> Result<()> {
 pub fn check(dir: &Path, out: &Path) -> Result<()> {
     let machine = Machine::open(dir)?;
     let part: Part = json_file::read(&machine.work.join("part.json")).context("`play` has not ended here")?;
-    let (volumes, Machine { description, work, .. }) = (machine.volumes(false)?, &machine);
+    let (volumes, Machine { description, work, .. }) = (machine.volumes()?, &machine);
     volumes.check(&ledgers(work))?;
     if part.watched.is_some() && description.ledger_port.is_some() {
         let restored = work.join("restored");

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use blockpool::commands::{CloneSource, Companions, Content, Operator};
 use blockpool_config::Config;
 use blockpool_array::ArrayConfig;
-use blockpool_block::{BlockRange, DiskRecord};
+use blockpool_block::{BlockRange, DiskId};
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Runtime;
 
@@ -28,8 +28,6 @@ pub struct Volumes {
     array_address: SocketAddr,
     array: Control,
     admin: Admin,
-    /// Absent if the desktops use the bare array.
-    lab: Option<Lab>,
     runtime: Runtime,
 }
 
@@ -49,7 +47,6 @@ impl Volumes {
         if !has_hosts {
             return Ok(volumes);
         }
-        volumes.lab = Some(Lab::open(lab.dir())?);
         volumes.admin = if lab.spec().programs.is_some() {
             Admin::Commands(Box::new(Lab::open(lab.dir())?))
         } else {
@@ -61,7 +58,7 @@ impl Volumes {
     pub fn of_array(array_address: SocketAddr) -> Result<Volumes> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let array = runtime.block_on(Control::connect(array_address))?;
-        Ok(Volumes { array_address, array, admin: Admin::Nobody, lab: None, runtime })
+        Ok(Volumes { array_address, array, admin: Admin::Nobody, runtime })
     }
 
     pub fn create_images(&self, setup: &Setup) -> Result<()> {
@@ -206,11 +203,11 @@ impl Volumes {
 
     /// Checks what the array holds of every desktop that has a ledger in this folder.
     pub fn check(&self, ledgers: &Path) -> Result<()> {
-        let records = &self.records()?;
+        let folders = &self.folders()?;
         let checks = Ledger::desktops_in(ledgers)?.into_iter().map(|desktop| async move {
             let (disk, array) = (disk_name(desktop), Control::connect(self.array_address).await?);
-            let written = match records.get(&disk) {
-                Some(record) => stored::written(&array, record.id).await.with_context(|| disk.clone())?,
+            let written = match folders.get(&disk) {
+                Some(id) => stored::written(&array, *id).await.with_context(|| disk.clone())?,
                 None => written_to_volume(&array, &disk).await?,
             };
             compare(&disk, &written, &Ledger::load(&Ledger::path(ledgers, desktop))?)
@@ -220,12 +217,12 @@ impl Volumes {
 
     /// What a drained disk has written, if it has a folder.
     pub fn written_to_folder(&self, disk: &str) -> Result<Option<Vec<(BlockRange, Written)>>> {
-        let read = |record: &DiskRecord| self.runtime.block_on(stored::written(&self.array, record.id));
-        self.records()?.get(disk).map(read).transpose()
+        let read = |id: &DiskId| self.runtime.block_on(stored::written(&self.array, *id));
+        self.folders()?.get(disk).map(read).transpose()
     }
 
-    fn records(&self) -> Result<BTreeMap<String, DiskRecord>> {
-        self.lab.as_ref().map_or_else(|| Ok(BTreeMap::new()), Lab::disk_records)
+    fn folders(&self) -> Result<BTreeMap<String, DiskId>> {
+        Ok(self.disks()?.into_iter().filter_map(|disk| disk.id().map(|id| (disk.name, id))).collect())
     }
 }
 
