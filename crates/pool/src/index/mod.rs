@@ -36,7 +36,7 @@ pub const ENTRIES: u64 = (BLOCK_BYTES / ENTRY_BYTES) as u64;
 const _: () = assert!(ENTRIES == PAGE_BLOCKS as u64);
 
 /// The entry for a page of which the index says nothing. No block has this fingerprint.
-pub(crate) const NO_BLOCK: Fingerprint = Fingerprint([u8::MAX; ENTRY_BYTES]);
+pub const NO_BLOCK: Fingerprint = Fingerprint([u8::MAX; ENTRY_BYTES]);
 
 const ENTRY_BYTES: usize = size_of::<Fingerprint>();
 /// The header's fields take the place of its last entry.

@@ -29,19 +29,28 @@ pub(super) struct Folders {
     contents: Contents,
 }
 
-/// The folders of the stand-in array, which is the only user of its directory. Nothing is synced to the disk.
+/// The folders in a directory that needs no marker.
 pub struct LocalFolders {
     directory: Directory,
+    medium: Medium,
     folders: Folders,
 }
 
 impl LocalFolders {
+    /// For the stand-in array, which is the only user of its directory. Nothing is synced to the disk.
     pub fn open(path: &Path) -> io::Result<LocalFolders> {
-        Ok(LocalFolders { directory: Directory::open(path, 0)?, folders: Folders::new() })
+        Ok(LocalFolders { directory: Directory::open(path, 0)?, medium: Medium::Private, folders: Folders::new() })
+    }
+
+    /// For the operations that only look, in a backup of the array's folder or in that folder itself.
+    pub fn open_to_read(path: &Path) -> io::Result<LocalFolders> {
+        let folders = LocalFolders::open(path)?;
+        let medium = Medium::of(&folders.directory).ok().filter(|medium| *medium == Medium::Nfs);
+        Ok(LocalFolders { medium: medium.unwrap_or(Medium::Backup), ..folders })
     }
 
     pub fn run(&self, op: &FolderOp) -> FolderResult {
-        self.folders.run(&Place::new(&self.directory, Medium::Private), op).map_err(folder_error)
+        self.folders.run(&Place::new(&self.directory, self.medium), op).map_err(folder_error)
     }
 
     /// Like [`LocalFolders::run`], but what is about a file's content goes to `contents`.

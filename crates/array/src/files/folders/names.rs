@@ -22,6 +22,8 @@ pub(super) enum Medium {
     Shared,
     /// Only this process uses it, and it needn't outlast this machine.
     Private,
+    /// It is only read, and may have no direct I/O.
+    Backup,
 }
 
 /// A file or a folder that may exist.
@@ -101,7 +103,7 @@ impl<'a> Place<'a> {
         match self.medium {
             Medium::Shared => File::open(&self.path)?.sync_all(),
             // An NFS server commits a change of names before it answers.
-            Medium::Nfs | Medium::Private => Ok(()),
+            Medium::Nfs | Medium::Private | Medium::Backup => Ok(()),
         }
     }
 

@@ -1,0 +1,125 @@
+//! An image's blocks, each checked against the image's digest (R13).
+
+use super::BLOCK;
+use super::storage::Storage;
+use anyhow::{Context, Result, ensure};
+use blockpool_block::{Block, Fingerprint, Image, Volume};
+use blockpool_pool::index::{self, Builder, Layout, NO_BLOCK, Node};
+use blockpool_store::Error;
+use futures::{StreamExt, TryStreamExt, stream};
+
+/// 16 MiB.
+pub(super) const PAGES_AT_ONCE: u64 = 32;
+
+pub struct CheckedImage {
+    storage: Storage,
+    volume: Volume,
+    layout: Layout,
+    /// The fingerprint of each page's piece.
+    pieces: Vec<Fingerprint>,
+}
+
+impl CheckedImage {
+    /// It reads the whole image if the index is lost. An image that has no digest is taken as it is.
+    pub async fn open(storage: &Storage, image: &Image) -> Result<CheckedImage> {
+        let (storage, volume, layout) = (storage.clone(), image.volume.clone(), Layout::of(&image.volume));
+        storage.next_data(&volume, 0).await.with_context(|| format!("the image {volume} can't be read"))?;
+        let mut checked = CheckedImage { storage, volume, layout, pieces: vec![NO_BLOCK; layout.pages() as usize] };
+        if let Some(digest) = image.index {
+            checked.pieces = match checked.pieces_in_index(digest).await {
+                Some(pieces) => pieces,
+                None => checked.pieces_by_content(digest).await?,
+            };
+        }
+        Ok(checked)
+    }
+
+    /// Checks a copy of the image instead.
+    pub(super) fn at(self, copy: &Volume) -> CheckedImage {
+        CheckedImage { volume: Volume { size_bytes: self.volume.size_bytes, ..copy.clone() }, ..self }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.volume.size_bytes.div_ceil(BLOCK)
+    }
+
+    pub async fn has_content_of(&self, other: &CheckedImage) -> bool {
+        if self.volume.size_bytes != other.volume.size_bytes {
+            return false;
+        }
+        let is_same = async |(page, (own, others))| match [own, others].contains(&&NO_BLOCK) {
+            true => {
+                let (own, others) = tokio::join!(self.fingerprints(page), other.fingerprints(page));
+                own.is_some() && own == others
+            }
+            false => own == others,
+        };
+        let pages = stream::iter((0..).zip(self.pieces.iter().zip(&other.pieces)));
+        pages.map(is_same).buffered(PAGES_AT_ONCE as usize).all(std::future::ready).await
+    }
+
+    /// One result for each of the page's blocks.
+    pub(super) async fn page(&self, page: u64) -> Vec<Result<Block, Error>> {
+        let (addresses, expected) = (self.layout.blocks_of(page), self.pieces[page as usize]);
+        let blocks: Vec<Option<Block>> = match self.storage.blocks(&self.volume, addresses.clone()).await {
+            Ok(blocks) if expected == piece_of(&blocks).fingerprint() => return blocks.into_iter().map(Ok).collect(),
+            Ok(blocks) => blocks.into_iter().map(Some).collect(),
+            // One bad sector fails a whole read, and must not take the other blocks with it.
+            Err(_) => {
+                let read = async |at| self.storage.blocks(&self.volume, at..at + 1).await.ok()?.pop();
+                stream::iter(addresses.clone()).then(read).collect().await
+            }
+        };
+        let piece = self.node(Node::above(page, 0), expected).await;
+        let check = |(address, block): (u64, Option<Block>)| {
+            let listed = piece.as_ref().map(|piece| index::entry(piece, address));
+            let sound = block.filter(|block| expected == NO_BLOCK || listed == Some(block.fingerprint()));
+            sound.ok_or_else(|| Error::Damaged(format!("the image {}", self.volume).into()))
+        };
+        addresses.zip(blocks).map(check).collect()
+    }
+
+    async fn fingerprints(&self, page: u64) -> Option<Vec<Fingerprint>> {
+        self.page(page).await.into_iter().map(|block| Some(block.ok()?.fingerprint())).collect()
+    }
+
+    async fn pieces_in_index(&self, digest: Fingerprint) -> Option<Vec<Fingerprint>> {
+        let mut entries = vec![digest];
+        for level in (1..=self.layout.header().level).rev() {
+            for (number, expected) in (0..).zip(std::mem::take(&mut entries)) {
+                let node = Node { level, number };
+                let block = self.node(node, expected).await?;
+                entries.extend(self.layout.children(node).map(|child| index::entry(&block, child)));
+            }
+        }
+        Some(entries)
+    }
+
+    async fn node(&self, node: Node, expected: Fingerprint) -> Option<Block> {
+        let at = self.layout.addr(node);
+        let block = match expected {
+            NO_BLOCK => return None,
+            Fingerprint::ZERO => Block::ZERO,
+            _ => self.storage.blocks(&self.layout.volume(), at..at + 1).await.ok()?.pop()?,
+        };
+        self.layout.verifies(node, expected, &block).then_some(block)
+    }
+
+    async fn pieces_by_content(&self, digest: Fingerprint) -> Result<Vec<Fingerprint>> {
+        let (mut builder, mut pieces) = (Builder::new(self.layout), Vec::new());
+        let read = |page| self.storage.blocks(&self.volume, self.layout.blocks_of(page));
+        let mut pages = stream::iter(0..self.layout.pages()).map(read).buffered(PAGES_AT_ONCE as usize);
+        while let Some(blocks) = pages.try_next().await? {
+            let piece = piece_of(&blocks);
+            pieces.push(piece.fingerprint());
+            builder.add(pieces.len() as u64 - 1, Some(piece));
+            builder.take_blocks();
+        }
+        ensure!(builder.finish() == digest, "the image {} doesn't hold what it did", self.volume);
+        Ok(pieces)
+    }
+}
+
+fn piece_of(page: &[Block]) -> Block {
+    index::listing(page.iter().map(Block::fingerprint))
+}

@@ -1,0 +1,13 @@
+//! Making and reading a disk's folder without a host.
+
+mod image;
+mod making;
+mod reading;
+mod storage;
+
+pub(super) use image::CheckedImage;
+pub(super) use making::{NewFolder, make_folder};
+pub(super) use reading::{Blocks, Reader, compare_home, copy_to_volume, open_closed, runs_of};
+pub(super) use storage::{Backup, Storage};
+
+const BLOCK: u64 = blockpool_block::BLOCK_BYTES as u64;

@@ -1,0 +1,143 @@
+//! A disk's content from its first block to its last, each block checked (D1).
+
+use super::BLOCK;
+use super::image::{CheckedImage, PAGES_AT_ONCE};
+use super::storage::Storage;
+use anyhow::{Result, bail, ensure};
+use blockpool_array::Array;
+use blockpool_block::{Block, BlockAddr, BlockRange, DiskId, Volume};
+use blockpool_disk::{Head, Tenure};
+use blockpool_pool::index::ENTRIES;
+use blockpool_store::{self as store, Export, PageCache, Piece, View};
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{TryStreamExt, stream};
+use indicatif::ProgressBar;
+use std::collections::VecDeque;
+
+/// A command reads the map in order, so it needs few pages twice.
+const PAGE_CACHE_BYTES: usize = 16 << 20;
+/// 1 MiB.
+const BLOCKS_PER_WRITE: usize = 256;
+const WRITES_AT_ONCE: usize = 16;
+
+/// In order. Only zeros and errors span more than one block.
+pub type Blocks = Vec<(BlockRange, store::Result<Block>)>;
+
+pub(super) fn page_cache() -> PageCache {
+    PageCache::new(PAGE_CACHE_BYTES)
+}
+
+/// The disk as it is for as long as it has this head.
+pub async fn open_closed(array: &Array, disk: DiskId, head: &Head) -> Result<View> {
+    ensure!(head.tenure == Tenure::Closed, "it is in use");
+    Ok(View::open(&Storage::of(array), &page_cache(), disk, head.base).await?)
+}
+
+/// Fails unless a plain disk's home volume holds all of the disk (D13).
+pub async fn compare_home(array: &Array, view: &View) -> Result<()> {
+    let Some(home) = view.description().home.as_ref().filter(|_| view.is_written_back()) else {
+        bail!("its volume lacks some of its writes");
+    };
+    let storage = Storage::of(array);
+    let report = store::check(&storage, view).await?;
+    let mut differs = report.unreadable_blocks > 0 || report.damaged_files.contains(&home.volume.name);
+    // The map has no fingerprints for what the volume has from the image.
+    if let Some(origin) = &view.description().origin {
+        let mut copy = Reader::new(&storage, view, Some(CheckedImage::open(&storage, origin).await?.at(&home.volume)));
+        while let Some(blocks) = copy.next().await {
+            differs |= blocks.iter().any(|(_, block)| block.is_err());
+        }
+    }
+    ensure!(!differs, "its volume doesn't hold what was written; see `blockpool disk check`");
+    Ok(())
+}
+
+/// Fills and flushes a volume that reads as zeros, and that no host uses.
+pub async fn copy_to_volume(array: &Array, view: &View, volume: &Volume, bar: &ProgressBar) -> Result<()> {
+    let storage = Storage::of(array);
+    let mut reader = Reader::whole(&storage, view).await?;
+    while let Some(blocks) = reader.next().await {
+        bar.set_position(blocks.last().map_or(0, |(range, _)| range.end * BLOCK));
+        let writes = stream::iter(runs_of(blocks)?.into_iter().map(Ok));
+        writes.try_for_each_concurrent(WRITES_AT_ONCE, |(offset, bytes)| array.store(volume, offset, bytes)).await?;
+    }
+    Ok(array.sync(volume).await?)
+}
+
+/// The offsets and the bytes of all that isn't zeros.
+pub fn runs_of(blocks: Blocks) -> Result<Vec<(u64, Bytes)>> {
+    let mut data = Vec::new();
+    for (range, block) in blocks {
+        match block {
+            Ok(block) => data.extend((!block.is_zero()).then_some((range.start, block))),
+            Err(error) => bail!("byte {} can't be read: {error}", range.start * BLOCK),
+        }
+    }
+    let runs = data.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(BLOCKS_PER_WRITE));
+    let bytes = |run: &[(_, Block)]| run.iter().map(|(_, block)| &block[..]).collect::<Vec<_>>().concat().into();
+    Ok(runs.map(|run| (run[0].0 * BLOCK, bytes(run))).collect())
+}
+
+pub struct Reader<'a> {
+    storage: &'a Storage,
+    export: Export<'a>,
+    pieces: VecDeque<(BlockRange, store::Result<Piece>)>,
+    image: Option<CheckedImage>,
+    /// The image's blocks that were read last, and the address of the first.
+    window: (BlockAddr, Vec<store::Result<Block>>),
+}
+
+impl<'a> Reader<'a> {
+    /// It leaves out the unwritten blocks, unless the image has them.
+    pub fn new(storage: &'a Storage, view: &'a View, image: Option<CheckedImage>) -> Reader<'a> {
+        Reader { storage, export: Export::new(view), pieces: VecDeque::new(), image, window: (0, Vec::new()) }
+    }
+
+    /// All that it leaves out is zeros.
+    pub async fn whole(storage: &'a Storage, view: &'a View) -> Result<Reader<'a>> {
+        let image = match &view.description().origin {
+            Some(origin) => Some(CheckedImage::open(storage, origin).await?),
+            None => None,
+        };
+        Ok(Reader::new(storage, view, image))
+    }
+
+    /// None at the disk's end.
+    pub async fn next(&mut self) -> Option<Blocks> {
+        if self.pieces.is_empty() {
+            self.pieces = self.export.next(self.storage).await?.into();
+        }
+        let (mut blocks, image_end) = (Blocks::new(), self.image.as_ref().map_or(0, CheckedImage::blocks));
+        while let Some((range, piece)) = self.pieces.pop_front() {
+            match piece {
+                Ok(Piece::Unwritten) if range.start >= image_end => {}
+                Ok(Piece::Unwritten) => {
+                    let found = self.image_from(range.start).await;
+                    let window_end = range.start + found.len() as u64;
+                    blocks.extend(range.clone().map(|at| at..at + 1).zip(found.iter().cloned()));
+                    if window_end < range.end {
+                        self.pieces.push_front((window_end..range.end, piece));
+                        break;
+                    }
+                }
+                Ok(Piece::Zeros) => blocks.push((range, Ok(Block::ZERO))),
+                Ok(Piece::Block(block)) => blocks.push((range, Ok(block))),
+                Err(error) => blocks.push((range, Err(error))),
+            }
+            if blocks.len() as u64 >= PAGES_AT_ONCE * ENTRIES {
+                break;
+            }
+        }
+        Some(blocks)
+    }
+
+    /// At least one block.
+    async fn image_from(&mut self, start: BlockAddr) -> &[store::Result<Block>] {
+        if let Some(image) = self.image.as_ref().filter(|_| start >= self.window.0 + self.window.1.len() as u64) {
+            let pages = (start / ENTRIES..image.blocks().div_ceil(ENTRIES)).take(PAGES_AT_ONCE as usize);
+            self.window = (start / ENTRIES * ENTRIES, join_all(pages.map(|page| image.page(page))).await.concat());
+        }
+        &self.window.1[(start - self.window.0) as usize..]
+    }
+}
