@@ -3,7 +3,7 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):$(TARGET)/tools/bin
 
-.PHONY: build demo test quick audit check check-libvirt scoreboard scoreboard-update lint bench deny deb guest
+.PHONY: build demo test quick check check-libvirt scoreboard scoreboard-update lint bench deny deb guest
 
 # Leaves blockpool and blockpool-lab in target/release.
 build:
@@ -24,20 +24,10 @@ quick:
 	cargo build --workspace --all-targets
 	cargo nextest run --workspace --profile quick
 
-# Faults under load, checked from outside against each promise: see docs/audit.md. Needs root.
-DURATION ?= 240
-SEED ?= 1
-BACKENDS ?= stand-in files mount
-REPLICAS ?= 1 2
-audit: build
-	@scripts/install-tools audit
-	@status=0; for backend in $(BACKENDS); do for replicas in $(REPLICAS); do \
-		python3 audit --programs $(TARGET)/release --backend $$backend --replicas $$replicas --seconds $(DURATION) --seed $(SEED) || status=1; \
-	done; done; exit $$status
-
 # A verdict for each promise of docs/promises.md, from what guests got while nodes failed: see check/README.md. Needs root.
+SEED ?= 1
 check: build
-	@scripts/install-tools audit
+	@scripts/install-tools test
 	BLOCKPOOL_BIN=$(TARGET)/release check/run --seed $(SEED)
 
 # Migrations, saves and restores under real libvirt and QEMU: see docs/libvirt.md. Needs root.

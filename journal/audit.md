@@ -1,7 +1,7 @@
 # An audit that anyone can repeat
 
 **The problem.** The checker of [the third audit](earlier-audits.md) was kept outside the repository, so nobody could repeat it. This one is
-in `audit/`, and [docs/audit.md](../docs/audit.md) describes it. Only the chosen options were built, so the others have reasons and no figures.
+in `audit/`, and [docs/audit.md](audits-of-the-redo-log.md) describes it. Only the chosen options were built, so the others have reasons and no figures.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
@@ -56,7 +56,7 @@ The three of those four that were replayed had each accepted a later copy of the
 ## Owners that nobody fences
 
 The audit's guests used to wait out their patience at a dead host, which would have hidden a slow failover. They now leave a host that is known to be away, as under a VM
-manager, and the time to each disk's first write comes from the record. [The results](../docs/audit.md#serving-before-the-fence-5-january-2027) have no violation, but
+manager, and the time to each disk's first write comes from the record. [The results](audits-of-the-redo-log.md#serving-before-the-fence-5-january-2027) have no violation, but
 five early runs failed, all by wrong guesses in the audit:
 
 - `disk reopen` fails while a former owner is unfenced, and I took that for a refusal. It has reopened the disks, so a second run fails too, and nothing has drained them. That cost four runs. Two of them compared undrained volumes with their disks, and so reported promise 1 as broken. The guides now say to drain.

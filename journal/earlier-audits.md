@@ -1,7 +1,7 @@
 # The first three audits
 
 This page is the record of the audits up to 2db79e1, as their authors left it. The third audit's tools were not kept.
-[docs/audit.md](../docs/audit.md) has the current audit.
+[docs/audit.md](audits-of-the-redo-log.md) has the current audit.
 
 Every promise that the README and the other documents make, and how it fared when checked from outside. There have been three
 audits. The authors of the first two wrote the torture test and the lab's local clusters, and none of the daemon, its libraries or the

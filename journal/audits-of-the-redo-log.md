@@ -1,8 +1,10 @@
-# Audit
+# The audits of the redo log
+
+This was docs/audit.md until 2a92fa1d, which is the last commit with `audit/`. [check/](../check/README.md) has [taken its place](checking-the-new-store.md).
 
 The audit checks blockpool's promises from outside. Clients record all that they send and get back while parts of a real cluster
-fail, and a checker judges that record. Its tools are in [audit/](../audit). Their author wrote none of blockpool, and they share no
-code with it or with [torture](guarantees.md#the-tests-behind-them): they use only the two programs' commands, NBD, the hosts' metrics, and the lab's folder.
+fail, and a checker judges that record. Its tools are in audit/. Their author wrote none of blockpool, and they share no
+code with it or with torture: they use only the two programs' commands, NBD, the hosts' metrics, and the lab's folder.
 The reader of block maps and the streams were added later, by a developer of the lab.
 
 ## Repeat it
@@ -25,19 +27,19 @@ in which no owner stays unfenced.
 |---|---|---|
 | 1. An acknowledged write survives N crashes, and reaches the array | README | A volume has every write that was acknowledged before a drain began, and in write-through mode every write. The block map or the chain names its block. At the end the origin, overlaid by those blocks of the volume, is exactly the disk, though the array loses power as the drain returns. A write that a crash has lost shows under promise 2 |
 | 2. A read returns the latest acknowledged write, also after a move | README | Each sector of each read. An open write may show, and must then stay. An abandoned write may not land on a later one |
-| An earlier attachment writes nothing after `attach` has returned | [promises](promises.md) | Guests write through the connections that they have left. No such write may succeed or be seen. EPERM is allowed only once a later attach has begun |
+| An earlier attachment writes nothing after `attach` has returned | promises | Guests write through the connections that they have left. No such write may succeed or be seen. EPERM is allowed only once a later attach has begun |
 | 3. The array never goes back | README | Volumes are read all through the run. No sector may be older than at an earlier look, unless the array has lost power since |
 | 4. No unsafe acknowledgement | README | While only N hosts can reach each other, they answer no write that was sent to them since |
 | 5. Losing clean cached data costs only speed | README | The image is read through every fault. At the end all hosts lose their memory, and every disk is read again |
-| Faults cost time, and nothing else | [guarantees](guarantees.md) | No request of the current attachment fails, and no daemon ends by itself. Within 90 s of each episode every guest writes, and every disk has its copies |
+| Faults cost time, and nothing else | guarantees | No request of the current attachment fails, and no daemon ends by itself. Within 90 s of each episode every guest writes, and every disk has its copies |
 | Beyond N, a disk never silently serves older data | guarantees | After a power cut and before the reopen, each disk is read and drained. It must give the latest data or nothing |
 | A reopened disk is as it really was at some moment | guarantees | One moment must fit every sector, after a power cut with or without the loss of etcd |
-| That moment is no older than a drain, a durable flush, a FUA write or a write in write-through mode | [power cuts](power-cuts.md) | From the same record |
+| That moment is no older than a drain, a durable flush, a FUA write or a write in write-through mode | power cuts | From the same record |
 | It is at most 10 s old while the array keeps up | power cuts | If there was no fault in the 12 s before the cut |
-| Losing etcd loses no write while the daemons run | [recovery](recovery.md) | etcd is emptied under load. `recover` must succeed without `--abandon-hosts`, and every disk must have every acknowledged write |
+| Losing etcd loses no write while the daemons run | recovery | etcd is emptied under load. `recover` must succeed without `--abandon-hosts`, and every disk must have every acknowledged write |
 | A snapshot of the array's folder is the disk as after a power cut | power cuts | Disks are restored from a copy that was made under load, and judged as reopened ones are |
 | An old copy of the array is refused, and nothing is lost if it is put right | power cuts | The files are overwritten in place with a copy from before a drain. Each disk must give the latest data or nothing, and all of it once the files are back |
-| A dead or hung owner's disks are served within seconds, with no fence | README, [operations](operations.md#while-a-former-owner-is-unfenced) | Each takes a write within 20 s, and gets all its copies back, for three owners in a row. Only write-through disks are excused |
+| A dead or hung owner's disks are served within seconds, with no fence | README, operations | Each takes a write within 20 s, and gets all its copies back, for three owners in a row. Only write-through disks are excused |
 | Until the fence their volumes are left alone, and drains and reopens wait | guarantees | No volume shows a write that was first sent after its owner had gone. No drain succeeds, and no reopened disk is served |
 | The listing names the unfenced host | operations | Each of its disks is `dirty`, with that host among its `unfenced` |
 | blockpool never cuts a host's power | guarantees | Only that a paused or cut-off host is still running afterwards. No fence agent is set up |
@@ -99,7 +101,7 @@ On 1e55ed9, with every episode, each back end ran for 150 s with N = 1 and 2 (se
 ### What it found
 
 The first three have fixes, and **the fourth has only a fix for its likeliest cause.** With 7f25211 and db7ff39 added to 046fc06, all episodes ran (seeds 161 to 166 and
-171 to 174, 283 faults). The second and third findings did not recur, and the fourth showed. [The journal](../journal/audit.md) has the runs.
+171 to 174, 283 faults). The second and third findings did not recur, and the fourth showed. [The journal](audit.md) has the runs.
 
 | Episode | What happens |
 |---|---|
@@ -137,15 +139,15 @@ eased after they had failed.
 | `array_alone.rs` is gone, with `adopt --apply-redo-log` | As strict, in `recovery/` and `redo_logs/restoring.rs`, with one gap: no test restored a redo log whose last batch is torn. One has been added since |
 | `restoring_etcd.rs` is gone, since a restored etcd is now refused | As strict, in `recovery/restored_etcd.rs`. Two of its four tests were of using such an etcd, and have no successor |
 | Each planted bug must be found by three of the suite's own seeds, not by one in 100,000 | Stricter |
-| The pool's tests of R13 demand that a changed block is refused only once its piece of the index is there | **Weaker,** as R13 itself was. [Since undone](../journal/changed-image-served.md) |
-| The simulator no longer changes images behind blockpool's back | **Weaker,** more than R13 needs. [Since undone](../journal/changed-image-served.md) |
+| The pool's tests of R13 demand that a changed block is refused only once its piece of the index is there | **Weaker,** as R13 itself was. [Since undone](changed-image-served.md) |
+| The simulator no longer changes images behind blockpool's back | **Weaker,** more than R13 needs. [Since undone](changed-image-served.md) |
 | Two tests of boot traces bound reads of the image and of its index separately, and warming has 6 s, not 3 | As strict, now that they also run without an index, at the old limits |
 | The failure detector's tests allow more late rounds and stalls before a host is slow | Looser, as the rule now is, and still exact |
 | The two tests that no host serves twice the mean are gone, with relays | **Weaker.** No test of the pool bounds the busiest host |
 | The tests of the daemon's helper threads are gone, with those threads | As strict. Whole replies, ordered writes and dropped ghosts keep their tests |
 | The stopped commands don't count notices, files that a command names as kept, or blocks that hosts have left unflushed | Sound |
 | They flush the drafts in a volume's bin before they count unflushed blocks | **A little weaker** than need be: a draft may be a hard link to a file that is in use |
-| They cut only the operator's mount during `recover`, and drain before they lose etcd | **Weaker.** A host that has lost both etcd and its mount can't log its writes. Mended with [saved logs](recovery.md#saved-logs): every mount is cut again, and nothing is drained first |
+| They cut only the operator's mount during `recover`, and drain before they lose etcd | **Weaker.** A host that has lost both etcd and its mount can't log its writes. Mended with saved logs: every mount is cut again, and nothing is drained first |
 | They let a clone come back without its unlogged writes, if its `delete` was killed and etcd was then lost | **Weaker,** by exactly that state. Such a disk is neither whole nor gone |
 
 ## Direct writes and linked clones (5 January 2027)
@@ -250,4 +252,4 @@ The tests that were replaced up to 2a37c4b were compared with their earlier form
 - A write that is never sent again, except at a power cut. Several writing connections to one disk.
 - Memory, and what a fault costs in time.
 
-Torture, the simulator and the end-to-end tests cover most of these, and [the earlier audits](../journal/earlier-audits.md) covered some.
+Torture, the simulator and the end-to-end tests cover most of these, and [the earlier audits](earlier-audits.md) covered some.
