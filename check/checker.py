@@ -8,7 +8,7 @@ import collections
 import json
 
 import promises as P
-from content import CELLS, image_value
+from content import CELLS, UNREADABLE, image_value
 
 NEVER = float("inf")
 EXAMPLES = 3
@@ -40,20 +40,33 @@ class Write:
 
 
 class Disk:
-    """Each cell has its writes in order, and marks among them, before which the disk and its volume may not be."""
+    """Each cell has its writes in order, and marks among them, before which the disk and the array may not be."""
 
     def __init__(self, event):
-        self.name, self.is_clone, self.is_linked = event["disk"], event["clone"], event["linked"]
+        self.name, self.is_clone = event["disk"], event["clone"]
         self.switches = {"write-through": NEVER, "durable-flush": NEVER}  # since when each is surely on
-        self.cleared = 0  # From then on, its volume holds no write that a reopen has given up.
-        self.host = None
+        self.cleared = 0  # From then on, its home volume has caught up with what a reopen has left.
+        self.host = self.head = None
         self.begin([image_value(cell) if self.is_clone else 0 for cell in range(event["cells"])], 0)
 
     def begin(self, values, number):
         first = {value: Write(number, value, acknowledged=number) for value in set(values)}
         self.writes = [[first[value]] for value in values]
-        self.newest, self.flushed, self.seen_on_volume = [0] * len(values), [0] * len(values), [0] * len(values)
+        self.newest, self.flushed = [0] * len(values), [0] * len(values)
+        self.forget_looks()
         self.loose, self.safe_moments = [], [(number, number)]  # (when it was learnt, a moment that no power cut goes back beyond)
+
+    def forget_looks(self):
+        self.seen = {place: [0] * len(self.writes) for place in ["folder", "volume"]}
+
+    def durable_marks(self):
+        """In each cell, the last write that has been reported as durable."""
+        safe = max(moment for _, moment in self.safe_moments)
+        for writes, flushed in zip(self.writes, self.flushed):
+            place = len(writes) - 1
+            while place > flushed and writes[place].acknowledged >= safe and writes[place].durable == NEVER:
+                place -= 1
+            yield place
 
     def find(self, cell, value, oldest, before=NEVER):
         """The place of the first write from `oldest` on that explains the value."""
@@ -257,30 +270,34 @@ class Checker:
 
     def _array_crashed(self, event):
         for disk in self._disks.values():
-            disk.seen_on_volume = [0] * len(disk.writes)
+            disk.forget_looks()
 
     def _look(self, event):
         disk = self._disks[event["disk"]]
-        self._requests[self._line] = (event, disk, list(disk.newest if event["released"] else disk.flushed))
+        marks = disk.newest if event["released"] else disk.flushed if event["where"] == "volume" else disk.durable_marks()
+        self._requests[self._line] = (event, disk, list(marks))
 
     def _saw(self, event):
-        """A volume, read past the cache. One that was reopened may hold lost writes until it is drained."""
+        """An export from the folder, or a home volume. After a reopen, a home volume is judged only once the disk has been drained."""
         request, disk, marks = self._requests.pop(event["of"])
-        if event["of"] < disk.cleared and not request["released"]:
+        where = request["where"]
+        if where == "volume" and event["of"] < disk.cleared and not request["released"]:
             return
         is_through = disk.switches["write-through"] < event["of"]
         duty = P.RELEASED if request["released"] else P.WRITE_THROUGH if is_through else P.DRAINED
+        if where == "folder":  # A new head may begin before batches that were never reported as durable.
+            if not event["head"] or event["head"] != disk.head:
+                disk.seen[where] = [0] * len(marks)
+            disk.head = event["head"]
         complaints, unfenced_since = {}, request["unfenced_since"]
         for cell, (value, oldest) in enumerate(zip(_values(event["got"]), marks)):
-            seen = 0 if request["released"] else disk.seen_on_volume[cell]
-            if value == 0 and oldest == seen == 0 and disk.is_linked and not request["released"]:
-                continue
+            seen = 0 if request["released"] else disk.seen[where][cell]
             place = disk.find(cell, value, max(oldest, seen))
             if place is None:
                 broken, mark = (P.ARRAY_FORWARDS, seen) if seen > oldest else (duty, oldest)
-                complaints.setdefault(broken, f"the volume has {disk.describe(cell, value, mark)}")
+                complaints.setdefault(broken, f"the {where} has {disk.describe(cell, value, mark)}")
                 continue
-            disk.seen_on_volume[cell] = place
+            disk.seen[where][cell] = place
             if unfenced_since and disk.writes[cell][place].number > unfenced_since:
                 complaints.setdefault(P.UNFENCED, f"before the fence, the volume of {disk.name} has {_name(value)} in block {cell // CELLS}")
         for promise in [duty, P.ARRAY_FORWARDS, *([P.UNFENCED] if unfenced_since else [])]:
@@ -308,8 +325,8 @@ class Checker:
         """Looks for a line at which every cell may have had its value. The loss or the snapshot lay between `since` and `until`."""
         spans, moments, undone = set(), [(0, event["until"])], None
         for cell, value in enumerate(values):
-            if cell // CELLS == event.get("bad_block") and disk.find(cell, value, 0) is not None:
-                continue  # The array has destroyed a version of it, so it may have any other.
+            if cell // CELLS == event.get("bad_block") and value == UNREADABLE:
+                continue
             found, end, is_covered = [], NEVER, False
             for write in reversed(disk.writes[cell]):
                 if write.value == value and write.number < event["until"]:

@@ -6,8 +6,11 @@ A block is four *cells* of odd lengths, so that requests are aligned to neither 
   positive  the number of a write. The bytes also name the disk and the cell
   negative  content that the image has too, at this or another address, so that the pool can share it
   a string  only from reads: bytes that belong elsewhere, or nowhere
+
+One block in eight can be compressed. The others can't, so they take their full room on the array and can be found there.
 """
 
+import random
 import struct
 import zlib
 from dataclasses import dataclass
@@ -18,6 +21,8 @@ LENGTHS = [end - start for start, end in zip(CUTS, CUTS[1:])]
 HEADER = struct.Struct("<IIQ")
 SHARED_TAG, NO_HEADER = 0x53484152, bytes(HEADER.size)
 IMAGE = -(1 << 30)  # the image's own content. IMAGE - n is what it has n blocks further on
+UNREADABLE = "an unreadable block"
+NOISE = random.Random(0).randbytes((1 << 20) + BLOCK)
 
 
 def image_value(cell):
@@ -58,14 +63,24 @@ class Shape:
         last = cell + count - 1
         return self.offset(cell), self.offset(last) + LENGTHS[last % CELLS] - self.offset(cell)
 
-    def pieces(self):
-        """All of it, as (cell, count) of at most 1 MiB."""
-        step = min(self.island_cells, 256 * CELLS)
-        return [(cell, step) for cell in range(0, self.cells, step)]
+    def pieces(self, apart=None):
+        """All of it, as (cell, count) of at most 1 MiB. The block `apart` is a piece of its own."""
+        cuts = {*range(0, self.cells, min(self.island_cells, 256 * CELLS)), self.cells}
+        cuts = sorted(cuts if apart is None else cuts | {apart * CELLS, (apart + 1) * CELLS})
+        return [(start, end - start) for start, end in zip(cuts, cuts[1:])]
 
 
 def _tag(disk):
     return zlib.crc32(disk.encode())
+
+
+def _bytes_of(cell, header):
+    length = LENGTHS[cell % CELLS]
+    tag, _, number = HEADER.unpack(header)
+    if header == NO_HEADER or (number if tag == SHARED_TAG else cell // CELLS) % 8 == 7:
+        return (header * 97)[:length]
+    start = zlib.crc32(header) % (1 << 20)
+    return header + NOISE[start : start + length - HEADER.size]
 
 
 def encode(disk, cell, values):
@@ -75,14 +90,17 @@ def encode(disk, cell, values):
             header = HEADER.pack(tag, cell, value)
         else:
             header = HEADER.pack(SHARED_TAG, cell % CELLS, cell // CELLS + IMAGE - value) if value else NO_HEADER
-        parts.append((header * 97)[: LENGTHS[cell % CELLS]])
+        parts.append(_bytes_of(cell, header))
     return b"".join(parts)
 
 
-def block_written_by(disk, data):
-    """Which of the disk's blocks these 4 KiB are a version of, if they begin with a numbered write."""
-    tag, cell, _ = HEADER.unpack_from(data)
-    return cell // CELLS if tag == _tag(disk) else None
+def blocks_written_by(disk, data):
+    """Finds the disk's blocks that begin with a numbered write, anywhere in a file's bytes. Gives (offset, block)."""
+    tag, at = struct.pack("<I", _tag(disk)), -1
+    while 0 <= (at := data.find(tag, at + 1)) <= len(data) - BLOCK:
+        cell = HEADER.unpack_from(data, at)[1]
+        if cell % CELLS == 0 and not any(isinstance(value, str) for value, _ in decode(disk, cell, CELLS, data[at : at + BLOCK])):
+            yield at, cell // CELLS
 
 
 def decode(disk, cell, count, data):
@@ -92,7 +110,7 @@ def decode(disk, cell, count, data):
         length = LENGTHS[cell % CELLS]
         header = data[at : at + HEADER.size]
         tag, place, number = HEADER.unpack(header)
-        if not data.startswith((header * 97)[:length], at):
+        if not data.startswith(_bytes_of(cell, header), at):
             value = "mixed bytes"
         elif header == NO_HEADER:
             value = 0

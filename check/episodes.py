@@ -11,18 +11,20 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 import nbd_wire as wire
 import promises as P
 import strangers as outsiders
-from content import BLOCK, CELLS, Shape, block_written_by, encode, image_value
+from content import BLOCK, CELLS, Shape, blocks_written_by, encode, image_value
 from guest import read, stray_write
 from lab import SceneFailed
-from rig import Stuck, copy
+from rig import DISKS, Stuck, copy
 
 ANY, FILES, MOUNT, SLOW = ["stand-in", "files", "mount"], ["files", "mount"], ["mount"], ["stand-in", "mount"]
+MIB = 1 << 20
 EPISODES = {}
 
 
@@ -338,7 +340,7 @@ def full_array(rig):
 
 @episode(MOUNT)
 def failing_array(rig):
-    """Mounts, volumes and redo logs fail, hang and vanish. Meanwhile disks move, and in every other turn an owner dies."""
+    """Mounts, home volumes and folders fail, hang and vanish. Meanwhile disks move, and in every other turn an owner dies."""
     rig.up()
     rig.usual_disks()
     rig.boot()
@@ -347,7 +349,7 @@ def failing_array(rig):
     for turn in range(4):
         disk = draw.choice(rig.disks)
         fault, owner = draw.choice(["fail", "fail", "vanish", "hang"]), rig.holders(disk)[0]
-        host, volume = draw.choice([(None, None), (owner, None), (None, disk), (None, rig.redo_logs[disk])])
+        host, volume = draw.choice([(None, None), (owner, None), *((None, place) for place in rig.places(disk))])
         with rig.errors_allowed(), lab.mount_fault(fault, host, volume):
             time.sleep(draw.uniform(2, 5))
             if turn % 2:
@@ -383,7 +385,7 @@ def medley(rig):
                     leaving += _terminate(rig, [host])
                 elif step == "mount" and lab.backend == "mount":
                     fault = draw.choice(["fail", "full", "vanish", "detach", "hang", "late-writes", "no-fallocate"])
-                    volume = draw.choice([None, None, disk, rig.redo_logs[disk]]) if fault in ("fail", "hang", "late-writes") else None
+                    volume = draw.choice([None, None, *rig.places(disk)]) if fault in ("fail", "hang", "late-writes") else None
                     if fault in ("fail", "vanish", "detach"):
                         faults.enter_context(rig.errors_allowed())
                     faults.enter_context(lab.mount_fault(fault, draw.choice([host, None]), volume))
@@ -401,18 +403,9 @@ def medley(rig):
     rig.finish()
 
 
-def _allocated_blocks(path):
-    with open(path, "rb") as file, contextlib.suppress(OSError):
-        end = 0
-        while True:
-            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
-            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
-            yield from range(start // BLOCK, end // BLOCK)
-
-
 @episode(FILES)
-def damaged_redo_log(rig):
-    """Blocks of redo logs go bad, and the owners die or the disks move. Later the blocks that are still bad are put back."""
+def damaged_folders(rig):
+    """Blocks of the disks' files go bad, and the owners die or the disks move. Later the blocks that are still there are put back."""
     rig.up(settings=['redo.interval="1s"'])
     rig.usual_disks()
     rig.boot()
@@ -422,26 +415,37 @@ def damaged_redo_log(rig):
         owner, damage = rig.holders(draw.choice(rig.disks))[0], []
         with rig.errors_allowed():
             with rig.frozen():
-                for path in lab.volumes.glob("_redo.*"):
-                    with open(path, "r+b", buffering=0) as file:
-                        blocks = [block for block in _allocated_blocks(path) if any(os.pread(file.fileno(), 64, block * BLOCK))]
-                        for block in draw.sample(blocks, min(len(blocks), draw.choice([1, 5, 50]))):
-                            good = os.pread(file.fileno(), BLOCK, block * BLOCK)
-                            damage.append((path, block * BLOCK, good, draw.randbytes(BLOCK)))
-                            os.pwrite(file.fileno(), damage[-1][3], block * BLOCK)
-                        os.fsync(file.fileno())
-            rig.figure("blocks of redo logs damaged", len(damage))
+                for disk in rig.disks:
+                    blocks = _used_blocks(rig, disk)
+                    for path, offset in draw.sample(sorted(blocks), min(len(blocks), draw.choice([1, 5, 50]))):
+                        good = blocks[path, offset]
+                        damage.append(_damage(rig, path, offset, good, draw.randbytes(len(good))))
             _crash(rig, [owner])
             lab.start(owner)
             time.sleep(8)
-            with rig.frozen():
-                for path, offset, good, bad in damage:
-                    with open(path, "r+b", buffering=0) as file:
-                        if os.pread(file.fileno(), BLOCK, offset) == bad:
-                            os.pwrite(file.fileno(), good, offset)
-                            os.fsync(file.fileno())
+            _put_right(rig, damage)
             rig.settle([P.RECOVERS, P.DAMAGE])
     rig.finish()
+
+
+def _used_blocks(rig, disk):
+    """Of the files in its folder: {(path, offset): content}"""
+    files = {path: path.read_bytes() for path in rig.files(disk)}
+    return {(path, at): block for path, data in files.items() for at in range(0, len(data), BLOCK) if any(block := data[at : at + BLOCK])}
+
+
+def _damage(rig, path, offset, good, bad):
+    rig.record.add("fault", what=f"{path.relative_to(rig.lab.volumes)} goes bad in the block at byte {offset}", nodes=["array"])
+    _overwrite(path, {offset: bad})
+    return path, offset, good, bad
+
+
+def _put_right(rig, damage):
+    with rig.frozen():
+        rig.record.add("fault", what="the damage is put right", nodes=["array"])
+        for path, offset, good, bad in damage:
+            if path.exists() and path.read_bytes().startswith(bad, offset):
+                _overwrite(path, {offset: good})
 
 
 def _overwrite(path, pieces):
@@ -508,7 +512,7 @@ def _snapshot(rig):
 
 @episode(FILES)
 def large_disks(rig):
-    """Disks of 64 GiB and 1 TiB are written in 1,500 places, so that their block maps outgrow a note. Crashes, a snapshot and a power cut follow."""
+    """Disks of 64 GiB and 1 TiB are written in 1,500 places, so that their maps have many pages. Crashes, a snapshot and a power cut follow."""
     rig.up(memory_mib=32, settings=['redo.interval="1s"'])
     rig.image("gold", Shape.scattered(64, 1500, 2, rig.draw))
     rig.disk("clone", "gold", "durable-flush", pause=0.008)
@@ -528,25 +532,44 @@ def large_disks(rig):
     rig.finish()
 
 
-def _await_small_redo_logs(rig):
-    """Each may keep its reserve, its notes and its block map."""
-
+def _await_the_bound_on_space(rig, disks):
     def too_large():
-        rig.drain()
-        sizes = {path.name: path.stat().st_blocks >> 11 for path in rig.lab.volumes.glob("_redo.*")}
-        return {name: f"{mib} MiB" for name, mib in sizes.items() if mib > 8}
+        sizes = {}
+        for disk in disks:
+            with contextlib.suppress(FileNotFoundError):
+                sizes[disk] = sum(path.stat().st_blocks * 512 for path in rig.files(disk))
+        return {disk: sizes.get(disk) for disk in disks if disk not in sizes or sizes[disk] > 1.5 * rig.shapes[disk].size + 1024 * MIB}
 
-    if rig.lab.backend != "stand-in":
-        rig.settle()
-        rig.stop_guests()
-        with contextlib.suppress(Stuck):
-            rig.insist([P.RING_SPACE], "redo logs to shrink", too_large, 30)
-        rig.start_guests()
+    with contextlib.suppress(Stuck):
+        rig.insist([P.SPACE], "folders to shrink", too_large, 30)
 
 
 @episode(ANY)
-def ring_wraps(rig):
-    """Tiny disks, whose rings have 24 MiB, log many times that with no rest, through crashes, a snapshot and a power cut."""
+def cleaning(rig):
+    """A layered disk of 128 MiB gets 2 GiB, with a little that stays in every segment. It is read meanwhile, moves, and loses holders."""
+    rig.up(memory_mib=128, latency_ms=1)
+    lab, draw, shape = rig.lab, rig.draw, Shape(128 * MIB, list(range(0, 128 * 256, 256)), 256)
+    rig.disk("busy", shape, layout="layered", kind="reader", workers=2)
+    rig.disk("neighbour", Shape.whole(8), layout="plain", pause=0.1)
+    rig.boot(0)
+    rig.put_on_trial(P.SURVIVES)
+    for turn in range(4):
+        cold = range(32 + 16 * turn, 48 + 16 * turn)
+        rig.flood("busy", draw.choice(lab.hosts), [(wire.WRITE, mib * MIB, MIB) for stays in cold for mib in [stays, *range(31)]])
+        victims = draw.sample(lab.hosts, rig.replicas)
+        _crash(rig, victims)
+        lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.must_drain([P.DRAINED])
+    _await_the_bound_on_space(rig, rig.disks)
+    rig.set_habits(kind="mixed")
+    _power_cut(rig)
+    rig.finish()
+
+
+@episode(ANY)
+def many_checkpoints(rig):
+    """Tiny disks log many times their size with no rest, in small batches, through crashes, a snapshot and a power cut."""
     rig.up(iops=1500)
     for name in ["one", "two"]:
         rig.disk(name, Shape.whole(6), "durable-flush", kind="heavy", pause=0.008, flushes=0.1, moves=0.05)
@@ -561,7 +584,6 @@ def ring_wraps(rig):
         time.sleep(6)
     _snapshot(rig)
     _power_cut(rig)
-    _await_small_redo_logs(rig)
     rig.finish()
 
 
@@ -570,8 +592,9 @@ def ring_wraps(rig):
 
 @contextlib.contextmanager
 def _absent(rig, host, way):
-    """On the slow mount, the writes that it has under way land when it comes back."""
+    """It has been writing back. On the slow mount, the writes that it has under way land when it comes back."""
     lab = rig.lab
+    rig.must_drain([P.DRAINED])
     with contextlib.ExitStack() as faults:
         if lab.backend == "mount":
             faults.enter_context(lab.mount_fault("late-writes", host))
@@ -584,21 +607,26 @@ def _absent(rig, host, way):
 
 
 def _check_unfenced(rig, disks, since):
+    """Only the write-back of a plain disk waits."""
     for disk in disks:
-        rig.observe([P.UNFENCED], not rig.drain([disk], limit=2), f"{disk} was drained before the fence")
+        if rig.layouts[disk] == "plain":
+            rig.observe([P.UNFENCED], not rig.drain([disk], limit=2), f"{disk} was drained before the fence")
+        else:
+            rig.observe([P.NO_WAIT_FOR_FENCE], rig.drain([disk], limit=30), f"{disk} is layered, and wasn't drained: {rig.last_output}")
         rig.look(disk, unfenced_since=since)
 
 
 @episode(FILES)
-def ring_fills(rig):
-    """An owner is away and unfenced until the rings of its tiny disks are full. Then its successor dies too, and the fence comes."""
+def long_unfenced(rig):
+    """An owner is away and unfenced while its tiny disks log many times their size. Then its successor dies too, and the fence comes."""
     rig.up(spare_hosts=3)
     lab = rig.lab
     rig.image("gold", Shape.whole(6))
     for name, origin in [("blank", Shape.whole(6)), ("clone", "gold")]:
         rig.disk(name, origin, "durable-flush", host="host-0", kind="heavy", pause=0.01, flushes=0.15, moves=0, crashes=0, patience=None)
+    rig.disk("through", Shape.whole(2), "write-through", host="host-0", layout="layered", moves=0, crashes=0, patience=None)
     rig.boot()
-    rig.put_on_trial(P.RING_FULL)
+    rig.put_on_trial(P.NO_WAIT_FOR_FENCE)
     way = "off" if lab.backend == "mount" and rig.draw.random() < 0.5 else "paused"
     with _absent(rig, "host-0", way):
         time.sleep(0.5)
@@ -607,14 +635,9 @@ def ring_fills(rig):
         rig.set_habits(patience=3)
         rig.await_guests([P.FAILOVER], seconds=30)
         rig.set_habits(patience=None)
-        for _ in range(30):
-            mark = rig.record.count
+        for _ in range(6):
             time.sleep(3)
-            if rig.idle_guests(mark) == rig.disks:
-                rig.figure("rings that filled before the fence", len(rig.disks))
-                break
-        else:
-            rig.figure("rings that only slowed their writers", len(rig.disks))
+            rig.await_guests([P.NO_WAIT_FOR_FENCE], seconds=30)
         _check_unfenced(rig, rig.disks, since)
         rig.set_habits(patience=5)
         if rig.draw.random() < 0.7:
@@ -626,11 +649,46 @@ def ring_fills(rig):
         _check_unfenced(rig, rig.disks, since)
     if way == "off":
         time.sleep(1)
-        rig.must_run([P.RING_FULL], "fence", "host-0", "--powered-off")
-    rig.settle([P.RECOVERS, P.RING_FULL])
+        rig.must_run([P.UNFENCED], "fence", "host-0", "--powered-off")
+    rig.settle([P.RECOVERS, P.NO_WAIT_FOR_FENCE])
+    rig.must_drain([P.DRAINED])
     lab.start("host-0")
     rig.avoid()
-    _await_small_redo_logs(rig)
+    rig.finish()
+
+
+@episode(SLOW)
+def late_write_back(rig):
+    """An owner's writes to the array are held up, and land after the same block has been written and drained elsewhere. Its daemon may crash."""
+    rig.up()
+    lab, draw = rig.lab, rig.draw
+    rig.usual_disks(pause=0.1)
+    rig.boot(0)
+    rig.put_on_trial(P.ARRAY_FORWARDS, P.ONLY_TIME)
+    for block, disk in enumerate(rig.plain()[:1] * 2 + ["clone", "blank"]):
+        rig.stop_guests([disk])
+        victim, other = draw.sample(lab.hosts, 2)
+        with contextlib.ExitStack() as clients:
+            old = clients.enter_context(rig.client(disk, victim))
+            old.must_write([P.RECOVERS], block)
+            rig.must_drain([P.DRAINED], [disk])
+            old.must_write([P.RECOVERS], block)
+            began = time.monotonic()
+            with lab.mount_fault("late-writes", victim, rig.places(disk)[-1]) if lab.backend == "mount" else lab.cut("array", [victim], one_way=True):
+                rig.drain([disk], limit=1)
+                crashed = [victim] * (block % 2 and lab.backend == "mount")
+                lab.kill(*crashed)
+                new = clients.enter_context(rig.client(disk, other))
+                new.must_write([P.FAILOVER], block)
+                lab.start(*crashed)  # The new daemon must not vouch for the old one's writer.
+                rig.drain([disk], limit=3)
+            time.sleep(1 if lab.backend == "mount" else min(time.monotonic() - began, 6) + 0.3)  # TCP doubles its wait each time.
+            new.must_write([P.RECOVERS], block + 8)  # Another block, so that nothing makes a late write good.
+        rig.must_drain([P.DRAINED], [disk])
+        rig.must_look([P.DRAINED], [disk])
+        rig.must_read([P.RECOVERS], [disk])
+        rig.settle()
+    rig.start_guests()
     rig.finish()
 
 
@@ -654,7 +712,7 @@ def fence_agent(rig):
     rig.boot()
     rig.put_on_trial(P.AGENT)
     rig.hold_still()
-    host = rig.holders("blank")[0]
+    host = rig.holders(rig.plain()[0])[0]
     disks = [disk for disk, row in lab.listing().items() if row["owner"] == host]
     with _absent(rig, host, "paused"):
         time.sleep(0.5)
@@ -716,19 +774,9 @@ def _power_cut(rig, is_calm=False, staying_off=None):
         lab.start(*lab.etcd, *(host for host in lab.hosts if host != staying_off))
         _probe(rig, P.WAITS, rig.draw.sample(rig.disks, 2), seconds=2)
         rig.put_on_trial()
-
-        def fence():
-            if lab.backend == "mount":
-                rig.observe([P.STAYS_OFF], not rig.content("blank", limit=5), "a disk was served before the fence")
-                # That lets the reopen give the host's log up, and fences nothing.
-                rig.must_run([P.STAYS_OFF], "forget", staying_off)
-                lab.attempt("disk", "reopen", "--all", "--accept-data-loss")
-                rig.observe([P.STAYS_OFF], not rig.content("blank", limit=5), "a reopened disk was served before the fence")
-            rig.must_run([P.STAYS_OFF], "fence", staying_off, "--powered-off")
-            _reopen_all(rig)  # As the guide says, since the host may have held a log.
-            rig.must_drain([P.STAYS_OFF])
-
-        rig.reopen(rig.disks, since, is_calm=is_calm, before_the_drain=fence if staying_off else None)
+        if staying_off:  # That lets the reopen give the host's log up, and fences nothing.
+            rig.must_run([P.STAYS_OFF], "forget", staying_off)
+        rig.reopen(rig.disks, since, is_calm=is_calm)
     rig.start_guests()
 
 
@@ -751,11 +799,17 @@ def host_stays_off(rig):
     rig.usual_disks()
     rig.boot()
     rig.hold_still()
-    host = rig.holders("blank")[0]
+    host = rig.holders(rig.plain()[0])[0]
+    rig.must_drain([P.DRAINED])  # So it has been writing back.
     rig.avoid(host)
     _power_cut(rig, staying_off=host)
+    since = rig.record.count
     rig.set_habits(patience=5, moves=0.15)
     rig.settle([P.RECOVERS, P.STAYS_OFF])
+    if rig.lab.backend == "mount":  # On a local file system, a dead writer is known to be over.
+        _check_unfenced(rig, [disk for disk in rig.disks if disk not in rig.plain()[1:]], since)
+    rig.must_run([P.STAYS_OFF], "fence", host, "--powered-off")
+    rig.must_drain([P.STAYS_OFF])
     rig.lab.start(host)
     rig.avoid()
     rig.finish()
@@ -979,7 +1033,7 @@ def _flushing_disks(rig):
     rig.image("gold", Shape.whole(16))
     for name, origin in [("blank", Shape.whole(16)), ("clone", "gold"), ("tiny", Shape.whole(4))]:
         rig.disk(name, origin, "durable-flush", flushes=0.1)
-    rig.disk("plain", Shape.whole(16))
+    rig.disk("unflushed", Shape.whole(16))
 
 
 def _reopen_all(rig):
@@ -989,14 +1043,14 @@ def _reopen_all(rig):
 
 @episode(MOUNT)
 def array_fails_in_reopen(rig):
-    """After each of three power cuts, a redo log, a volume or a mount fails from about the moment of `reopen --all`, which is repeated."""
+    """After each of three power cuts, a folder, a home volume or a mount fails from about the moment of `reopen --all`, which is repeated."""
     _flushing_disks(rig)
     lab, draw = rig.lab, rig.draw
     rig.boot()
     rig.stop_watching()
     disk = draw.choice(["blank", "tiny"])
-    others = [("fail", None, disk), ("fail", draw.choice(lab.hosts), None), ("fail", None, None), ("vanish", None, None), ("hang", None, None)]
-    for turn, fault in enumerate([("fail", None, rig.redo_logs[disk]), *draw.sample(others, 2)]):
+    others = [("fail", None, rig.plain()[0]), ("fail", draw.choice(lab.hosts), None), ("fail", None, None), ("vanish", None, None), ("hang", None, None)]
+    for turn, fault in enumerate([("fail", None, rig.folders[disk]), *draw.sample(others, 2)]):
         since = _cut_power(rig)
         lab.start(*lab.etcd, *lab.hosts)
         rig.waiting_disks()
@@ -1015,50 +1069,38 @@ def array_fails_in_reopen(rig):
     rig.finish()
 
 
-def _used_blocks(rig, disk):
-    """Of its redo log: {place: content}"""
-    path = rig.lab.volumes / rig.redo_logs[disk]
-    with open(path, "rb", buffering=0) as file:
-        blocks = {place: os.pread(file.fileno(), BLOCK, place * BLOCK) for place in _allocated_blocks(path)}
-    return {place: data for place, data in blocks.items() if any(data)}
+def _stored_versions(rig, disk):
+    """Of the guest's blocks that can be found in its folder: {block: [(path, offset, content)]}"""
+    versions = collections.defaultdict(list)
+    for path in rig.files(disk):
+        data = path.read_bytes()
+        for offset, block in blocks_written_by(disk, data):
+            versions[block].append((path, offset, data[offset : offset + BLOCK]))
+    return versions
 
 
-def _only_copies(rig, disk, blocks):
-    """The places of those that hold a guest's block which is not on the volume, and has no other version among them."""
-    addresses = {place: block_written_by(disk, data) for place, data in blocks.items()}
-    versions = collections.Counter(addresses.values())
-    with open(rig.lab.volumes / disk, "rb", buffering=0) as volume:
-        is_applied = lambda place: os.pread(volume.fileno(), BLOCK, addresses[place] * BLOCK) == blocks[place]
-        return [place for place, address in addresses.items() if address is not None and versions[address] == 1 and not is_applied(place)]
-
-
-def _put_block(rig, disk, place, data):
-    _overwrite(rig.lab.volumes / rig.redo_logs[disk], {place * BLOCK: data})
-
-
-def _spoil(rig, disk, place, good):
-    """One bit or one sector of a block. Returns what it holds then."""
+def _spoil(rig, path, offset, good):
+    """One bit or one sector of a block."""
     bad, at = bytearray(good), rig.draw.choice([at for at, byte in enumerate(good) if byte])
     if rig.draw.random() < 0.5:
         bad[at] ^= 1 << rig.draw.randrange(8)
     else:
-        bad[at - at % 512 : at - at % 512 + 512] = rig.draw.randbytes(512)
-    rig.record.add("fault", what=f"block {place} of the redo log of {disk} goes bad at byte {at}", nodes=["array"])
-    _put_block(rig, disk, place, bad)
-    return bytes(bad)
+        sector = slice(at - at % 512, at - at % 512 + 512)
+        bad[sector] = rig.draw.randbytes(len(bad[sector]))
+    return _damage(rig, path, offset, good, bytes(bad))
 
 
 @episode(FILES)
-def bad_bit_in_a_note(rig):
-    """One bit or sector goes bad for good among what a new redo log begins with: once as its owner dies, and once in a power cut."""
+def bad_bit_in_a_header(rig):
+    """One bit or sector of a recent header or map goes bad for good: once as the disk's owner dies, and once in a power cut. That may cost nothing."""
     _flushing_disks(rig)
     lab = rig.lab
-    notes = {disk: sorted(_used_blocks(rig, disk)) for disk in rig.disks}
 
     def spoil(disk):
-        blocks = _used_blocks(rig, disk)
-        place = rig.draw.choice([place for place in notes[disk] if place in blocks])
-        _spoil(rig, disk, place, blocks[place])
+        newest = {path.suffix: path for path, offset in _used_blocks(rig, disk) if offset == 0 and path.suffix != ".data"}
+        path = rig.draw.choice(sorted(newest.values()))
+        _spoil(rig, path, 0, path.read_bytes()[:BLOCK])
+        rig.damaged.add(disk)
 
     rig.set_habits(moves=0, crashes=0)
     rig.boot(1)
@@ -1080,65 +1122,50 @@ def bad_bit_in_a_note(rig):
     rig.finish()
 
 
-def _give_up_bad_blocks(rig, disks):
-    def attempt(disk):
-        if not rig.drain([disk], limit=30):
-            rig.figure("drains that failed for a bad block")
-            rig.lab.attempt("disk", "reopen", disk, "--accept-data-loss")
-            return rig.last_output
-
-    for disk in disks:
-        rig.insist([P.DAMAGE], "a disk with a bad block to be drained", lambda: attempt(disk))
-
-
 @episode(FILES)
 def bad_bit_in_data(rig):
-    """In a power cut, one bit or sector of a guest's data goes bad for good in each redo log, before its last batches. Only that block may be lost."""
+    """In a power cut, one bit or sector of a guest's data goes bad for good in each folder, before its last batches. Only that block may be lost."""
     _flushing_disks(rig)
     lab, bad_blocks = rig.lab, {}
-    rig.set_habits(pause=0.08, moves=0, crashes=0)  # So that little is overwritten or applied.
+    rig.set_habits(pause=0.08, moves=0, crashes=0)  # So that little is overwritten.
     rig.boot(4)
     rig.stop_watching()
     with rig.frozen():
-        earlier = {disk: _used_blocks(rig, disk) for disk in rig.disks}
+        earlier = {disk: _stored_versions(rig, disk) for disk in rig.disks}
     time.sleep(3)
     rig.settle()
     since = _cut_power(rig)
     for disk in ["blank", "clone", "tiny"]:
-        blocks = _used_blocks(rig, disk)
-        if places := [place for place in _only_copies(rig, disk, blocks) if earlier[disk].get(place) == blocks[place]]:
-            place = rig.draw.choice(places)
-            bad_blocks[disk] = block_written_by(disk, blocks[place])
-            _spoil(rig, disk, place, blocks[place])
+        stored = _stored_versions(rig, disk)
+        if blocks := [block for block, versions in stored.items() if len(versions) == 1 and versions == earlier[disk].get(block)]:
+            bad_blocks[disk] = rig.draw.choice(blocks)
+            _spoil(rig, *stored[bad_blocks[disk]][0])
+            rig.damaged.add(disk)
     if not bad_blocks:
-        raise SceneFailed("no redo log held a guest's data")
+        raise SceneFailed("no folder held a guest's data")
     lab.start(*lab.etcd, *lab.hosts)
     rig.put_on_trial(P.DAMAGE)
-    rig.reopen(rig.disks, since, before_the_drain=lambda: _give_up_bad_blocks(rig, bad_blocks), bad_blocks=bad_blocks)
+    rig.reopen(rig.disks, since, bad_blocks=bad_blocks)
     rig.start_guests()
     rig.finish()
 
 
 @episode(FILES)
 def bad_bit_put_right(rig):
-    """In a power cut, one bit or sector goes bad anywhere in each redo log. It is put right after `reopen --all`, and nothing flushed may be lost."""
+    """In a power cut, one bit or sector goes bad anywhere in each folder. It is put right after `reopen --all`, and nothing flushed may be lost."""
     _flushing_disks(rig)
     lab, damage = rig.lab, []
     rig.boot(7)
     rig.stop_watching()
     since = _cut_power(rig)
     for disk in rig.disks:
-        blocks = _used_blocks(rig, disk)
-        place = rig.draw.choice(sorted(blocks))
-        damage.append((disk, place, blocks[place], _spoil(rig, disk, place, blocks[place])))
+        place, good = rig.draw.choice(sorted(_used_blocks(rig, disk).items()))
+        damage.append(_spoil(rig, *place, good))
     lab.start(*lab.etcd, *lab.hosts)
     rig.put_on_trial(P.DAMAGE)
     rig.waiting_disks()
     _reopen_all(rig)
-    with rig.frozen():
-        for disk, place, good, bad in damage:
-            if (lab.volumes / rig.redo_logs[disk]).exists() and _used_blocks(rig, disk).get(place) == bad:
-                _put_block(rig, disk, place, good)
+    _put_right(rig, damage)
     time.sleep(5)
     rig.reopen(rig.disks, since)
     rig.start_guests()
@@ -1147,9 +1174,9 @@ def bad_bit_put_right(rig):
 
 @episode(FILES)
 def bad_bit_in_the_last_batch(rig):
-    """Busy guests write and flush a last time, the power is cut, and those writes go bad. Two are put right, and the third may cost its block if that is reported."""
+    """Busy guests write and flush a last time, the power is cut, and those writes go bad. Two are put right, and the third may be unreadable."""
     _flushing_disks(rig)
-    lab, blocks, damage = rig.lab, {disk: rig.draw.randrange(32) for disk in ["blank", "clone", "tiny"]}, {}
+    lab, blocks, damage = rig.lab, {disk: 2 * rig.draw.randrange(16) for disk in ["blank", "clone", "tiny"]}, {}
     rig.boot()
     rig.hold_still()
     rig.stop_watching()
@@ -1161,29 +1188,70 @@ def bad_bit_in_the_last_batch(rig):
     since = _cut_power(rig)
     for (disk, block), number in zip(blocks.items(), numbers):
         good = encode(disk, block * CELLS, [number] * CELLS)
-        damage[disk] = [(place, good, _spoil(rig, disk, place, good)) for place, data in _used_blocks(rig, disk).items() if data == good]
+        damage[disk] = [_spoil(rig, *version) for version in _stored_versions(rig, disk)[block] if version[2] == good]
     if not any(damage.values()):
-        raise SceneFailed("no redo log held its guest's last write")
+        raise SceneFailed("no folder held its guest's last write")
+    rig.damaged.add("blank")
     lab.start(*lab.etcd, *lab.hosts)
     rig.put_on_trial(P.DAMAGE)
     rig.waiting_disks()
-    is_reported = "blank" in _reopen_all(rig) or not rig.drain(["blank"], limit=30)
-    with rig.frozen():
-        for disk in ["clone", "tiny"]:
-            for place, good, bad in damage[disk]:
-                if (lab.volumes / rig.redo_logs[disk]).exists() and _used_blocks(rig, disk).get(place) == bad:
-                    _put_block(rig, disk, place, good)
+    _reopen_all(rig)
+    _put_right(rig, damage["clone"] + damage["tiny"])
     time.sleep(5)
     rig.reopen(["clone", "tiny"], since, lossless=[P.DAMAGE])
-    bad_blocks = {"blank": blocks["blank"]} if is_reported else {}
-    rig.reopen(["blank", "plain"], since, before_the_drain=lambda: _give_up_bad_blocks(rig, bad_blocks), bad_blocks=bad_blocks)
+    rig.reopen(["blank", "unflushed"], since, bad_blocks={"blank": blocks["blank"]})
+    rig.start_guests()
+    rig.finish()
+
+
+def _rest(rig):
+    """The guests stop, the disks are drained, and the hosts lose power."""
+    rig.stop_guests()
+    rig.stop_watching()
+    time.sleep(0.5)
+    rig.must_drain([P.DRAINED])
+    rig.lab.power_off(*rig.lab.hosts)
+
+
+@episode(FILES)
+def damage_at_rest(rig):
+    """While the hosts are off, files, heads and home volumes are spoilt, cut short and removed. Reads and exports are right or fail. Then all is put back."""
+    _flushing_disks(rig)
+    lab, draw = rig.lab, rig.draw
+    rig.boot()
+    _rest(rig)
+    current = rig.copy_array("current")
+    for way in ["spoilt", "cut short", "removed"]:
+        for disk in rig.disks:
+            folder, largest = lab.volumes / rig.folders[disk], max(rig.files(disk), key=lambda path: path.stat().st_size)
+            bulk = lab.volumes / disk if rig.layouts[disk] == "plain" else largest
+            path = bulk if way == "spoilt" else draw.choice([bulk, draw.choice(rig.files(disk)), *list(folder.glob("head/h*")) * (way == "removed")])
+            rig.record.add("fault", what=f"{path.relative_to(lab.volumes)} is {way}", nodes=["array"])
+            if way == "spoilt":
+                _overwrite(path, {draw.randrange(path.stat().st_size): draw.randbytes(1) for _ in range(200)})
+            elif way == "cut short":
+                os.truncate(path, draw.randrange(path.stat().st_size))
+            else:
+                path.rename(rig.folder / f"removed-{disk}")
+        rig.put_on_trial(P.DAMAGE)
+        for disk in rig.disks:
+            if not rig.look_at(disk, "folder"):
+                is_sound = lab.attempt("disk", "check", disk, "--from", lab.volumes)[0]
+                rig.observe([P.DAMAGE], not is_sound, f"{disk} can't be exported, and `disk check` finds nothing wrong")
+        lab.start(*lab.hosts)
+        _probe(rig, P.DAMAGE, rig.disks)
+        lab.power_off(*lab.hosts)
+        for disk in rig.plain():
+            if not (lab.volumes / disk).exists():
+                (rig.folder / f"removed-{disk}").rename(lab.volumes / disk)
+        _put_in_place(rig, current)
+    lab.start(*lab.hosts)
+    rig.must_read([P.DAMAGE])
     rig.start_guests()
     rig.finish()
 
 
 # Floods of trims
-
-MIB = 1 << 20
 
 
 def _flood_beside_a_neighbour(rig, name, origin, first, between, second):
@@ -1245,20 +1313,39 @@ def _old_copy(rig):
     return old
 
 
-def _put_in_place(rig, folder, pattern="*"):
-    files = [folder / disk for disk in rig.disks] if pattern == "volumes" else list(folder.glob(pattern))
-    rig.record.add("fault", what=f"{pattern} of {folder.name} is put in place", nodes=["array"])
-    copy(files, rig.lab.volumes)
+def _put_in_place(rig, old, part="all"):
+    rig.record.add("fault", what=f"{part} of the copy `{old.name}` is put in place", nodes=["array"])
+    array = rig.lab.volumes
+    if part == "all":
+        copy(list(old.iterdir()), array)
+    elif part == "each volume":
+        copy([old / disk for disk in rig.plain()], array)
+    elif part == "an overlay":  # What the copy lacks stays.
+        shutil.copytree(old / DISKS, array / DISKS, dirs_exist_ok=True)
+    else:
+        for disk in rig.disks:
+            then, now = old / rig.folders[disk], array / rig.folders[disk]
+            if part == "each folder":
+                copy([then], now.parent)
+            elif part == "each head":
+                copy([then / "head"], now)
+            elif part == "all but each head":
+                copy([now / "head"], then)
+                copy([then], now.parent)
+            else:
+                assert part == "each last segment"
+                last = max(now.glob("*.log"))
+                last.write_bytes((then / last.name).read_bytes() if (then / last.name).exists() else b"")
 
 
-def _roll_back(rig, pattern):
+def _roll_back(rig, part):
     """The guests go on, and then the disks are drained and moved. From the rollback on, a disk may wait or fail for good."""
     old = _old_copy(rig)
     time.sleep(rig.draw.uniform(0, 6))
     rig.put_on_trial(P.ROLLBACK)
     with rig.errors_allowed():
         with rig.frozen():
-            _put_in_place(rig, old, pattern)
+            _put_in_place(rig, old, part)
         rig.set_habits(kind="mixed", pause=0.01)
         time.sleep(15)
         rig.stop_guests()
@@ -1270,21 +1357,33 @@ def _roll_back(rig, pattern):
 
 
 @episode(FILES)
-def rollback_folder(rig):
+def rollback_array(rig):
     """All files go back in place, under guests that write."""
-    _roll_back(rig, "*")
+    _roll_back(rig, "all")
 
 
 @episode(FILES)
 def rollback_volume(rig):
-    """Only the volumes do."""
-    _roll_back(rig, "volumes")
+    """Only the home volumes do."""
+    _roll_back(rig, "each volume")
 
 
 @episode(FILES)
-def rollback_redo_log(rig):
-    """Only the redo logs do."""
-    _roll_back(rig, "_redo.*")
+def rollback_folder(rig):
+    """Only the disks' folders do."""
+    _roll_back(rig, "each folder")
+
+
+@episode(FILES)
+def rollback_head(rig):
+    """Only their heads do."""
+    _roll_back(rig, "each head")
+
+
+@episode(FILES)
+def rollback_files(rig):
+    """The heads stay. All other files of the folders go back, or only the last segments. Or the copy is laid over the folders."""
+    _roll_back(rig, rig.draw.choice(["all but each head", "each last segment", "an overlay"]))
 
 
 @episode(FILES)
@@ -1307,20 +1406,15 @@ def rollback_put_right(rig):
     rig.finish()
 
 
-def _go_back_while_off(rig, pattern):
+def _go_back_while_off(rig, part):
     lab, old = rig.lab, _old_copy(rig)
-    rig.stop_guests()
-    time.sleep(0.5)
-    rig.must_drain([P.DRAINED])
-    lab.power_off(*lab.hosts)
+    _rest(rig)
     current = rig.copy_array("current")
-    _put_in_place(rig, old, pattern)
+    _put_in_place(rig, old, part)
     lab.start(*lab.hosts)
     _probe(rig, P.OLD_COPY, rig.disks, seconds=5)
-    if pattern == "volumes":
-        return
     with rig.frozen():
-        _put_in_place(rig, current, pattern)
+        _put_in_place(rig, current)
     rig.set_habits(patience=5, moves=0.15)
     rig.start_guests()
     rig.settle([P.RECOVERS, P.OLD_COPY])
@@ -1329,15 +1423,21 @@ def _go_back_while_off(rig, pattern):
 
 
 @episode(FILES)
-def old_folder(rig):
+def old_array(rig):
     """After an orderly shutdown all files go back. Later they are put right."""
-    _go_back_while_off(rig, "*")
+    _go_back_while_off(rig, "all")
 
 
 @episode(FILES)
 def old_volume(rig):
-    """After an orderly shutdown only the volumes go back, as LUNs that are reverted do."""
-    _go_back_while_off(rig, "volumes")
+    """After an orderly shutdown only the home volumes go back, as LUNs that are reverted do."""
+    _go_back_while_off(rig, "each volume")
+
+
+@episode(FILES)
+def old_files(rig):
+    """After an orderly shutdown the folders go back, or a part of each."""
+    _go_back_while_off(rig, rig.draw.choice(["each folder", "each head", "all but each head", "each last segment", "an overlay"]))
 
 
 # etcd is lost
@@ -1370,8 +1470,7 @@ def _recover(rig, promise, since, dead=(), may_be_gone=(), leaving=(), rebooted=
     rig.row(rig.disks[-1])  # So etcd answers.
     for disk in set(may_be_gone) - set(lab.listing()):
         rig.observe([promise, P.DELETE], not rig.content(disk, limit=5), f"{disk} is not listed, and is served")
-        rig.disks.remove(disk)
-        del rig.guests[disk]
+        rig.forget(disk)
     lossless = [promise] if len(dead) <= rig.replicas else []
     rig.reopen(rig.disks, since, lossless=lossless + [P.RECOVER] * is_confirmed)
     rig.put_on_trial()
@@ -1689,7 +1788,7 @@ def _without_rest(rig, kinds, seconds=50, **habits):
         elif kind == "mount" and lab.backend == "mount" and len(faults) < 2:
             how = draw.choice(["fail", "full", "vanish", "hang", "late-writes"])
             disk = draw.choice(rig.disks)
-            volume = draw.choice([None, disk, rig.redo_logs[disk]]) if how in ("fail", "hang", "late-writes") else None
+            volume = draw.choice([None, *rig.places(disk)]) if how in ("fail", "hang", "late-writes") else None
             rig.record.add("fault", what=f"mount: {how} {volume}", nodes=[host])
             fault.enter_context(lab.mount_fault(how, host, volume))
             faults.append((time.monotonic() + draw.choice([0, 0.5, 1.5, 4]), fault))
@@ -1725,7 +1824,7 @@ def restless_array(rig):
 
 @episode(ANY)
 def partings(rig):
-    """Again and again, some hosts lose their guests and get SIGTERM while they lack etcd, which is back about when they save their logs. Up to N others crash."""
+    """Again and again, some hosts lose their guests and get SIGTERM while they lack etcd, which is back some seconds later. Up to N others crash."""
     lab, draw = rig.lab, rig.draw
     rig.up(draw.choice([1, 2]), 64, settings=[f'redo.interval="{draw.choice([1, 30])}s"'])
     rig.usual_disks(moves=1)
@@ -1738,7 +1837,7 @@ def partings(rig):
         with contextlib.ExitStack() as faults:
             if lab.backend == "mount" and draw.random() < 0.5:  # So that logs aren't empty.
                 faults.enter_context(rig.errors_allowed())
-                faults.enter_context(lab.mount_fault("fail", None, rig.redo_logs[draw.choice(rig.disks)]))
+                faults.enter_context(lab.mount_fault("fail", None, rig.folders[draw.choice(rig.disks)]))
             if draw.random() < 0.5:
                 faults.enter_context(lab.paused(*lab.etcd))
             else:
@@ -1829,7 +1928,7 @@ def _lose_owners_unfenced(rig):
     rig.up(spare_hosts=3, memory_mib=draw.choice([16, 64]), settings=[f'redo.interval="{draw.choice([1, 5])}s"'])
     rig.image("gold", Shape.whole(16))
     for name, origin, switch in [("blank", Shape.whole(16), None), ("clone", "gold", None), ("durable", "gold", "durable-flush")]:
-        rig.disk(name, origin, switch, host="host-0", flushes=0.1, moves=0, crashes=0, patience=None)  # A tiny disk's ring would fill.
+        rig.disk(name, origin, switch, host="host-0", flushes=0.1, moves=0, crashes=0, patience=None)
     rig.disk("stream", Shape.whole(32), host="host-0", kind="stream", workers=1, pause=0.3)
     rig.boot(2)
     rig.stop_watching()
@@ -1847,7 +1946,7 @@ def _lose_owners_unfenced(rig):
 
 @episode(MOUNT)
 def power_cut_before_a_fence(rig):
-    """Owners die and are not fenced, so that the chains run through several rings. A snapshot and a power cut follow."""
+    """Owners die in a row and are not fenced. A snapshot and a power cut follow."""
     dead = _lose_owners_unfenced(rig)
     rig.avoid(*dead)
     _snapshot(rig)
@@ -1974,6 +2073,7 @@ def foreign_files(rig):
     lab, draw, precious = rig.lab, rig.draw, {}
     rig.image("gold", Shape.whole(4))
     rig.disk("blank", Shape.whole(4))
+    rig.disk("clone", "gold")
     rig.boot(1)
 
     def plant(path):
@@ -1983,7 +2083,7 @@ def foreign_files(rig):
 
     def look(after):
         """It may have been given another name."""
-        files = [path for folder in [lab.volumes, rig.folder] for path in folder.iterdir() if path.is_file() and path.stat().st_size == 1 << 20]
+        files = [path for folder in [lab.volumes, lab.volumes / DISKS, rig.folder] for path in folder.iterdir() if path.is_file() and path.stat().st_size == 1 << 20]
         contents = {path.read_bytes() for path in files}
         for path, content in precious.items():
             rig.observe([P.IRREPLACEABLE], content in contents, f"what {path.name} held is gone after {after}")
@@ -1993,7 +2093,7 @@ def foreign_files(rig):
         look(f"`{' '.join(map(str, words))}`")
 
     source = plant(rig.folder / "source")
-    for name in ["taken", "blank.bak", "_redo.taken.old", "_redo.blank.old", "gold.old"]:
+    for name in ["taken", "blank.bak", "gold.old", f"{DISKS}/notes", f"{rig.folders['blank']}.bak"]:
         plant(lab.volumes / name)
     (lab.volumes / "link").symlink_to(plant(rig.folder / "target"))
     rig.stop_guests()
@@ -2079,33 +2179,46 @@ def bad_clocks(rig):
 
 
 @episode(MOUNT)
-def reserve_on_a_full_array(rig):
-    """The array is full. A disk overwrites a quarter of its reserve and is drained, on one host after another. Then a dirty disk is deleted."""
+def work_on_a_full_array(rig):
+    """The array is full. Disks are written and read on one host after another, and lose their owners. Then disks with unlogged writes are deleted."""
     rig.up(memory_mib=128)  # The buffers have to hold what the array refuses.
     lab, draw, shape = rig.lab, rig.draw, Shape.scattered(1, 64, 16, rig.draw)
-    writes = [(wire.WRITE, start * BLOCK, 16 * BLOCK) for start in shape.starts]
-    for disk in ["kept", "doomed"]:
+    writes, kept, doomed = [(wire.WRITE, start * BLOCK, 16 * BLOCK) for start in shape.starts], ["kept0", "kept1"], ["doomed0", "doomed1"]
+    for disk in kept + doomed:
         rig.disk(disk, shape)
         rig.flood(disk, "host-0", writes)
     rig.must_drain([P.DRAINED])
-    rig.put_on_trial(P.RESERVE)
+    rig.put_on_trial(P.WORKS_WHEN_FULL)
     with lab.mount_fault("full"):
         for host in lab.hosts * 2:
-            rig.flood("kept", host, draw.sample(writes, 4))
-            rig.must_drain([P.RESERVE], ["kept"])
-            rig.look("kept")
-        rig.flood("doomed", "host-1", writes)
-        rig.must_run([P.RESERVE], "disk", "delete", "doomed")
-        rig.observe([P.RESERVE], not (lab.volumes / "doomed").exists(), "a deleted disk's volume is still there")
-    rig.disks.remove("doomed")
-    del rig.guests["doomed"]
+            for disk in kept:
+                rig.flood(disk, host, draw.sample(writes, 4))
+            rig.must_read([P.WORKS_WHEN_FULL], kept)
+        lab.power_off(owner := rig.holders("kept0")[0])
+        rig.must_read([P.WORKS_WHEN_FULL], kept)
+        for disk in kept + doomed:
+            rig.flood(disk, draw.choice(sorted(lab.should_run)), writes)
+        for disk in doomed:
+            rig.must_run([P.WORKS_WHEN_FULL], "disk", "delete", disk)
+            left = [place for place in rig.places(disk) if (lab.volumes / place).exists()]
+            rig.observe([P.WORKS_WHEN_FULL], not left, f"a deleted disk has left {left}")
+            rig.forget(disk)
+    lab.start(owner)
     rig.boot(1)
     rig.finish()
 
 
+@contextlib.contextmanager
+def _hung(rig, disk):
+    with contextlib.ExitStack() as faults:
+        for place in rig.places(disk):
+            faults.enter_context(rig.lab.mount_fault("hang", None, place))
+        yield
+
+
 @episode(MOUNT)
 def bystanders(rig):
-    """One volume hangs, one host loses its path to the array, and one runs only a tenth of the time. The other disks' requests are timed."""
+    """One disk's files hang, one host loses its path to the array, and one runs only a tenth of the time. The other disks' requests are timed."""
     rig.up(memory_mib=128)
     lab = rig.lab
     rig.image("gold", Shape.whole(32))
@@ -2114,7 +2227,7 @@ def bystanders(rig):
     rig.boot()
     rig.stop_watching()
     elsewhere = [disk for disk in rig.disks if rig.guests[disk].host != "host-1"]
-    for fault, others in [(lab.mount_fault("hang", None, "clone0"), rig.disks[1:]), (lab.mount_fault("hang", "host-1"), elsewhere), (None, elsewhere)]:
+    for fault, others in [(_hung(rig, "clone0"), rig.disks[1:]), (lab.mount_fault("hang", "host-1"), elsewhere), (None, elsewhere)]:
         rig.record.add("bystanders", disks=others)
         with fault or contextlib.nullcontext():
             end = time.monotonic() + 10
@@ -2132,7 +2245,8 @@ def truthful_lists(rig):
     """`status` and `disk list` are asked while the array hangs, a peer and an owner are away, and just before a power cut."""
     rig.up(spare_hosts=1)
     lab = rig.lab
-    rig.disk("blank", Shape.whole(8), host="host-0", moves=0, crashes=0, patience=None)
+    for name, layout in [("blank", "plain"), ("other", "layered")]:
+        rig.disk(name, Shape.whole(8), host="host-0", layout=layout, moves=0, crashes=0, patience=None)
     rig.boot()
     rig.stop_watching()
     with lab.mount_fault("hang"):
@@ -2164,8 +2278,9 @@ def truthful_lists(rig):
     rig.avoid()
     rig.settle()
     rig.hold_still()
-    rig.call(rig.guests["blank"].write_a_last_time(0, CELLS))
-    rig.insist([P.TRUTH], "all to be logged", lambda: (row := rig.row("blank"))["unlogged_bytes"] != 0 and row)
+    for disk in rig.disks:
+        rig.call(rig.guests[disk].write_a_last_time(0, CELLS))
+        rig.insist([P.TRUTH], "all to be logged", lambda: (row := rig.row(disk))["unlogged_bytes"] != 0 and row)
     since = _cut_power(rig)
     lab.start(*lab.etcd, *lab.hosts)
     rig.reopen(rig.disks, since, lossless=[P.TRUTH])
@@ -2204,7 +2319,7 @@ def upgrade(rig):
     shapes = {"gold": Shape.whole(4), "vm1": Shape.whole(4), "vm2": Shape.whole(4), "vm3": Shape.whole(4), "blank": Shape.whole(1)}
     for name, shape in shapes.items():
         values = [0 if name == "blank" else image_value(cell) for cell in range(shape.cells)]
-        rig.record.add("disk", disk=name, cells=shape.cells, clone=name != "blank", linked=False)
+        rig.record.add("disk", disk=name, cells=shape.cells, clone=name != "blank")
         for cell in rig.draw.sample(range(shape.cells), 0 if name == "gold" else 200):
             values[cell] = rig.record.add("write", disk=name, cell=cell, count=1, value=None, fua=False, command=wire.WRITE)
             rig.record.add("answer", of=values[cell], host="0.1.0", sent=values[cell], error=0)
@@ -2219,6 +2334,7 @@ def upgrade(rig):
     rig.put_on_trial(P.UPGRADE)
     rig.must_read([P.UPGRADE], list(shapes))
     for disk in rig.disks:
+        rig.locate(disk)
         rig.guest(disk)
     rig.boot()
     rig.finish()
@@ -2249,21 +2365,23 @@ def kept_once(rig):
 
 @episode(FILES)
 def forgeries(rig):
-    """A guest writes true blocks of its own redo log and of another's, and blocks that differ in one bit. The power is cut after each flush."""
+    """A guest writes true blocks of its own folder and of another's, and blocks that differ in one bit. The power is cut after each flush."""
     rig.up()
     lab, draw, size = rig.lab, rig.draw, 6 << 20
     rig.disk("other", Shape.whole(4), "durable-flush")
-    lab.operate("disk", "create", "forger", "--size", size)
+    lab.operate("disk", "create", "forger", "--size", "6MiB", "--layered" if rig.plain() else "--plain")
     lab.operate("disk", "durable-flush", "forger", "on")
-    redo_logs, expected = [lab.volumes / rig.row(disk)["redo_log"] for disk in ["forger", "other"]], bytearray(size)
+    rig.locate("forger")
+    expected = bytearray(size)
     rig.boot(1)
     for _ in range(2):
         for _ in range(4):
             twin = int.from_bytes(draw.randbytes(BLOCK), "big")
             blocks = [(twin ^ 1 << bit).to_bytes(BLOCK, "big") for bit in draw.sample(range(8 * BLOCK), 32)]
-            for path in redo_logs:
-                with open(path, "rb") as file:
-                    blocks += [os.pread(file.fileno(), BLOCK, block * BLOCK) for block in list(_allocated_blocks(path))[:200]]
+            with rig.frozen():
+                for disk in ["forger", "other"]:
+                    used = sorted(_used_blocks(rig, disk).values(), key=lambda block: b"bp-batch" not in block)
+                    blocks += [block.ljust(BLOCK, b"\0") for block in used[:200]]
             data = b"".join(blocks)
             offset = draw.randrange((size - len(data)) // BLOCK) * BLOCK
             expected[offset : offset + len(data)] = data
@@ -2484,12 +2602,11 @@ def _strand_logs(rig, faults):
         elif kind == "array":
             rig.crash_array()
         else:
-            with lab.mount_fault(kind, owner, draw.choice([None, disk, rig.redo_logs[disk]]) if kind == "fail" else None):
+            with lab.mount_fault(kind, owner, draw.choice([None, *rig.places(disk)]) if kind == "fail" else None):
                 time.sleep(2)
         time.sleep(draw.uniform(0, 1.5))
     rig.set_habits(patience=draw.choice([None, 3, 6]))
     time.sleep(draw.uniform(3, 8))
-    rig.figure("files of saved logs", len(list(lab.volumes.glob("_blockpool-saved-*"))))
     return owner
 
 
@@ -2579,7 +2696,7 @@ def etcd_returns_amid_recover(rig):
     _before_etcd_is_lost(rig, memory_mib=64, latency_ms=20, settings=['redo.interval="30s"'])
     rig.stop_watching()
     rig.put_on_trial(P.ETCD_AND_FAULT, P.INTERRUPTED)
-    member, since = lab.etcd[0], rig.record.count
+    member = lab.etcd[0]
     folder, old = lab.folder / "etcd" / member, rig.folder / "old-etcd"
     rig.set_habits(moves=0.5, patience=2)
     for _ in range(3):
@@ -2661,4 +2778,291 @@ def power_cut_without_etcd(rig):
         lab.start(*lab.etcd, *lab.hosts)
         rig.reopen(rig.disks, since, is_calm=True)
         rig.start_guests()
+    rig.finish()
+
+
+@episode(ANY)
+def power_cut_and_etcd_lost(rig):
+    """The site loses power, perhaps after owners have died unfenced, and etcd comes back empty."""
+    if rig.draw.random() < 0.5:
+        _lose_owners_unfenced(rig)
+    else:
+        _before_etcd_is_lost(rig)
+    rig.stop_watching()
+    since = _cut_power(rig)
+    rig.lab.empty_etcd()
+    _recover(rig, P.RECOVER, since, dead=rig.lab.hosts)
+
+
+# Networks, racks and crowds
+
+
+@contextlib.contextmanager
+def _starved(rig, few):
+    time.sleep(0.2)
+    rig.record.add("too-few-peers", hosts=few)
+    yield
+    rig.record.add("too-few-peers", hosts=[])
+
+
+@episode(ANY)
+def partitions(rig):
+    """The hosts fall into two groups, all but N are paused, an owner is unplugged or loses the array, and etcd stalls. Each outlasts every lease."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(spare_hosts=3)
+    rig.usual_disks()
+    rig.boot(1)
+    rig.put_on_trial(P.ONLY_TIME)
+    for way in draw.sample(["halves", "too few", "unplugged", "no array", "stall"], 5):
+        holders = rig.holders(draw.choice(rig.disks))
+        with contextlib.ExitStack() as faults:
+            if way == "halves":
+                half = draw.sample(lab.hosts, len(lab.hosts) // 2)
+                for host in half:
+                    faults.enter_context(lab.cut(host, [other for other in lab.hosts if other not in half]))
+            elif way == "too few":
+                faults.enter_context(lab.paused(*(host for host in lab.hosts if host not in holders[: rig.replicas])))
+                faults.enter_context(_starved(rig, holders[: rig.replicas]))
+            elif way == "stall":
+                faults.enter_context(lab.paused(*lab.etcd))
+            elif lab.backend != "files":
+                faults.enter_context(lab.mount_fault("hang", holders[0]) if lab.backend == "mount" else lab.cut(holders[0], ["array"]))
+            if way == "unplugged":
+                faults.enter_context(lab.cut(holders[0]))
+                faults.enter_context(_starved(rig, holders[:1]))
+            time.sleep(9)
+        if way == "stall":  # A host crashes as the others join again.
+            _crash(rig, [draw.choice(holders)])
+            lab.start(*holders)
+        rig.settle()
+    rig.finish()
+
+
+@episode(ANY)
+def long_without_etcd(rig):
+    """An owner can't reach etcd for 38 s, which is longer than the others bear with it. Then a host crashes, and stays down until the copies are restored."""
+    rig.up()
+    rig.usual_disks()
+    rig.boot(1)
+    rig.put_on_trial(P.ONLY_TIME, P.SURVIVES)
+    with rig.lab.cut(rig.holders("blank")[0], rig.lab.etcd):
+        time.sleep(38)
+    rig.settle()
+    _crash(rig, rig.holders("clone")[:1])
+    rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.lab.start(*rig.lab.hosts)
+    rig.finish()
+
+
+@episode(ANY)
+def stale_owner(rig):
+    """An owner is cut off or paused, and robbed of its disk. It has a write waiting, and is asked for that block the moment that it is written elsewhere."""
+    lab, draw = rig.lab, rig.draw
+    rig.up()
+    rig.usual_disks(pause=0.1)
+    rig.boot(0)
+    rig.stop_guests(["clone", "blank"])
+    rig.put_on_trial(P.ONLY_TIME)
+    for block, (disk, fault) in enumerate((disk, fault) for fault in [lab.cut, lab.paused] for disk in ["clone", "blank"]):
+        victim, other = draw.sample(lab.hosts, 2)
+        with rig.client(disk, victim) as old, rig.client(disk, victim, is_writer=False) as onlooker:
+            old.must_write([P.RECOVERS], block)
+            old.expect_revocation()
+            with fault(victim):
+                if fault == lab.paused:
+                    time.sleep(0.02)
+                    old.write_and_give_up(block)
+                with rig.client(disk, other) as new:
+                    new.must_write([P.FAILOVER], block)
+                    old.read(block, limit=0)
+                    onlooker.read(block, limit=0.3)
+            rig.observe([P.RECOVERS], onlooker.read(block, limit=120), f"{victim} is back, and doesn't serve a reader")
+            old.must_be_refused(block)
+        rig.must_read([P.RECOVERS], [disk])
+        rig.settle()
+    rig.start_guests()
+    rig.finish()
+
+
+@episode(ANY)
+def racks(rig):
+    """Six hosts stand in three racks. Twice a whole rack loses power, which is one crash for each disk. Then every host gets SIGTERM at once."""
+    lab = rig.lab
+    rig.up(spare_hosts=5 - rig.replicas, racks=3)
+    rig.usual_disks()
+    rig.boot(1)
+    rig.put_on_trial(P.SURVIVES, P.ORDERLY)
+
+    def crowded():
+        racks = {disk: [lab.hosts.index(host) % 3 for host in rig.holders(disk)] for disk in rig.disks}
+        return {disk: used for disk, used in racks.items() if len(set(used)) < len(used)}
+
+    for rack in rig.draw.sample(range(3), 2):
+        rig.hold_still()
+        rig.insist([P.RECOVERS], "each disk's holders to be in different racks", crowded)
+        lab.power_off(*lab.hosts[rack::3])
+        rig.set_habits(patience=3, moves=0.15)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+        lab.start(*lab.hosts)
+    _restart_as_they_end(rig, _terminate(rig, list(lab.hosts)))
+    rig.settle([P.RECOVERS, P.ORDERLY])
+    rig.finish()
+
+
+@episode(ANY)
+def crowd(rig):
+    """On each of twelve hosts a clone reads a new image, in one order. Hosts crash and are delayed, and the cluster splits into two cells and merges."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(spare_hosts=11 - rig.replicas)
+    rig.put_on_trial(P.ONLY_TIME, P.SURVIVES, P.COLD)
+    rig.image("gold", Shape.whole(24))
+    for host in lab.hosts:
+        rig.disk(f"on-{host}", "gold", host=host, kind="boot", workers=1, pause=draw.uniform(0.01, 0.03), moves=0.05, patience=4)
+    rig.start_guests()
+    for turn in range(3):
+        time.sleep(draw.uniform(0.1, 1.5))
+        if turn == 1:  # As a host does when there are too many. The cells are too small, so they merge again.
+            rig.record.add("fault", what="the cluster splits into cells", nodes=lab.hosts)
+            lab.etcdctl("put", "/blockpool/splits", "1")
+            time.sleep(2)
+            if not any(rig.metric(host, "blockpool_cells") > 1 for host in lab.hosts):
+                raise SceneFailed("the cells didn't split")
+        victims = draw.sample(lab.hosts, rig.replicas)
+        with _delays(rig, draw.randint(0, 2), [host for host in lab.hosts if host not in victims]):
+            _crash(rig, victims)
+            time.sleep(draw.uniform(0, 3))
+        lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.finish()
+
+
+# Names
+
+
+@episode(FILES)
+def release_and_adopt(rig):
+    """Disks are released, their volumes changed behind the hosts' backs, and adopted again. No host may remember them. Owners then crash."""
+    lab, draw = rig.lab, rig.draw
+    rig.up(memory_mib=64)
+    rig.usual_disks()
+    rig.boot()
+    rig.put_on_trial(P.RELEASED, P.NAME_REUSE)
+    for disk in ["clone", "blank"]:
+        with rig.not_watching():
+            rig.stop_guests([disk])
+            rig.must_read([P.RECOVERS], [disk])
+            rig.detach(disk)
+            rig.must_run([P.RELEASED], "disk", "release", disk)
+            rig.look_at(disk, "volume", released=True)
+            _write_behind_the_hosts(rig, disk, draw.sample(range(rig.shapes[disk].cells), 500))
+            rig.must_run([P.RELEASED], "disk", "adopt", disk)
+            rig.locate(disk)
+        rig.must_read([P.RELEASED], [disk])
+        rig.start_guests()
+        rig.settle()
+        victims = rig.holders(disk)[: rig.replicas]
+        _crash(rig, victims)
+        lab.start(*victims)
+        rig.settle([P.RECOVERS, P.SURVIVES])
+    rig.finish()
+
+
+def _write_behind_the_hosts(rig, disk, cells):
+    pieces = {}
+    for cell in cells:
+        number = rig.record.add("write", disk=disk, cell=cell, count=1, value=None, fua=False, command=wire.WRITE)
+        rig.record.add("answer", of=number, host="no host", sent=number, error=0)
+        pieces[rig.shapes[disk].offset(cell)] = encode(disk, cell, [number])
+    _overwrite(rig.lab.volumes / disk, pieces)
+
+
+def _contest(rig, commands, meanwhile):
+    """Starts the commands together. One in three is killed, and one in three suspended until `meanwhile` is over. Returns which succeeded with none suspended."""
+    lab, draw, is_over = rig.lab, rig.draw, threading.Event()
+
+    def run(words, fate, seconds):
+        if fate == "runs":
+            return lab.attempt(*words)[0]
+        with lab.suspended(seconds, *words) as command:
+            command.kill() if fate == "killed" else is_over.wait()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return command.wait(90) == 0
+        command.kill()
+
+    with concurrent.futures.ThreadPoolExecutor(len(commands)) as operators:
+        fates = draw.choices(["runs", "killed", "suspended"], k=len(commands))
+        results = [operators.submit(run, words, fate, draw.uniform(0.05, 0.7)) for words, fate in zip(commands, fates)]
+        try:
+            with _delays(rig, draw.randint(0, 1), lab.hosts):
+                time.sleep(0.7)
+            concurrent.futures.wait([result for result, fate in zip(results, fates) if fate != "suspended"])
+            if "suspended" in fates:
+                meanwhile()
+        finally:
+            is_over.set()
+        return [result.result() and "suspended" not in fates for result in results]
+
+
+@episode(ANY)
+def racing_commands(rig):
+    """Commands fight over one name. Some are killed, and some suspended until it is a new disk's. It must always mean one whole disk, or nothing."""
+    lab, draw, name = rig.lab, rig.draw, "contested"
+    rig.up(memory_mib=64)
+    rig.usual_disks(pause=0.1)
+    rig.boot(0)
+    rig.stop_watching()
+    rig.put_on_trial(P.INTERRUPTED, P.NAME_REUSE)
+    delete, release, adopt = (["disk", verb, name] for verb in ["delete", "release", "adopt"])
+    makers = {  # by the size of what they make
+        2: ["disk", "create", name, "--size", "2MiB", "--plain", "--reuse-name"],
+        3: ["disk", "create", name, "--size", "3MiB", "--layered", "--reuse-name"],
+        16: ["disk", "clone", name, "--from", "gold", "--reuse-name"],
+    }
+    promised = set()
+
+    def listed_mib():
+        return rig.listing_with("blank").get(name, {}).get("size_bytes", 0) // MIB
+
+    def use(new_mib=None):
+        if new_mib:
+            rig.shapes[name] = Shape.whole(new_mib)
+            rig.record.add("disk", disk=name, cells=rig.shapes[name].cells, clone=new_mib == 16)
+        rig.must_read([P.INTERRUPTED], [name])
+        with rig.client(name, draw.choice(lab.hosts)) as client:
+            client.must_write([P.INTERRUPTED], draw.randrange(8))
+        rig.detach(name)
+
+    def make_anew():
+        def attempt():
+            lab.attempt(*delete)
+            succeeded, output = lab.attempt("disk", "create", name, "--size", "1MiB", "--reuse-name", draw.choice(["--plain", "--layered"]))
+            return not succeeded and output
+
+        rig.insist([P.INTERRUPTED], "the name to be given to a new disk", attempt)
+        promised.clear()
+        promised.add(1)
+        use(1)
+
+    def regain():
+        rig.insist([P.INTERRUPTED, P.IRREPLACEABLE], "a disk to be adopted again", lambda: not listed_mib() and [lab.attempt(*words) for words in [release, adopt]])
+        use()
+
+    for turn in range(9):
+        make_anew()
+        if turn % 3 == 2:  # None of these may harm the disk.
+            _contest(rig, draw.choices([release, release, adopt, adopt, makers[2]], k=3), regain)
+            regain()
+            continue
+        if turn % 3:
+            rig.must_run([P.DELETE], *delete)
+            promised.clear()
+        sizes = [*draw.sample(sorted(makers), 2), *[0] * draw.randint(0, 2)]
+        succeeded = _contest(rig, [makers.get(mib, delete) for mib in sizes], make_anew)
+        promised.update(mib for mib, has_succeeded in zip(sizes, succeeded) if has_succeeded)
+        mib = listed_mib()
+        rig.observe([P.INTERRUPTED], 0 in sizes or promised <= {mib}, f"the name was given to the disks of {promised} MiB, and now has {mib}")
+        if mib:
+            use(mib if mib > 1 else None)
+    make_anew()
+    rig.must_run([P.DELETE], *delete)
     rig.finish()

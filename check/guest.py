@@ -20,7 +20,7 @@ from content import BLOCK, CELLS, IMAGE, decode, encode
 
 @dataclass
 class Habits:
-    kind: str = "mixed"  # or "heavy" (large writes anywhere), "stream" (in order of address) or "reader"
+    kind: str = "mixed"  # or "heavy" (large writes anywhere), "stream" (in order of address), "boot" (mixed, with reads in one order) or "reader"
     pause: float = 0.02  # the mean time between two requests of each worker
     workers: int = 4
     moves: float = 0.15  # migrations a second
@@ -235,7 +235,10 @@ class Guest:
             if self._is_held:
                 continue
             kind, lot = self.habits.kind, draw.random()
-            if kind == "reader" or lot < (0.4 if kind == "mixed" else 0.2):
+            if kind == "boot" and lot < 0.8:
+                self._cursor += 1
+                await self._read(random.Random(self._cursor).randrange(0, self.shape.cells - 8 * CELLS, CELLS), 8 * CELLS)
+            elif kind == "reader" or lot < (0.4 if kind == "mixed" else 0.2):
                 await self._read(*self._range_to_read())
             elif lot > 1 - self.habits.flushes:
                 await self._change(wire.FLUSH)
@@ -348,9 +351,20 @@ def change(record, connection, host, disk, shape, command, offset, length):
     first, end = (bisect.bisect_left(shape.starts, at // BLOCK) for at in [offset, offset + length])
     if first == end:
         return connection.ask(command, offset, length)
-    cell, count, is_write = first * shape.island_cells, (end - first) * shape.island_cells, command == wire.WRITE
-    number = record.add("write", disk=disk, cell=cell, count=count, value=None if is_write else 0, fua=False, command=command)
-    answer = connection.ask(command, offset, length, encode(disk, cell, [number] * count) if is_write else b"")
+    cell, count = first * shape.island_cells, (end - first) * shape.island_cells
+    if command == wire.WRITE:
+        return write(record, connection, host, disk, shape, cell, count)
+    number = record.add("write", disk=disk, cell=cell, count=count, value=0, fua=False, command=command)
+    answer = connection.ask(command, offset, length)
+    answer.add_done_callback(_noting_answer(record, number, host, connection))
+    return answer
+
+
+def write(record, connection, host, disk, shape, cell, count, is_given_up=False):
+    number = record.add("write", disk=disk, cell=cell, count=count, value=None, fua=False, command=wire.WRITE)
+    if is_given_up:
+        record.add("abandoned", of=number)
+    answer = connection.ask(wire.WRITE, *shape.extent(cell, count), encode(disk, cell, [number] * count))
     answer.add_done_callback(_noting_answer(record, number, host, connection))
     return answer
 
@@ -363,7 +377,9 @@ def stray_write(record, connection, host, disk, shape, cell, count):
         if not answer.cancelled() and answer.result() and not answer.result()[0]:
             record.add("stray-acknowledged", of=number, host=host)
 
-    connection.ask(wire.WRITE, *shape.extent(cell, count), encode(disk, cell, [number] * count)).add_done_callback(note)
+    answer = connection.ask(wire.WRITE, *shape.extent(cell, count), encode(disk, cell, [number] * count))
+    answer.add_done_callback(note)
+    return answer
 
 
 def read(record, connection, host, disk, shape, cell, count, moved=False):

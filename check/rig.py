@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import http.client
+import itertools
 import json
 import mmap
 import os
 import random
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -16,12 +18,13 @@ from pathlib import Path
 
 import nbd_wire as wire
 import promises as P
-from content import Shape, decode, encode, image_value
-from guest import Guest, Habits, change, read
+from content import CELLS, UNREADABLE, Shape, decode, encode, image_value
+from guest import Guest, Habits, change, read, stray_write, write
 from lab import Lab, SceneFailed
 from manager import Manager
 
 RECOVERY_SECONDS = 120
+DISKS = "_blockpool-disks"
 
 
 class Stuck(Exception):
@@ -44,22 +47,62 @@ class Record:
             self._file.flush()
 
 
+class Client:
+    """Reads and writes single blocks. Each call waits for the answer that long, and returns whether it was a success."""
+
+    def __init__(self, rig, disk, host, connection):
+        self._rig, self._connection, self._where = rig, connection, (rig.record, connection, host, disk, rig.shapes[disk])
+
+    def read(self, block, limit=30):
+        return self._wait(lambda: read(*self._where, block * CELLS, CELLS, moved=True), limit)
+
+    def write(self, block, limit=30):
+        return self._wait(lambda: write(*self._where, block * CELLS, CELLS), limit)
+
+    def write_and_give_up(self, block):
+        self._wait(lambda: write(*self._where, block * CELLS, CELLS, is_given_up=True), 0)
+
+    def must_write(self, promises, block):
+        if not self._rig.observe(promises, self.write(block), f"a write through {self._where[2]} failed, or had no answer in 30 s"):
+            raise Stuck
+
+    def expect_revocation(self):
+        self._connection.may_be_revoked = True
+
+    def must_be_refused(self, block):
+        """By an error, or by losing its connection."""
+
+        async def is_answered():
+            return bool((await asyncio.wait([stray_write(*self._where, block * CELLS, CELLS)], timeout=RECOVERY_SECONDS))[0])
+
+        self._rig.observe([P.RECOVERS], self._rig.call(is_answered()), "a write of a revoked attachment hangs")
+
+    def _wait(self, send, limit):
+        async def succeeds():
+            done, _ = await asyncio.wait([send()], timeout=limit)
+            return any(answer.result() and not answer.result()[0] for answer in done)
+
+        return self._rig.call(succeeds())
+
+
 class Rig:
     def __init__(self, programs, folder, backend, replicas, seed):
         self.folder, self.draw, self.record = folder, random.Random(seed), Record(folder / "record")
         self.lab = Lab(programs, folder / "lab", backend, replicas, self.record)
         self.replicas, self.shapes, self.guests, self.disks, self._images = replicas, {}, {}, [], {}
         self._looking, self._is_watching, self._is_over, self._reasons_for_errors = threading.RLock(), False, False, 0
-        self._peaks, self._loop, self.last_output, self.redo_logs = {}, None, "", {}
+        self._peaks, self._loop, self.last_output, self.folders = {}, None, "", {}
+        self.layouts, self.damaged = {}, set()  # The folders of the latter have been damaged for good.
+        self._next_layouts = itertools.cycle(random.Random(f"{seed} {backend} {replicas}").sample(["plain", "layered"], 2))
 
     # Setting the scene
 
-    def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5):
+    def up(self, spare_hosts=2, memory_mib=16, iops=20000, etcd_members=1, settings=(), latency_ms=5, racks=None):
         self._memory_mib = memory_mib
-        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms)
+        self.lab.up(self.replicas + 1 + spare_hosts, memory_mib, iops, etcd_members, settings, latency_ms, racks)
         self.manager = Manager(self.lab.programs / "blockpool", self.lab.folder / "blockpool.toml", self.record.add)
         self._loop = asyncio.new_event_loop()
-        for work in [self._loop.run_forever, self._watch_processes, self._watch_volumes]:
+        for work in [self._loop.run_forever, self._watch_processes, self._watch_array]:
             threading.Thread(target=work, daemon=True).start()
 
     def begin(self, coroutine):
@@ -76,20 +119,39 @@ class Rig:
         self.lab.operate("image", "import", name, self.folder / "image")
         os.unlink(self.folder / "image")
         self._images[name] = self.shapes[name] = shape
-        self.record.add("disk", disk=name, cells=shape.cells, clone=True, linked=False)
+        self.record.add("disk", disk=name, cells=shape.cells, clone=True)
 
-    def disk(self, name, shape_or_image, switch=None, host=None, **habits):
+    def disk(self, name, shape_or_image, switch=None, host=None, layout=None, **habits):
+        """Plain and layered disks take turns, unless the episode needs one of them."""
         is_clone = isinstance(shape_or_image, str)
-        reuse = ["--reuse-name"] if name in self.shapes else []
+        options = [f"--{layout or next(self._next_layouts)}", *["--reuse-name"] * (name in self.shapes)]
         shape = self.shapes[name] = self._images[shape_or_image] if is_clone else shape_or_image
-        self.lab.operate("disk", *(["clone", name, "--from", shape_or_image] if is_clone else ["create", name, "--size", shape.size]), *reuse)
-        row = self.row(name)
-        self.record.add("disk", disk=name, cells=shape.cells, clone=is_clone, linked=row["linked"])
-        self.redo_logs[name] = row["redo_log"]
+        self.lab.operate("disk", *(["clone", name, "--from", shape_or_image] if is_clone else ["create", name, "--size", f"{shape.size >> 10}KiB"]), *options)
+        self.record.add("disk", disk=name, cells=shape.cells, clone=is_clone)
+        self.locate(name)
         self.disks.append(name)
         if switch:
             self.switch(name, switch, True)
         self.guest(name, host, **habits)
+
+    def locate(self, disk):
+        row = self.row(disk)
+        self.folders[disk], self.layouts[disk] = row["folder"], row["layout"]
+        self.record.add("located", disk=disk, folder=row["folder"], layout=row["layout"])
+
+    def forget(self, disk):
+        self.disks.remove(disk)
+        del self.guests[disk]
+
+    def plain(self, disks=None):
+        return [disk for disk in (self.disks if disks is None else disks) if self.layouts[disk] == "plain"]
+
+    def places(self, disk):
+        """What it has on the array: its folder, and then its home volume if it has one."""
+        return [self.folders[disk], *self.plain([disk])]
+
+    def files(self, disk):
+        return sorted(path for path in (self.lab.volumes / self.folders[disk]).iterdir() if path.is_file() and path.stat().st_size)
 
     def guest(self, name, host=None, **habits):
         host = host or self.lab.hosts[len(self.guests) % len(self.lab.hosts)]
@@ -164,9 +226,12 @@ class Rig:
     # The operator
 
     def row(self, disk):
+        return self.listing_with(disk)[disk]
+
+    def listing_with(self, disk):
         for _ in range(20):
-            if row := self.lab.listing().get(disk):
-                return row
+            if disk in (listing := self.lab.listing()):
+                return listing
             time.sleep(0.5)
         raise SceneFailed(f"{disk} is not listed")
 
@@ -236,6 +301,14 @@ class Rig:
         yield attachment.export
         self.must_run([P.RECOVERS], "disk", "detach", disk, attachment.token)
 
+    @contextlib.contextmanager
+    def client(self, disk, host, is_writer=True):
+        """One that an episode steers. It leaves its attachment behind."""
+        export = self.attach(disk, host).export if is_writer else disk
+        connection = self.call(asyncio.wait_for(wire.Connection.open(self.lab.sockets[host], export), 60))
+        yield Client(self, disk, host, connection)
+        self._loop.call_soon_threadsafe(connection.close)
+
     def idle_guests(self, since, names=None):
         return [name for name in names or self.guests if self.guests[name].is_running and self.guests[name].newest_answered <= since]
 
@@ -284,7 +357,7 @@ class Rig:
         if not self.observe([P.NO_ERRORS], is_answered, f"a flood of {len(changes)} requests to {disk} failed, or had no end in {RECOVERY_SECONDS} s"):
             raise Stuck
 
-    # Reading whole disks and volumes
+    # Reading whole disks, through hosts and on the array
 
     def read_disk(self, disk, host=None, limit=60):
         """Every read is recorded and judged. Returns whether all were answered without an error."""
@@ -303,17 +376,18 @@ class Rig:
         for disk in disks or self.disks:
             self.insist(promises, "a whole read", lambda: not self.read_disk(disk) and disk)
 
-    def content(self, disk, export=None, address=None, limit=60):
-        """Runs of values, for an event that is judged as a whole. None if some of it couldn't be read."""
+    def content(self, disk, export=None, address=None, limit=60, bad_block=None):
+        """Runs of values, for an event that is judged as a whole. None if some of it, other than `bad_block`, couldn't be read."""
 
         async def read_all(connection):
             runs, shape = [], self.shapes[disk]
-            pieces = shape.pieces()
+            pieces = shape.pieces(apart=bad_block)
             for at in range(0, len(pieces), 32):
                 answers = await asyncio.gather(*(connection.ask(wire.READ, *shape.extent(*piece)) for piece in pieces[at : at + 32]))
-                if not all(answer and not answer[0] for answer in answers):
-                    return None
-                runs += [run for piece, answer in zip(pieces[at:], answers) for run in decode(disk, *piece, answer[1])]
+                for (cell, count), answer in zip(pieces[at:], answers):
+                    if not answer or answer[0] and cell // CELLS != bad_block:
+                        return None
+                    runs += [[UNREADABLE, count]] if answer[0] else decode(disk, cell, count, answer[1])
             return runs
 
         return self._connected(address or self.lab.sockets[self._some_host()], export or disk, limit, read_all)
@@ -327,16 +401,27 @@ class Rig:
 
         return self._connected(self.lab.sockets[host], export, limit, send_all)
 
-    def look(self, disk, released=False, unfenced_since=None):
+    def look(self, disk, unfenced_since=None):
+        """Reads it from the array, past every host. Returns whether that worked, which it needn't while files are being deleted."""
+        has_volume = self.layouts[disk] == "layered" or self.look_at(disk, "volume", unfenced_since=unfenced_since)
+        return self.look_at(disk, "folder") and has_volume
+
+    def must_look(self, promises, disks=None):
+        for disk in disks or self.disks:
+            self.insist(promises, "a look at the array", lambda: not self.look(disk) and f"{disk}: {self._export_output}", 30)
+
+    def look_at(self, disk, where, released=False, unfenced_since=None):
         with self._looking:
-            number = self.record.add("look", disk=disk, released=released, unfenced_since=unfenced_since)
-            for _ in range(3):  # A write that is landing just then can tear what is read.
-                got = self._volume_content(disk)
-                if not got or all(value != "mixed bytes" for value, _ in got):
-                    break
+            number = self.record.add("look", disk=disk, where=where, released=released, unfenced_since=unfenced_since)
+            head = self._head(disk)
+            got = self._exported(disk, self.lab.volumes) if where == "folder" else self._volume_content(disk)
+            for _ in range(2):  # A write to a volume that is landing just then can tear what is read.
+                if where == "volume" and got and any(value == "mixed bytes" for value, _ in got):
+                    got = self._volume_content(disk)
             if got:
-                self.record.add("saw", of=number, got=got)
-            return got
+                self.record.add("saw", of=number, head=head if head == self._head(disk) else None, got=got)
+            self.figure(f"looks at {where}s" if got else "looks that failed")
+            return bool(got)
 
     @contextlib.contextmanager
     def not_watching(self):
@@ -369,8 +454,23 @@ class Rig:
         if self.lab.backend == "stand-in":
             host, port = self.lab.addresses["array"].split(":")
             return self.content(disk, address=(host, int(port)), limit=30)
+        return self._file_content(disk, self.lab.volumes / disk, os.O_DIRECT)
+
+    def _head(self, disk):
+        return [path.name for path in (self.lab.volumes / self.folders[disk]).glob("head/h*")]
+
+    def _exported(self, disk, array):
+        path = self.folder / "export"
+        succeeded, self._export_output = self.lab.attempt("disk", "export", disk, path, "--from", array)
+        got = self._file_content(disk, path) if succeeded else None
+        path.unlink(missing_ok=True)
+        return got
+
+    def _file_content(self, disk, path, flags=0):
         shape, runs, buffer = self.shapes[disk], [], mmap.mmap(-1, 1 << 20)
-        file = os.open(self.lab.volumes / disk, os.O_RDONLY | os.O_DIRECT)
+        if path.stat().st_size != shape.size:
+            return [["a file of the wrong size", shape.cells]]
+        file = os.open(path, os.O_RDONLY | flags)
         for piece in shape.pieces():
             offset, length = shape.extent(*piece)
             os.preadv(file, [memoryview(buffer)[:length]], offset)
@@ -397,31 +497,32 @@ class Rig:
             yield
 
     def copy_array(self, name):
-        """Its plain files. Call this while nothing writes to them."""
+        """Its plain files and the disks' folders. Call this while nothing writes to them."""
         (self.folder / name).mkdir()
-        copy([file for file in self.lab.volumes.iterdir() if file.is_file()], self.folder / name)
+        copy([path for path in self.lab.volumes.iterdir() if path.is_file() or path.name == DISKS], self.folder / name)
         return self.folder / name
 
-    def reopen(self, disks, since, lossless=(), is_calm=False, before_the_drain=None, bad_blocks=None):
-        """Gives up what was lost since line `since`. The guests must have been stopped. `bad_blocks` has a block for each disk that may lose one."""
+    def reopen(self, disks, since, lossless=(), is_calm=False, bad_blocks=None):
+        """Gives up what was lost since line `since`. The guests must have been stopped. `bad_blocks` has a block for each disk that may lose one, which is then written again."""
         with self.not_watching():
             until = self.record.count
             if waiting := self.waiting_disks(disks):
                 self.lab.attempt("disk", "reopen", *waiting, "--accept-data-loss")
-            if before_the_drain:
-                before_the_drain()
             for disk in disks:
-                got = []
+                got, bad_block = [], (bad_blocks or {}).get(disk)
 
                 def attempt():
                     if self.row(disk)["state"] == "waiting":
-                        self.lab.attempt("disk", "reopen", disk, "--accept-data-loss")
-                    got[:] = self.content(disk, limit=30) or []
+                        self.lab.attempt("disk", "reopen", disk, "--accept-data-loss", *["--accept-damage"] * (bad_block is not None))
+                    got[:] = self.content(disk, limit=30, bad_block=bad_block) or []
                     return not got and disk
 
                 self.insist([P.RECOVERS], "a reopened disk to be served", attempt)
-                bad_block = (bad_blocks or {}).get(disk)
                 self.record.add("reopened", disk=disk, since=since, until=until, lossless=lossless, is_calm=is_calm, bad_block=bad_block, got=got)
+                if bad_block is not None:
+                    self.figure("blocks that were unreadable after a reopen", [UNREADABLE, CELLS] in got)
+                    with self.client(disk, self._some_host()) as client:
+                        client.must_write([P.DAMAGE], bad_block)
 
     # The ending of nearly every episode
 
@@ -438,15 +539,16 @@ class Rig:
         lab.power_off(*lab.hosts)
         self.crash_array()
         self.put_on_trial(P.COLD, P.CLEAN, *([] if lab.backend == "files" else [P.ARRAY_CRASH]))
-        for disk in self.disks:
-            self.look(disk)
+        self.must_look([P.DRAINED])
+        if sound := [disk for disk in self.disks if disk not in self.damaged]:
+            self.observe([P.DRAINED], *lab.attempt("disk", "check", *sound, "--from", lab.volumes))
         lab.start(*lab.hosts)
         self.must_read([P.CLEAN], [*self.disks, *self._images])
         self.put_on_trial()
         for disk in self.disks:
             self.detach(disk)
             self.must_run([P.RELEASED], "disk", "release", disk)
-            self.look(disk, released=True)
+            self.observe([P.RELEASED], self.look_at(disk, "volume", released=True), f"the volume of {disk} can't be read")
 
     def metric(self, host, name):
         url = next(entry["metrics"] for entry in self.lab.manifest["hosts"] if entry["name"] == host)
@@ -457,7 +559,7 @@ class Rig:
 
     def count_metrics(self):
         """Of the daemons that have lived until now, so these figures are too low."""
-        for figure, name in [("blocks written directly", "directly_written_blocks"), ("blocks logged", "logged_blocks")]:
+        for figure, name in [("takeovers", "takeovers"), ("rescues", "rescues"), ("blocks logged", "logged_blocks")]:
             self.figure(figure, int(sum(self.metric(host, f"blockpool_{name}_total") for host in self.lab.should_run)))
 
     def close(self):
@@ -484,7 +586,7 @@ class Rig:
                     self.observe([P.NO_CRASH], False, f"{host} ended by itself: {last_line}")
             time.sleep(0.2)
 
-    def _watch_volumes(self):
+    def _watch_array(self):
         draw = random.Random(0)
         while not self._is_over:
             time.sleep(0.7)
@@ -493,6 +595,16 @@ class Rig:
                     self.look(draw.choice(self.disks))
 
 
-def copy(files, folder):
-    """A file that is there already keeps its inode, as when a NAS reverts to a snapshot."""
-    subprocess.run(["cp", "--sparse=always", *files, folder], check=True)
+def copy(paths, folder):
+    """As when a NAS reverts to a snapshot: what is there already keeps its inode, and a folder loses what its copy lacks."""
+    for path in paths:
+        _prune(folder / path.name, path)
+    subprocess.run(["cp", "--recursive", "--sparse=always", *paths, folder], check=True)
+
+
+def _prune(path, model):
+    if not model.exists():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    elif path.is_dir():
+        for child in path.iterdir():
+            _prune(child, model / child.name)

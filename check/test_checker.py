@@ -8,7 +8,7 @@ sys.dont_write_bytecode = True
 
 import promises as P
 from checker import Checker
-from content import decode, encode
+from content import UNREADABLE, blocks_written_by, decode, encode
 
 
 class Story:
@@ -16,7 +16,7 @@ class Story:
 
     def __init__(self):
         self.events, self.clock = [], 0
-        self.add("disk", disk="d", cells=2, clone=False, linked=False)
+        self.add("disk", disk="d", cells=2, clone=False)
 
     def add(self, kind, **fields):
         self.events.append({"e": kind, "t": self.clock, "disk": "d", **fields})
@@ -38,8 +38,8 @@ class Story:
     def drain(self):
         self.add("drained", of=self.add("drain", disks=["d"]))
 
-    def look(self, value, released=False, unfenced_since=None):
-        self.add("saw", of=self.add("look", released=released, unfenced_since=unfenced_since), got=[[value, 1], [0, 1]])
+    def look(self, value, released=False, unfenced_since=None, where="volume", head="first"):
+        self.add("saw", of=self.add("look", where=where, released=released, unfenced_since=unfenced_since), got=[[value, 1], [0, 1]], head=head)
 
     def whole(self, kind, first, second, lossless=(), is_calm=False):
         since = self.add("fault", what="power off")
@@ -176,12 +176,44 @@ def lost_write_stays_on_the_volume(story, is_wrong):
 
 
 def bad_block_costs_another(story, is_wrong):
-    story.add("disk", cells=8, clone=False, linked=False)
+    story.add("disk", cells=8, clone=False)
     story.write(0)
     later = story.write(4)
     since = story.add("fault", what="power off")
-    story.add("reopened", since=since, until=since, got=[[0, 4], [later, 1], [0, 3]], lossless=[], bad_block=2 if is_wrong else 0)
+    story.add("reopened", since=since, until=since, got=[[UNREADABLE, 4], [later, 1], [0, 3]], lossless=[], bad_block=2 if is_wrong else 0)
     return {P.REAL_MOMENT}
+
+
+def bad_block_goes_back(story, is_wrong):
+    story.add("disk", cells=8, clone=False)
+    story.write(0)
+    later = story.write(4)
+    since = story.add("fault", what="power off")
+    story.add("reopened", since=since, until=since, got=[[0 if is_wrong else UNREADABLE, 4], [later, 1], [0, 3]], lossless=[], bad_block=0)
+    return {P.REAL_MOMENT}
+
+
+def folder_goes_back(story, is_wrong):
+    old, new = story.write(), story.write()
+    story.look(new, where="folder")
+    story.look(old, where="folder" if is_wrong else "volume")
+    return {P.ARRAY_FORWARDS}
+
+
+def new_head_lacks_a_flushed_write(story, is_wrong):
+    story.add("switch", switch="durable-flush", on=is_wrong)
+    old, new = story.write(), story.write()
+    story.answer(story.add("flush"))
+    story.look(new, where="folder")
+    story.look(old, where="folder", head="second")
+    return {P.DRAINED}
+
+
+def lost_write_stays_in_the_folder(story, is_wrong):
+    lost = story.write()
+    story.whole("reopened", 0, 0)
+    story.look(lost if is_wrong else 0, where="folder")
+    return {P.DRAINED}
 
 
 def bad_block_has_what_it_never_had(story, is_wrong):
@@ -258,7 +290,7 @@ STORIES = [tell for tell in list(globals().values()) if getattr(tell, "__code__"
 
 class Test(unittest.TestCase):
     def test_each_violation_is_found_and_its_twin_passes(self):
-        self.assertEqual(len(STORIES), 29)
+        self.assertEqual(len(STORIES), 33)
         for tell in STORIES:
             for is_wrong in [False, True]:
                 with self.subTest(story=tell.__name__, is_wrong=is_wrong):
@@ -272,6 +304,10 @@ class Test(unittest.TestCase):
         for at in range(len(data)):
             self.assertNotEqual(decode("d", 4, 4, data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]), [[7, 4]])
         self.assertNotIn(7, [value for value, _ in decode("d", 8, 4, data) + decode("e", 4, 4, data)])
+
+    def test_blocks_are_found_in_a_file(self):
+        data = b"odd" + encode("d", 8, [7] * 4) + encode("e", 0, [7] * 4) + encode("d", 0, [7] * 4)[:-1]
+        self.assertEqual(list(blocks_written_by("d", data)), [(3, 2)])
 
 
 if __name__ == "__main__":
