@@ -1,6 +1,7 @@
 //! Operations on disks' folders, on whichever back end is in use.
 
 use crate::files::Direction;
+use crate::read_buffers::Admission;
 use crate::{Array, Backend, Error, until_reachable};
 use blockpool_block::{FolderError, FolderOp, FolderReply, FolderResult, Payload, VolumeId};
 
@@ -17,19 +18,22 @@ impl Array {
         }
         let array = self.clone();
         async move {
-            let attempt = || array.attempt_on_folder(&op);
-            let result = match (&array.read_buffers, &op) {
-                (Some(buffers), FolderOp::Read { folder, bytes, .. }) => {
-                    let read = async {
-                        match until_reachable(attempt).await? {
-                            FolderReply::Bytes(bytes) => Ok(bytes),
-                            other => unreachable!("a read of a file gave {other:?}"),
+            let result = match &op {
+                FolderOp::Read { folder, file, bytes } if !bytes.is_empty() => {
+                    let read = |length: usize, admission: Admission| {
+                        let (array, bytes) = (&array, bytes.start..bytes.start + length as u64);
+                        let op = FolderOp::Read { folder: *folder, file: file.clone(), bytes };
+                        async move {
+                            match until_reachable(|| array.attempt_on_folder(&op, admission.clone())).await? {
+                                FolderReply::Bytes(bytes) => Ok(bytes),
+                                other => unreachable!("a read of a file gave {other:?}"),
+                            }
                         }
                     };
-                    let length = bytes.end.saturating_sub(bytes.start) as usize;
-                    buffers.admit(VolumeId(folder.disk().0), length, read).await.map(FolderReply::Bytes)
+                    let length = (bytes.end - bytes.start) as usize;
+                    array.admit(VolumeId(folder.disk().0), length, read).await.map(FolderReply::Bytes)
                 }
-                _ => until_reachable(attempt).await,
+                _ => until_reachable(|| array.attempt_on_folder(&op, Admission::default())).await,
             };
             result.map_err(|error| match error {
                 Error::NotFound(_) => FolderError::Missing,
@@ -40,7 +44,7 @@ impl Array {
     }
 
     /// Fails with `Unreachable` or `NoMarker` only if it may be repeated.
-    async fn attempt_on_folder(&self, op: &FolderOp) -> Result<FolderReply, Error> {
+    async fn attempt_on_folder(&self, op: &FolderOp, admission: Admission) -> Result<FolderReply, Error> {
         let files = match &self.backend {
             Backend::StandIn(stand_in) => return stand_in.folder(op).await,
             Backend::Files(files) => files.clone(),
@@ -51,14 +55,8 @@ impl Array {
             _ => Direction::Names,
         };
         let disk = op.folder().map_or(0, |folder| folder.disk().0);
-        let (turn, op) = (self.threads.wait_for_turn(VolumeId(disk), direction).await, op.clone());
-        // The turn lasts as long as the thread's work, also if the caller gives up.
-        let work = tokio::task::spawn_blocking(move || (files.folder(&op), turn));
-        let (result, turn) = work.await.map_err(|error| Error::Failed(error.to_string()))?;
-        if result.is_err() && direction == Direction::Read {
-            turn.pace_failure().await;
-        }
-        result
+        let op = op.clone();
+        self.on_thread(VolumeId(disk), direction, admission, move || files.folder(&op)).await
     }
 }
 

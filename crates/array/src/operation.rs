@@ -108,11 +108,7 @@ impl Array {
 
     /// Later reads may wait until these bytes have been dropped.
     async fn read_within_share(&self, volume: &Volume, offset: u64, length: usize) -> Result<Bytes, Error> {
-        // Each move of a future would be another copy of it, in each of thousands of requests that may be waiting.
-        let read = std::pin::pin!(self.read(volume, offset, length));
-        match &self.read_buffers {
-            Some(buffers) => buffers.admit(volume.id, length, read).await,
-            None => read.await,
-        }
+        let read = |length, admission| self.read_admitted(volume, offset, length, admission);
+        self.admit(volume.id, length, read).await
     }
 }

@@ -132,6 +132,10 @@ impl ArrayWatch {
         }
     }
 
+    pub fn handle_cancel(&mut self, tag: u64) {
+        self.requests.remove(&tag);
+    }
+
     /// The probes to send now. `in_use` gives those of the parts that this host's clients depend on.
     pub fn poll_probes(&mut self, now: Time, in_use: impl FnOnce() -> Vec<Probe>) -> Vec<Probe> {
         if now < self.next_check {

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use rustls::ClientConfig;
 use std::sync::Arc;
 use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BackgroundStats {
@@ -39,7 +40,7 @@ pub struct BackgroundIo {
 }
 
 impl BackgroundIo {
-    pub fn array(&mut self, tag: u64, op: ArrayOp) {
+    pub fn array(&mut self, tag: u64, op: ArrayOp) -> AbortHandle {
         match op {
             ArrayOp::Read { .. } => self.stats.array_reads += 1,
             ArrayOp::Write { .. } | ArrayOp::Discard { .. } => self.stats.array_writes += 1,
@@ -65,17 +66,17 @@ impl BackgroundIo {
                 _ => {}
             }
             Event::Array { tag, outcome }
-        });
+        })
     }
 
-    pub fn folder(&mut self, tag: u64, op: FolderOp) {
+    pub fn folder(&mut self, tag: u64, op: FolderOp) -> AbortHandle {
         match op {
             FolderOp::Read { .. } | FolderOp::ReadBack { .. } => self.stats.array_reads += 1,
             FolderOp::Write { .. } => self.stats.array_writes += 1,
             _ => self.stats.array_others += 1,
         }
         let array = self.array.clone();
-        self.run(async move { Event::Folder { tag, result: array.folder(op).await } });
+        self.run(async move { Event::Folder { tag, result: array.folder(op).await } })
     }
 
     pub fn compute(&self, tag: u64, work: Work) {
@@ -117,8 +118,8 @@ impl BackgroundIo {
         });
     }
 
-    fn run(&self, work: impl Future<Output = Event> + Send + 'static) {
+    fn run(&self, work: impl Future<Output = Event> + Send + 'static) -> AbortHandle {
         let mailbox = self.mailbox.clone();
-        self.runtime.spawn(work.map(move |event| mailbox.post(event)));
+        self.runtime.spawn(work.map(move |event| mailbox.post(event))).abort_handle()
     }
 }

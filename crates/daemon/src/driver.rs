@@ -13,7 +13,7 @@ use super::metrics::Snapshot;
 use super::overrun::Overrun;
 use super::process;
 use blockpool_array::Outcome;
-use blockpool_block::{ArrayResult, FolderError, Incarnation, Time};
+use blockpool_block::{ArrayResult, FolderError, Incarnation, Map, Time};
 use blockpool_cluster::links::{HostStatus, Lane, Links};
 use blockpool_cluster::socket::{Buffers, Interest, Poller, Readiness};
 use blockpool_disk::EtcdReply;
@@ -21,6 +21,7 @@ use blockpool_host::{Host, Input, Output};
 use std::io;
 use std::time::Duration;
 use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
 
 const MAILBOX_TOKEN: u64 = 0;
 const ALARM_TOKEN: u64 = 1;
@@ -47,6 +48,8 @@ pub struct Driver {
     links: Links,
     bulk: Bulk,
     background: BackgroundIo,
+    /// The host's requests that the array has yet to answer, by tag.
+    at_array: Map<u64, AbortHandle>,
     array_watch: ArrayWatch,
     mailbox: Mailbox,
     poller: Poller,
@@ -89,6 +92,7 @@ impl Driver {
             clients: Clients::new(poller.clone(), FIRST_CLIENT_TOKEN.., buffer_bytes),
             links: Links::new(id, poller.clone(), FIRST_LINK_TOKEN..),
             bulk: Bulk::start(id, mailbox.clone())?,
+            at_array: Map::default(),
             array_watch: ArrayWatch::new(background.array.has_separate_volumes()),
             background,
             mailbox,
@@ -218,12 +222,16 @@ impl Driver {
             Output::Send { to, message } => self.links.send(to, message),
             Output::Array { tag, op } => {
                 self.array_watch.handle_request(clock::now(), tag, &op);
-                self.background.array(tag, op);
+                self.at_array.insert(tag, self.background.array(tag, op));
             }
             Output::Etcd { tag, op } => self.background.etcd(tag, op),
             Output::Folder { tag, op } => {
                 self.array_watch.handle_folder_request(clock::now(), tag, &op);
-                self.background.folder(tag, op);
+                self.at_array.insert(tag, self.background.folder(tag, op));
+            }
+            Output::CancelRead { tag } => {
+                self.array_watch.handle_cancel(tag);
+                self.at_array.remove(&tag).inspect(AbortHandle::abort);
             }
             Output::Compute { tag, work } => self.background.compute(tag, work),
             Output::Finished { tag, result } => self.errands.handle_finished(tag, *result),
@@ -261,6 +269,7 @@ impl Driver {
                 self.tell_host(Input::Members(members));
             }
             Event::Array { tag, outcome } => {
+                self.at_array.remove(&tag);
                 let error = if let Outcome::Failed(error) = &outcome { Some(error) } else { None };
                 self.array_watch.handle_answer(clock::now(), tag, error);
                 let result = ArrayResult::from(outcome);
@@ -272,6 +281,7 @@ impl Driver {
                 self.tell_host(Input::Etcd { tag, reply });
             }
             Event::Folder { tag, result } => {
+                self.at_array.remove(&tag);
                 self.array_watch.handle_folder_answer(clock::now(), tag, &result);
                 self.background.stats.array_errors += u64::from(!matches!(result, Ok(_) | Err(FolderError::Missing)));
                 self.tell_host(Input::Folder { tag, result });

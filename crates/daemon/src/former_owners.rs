@@ -27,7 +27,8 @@ impl FormerOwners {
     }
 
     pub async fn unfenced(&self, disks: &[DiskStatus]) -> Unfenced {
-        let awaited = |disk: &DiskStatus| if let Some(Trouble::Unfenced(session)) = disk.trouble { Some(session) } else { None };
+        let awaited =
+            |disk: &DiskStatus| if let Some(Trouble::Unfenced(session)) = disk.trouble { Some(session) } else { None };
         let sessions = Vec::from_iter(disks.iter().filter_map(awaited));
         let names = timeout(LOOK_UP_WITHIN, self.look_up(sessions.clone())).await.unwrap_or_default();
         let mut unfenced = Unfenced::new();

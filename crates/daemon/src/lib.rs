@@ -32,6 +32,8 @@ mod opened;
 mod overrun;
 mod process;
 mod sweeper;
+#[cfg(test)]
+mod testing;
 
 use anyhow::Context;
 use blockpool_array::MOST_FILE_THREADS;

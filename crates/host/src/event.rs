@@ -108,6 +108,10 @@ pub enum Output {
         tag: u64,
         op: FolderOp,
     },
+    /// Nobody waits for this `Folder` or `Array` read any more, so it needs no answer (R30).
+    CancelRead {
+        tag: u64,
+    },
     /// Run it on another thread, and then give [`Input::Computed`].
     Compute {
         tag: u64,

@@ -2,8 +2,10 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use blockpool_block::{Attachment, BLOCK_BYTES, Block, DiskId, HostId, Random, Volume, VolumeId};
-use blockpool_log::{self as log, Record, Revised, Revision};
+use blockpool_block::{Attachment, BLOCK_BYTES, Block, DiskId, HostId, Random};
+use blockpool_disk::{self as disk};
+use crate::access::Transport;
+use crate::testing::first_head;
 use blockpool_nbd::{Command, Errno, ExportInfo, ReplyStyle, Request, SimpleReply};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
@@ -32,12 +34,13 @@ impl Bench {
     fn connect_with(&mut self, disk: u64, access: Access, via: Transport) -> UnixStream {
         let (guest, ours) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
-        let record = Record::new(DiskId(disk), Volume::new("vm", VolumeId(disk), DISK_BYTES), None);
-        let export = Export::Disk(Box::new(Revised { revision: Revision(1), record }));
+        let export = disk::Export { disk: DiskId(disk), head: first_head(), token: access.token() };
+        let (export, volumes) = (Export::Disk(Box::new(export)), Vec::new());
+        let export = Opened { name: "vm".into(), export, volumes, access, via, _opening: Default::default() };
         let info = ExportInfo { size_bytes: DISK_BYTES, read_only: false, multi_conn: true };
         let client = Negotiated { export, info, style: ReplyStyle::Simple };
-        self.clients.add(ours.into(), client, access, via, &mut self.buffers).unwrap();
-        assert!(matches!(self.inputs()[..], [Input::Connect { token, .. }] if token == access.token()));
+        self.clients.add(ours.into(), client, &mut self.buffers).unwrap();
+        assert!(matches!(self.inputs()[..], [Input::Connect { .. }]));
         guest
     }
 
@@ -54,7 +57,7 @@ impl Bench {
         }
     }
 
-    fn requests(&mut self) -> Vec<(RequestId, log::Request)> {
+    fn requests(&mut self) -> Vec<(RequestId, disk::Request)> {
         let request =
             |input| if let Input::Request { id, request } = input { (id, request) } else { panic!("{input:?}") };
         self.inputs().into_iter().map(request).collect()
@@ -64,7 +67,7 @@ impl Bench {
     fn serve_reads(&mut self) -> usize {
         let requests = self.requests();
         for (id, request) in requests.iter().rev() {
-            let log::Request::Read { offset, length } = *request else { panic!("{request:?}") };
+            let disk::Request::Read { offset, length } = *request else { panic!("{request:?}") };
             let start = offset - offset % BLOCK_BYTES as u64;
             let bytes = content(start, budget::cost(offset, length));
             self.clients.handle_reply(*id, Reply::Blocks(Block::split(&bytes)));
@@ -330,8 +333,8 @@ fn writes_of_any_length_reach_the_host_whole_and_in_order() {
     while written.len() < expected.len() {
         for (id, request) in bench.requests() {
             let (offset, bytes) = match request {
-                log::Request::Write { offset, data } => (offset, data.to_vec()),
-                log::Request::WriteBlocks { offset, blocks } if offset.is_multiple_of(BLOCK_BYTES as u64) => {
+                disk::Request::Write { offset, data } => (offset, data.to_vec()),
+                disk::Request::WriteBlocks { offset, blocks } if offset.is_multiple_of(BLOCK_BYTES as u64) => {
                     (offset, blocks.iter().flat_map(|block| **block).collect())
                 }
                 other => panic!("{other:?}"),

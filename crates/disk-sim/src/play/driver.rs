@@ -143,7 +143,7 @@ impl World {
                 self.count("host left in good order");
                 return self.end(id.host.0 as usize);
             }
-            Output::Left => {}
+            Output::Left | Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
         }
         Ok(())
     }

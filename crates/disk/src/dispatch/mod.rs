@@ -70,9 +70,16 @@ impl Disks {
 
     /// Drops the connection's unnumbered writes. Replies to it may still come out, and are to be ignored.
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
-        if let Some(disk) = self.connections.remove(&connection).and_then(|id| self.table.get(id)) {
+        if let Some(disk) = self.forget_connection(connection).and_then(|id| self.table.get(id)) {
             requests::disconnect(disk, connection);
         }
+    }
+
+    fn forget_connection(&mut self, connection: ConnectionId) -> Option<DiskId> {
+        for (tag, _) in self.image_reads.extract_if(|_, id| id.connection == connection) {
+            self.table.shared.io.output(Output::CancelImageRead { tag });
+        }
+        self.connections.remove(&connection)
     }
 
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -246,7 +253,7 @@ impl Disks {
     pub fn poll_output(&mut self) -> Option<Output> {
         let output = self.table.shared.io.pop_output()?;
         match &output {
-            Output::Close { connection } => _ = self.connections.remove(connection),
+            Output::Close { connection } => _ = self.forget_connection(*connection),
             Output::Finished { tag, .. } => _ = self.commands.remove(tag),
             _ => {}
         }

@@ -53,6 +53,15 @@ pub enum Output {
         tag: u64,
         work: Work,
     },
+    /// Nobody waits for this `Folder` or `Array` read any more, so it needs no answer. No budget counts the reads of
+    /// clients that have gone, and they must not pile up while the array hangs (R30).
+    CancelRead {
+        tag: u64,
+    },
+    /// The same for a `ReadImage`.
+    CancelImageRead {
+        tag: u64,
+    },
     /// For the pool: clean blocks that may be asked for again.
     Keep(Vec<Block>),
     /// For the pool: clean blocks that their disk has no more use for.

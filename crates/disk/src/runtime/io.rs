@@ -155,8 +155,19 @@ impl Io {
 
     async fn call<T>(&self, calls: &Calls<T>, output: impl FnOnce(u64) -> Output) -> T {
         let tag = self.serial();
-        self.output(output(tag));
-        calls.wait(tag).await
+        let output = output(tag);
+        let cancel = Cell::new(match output {
+            Output::Folder { op: FolderOp::Read { .. }, .. } | Output::Array { op: ArrayOp::Read { .. }, .. } => {
+                Some(Output::CancelRead { tag })
+            }
+            Output::ReadImage { .. } => Some(Output::CancelImageRead { tag }),
+            _ => None,
+        });
+        self.output(output);
+        let _unless_answered = Finally(|| cancel.take().into_iter().for_each(|cancel| self.output(cancel)));
+        let answer = calls.wait(tag).await;
+        cancel.take();
+        answer
     }
 
     pub async fn folder(&self, op: FolderOp) -> FolderResult {

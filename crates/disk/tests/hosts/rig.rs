@@ -163,6 +163,7 @@ impl Rig {
                 work.run();
                 self.give(host, self.now, move |disks| disks.handle_computed(tag));
             }
+            Output::CancelRead { .. } | Output::CancelImageRead { .. } => {}
             Output::Left => self.hosts[host] = None,
             Output::Keep(_) | Output::Overwritten(_) | Output::Close { .. } => {}
             Output::Array { .. } | Output::ReadImage { .. } => unreachable!("these disks are blank and layered"),
