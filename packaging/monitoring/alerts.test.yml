@@ -93,30 +93,19 @@ tests:
           - exp_labels: {severity: critical, job: blockpool, instance: a, state: waiting}
             exp_annotations: {summary: "Disks on a can't be served without a missing host or the operator"}
 
-  # The disks of c are at first not written. Those of d are fenced at once.
+  # d is fenced at once.
   - interval: 1m
     input_series:
-      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="a", former_owner="c"}', values: Inf Inf Inf 7200 7200 600 600}
-      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="b", former_owner="c"}', values: Inf Inf Inf Inf Inf 3600 3600}
-      - {series: 'blockpool_unfenced_seconds_left{job="blockpool", instance="a", former_owner="d"}', values: 5 stale}
+      - {series: 'blockpool_unfenced_disks{job="blockpool", instance="a", former_owner="c"}', values: 2x5}
+      - {series: 'blockpool_unfenced_disks{job="blockpool", instance="b", former_owner="c"}', values: 3x5}
+      - {series: 'blockpool_unfenced_disks{job="blockpool", instance="a", former_owner="d"}', values: 5 stale}
     alert_rule_test:
       - {alertname: BlockpoolHostUnfenced, eval_time: 0m, exp_alerts: []}
       - alertname: BlockpoolHostUnfenced
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: warning, job: blockpool, former_owner: c}
-            exp_annotations: {summary: "Disks can't be drained until c is fenced"}
-      - alertname: BlockpoolHostUnfenced
-        eval_time: 4m
-        exp_alerts:
-          - exp_labels: {severity: warning, job: blockpool, former_owner: c}
-            exp_annotations: {summary: "Disks can't be drained until c is fenced, and writes will be slowed in 2h 0m 0s"}
-      - {alertname: BlockpoolFenceOverdue, eval_time: 4m, exp_alerts: []}
-      - alertname: BlockpoolFenceOverdue
-        eval_time: 6m
-        exp_alerts:
-          - exp_labels: {severity: critical, job: blockpool, former_owner: c}
-            exp_annotations: {summary: "Writes will be slowed in 10m 0s unless c is fenced"}
+            exp_annotations: {summary: "5 plain disks can't be drained until c is fenced"}
 
   - interval: 1m
     input_series:
@@ -186,14 +175,15 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'blockpool_oldest_dirty_seconds{job="blockpool", instance="a"}', values: 0+60x30}
+      - {series: 'blockpool_array_free_bytes{job="blockpool", instance="a"}', values: 50 10 50 10x9}
+      - {series: 'blockpool_array_size_bytes{job="blockpool", instance="a"}', values: 100x12}
     alert_rule_test:
-      - {alertname: BlockpoolDirtyDataOld, eval_time: 15m, exp_alerts: []}
-      - alertname: BlockpoolDirtyDataOld
-        eval_time: 17m
+      - {alertname: BlockpoolArrayFillingUp, eval_time: 7m, exp_alerts: []}
+      - alertname: BlockpoolArrayFillingUp
+        eval_time: 9m
         exp_alerts:
-          - exp_labels: {severity: warning, job: blockpool, instance: a}
-            exp_annotations: {summary: "a has writes that have not reached their volume in 15 minutes"}
+          - exp_labels: {severity: warning, job: blockpool}
+            exp_annotations: {summary: "The array has only 10% of its room left"}
 
   - interval: 1m
     input_series:
@@ -208,14 +198,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'blockpool_damaged_redo_logs{job="blockpool", instance="a"}', values: 0 0 1x9}
+      - {series: 'blockpool_damaged_disks{job="blockpool", instance="a"}', values: 0 0 1x9}
     alert_rule_test:
-      - {alertname: BlockpoolRedoLogDamaged, eval_time: 2m, exp_alerts: []}
-      - alertname: BlockpoolRedoLogDamaged
+      - {alertname: BlockpoolDiskDamaged, eval_time: 2m, exp_alerts: []}
+      - alertname: BlockpoolDiskDamaged
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: critical, job: blockpool, instance: a}
-            exp_annotations: {summary: "Disks on a wait because their redo logs are damaged"}
+            exp_annotations: {summary: "Disks on a have files that are damaged, missing or old"}
 
   - interval: 1m
     input_series:

@@ -47,29 +47,19 @@ groups:
         annotations:
           summary: "Disks on {{ $labels.instance }} can't be served without a missing host or the operator"
 
-      - alert: BlockpoolRedoLogDamaged
-        expr: blockpool_damaged_redo_logs > 0
+      - alert: BlockpoolDiskDamaged
+        expr: blockpool_damaged_disks > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Disks on {{ $labels.instance }} wait because their redo logs are damaged"
+          summary: "Disks on {{ $labels.instance }} have files that are damaged, missing or old"
 
-      # The time left is infinite while none of those disks is written.
       - alert: BlockpoolHostUnfenced
-        expr: min by (job, former_owner) (blockpool_unfenced_seconds_left)
+        expr: sum by (job, former_owner) (blockpool_unfenced_disks) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: >-
-            Disks can't be drained until {{ $labels.former_owner }} is fenced
-            {{- if lt $value 1e9 }}, and writes will be slowed in {{ $value | humanizeDuration }}{{ end }}
-
-      - alert: BlockpoolFenceOverdue
-        expr: min by (job, former_owner) (blockpool_unfenced_seconds_left) < 900
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "Writes will be slowed in {{ $value | humanizeDuration }} unless {{ $labels.former_owner }} is fenced"
+          summary: "{{ $value }} plain disks can't be drained until {{ $labels.former_owner }} is fenced"
 
       - alert: BlockpoolRecoveryStuck
         expr: blockpool_disks{state="recovering"} > 0
@@ -130,12 +120,12 @@ groups:
         annotations:
           summary: "A power cut now would lose over 30 s of the writes on {{ $labels.instance }}"
 
-      - alert: BlockpoolDirtyDataOld
-        expr: blockpool_oldest_dirty_seconds > 900
-        for: 1m
+      - alert: BlockpoolArrayFillingUp
+        expr: min by (job) (blockpool_array_free_bytes / blockpool_array_size_bytes) < 0.15
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has writes that have not reached their volume in 15 minutes"
+          summary: "The array has only {{ $value | humanizePercentage }} of its room left"
 
       - alert: BlockpoolWritersThrottled
         expr: sum without (reason) (blockpool_disks_throttled) > 0

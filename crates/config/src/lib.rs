@@ -47,7 +47,7 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct RedoConfig {
-    /// How soon after a write its batch is cut for the redo log (R14).
+    /// How soon after a write its batch is cut for the disk's folder.
     #[serde(with = "duration")]
     pub interval: Duration,
 }

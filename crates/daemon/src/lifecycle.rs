@@ -48,6 +48,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
 
     let (etcd, cluster) = find_cluster(config, &credentials).await?;
     let array = find_array(&etcd, cluster, config, host).await?;
+    let store = store_settings(&array).await;
     let is_free = async |last: &HostEntry| name::check_is_free(last, host, &listeners.port, &credentials).await;
     until_etcd_answers(async || name::check_may_set_replicas(&etcd, config.replicas, &host.name, &is_free).await)
         .await?;
@@ -117,7 +118,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
         seed: rand::random(),
         time_of_day,
         log_interval: config.redo.interval,
-        store: blockpool_store::Settings::default(),
+        store,
     };
     let driver = Driver::new(&host.name, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
@@ -195,6 +196,14 @@ async fn wait_for_array(etcd: &Etcd, array: &Array, host: &HostConfig) -> anyhow
         }
         sleep(RETRY_PAUSE).await;
     }
+}
+
+/// The array cuts a longer write up by itself, but sends the pieces one after another (R31). So an array that is silent
+/// now, or is mounted anew later, costs only speed.
+async fn store_settings(array: &Array) -> blockpool_store::Settings {
+    let usual = blockpool_store::Settings::default();
+    let Ok(Ok(Some(bytes))) = timeout(PROBE_TIMEOUT, array.write_bytes()).await else { return usual };
+    blockpool_store::Settings { write_bytes: usual.write_bytes.min(bytes.try_into().unwrap_or(u32::MAX)), ..usual }
 }
 
 async fn join(etcd: &Etcd, me: Incarnation, host: &HostConfig) -> anyhow::Result<Membership> {

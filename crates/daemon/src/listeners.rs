@@ -5,7 +5,7 @@ use blockpool_config::HostConfig;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 
@@ -45,17 +45,32 @@ fn bind_tcp(address: SocketAddr, setting: &str) -> anyhow::Result<TcpListener> {
     bind().with_context(|| format!("can't listen on {address}; check host.{setting}, and that no other daemon runs"))
 }
 
+/// Lasts until the process ends, also while a daemon that is leaving has removed its socket (D9). The file stays, since
+/// two daemons could otherwise lock two files of one name.
+fn lock(socket: &Path) -> anyhow::Result<()> {
+    let mut path = socket.as_os_str().to_owned();
+    path.push(".lock");
+    let file = fs::File::options().append(true).create(true).mode(0o600).open(path)?;
+    match file.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => bail!("another daemon is using that socket"),
+        locked => locked?,
+    }
+    std::mem::forget(file);
+    Ok(())
+}
+
 fn bind_unix(path: &Path) -> anyhow::Result<UnixListener> {
+    fs::create_dir_all(path.parent().unwrap_or(path))?;
+    lock(path)?;
     if let Ok(existing) = fs::symlink_metadata(path) {
         if !existing.file_type().is_socket() {
             bail!("it exists and is not a socket");
         }
         if std::os::unix::net::UnixStream::connect(path).is_ok() {
-            bail!("another daemon is listening there");
+            bail!("another program is listening there");
         }
         fs::remove_file(path)?;
     }
-    fs::create_dir_all(path.parent().unwrap_or(path))?;
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
     socket.bind(&SockAddr::unix(path)?)?;
     // Nobody can connect before `listen`.

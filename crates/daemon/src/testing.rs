@@ -1,12 +1,14 @@
 //! What several modules' tests share.
 
-use blockpool_block::HeadName;
+use blockpool_block::DiskId;
 use blockpool_disk::Head;
+use blockpool_store::testing::MemoryArray;
+use blockpool_store::{Description, Epoch};
 
 /// That of a disk that has just been made.
 pub fn first_head() -> Head {
-    let any = "h1-0000000012-ASNFZ4mrze8FAAAAAP____8AAAAB_____gAAAAL____9AAAAA_____wAAAAE____-wcHBwcHBwcHBwcHBwcHBwcHBwcH\
-               BwcHBwcHBwcHB6lbAwAAAAAAAAABAAAAAgAAAAAAAAADBf__________AAAABQAAAAAAAAAAAQAAAAAAAAABAAAACwEAAAAAAAAAAB0sJqQ1";
-    let any = Head::try_from(HeadName::from(any)).unwrap();
-    Head::first(any.epoch, any.base)
+    let description = Description { size_bytes: 4096, origin: None, home: None, snapshots: Vec::new() };
+    let (array, epoch) = (MemoryArray::new(), Epoch { number: 1, nonce: 0 });
+    let base = futures::executor::block_on(blockpool_store::create(&array, DiskId(1), epoch, description));
+    Head::first(epoch, base.unwrap())
 }

@@ -2,10 +2,10 @@
 
 use super::budget::PIECE_BYTES;
 use super::*;
-use blockpool_block::{Attachment, BLOCK_BYTES, Block, DiskId, HostId, Random};
-use blockpool_disk::{self as disk};
 use crate::access::Transport;
 use crate::testing::first_head;
+use blockpool_block::{Attachment, BLOCK_BYTES, Block, DiskId, HostId, Random};
+use blockpool_disk::{self as disk};
 use blockpool_nbd::{Command, Errno, ExportInfo, ReplyStyle, Request, SimpleReply};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
