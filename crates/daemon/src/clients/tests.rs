@@ -213,7 +213,7 @@ fn writes_that_wait_for_a_handover_take_nothing_from_other_guests_or_their_own_r
     assert_eq!(bench.requests().len(), BUFFER_BYTES / 4 / BLOCK_BYTES);
 
     let current = Some(Attachment { token: TOKEN, host: HostId(1), name: None, multi_conn: false });
-    bench.clients.note_attachments(&Attachments { current, ..Attachments::default() });
+    bench.clients.note_handovers(|_| Some(Attachments { current, ..Attachments::default() }));
     assert_eq!(bench.clients.shared.incoming_writes.used_bytes(), 0);
     waiting.iter().for_each(|(id, _)| bench.clients.handle_reply(*id, Reply::Written));
     assert_eq!(bench.clients.stats().write_buffer_bytes, BUFFER_BYTES / 4);
