@@ -32,6 +32,7 @@ mod name;
 mod opened;
 mod overrun;
 mod process;
+mod recovery;
 mod sweeper;
 #[cfg(test)]
 mod testing;
@@ -41,6 +42,7 @@ use blockpool_array::MOST_FILE_THREADS;
 use blockpool_config::{Config, HostConfig};
 use log_writer::{LastLines, LogWriter};
 use std::io::IsTerminal;
+use std::mem::ManuallyDrop;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -67,12 +69,12 @@ fn serve(config: &Config, host: &HostConfig, heap: heap::Heap) -> anyhow::Result
         .enable_all()
         .build()?;
     let tls = tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("tls").enable_all().build()?;
-    let mut driver = runtime.block_on(lifecycle::start(config, host, tls.handle()))?;
-    let outcome = driver.run(heap).context("the event loop failed");
-    // An array that hangs must not keep the process alive.
-    runtime.shutdown_background();
-    tls.shutdown_background();
-    outcome
+    // An array that hangs must not keep the process alive, so no thread is joined. Nor is any detached: glibc's
+    // `pthread_detach` may crash if its thread ends just then (journal/quick-ci.md).
+    let (runtime, tls) = (ManuallyDrop::new(runtime), ManuallyDrop::new(tls));
+    let (mut driver, ending) = runtime.block_on(lifecycle::start(config, host, tls.handle()))?;
+    driver.run(heap).context("the event loop failed")?;
+    runtime.block_on(ending)?
 }
 
 /// Runs the process that makes a daemon's writes to an array of files, until that daemon has gone and they have returned.

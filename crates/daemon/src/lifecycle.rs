@@ -10,8 +10,11 @@ use super::former_owners::FormerOwners;
 use super::handshakes::Handshakes;
 use super::listeners::Listeners;
 use super::mailbox::{Event, Mailbox};
+use super::recovery::Presence;
 use super::sweeper::{Stranded, Sweeper};
 use super::{metrics, name, process};
+use anyhow::ensure;
+use blockpool_array::notices::{Daemon, Notices};
 use blockpool_array::{Array, ArrayConfig, Error as ArrayFailure};
 use blockpool_block::{CellMembers, ClusterId, Incarnation, Member, VisitId};
 use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, LiveHost, Membership, Roster, Whereabouts};
@@ -24,7 +27,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -34,8 +37,11 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// Lets the operator who asked for an evacuation hear that it is done.
 const LAST_WORDS: Duration = Duration::from_millis(50);
 
+/// Ready once the driver has been told to exit. An error makes systemd start the daemon again.
+pub type Ending = JoinHandle<anyhow::Result<()>>;
+
 /// Returns once the host is a member and accepts clients. The listeners that speak TLS run on `tls_thread`.
-pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> anyhow::Result<Driver> {
+pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> anyhow::Result<(Driver, Ending)> {
     // All that a bad configuration can break comes first, so that a daemon that can't serve changes nothing in etcd.
     let credentials = config.credentials()?;
     let (dial_tls, port_tls) = (credentials.client()?, credentials.cluster_server()?);
@@ -59,6 +65,9 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     };
     let register = async || etcd.register_if(&host.name, host.domain(), &whereabouts, config.replicas, &is_free).await;
     let me = until_etcd_answers(register).await?;
+    let Whereabouts { address, is_forwarded, .. } = whereabouts;
+    let daemon = Daemon { name: host.name.clone(), run: me.run, address, is_forwarded };
+    let presence = Presence::begin(array.clone(), cluster, etcd.clone(), daemon).await;
     let membership = join(&etcd, me, host).await?;
 
     let (mailbox, addresses, evacuation) = (Mailbox::new()?, Addresses::new(etcd.clone()), Arc::<Notify>::default());
@@ -93,8 +102,8 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     tls_thread.spawn(handshakes.serve_port(listeners.port, port_tls, me));
 
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let departure = Departure { mailbox: mailbox.clone(), membership, nbd, nbd_socket: host.nbd_socket.clone() };
-    tokio::spawn(departure.when_asked(signals, evacuation));
+    let departure = Departure { mailbox: mailbox.clone(), membership, presence, nbd, nbd_socket: host.nbd_socket.clone() };
+    let ending = tokio::spawn(departure.when_asked(signals, evacuation));
 
     let background = BackgroundIo {
         me,
@@ -123,7 +132,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
     let driver = Driver::new(&host.name, settings, mailbox, background)?;
     tracing::info!(name = host.name, host = me.host.0, run = me.run, socket = %host.nbd_socket.display(), "serving");
     tell_systemd(NotifyState::Ready);
-    Ok(driver)
+    Ok((driver, ending))
 }
 
 async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {
@@ -169,6 +178,9 @@ async fn find_array(etcd: &Etcd, cluster: ClusterId, config: &Config, host: &Hos
     };
     let array = Array::for_host(&config.array, cluster, daemon);
     let seen = wait_for_array(etcd, &array, host).await?;
+    if until_etcd_answers(async || etcd.host_named(&host.name).await).await?.is_none() {
+        name::check_number_is_own(&Notices::new(array.clone(), cluster), &host.name).await?;
+    }
     // An array that is full or silent takes no visit, which is no reason to stay away.
     let Ok(Ok(Some(visit))) = timeout(VISIT_TIMEOUT, array.leave_visit()).await else { return Ok(array) };
     until_etcd_answers(async || etcd.record_visit(seen, visit).await).await?;
@@ -181,10 +193,8 @@ async fn find_array(etcd: &Etcd, cluster: ClusterId, config: &Config, host: &Hos
 
 /// Gives the latest visit, which the array is known to have unless it is silent.
 async fn wait_for_array(etcd: &Etcd, array: &Array, host: &HostConfig) -> anyhow::Result<Option<VisitId>> {
-    let has_joined_before = async || {
-        let hosts = until_etcd_answers(async || etcd.hosts().await).await?;
-        anyhow::Ok(hosts.iter().any(|known| known.name == host.name))
-    };
+    let has_joined_before =
+        async || anyhow::Ok(until_etcd_answers(async || etcd.host_named(&host.name).await).await?.is_some());
     loop {
         let latest_visit = until_etcd_answers(async || etcd.latest_visit().await).await?;
         array.expect_visit(latest_visit);
@@ -234,18 +244,20 @@ async fn follow_members(mut members: watch::Receiver<Arc<Roster>>, addresses: Ad
 struct Departure {
     mailbox: Mailbox,
     membership: Membership,
+    presence: Presence,
     nbd: JoinSet<()>,
     nbd_socket: PathBuf,
 }
 
 impl Departure {
     /// A second signal doesn't hurry it: what is still here may be the last copy of an acknowledged write.
-    async fn when_asked(mut self, [mut terminate, mut interrupt]: [Signal; 2], evacuation: Arc<Notify>) {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-            () = evacuation.notified() => {}
-        }
+    async fn when_asked(mut self, [mut terminate, mut interrupt]: [Signal; 2], evacuation: Arc<Notify>) -> anyhow::Result<()> {
+        let has_cluster_ended = tokio::select! {
+            _ = terminate.recv() => false,
+            _ = interrupt.recv() => false,
+            () = evacuation.notified() => false,
+            () = self.presence.until_cluster_ends() => true,
+        };
         tracing::info!("leaving: putting all that this host holds on the array");
         tell_systemd(NotifyState::Stopping);
         self.membership.set_leaving();
@@ -254,9 +266,11 @@ impl Departure {
         while timeout(REMINDER_INTERVAL, self.mailbox.ask(Event::Leave)).await.is_err() {
             self.say_what_remains().await;
         }
-        _ = tokio::join!(self.membership.leave(), sleep(LAST_WORDS));
+        _ = tokio::join!(self.membership.leave(), self.presence.end(), sleep(LAST_WORDS));
         tracing::info!("left");
         self.mailbox.post(Event::Exit);
+        ensure!(!has_cluster_ended, "the array has passed to a new cluster; start this daemon again to join that");
+        Ok(())
     }
 
     async fn say_what_remains(&self) {

@@ -4,7 +4,8 @@
 //! operator forgets the host, and a daemon that holds that address knows that the one before it has ended.
 
 use anyhow::{Result, bail, ensure};
-use blockpool_cluster::etcd::{Etcd, HostEntry};
+use blockpool_array::notices::Notices;
+use blockpool_cluster::etcd::{Etcd, EtcdError, HostEntry, host_id};
 use blockpool_cluster::links::HostClient;
 use blockpool_cluster::tls::Credentials;
 use blockpool_config::HostConfig;
@@ -34,6 +35,12 @@ pub async fn check_is_free(last: &HostEntry, host: &HostConfig, port: &TcpListen
              host.advertise and whatever forwards that address"
         ),
     }
+}
+
+/// For a name that etcd doesn't know. Attachments may still have its number for a host that an earlier etcd knew.
+pub async fn check_number_is_own(notices: &Notices, name: &str) -> Result<()> {
+    let rival = notices.names_of(host_id(name)).await?.into_iter().find(|other| other != name);
+    rival.map_or(Ok(()), |rival| Err(EtcdError::SameNumber(rival).into()))
 }
 
 /// Whether calls to the advertised address reach the daemon only through something else, such as a container's port.

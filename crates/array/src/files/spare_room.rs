@@ -4,7 +4,7 @@ use super::directory::Directory;
 use std::fs::File;
 use std::io::{self, Write};
 
-/// Of each file. That is room for hundreds of notices or marks, but for few saved writes.
+/// Of each file. That is room for hundreds of notices or marks, but for few writes.
 const BYTES: usize = 2 << 20;
 /// With less free space than this, whoever has just been given the room may still need it.
 const LEAST_FREE_BYTES: u64 = 32 << 20;

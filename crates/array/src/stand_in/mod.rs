@@ -20,7 +20,7 @@ use std::sync::Arc;
 pub(crate) struct StandIn {
     connections: Arc<Connections>,
     address: String,
-    cluster: Option<ClusterId>,
+    cluster: std::sync::Mutex<Option<ClusterId>>,
     /// One for writes and one for all else, so that a batch holds up neither a read nor a head.
     folder_links: [tokio::sync::Mutex<Option<FolderLink>>; 2],
 }
@@ -28,7 +28,11 @@ pub(crate) struct StandIn {
 impl StandIn {
     pub fn new(address: &str, cluster: Option<ClusterId>) -> StandIn {
         let connections = Arc::new(Connections::new(address));
-        StandIn { connections, address: address.into(), cluster, folder_links: Default::default() }
+        StandIn { connections, address: address.into(), cluster: cluster.into(), folder_links: Default::default() }
+    }
+
+    pub fn expect_cluster(&self, cluster: ClusterId) {
+        *self.cluster.lock().expect("not poisoned") = Some(cluster);
     }
 
     pub async fn folder(&self, op: &FolderOp) -> Result<FolderReply, Error> {
@@ -314,7 +318,7 @@ impl StandIn {
 
     /// The stand-in never loses its marker.
     pub async fn has_successor(&self, cluster: ClusterId) -> Result<bool, Error> {
-        Ok(self.read_marker().await? != Some(cluster))
+        Ok(self.read_marker().await?.is_some_and(|now| now != cluster))
     }
 
     /// The stand-in replaces its marker in one step.
@@ -362,7 +366,8 @@ impl StandIn {
     /// A new connection, on which the marker has been found.
     async fn find(&self) -> Result<Fresh, Error> {
         let mut negotiation = self.connections.negotiate().await?;
-        marker::check(&self.address, read_marker(&mut negotiation).await?, self.cluster)?;
+        let found = read_marker(&mut negotiation).await?;
+        marker::check(&self.address, found, *self.cluster.lock().expect("not poisoned"))?;
         Ok(negotiation)
     }
 }

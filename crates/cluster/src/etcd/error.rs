@@ -27,6 +27,8 @@ pub enum EtcdError {
     ReplicasDiffer { mine: usize, agreed: usize },
     #[error("another daemon has registered under this host's name")]
     Superseded,
+    #[error("this host's name has the same hash as {0}, so the two can't be told apart; choose another host.name")]
+    SameNumber(String),
 }
 
 impl EtcdError {

@@ -209,7 +209,7 @@ impl Watcher {
         let mut members: BTreeMap<_, _> =
             self.listed.values().map(|live| (live.member.id.host, live.clone())).collect();
         // An incarnation that was replaced will never be steady again, and need not wait for it.
-        let replaced = members.get(&me.host).is_some_and(|live| live.member.id > me);
+        let replaced = members.get(&me.host).is_some_and(|live| live.member.id != me);
         let am_listed = members.get(&me.host).is_some_and(|live| live.member.id == me);
         let steady_since = *self.steady_since.borrow();
         if !am_listed && steady_since.is_some() {

@@ -18,4 +18,4 @@ pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};
 pub use rebuild::{Rebuild, Succession, Vacancy};
-pub use registry::{HostEntry, Whereabouts};
+pub use registry::{HostEntry, Whereabouts, host_id};

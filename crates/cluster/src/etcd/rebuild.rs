@@ -4,8 +4,10 @@
 //! written last, by the transaction that ends the claim, and no host or command does anything without that name.
 
 use super::client::{GETS_PER_TXN, decode, delete, delete_all, encode, get, put, unchanged};
-use super::{Etcd, EtcdError, Named, keys};
-use blockpool_block::{ClusterId, DiskRecord, Image};
+use super::witnesses::put_witness;
+use super::{Etcd, EtcdError, HostEntry, Named, keys};
+use blockpool_block::{ClusterId, DiskId, DiskRecord, Image};
+use blockpool_disk::{Head, Witness};
 use etcd_client::{Compare, CompareOp, KeyValue, TxnOp};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +56,7 @@ impl Vacancy {
     pub async fn claim(self, succession: Succession) -> Result<Rebuild, EtcdError> {
         let claim = Claim { token: rand::random(), succession };
         let when = vec![unchanged(keys::CLUSTER, 0), unchanged(keys::RECOVERY, self.claim_revision)];
-        let mut then = Vec::from([keys::NAMES, keys::CLONES].map(delete_all));
+        let mut then = Vec::from([keys::NAMES, keys::CLONES, keys::WITNESSES, keys::HOSTS].map(delete_all));
         then.push(put(keys::RECOVERY, encode(&claim)));
         self.etcd.txn(when, then, vec![]).await?;
         let rebuild = Rebuild { etcd: self.etcd, claim };
@@ -71,6 +73,21 @@ impl Rebuild {
             puts.push(name(&disk.name, Named::Disk(disk.clone())));
             puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.id, disk.identity()), Vec::new())));
         }
+        self.write_all(&puts).await
+    }
+
+    /// Heads that have been read on the array.
+    pub async fn add_heads(&self, heads: &[(DiskId, Head)]) -> Result<(), EtcdError> {
+        let put_one = |(disk, head): &(DiskId, Head)| put_witness(*disk, &Witness { head: head.clone(), drained: None });
+        self.write_all(&Vec::from_iter(heads.iter().map(put_one))).await
+    }
+
+    /// No two of these may have the same host number.
+    pub async fn add_hosts(&self, hosts: &[HostEntry]) -> Result<(), EtcdError> {
+        self.write_all(&Vec::from_iter(hosts.iter().map(|it| put(&keys::host(it.id.host), encode(it))))).await
+    }
+
+    async fn write_all(&self, puts: &[TxnOp]) -> Result<(), EtcdError> {
         for puts in puts.chunks(GETS_PER_TXN) {
             self.write(puts.to_vec()).await?;
         }

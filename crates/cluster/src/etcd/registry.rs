@@ -1,4 +1,7 @@
 //! Every host that ever joined, with its latest incarnation, and the N that they agree on.
+//!
+//! Heads and attachments name hosts, and outlive etcd. So no part of an [`Incarnation`] comes from anything that can go
+//! back: a host's number is a hash of its name, and a run is random (journal/names-of-hosts.md).
 
 use super::client::{decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
@@ -6,7 +9,6 @@ use blockpool_block::{HostId, Incarnation};
 use etcd_client::KeyValue;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostEntry {
@@ -17,14 +19,14 @@ pub struct HostEntry {
     /// The daemon doesn't listen at that address itself, so it may run although nothing does (R28).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_forwarded: bool,
-    /// For the URIs that `disk attach` prints. None until a daemon that knows attachments has started there.
+    /// For the URIs that `disk attach` prints. None in an entry that `blockpool recover` has made.
     #[serde(default)]
     pub nbd_socket: Option<String>,
     pub replicas: usize,
     /// The N of a later daemon of this host, which was refused for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wished_replicas: Option<usize>,
-    /// The operator has said that it is gone for good. Records may still name it.
+    /// The operator has said that it is gone for good. Heads may still name it.
     /// Its stored name keeps earlier versions from reading the entry. They would drop the fields that they don't know.
     #[serde(rename = "retired_in_format_3", alias = "retired")]
     pub retired: bool,
@@ -76,24 +78,24 @@ impl Etcd {
         replicas: usize,
         may_replace: impl AsyncFn(&HostEntry) -> Result<(), E>,
     ) -> Result<Incarnation, E> {
-        let host = self.host_number(name).await?;
+        let host = host_id(name);
         let key = keys::host(host);
         loop {
             let outcome = self.read(vec![get(&key)]).await?;
             let before = outcome.first(0).map(decode::<HostEntry>).transpose()?;
             if let Some(before) = &before {
+                if before.name != name {
+                    return Err(EtcdError::SameNumber(before.name.clone()).into());
+                }
                 may_replace(before).await?;
             }
             self.agree_on_replicas(host, replicas).await?;
-            // The clock keeps runs rising even if etcd was lost and has forgotten some.
-            let run = before.as_ref().map_or(0, |before| before.id.run + 1).max(unix_seconds());
-            let id = Incarnation { host, run };
+            let id = Incarnation { host, run: rand::random() };
             let mut replaced = Vec::new();
             if let Some(before) = before {
                 replaced = before.replaced;
                 replaced.extend((!before.powered_off).then_some((before.id, before.address)));
-                // An entry that `blockpool recover` has made has no address.
-                replaced.retain(|(_, old)| *old != address && old.port() != 0);
+                replaced.retain(|(_, old)| *old != address);
             }
             let (name, domain) = (name.into(), domain.into());
             let entry = HostEntry {
@@ -109,8 +111,10 @@ impl Etcd {
                 powered_off: false,
                 replaced,
             };
-            let when = vec![unchanged(&key, outcome.first(0).map_or(0, KeyValue::mod_revision))];
-            if self.txn(when, vec![put(&key, encode(&entry)), delete(&keys::member(host))], vec![]).await?.held {
+            let revision = outcome.first(0).map_or(0, KeyValue::mod_revision);
+            let when = vec![unchanged(&key, revision), unchanged(&keys::run(id), 0)];
+            let then = vec![put(&key, encode(&entry)), put(&keys::run(id), Vec::new()), delete(&keys::member(host))];
+            if self.txn(when, then, vec![]).await?.held {
                 return Ok(id);
             }
         }
@@ -122,10 +126,7 @@ impl Etcd {
     }
 
     pub async fn host_named(&self, name: &str) -> Result<Option<HostEntry>, EtcdError> {
-        match self.read(vec![get(&keys::host_number(name))]).await?.first(0).map(decode).transpose()? {
-            Some(host) => self.host(host).await,
-            None => Ok(None),
-        }
+        Ok(self.host(host_id(name)).await?.filter(|entry| entry.name == name))
     }
 
     pub async fn hosts(&self) -> Result<Vec<HostEntry>, EtcdError> {
@@ -162,22 +163,6 @@ impl Etcd {
         self.read(vec![get(keys::REPLICAS)]).await?.first(0).map(decode).transpose()
     }
 
-    pub(super) async fn host_number(&self, name: &str) -> Result<HostId, EtcdError> {
-        let key = keys::host_number(name);
-        loop {
-            // Counting by a key's version, a whole cluster can start at once without anyone having to try again.
-            let draw = vec![put(keys::HOST_COUNTER, Vec::new()), get(&key), get(keys::HOST_COUNTER)];
-            let outcome = self.txn(vec![unchanged(&key, 0)], draw, vec![get(&key)]).await?;
-            if let Some(stored) = outcome.first(0) {
-                return decode(stored);
-            }
-            let number = HostId(outcome.first(1).map_or(0, KeyValue::version) as u32);
-            if self.txn(vec![unchanged(&key, 0)], vec![put(&key, encode(&number))], vec![]).await?.held {
-                return Ok(number);
-            }
-        }
-    }
-
     /// The first host to start sets N. Joining checks it again, in case two start at once.
     async fn agree_on_replicas(&self, me: HostId, mine: usize) -> Result<(), EtcdError> {
         match self.replicas().await? {
@@ -191,6 +176,7 @@ impl Etcd {
     }
 }
 
-pub(super) fn unix_seconds() -> u32 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs() as u32)
+/// Two names may have the same number. The later one is then refused.
+pub fn host_id(name: &str) -> HostId {
+    HostId(u32::from_be_bytes(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash is longer")))
 }

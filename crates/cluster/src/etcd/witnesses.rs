@@ -4,7 +4,7 @@ use super::client::{decode, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::DiskId;
 use blockpool_disk::{EtcdOp, EtcdReply, Witness};
-use etcd_client::KeyValue;
+use etcd_client::{KeyValue, TxnOp};
 use std::collections::HashMap;
 
 impl Etcd {
@@ -43,12 +43,16 @@ impl Etcd {
                 return Ok(stored);
             }
             let when = vec![unchanged(&key, stored.map_or(0, KeyValue::mod_revision))];
-            outcome = self.txn(when, vec![put(&key, encode(&(disk, &witness)))], vec![get(&key)]).await?;
+            outcome = self.txn(when, vec![put_witness(disk, &witness)], vec![get(&key)]).await?;
             if outcome.held {
                 return Ok(witness);
             }
         }
     }
+}
+
+pub(super) fn put_witness(disk: DiskId, witness: &Witness) -> TxnOp {
+    put(&keys::witness(disk), encode(&(disk, witness)))
 }
 
 fn decode_entry(stored: &KeyValue) -> Result<(DiskId, Witness), EtcdError> {

@@ -43,7 +43,9 @@ impl Membership {
             self.lapsed.insert(member.id, (member, 0));
         }
         self.cell = cell;
-        let is_back = |id: &Incarnation| self.listed.range(*id..=Incarnation { run: u32::MAX, ..*id }).next().is_some();
+        let is_back = |id: &Incarnation| {
+            self.listed.range(Incarnation { run: 0, ..*id }..=Incarnation { run: u32::MAX, ..*id }).next().is_some()
+        };
         self.lapsed.retain(|id, _| cell.contains(id.host) && !is_back(id));
     }
 
