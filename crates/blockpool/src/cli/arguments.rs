@@ -52,20 +52,24 @@ pub enum Command {
     Array(ArrayCommand),
     /// Rebuild an empty etcd from the array
     ///
-    /// It first has the old daemons close their clients and log every write, and refuses if their etcd still answers.
-    /// It then brings back every image and disk that the array describes, and removes nothing. If it is interrupted,
-    /// run it again.
+    /// It refuses if an old daemon's etcd still answers. Otherwise those daemons put their writes on the array and end,
+    /// and every image and disk that the array describes gets its name back. If it is interrupted, run it again.
     Recover {
-        /// Go on although some daemons don't answer. What is only in their memory is then lost
-        // Gains a recovery beside hosts that are dead. Off, since a silent host may hold the only copy of a write. Use
-        // it once each host that the refusal names is known to be lost (journal/abandon-takes-slow-hosts-too.md).
+        /// Take the hosts that don't answer for gone, as `blockpool forget` does
+        // Frees their names for new machines, and lets a reopen go on without them. Off, since a silent host may hold
+        // the only copy of a write. Use it when those hosts are known to be lost (journal/recovering-names-only.md).
         #[arg(long)]
         abandon_hosts: bool,
-        /// Serve the disks at once, instead of leaving each to wait for `blockpool disk reopen`
-        // Saves the reopens. Off, since the operator has then not seen what each disk lacks. Use it when every VM will
-        // be started afresh anyway (journal/plain-name-outlives-reopen.md).
+        /// Also reopen the disks that have lost all their hosts, once a daemon has joined
+        // Saves a command. Off, since the operator has then not seen what each disk lacks. Use it when those disks' VMs
+        // will be started afresh anyway (journal/plain-name-outlives-reopen.md).
         #[arg(long)]
         accept_data_loss: bool,
+        /// Vouch that the array's folder is no old copy, so that no LUN is held back. It can also be given afterwards
+        // Brings back the LUNs that were in use at a power cut. Off, since an old folder would overwrite a LUN's newer
+        // data. Use it unless the folder came from a backup (journal/recovering-names-only.md).
+        #[arg(long)]
+        folder_is_current: bool,
     },
     #[command(flatten)]
     Cluster(ClusterCommand),

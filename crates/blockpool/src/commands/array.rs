@@ -1,11 +1,10 @@
 //! Giving the array to this cluster (R19).
 
 use super::notice;
-use super::recover::take_array;
+use super::recover::{disk_folders, take_array};
 use blockpool_config::Config;
-use crate::saved_files::{Kind, SavedFile};
 use anyhow::{Result, bail, ensure};
-use blockpool_array::notices::{Notices, Request};
+use blockpool_array::notices::Notices;
 use blockpool_array::{Access, Adoption, Array, Error, manifests};
 use blockpool_block::{ClusterId, Volume, VolumeId};
 use blockpool_cluster::etcd::{Etcd, Succession, Vacancy};
@@ -22,7 +21,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     let cluster = ours.unwrap_or(ClusterId(etcd.identity_number()));
     let array = Array::new(&config.array, Some(cluster));
     ensure!(
-        !Notices::new(array.clone(), cluster).requests().await?.contains(&Request::End),
+        !Notices::new(array.clone(), cluster).has_ended().await?,
         "this etcd's records are out of date, since the array has passed to a later cluster; see docs/recovery.md"
     );
     if ours.is_none() && array.read_marker().await?.is_none() {
@@ -31,10 +30,9 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     match (array.read_marker().await?, ours) {
         (Some(other), _) if other != cluster => {
             let theirs = Array::new(&config.array, Some(other));
-            ensure_no_manifests(&theirs).await?;
-            ensure_no_unmerged_files(&theirs, other).await?;
-            ensure_no_writes_in_memory(&theirs, other).await?;
+            ensure_empty(&theirs).await?;
             ensure!(take_over, "the array is empty, but belongs to another cluster; if that is gone, add --take-over");
+            Notices::new(theirs, other).call().await?;
             take_array(&config.array, Succession { old: other, new: cluster }).await?;
         }
         (None, Some(_)) if !take_over => {
@@ -44,7 +42,7 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
     }
     // An array that had lost its marker keeps the new one, which `blockpool recover` needs.
     if ours.is_none() {
-        ensure_no_manifests(&array).await?;
+        ensure_empty(&array).await?;
     }
     array.keep_spare_room().await?;
     if take_over {
@@ -56,32 +54,15 @@ pub async fn init_array(config: &Config, take_over: bool) -> Result<()> {
 }
 
 /// Daemons that still run hold writes. They can log those, and hear `blockpool recover`, only under their own marker.
-/// And that command heeds only the saved files and the deletes of the marker's cluster.
 async fn put_lost_marker_back(array: &Array) -> Result<()> {
-    let files = Notices::announced_files(array).await?.into_iter().filter_map(|name| SavedFile::parse(&name));
-    let unmerged = files.filter(|file| !matches!(file.kind, Kind::Disk { .. })).map(|file| file.cluster).collect();
-    let signs = [
-        (Notices::live_clusters(array).await?, "daemons", "folders .blockpool/notices/*.daemons"),
-        (unmerged, "saved writes", "files in .blockpool/notices/saved"),
-        (Notices::clusters_with_deletes(array).await?, "deletes", "folders .blockpool/notices/*.deleted"),
-    ];
-    for (clusters, what, notices) in signs {
-        let mut latest = Vec::new();
-        for cluster in clusters {
-            if !latest.contains(&cluster) && !array.has_successor(cluster).await? {
-                latest.push(cluster);
-            }
-        }
-        match latest[..] {
-            [] => {}
-            [cluster] => return Ok(array.write_marker(cluster, None).await?),
-            _ => bail!(
-                "the array's marker is lost, and the array lists {what} of several clusters; remove the {notices} of \
-                 all but the latest"
-            ),
-        }
+    match Notices::live_clusters(array).await?[..] {
+        [] => Ok(()),
+        [cluster] => Ok(array.write_marker(cluster, None).await?),
+        _ => bail!(
+            "the array's marker is lost, and the array lists daemons of several clusters; remove the folders \
+             .blockpool/notices/*.daemons of all but the latest"
+        ),
     }
-    Ok(())
 }
 
 /// An interrupted `blockpool recover` can't go on without the marker. A bare mount point has no trace of that run.
@@ -90,38 +71,18 @@ async fn put_marker_back_amid(Succession { old, new }: Succession, array: &Array
         return Ok(());
     } else if array.has_successor(old).await? {
         array.write_marker(new, None).await?;
-    } else if Notices::clusters_with_requests(array).await?.contains(&old) {
+    } else if !Notices::new(array.clone(), old).calls().await?.is_empty() {
         array.write_marker(old, None).await?;
     }
     Ok(())
 }
 
-async fn ensure_no_manifests(array: &Array) -> Result<()> {
+/// A folder shows a disk that has lost its manifest.
+async fn ensure_empty(array: &Array) -> Result<()> {
     ensure!(
-        manifests::list(array).await?.is_empty(),
+        manifests::list(array).await?.is_empty() && disk_folders(array).await?.is_empty(),
         "the array has another cluster's images or disks; if that cluster's etcd is lost, run `blockpool recover` \
          with an empty etcd, as docs/recovery.md says"
-    );
-    Ok(())
-}
-
-/// The next cluster would tidy them away, and they may have the last writes of a disk that has lost its manifest.
-async fn ensure_no_unmerged_files(array: &Array, cluster: ClusterId) -> Result<()> {
-    let is_unmerged = |file: &SavedFile| file.cluster == cluster && !matches!(file.kind, Kind::Disk { .. });
-    ensure!(
-        !SavedFile::list(array).await?.iter().any(is_unmerged),
-        "the array has writes that another cluster's daemons have saved; if that cluster's etcd is lost, run \
-         `blockpool recover` with an empty etcd, as docs/recovery.md says"
-    );
-    Ok(())
-}
-
-/// A redo log shows a disk that has lost its manifest. A take-over would end the daemons that hold its last writes.
-async fn ensure_no_writes_in_memory(array: &Array, cluster: ClusterId) -> Result<()> {
-    ensure!(
-        array.list_redo_logs().await?.is_empty() || Notices::new(array.clone(), cluster).signed_in().await?.is_empty(),
-        "the array has redo logs of another cluster, whose daemons may still hold writes; if that cluster's etcd is \
-         lost, run `blockpool recover` with an empty etcd, as docs/recovery.md says"
     );
     Ok(())
 }

@@ -64,15 +64,24 @@ impl Vacancy {
     }
 }
 
+impl Etcd {
+    /// For a disk that a recovery has left out. False if its name is taken.
+    pub async fn add_disk(&self, disk: &DiskRecord) -> Result<bool, EtcdError> {
+        Ok(self.txn(vec![unchanged(&keys::name(&disk.name), 0)], put_disk(disk), vec![]).await?.held)
+    }
+}
+
+fn put_disk(disk: &DiskRecord) -> Vec<TxnOp> {
+    let mut puts = vec![put(&keys::name(&disk.name), encode(&Named::Disk(disk.clone())))];
+    puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.id, disk.identity()), Vec::new())));
+    puts
+}
+
 impl Rebuild {
     /// No two of these may have the same name or id.
     pub async fn add(&self, images: &[Image], disks: &[DiskRecord]) -> Result<(), EtcdError> {
-        let name = |name: &str, named| put(&keys::name(name), encode(&named));
-        let mut puts: Vec<_> = images.iter().map(|it| name(&it.volume.name, Named::Image(it.clone()))).collect();
-        for disk in disks {
-            puts.push(name(&disk.name, Named::Disk(disk.clone())));
-            puts.extend(disk.origin.iter().map(|it| put(&keys::clone(it.id, disk.identity()), Vec::new())));
-        }
+        let put_image = |it: &Image| put(&keys::name(&it.volume.name), encode(&Named::Image(it.clone())));
+        let puts = Vec::from_iter(images.iter().map(put_image).chain(disks.iter().flat_map(put_disk)));
         self.write_all(&puts).await
     }
 

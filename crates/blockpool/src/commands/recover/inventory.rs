@@ -1,13 +1,13 @@
-//! What the array's manifests describe, made fit for etcd. Nothing here reads an image or a disk, or removes
-//! anything but the drafts of interrupted releases.
+//! What the array's manifests describe, made fit for etcd. Nothing here reads an image or a disk, or removes anything.
 
 use crate::commands::limits::KEPT_NAME_CHARS;
 use crate::commands::volumes::trouble_with;
 use anyhow::{Result, bail, ensure};
-use blockpool_array::manifests::{self, DiskManifest, Manifest, ManifestName, Newest, Unreadable};
-use blockpool_array::{Array, Draft, Error};
-use blockpool_block::{BLOCK_BYTES, Block, Fingerprint, Image, ImageId, Map, Volume};
-use blockpool_log::{CloneOrigin, Record};
+use blockpool_array::manifests::{self, Manifest, ManifestName, Newest, Unreadable};
+use blockpool_array::{Array, DISKS_FOLDER, Error};
+use blockpool_block::{
+    BLOCK_BYTES, Block, DiskId, DiskRecord, Fingerprint, Folder, FolderOp, FolderReply, Image, Map, Volume, VolumeName,
+};
 use blockpool_pool::index::{Layout, Node};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ const UNREAD: &str = "it can't be read";
 #[derive(Default)]
 pub struct Inventory {
     pub images: Vec<Image>,
-    pub disks: Vec<Record>,
+    pub disks: Vec<DiskRecord>,
     /// What the operator must look into, a sentence each.
     pub problems: Vec<String>,
 }
@@ -38,27 +38,6 @@ struct Entry {
     trouble: Option<String>,
     /// The manifest differs from the one on the array.
     is_changed: bool,
-}
-
-/// Keeps a release of the old cluster that was paused from replacing a volume that is in use again.
-pub async fn settle_drafts(array: &Array, drafts: &[Draft]) -> Result<()> {
-    if drafts.is_empty() {
-        return Ok(());
-    }
-    let (manifests, redo_logs) = (read_manifests(array).await?, array.list_redo_logs().await?);
-    for draft in drafts {
-        let name = match manifests.iter().find(|it| it.name.volume == draft.of).map(|it| &it.content) {
-            Some(Ok(manifest)) => Some(&*manifest.volume().name),
-            // Nothing is replaced unless this name leads to the draft already.
-            Some(Err(_)) => redo_logs.iter().find(|it| it.volume == draft.of).map(|it| &*it.disk),
-            None => None,
-        };
-        if let Some(name) = name {
-            array.finish_replacing(name, *draft).await?;
-        }
-        array.delete(&draft.to_string(), draft.id).await?;
-    }
-    Ok(())
 }
 
 /// A disk whose files this machine can't find is listed all the same, since hosts may find them (R26).
@@ -107,7 +86,7 @@ async fn read_manifest(array: &Array, name: ManifestName) -> Result<Vec<Newest>>
 }
 
 /// Takes the longer the slower the array is, so time in which all of it stalls is not held against one file.
-pub(super) async fn while_array_answers(array: &Array) -> Result<()> {
+async fn while_array_answers(array: &Array) -> Result<()> {
     for _ in 0..HUNG_AFTER_PROBES {
         sleep(READ_PAUSE).await;
         array.probe().await?;
@@ -122,8 +101,10 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
     for Newest { name, content } in read_manifests(array).await? {
         match content {
             Ok(manifest) => entries.push(Entry { name, manifest, trouble: None, is_changed: false }),
-            Err(newer @ Unreadable::UnknownFormat(_)) => bail!("{name} {newer}, and run this again"),
-            Err(damaged) => inventory.problems.push(format!("{name} {damaged}, so its image or disk is left out")),
+            Err(damaged @ Unreadable::Damaged(_)) => {
+                inventory.problems.push(format!("{name} {damaged}, so its image or disk is left out"));
+            }
+            Err(other) => bail!("{name} {other}, and run this again"),
         }
     }
     let checks: Vec<_> = entries.iter_mut().map(|entry| entry.check(array)).collect();
@@ -136,17 +117,15 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
         return Ok(None);
     }
 
-    let mut disks = Vec::new();
     for Entry { manifest, trouble, .. } in entries {
-        let volume = manifest.volume();
-        inventory.problems.extend(trouble.map(|why| format!("{volume}: this machine can't use its volume ({why})")));
+        let name = manifest.name();
+        inventory.problems.extend(trouble.map(|why| format!("{name}: this machine can't use its volume ({why})")));
         match manifest {
             Manifest::Image(image) => inventory.images.push(image),
-            Manifest::Disk(disk) => disks.push(disk),
+            Manifest::Disk(disk) => inventory.disks.push(disk),
         }
     }
-    inventory.problems.extend(check_redo_logs(array, &disks).await?);
-    disks.into_iter().for_each(|disk| inventory.add_disk(disk));
+    inventory.note_what_lacks_a_manifest(&disk_folders(array).await?);
     Ok(Some(inventory))
 }
 
@@ -154,15 +133,15 @@ async fn try_to_take(array: &Array) -> Result<Option<Inventory>> {
 /// that an earlier version wrote may lack it.
 async fn complete_digests(array: &Array, entries: &mut [Entry], problems: &mut Vec<String>) -> Result<()> {
     let mut digests = Map::default();
-    for (image, _, digest) in entries.iter_mut().filter_map(Entry::image).filter(|(.., digest)| digest.is_some()) {
-        digests.insert(image, *digest);
+    for image in entries.iter_mut().filter_map(Entry::image).filter(|image| image.index.is_some()) {
+        digests.insert(image.id, image.index);
     }
-    for (image, volume, digest) in entries.iter_mut().filter_map(Entry::image).filter(|(.., digest)| digest.is_none()) {
-        *digest = match digests.get(&image) {
+    for image in entries.iter_mut().filter_map(Entry::image).filter(|image| image.index.is_none()) {
+        image.index = match digests.get(&image.id) {
             Some(known) => *known,
-            None => digest_in_index(array, volume, problems).await?,
+            None => digest_in_index(array, &image.volume, problems).await?,
         };
-        digests.insert(image, *digest);
+        digests.insert(image.id, image.index);
     }
     Ok(())
 }
@@ -195,51 +174,56 @@ async fn digest_in_index(array: &Array, image: &Volume, problems: &mut Vec<Strin
     Ok(is_sound.then(|| blocks[0].fingerprint()))
 }
 
+/// The disks that have a folder, whatever the manifests say.
+pub async fn disk_folders(array: &Array) -> Result<Vec<DiskId>> {
+    let FolderReply::Folders(folders) = array.folder(FolderOp::ListFolders).await? else {
+        bail!("listing the disks' folders has got the wrong kind of answer")
+    };
+    Ok(folders.into_iter().filter(|folder| matches!(folder, Folder::Disk(_))).map(|folder| folder.disk()).collect())
+}
+
 impl Inventory {
-    fn add_disk(&mut self, disk: DiskManifest) {
-        let DiskManifest {
-            id,
-            volume,
-            redo_log,
-            origin,
-            origin_index,
-            write_through,
-            has_unfinished_switch,
-            durable_flush,
-        } = disk;
-        // A clone keeps its origin even without the image, since it reads there all that its block map doesn't list.
-        let origin = origin.map(|origin| {
-            let image = self.images.iter().find(|image| image.id == origin.image).cloned().unwrap_or_else(|| {
-                self.problems.push(format!("{volume}: its image {} has no usable manifest", origin.volume));
-                Image { id: origin.image, volume: origin.volume, index: origin_index }
-            });
-            CloneOrigin { image, linked: origin.linked }
-        });
-        let new = Record::new(id, volume, origin);
-        let unfinished_switch = has_unfinished_switch.then(rand::random);
-        self.disks.push(Record { redo_log: Some(redo_log), write_through, unfinished_switch, durable_flush, ..new });
+    fn note_what_lacks_a_manifest(&mut self, folders: &[DiskId]) {
+        for DiskRecord { name, origin, .. } in &self.disks {
+            if let Some(origin) = origin.as_ref().filter(|origin| self.images.iter().all(|it| it.id != origin.id)) {
+                self.problems.push(format!("{name}: its image {} has no usable manifest", origin.volume));
+            }
+        }
+        let named = BTreeSet::from_iter(self.disks.iter().map(|disk| disk.id));
+        for DiskId(id) in folders.iter().filter(|folder| !named.contains(folder)) {
+            self.problems.push(format!("no usable manifest names the folder {DISKS_FOLDER}/{id:016x}; it is kept"));
+        }
     }
 }
 
 impl Entry {
-    /// The image that it is or began as, and that one's digest.
-    fn image(&mut self) -> Option<(ImageId, &Volume, &mut Option<Fingerprint>)> {
+    /// The image that it is or began as.
+    fn image(&mut self) -> Option<&mut Image> {
         match &mut self.manifest {
-            Manifest::Image(Image { id, volume, index }) => Some((*id, volume, index)),
-            Manifest::Disk(DiskManifest { origin, origin_index, .. }) => {
-                origin.as_ref().map(|origin| (origin.image, &origin.volume, origin_index))
-            }
+            Manifest::Image(image) => Some(image),
+            Manifest::Disk(disk) => disk.origin.as_mut(),
         }
     }
 
     async fn check(&mut self, array: &Array) {
-        self.trouble = trouble_with(array, self.manifest.volume()).await;
+        if let Some(volume) = self.manifest.volume() {
+            self.trouble = trouble_with(array, volume).await;
+        }
     }
 
     async fn rename(&mut self, array: &Array) -> Result<()> {
-        let (Manifest::Image(Image { volume, .. }) | Manifest::Disk(DiskManifest { volume, .. })) = &mut self.manifest;
-        volume.name = format!("{:.KEPT_NAME_CHARS$}.{}", volume.name, volume.id).into();
-        array.add_name(volume).await?;
+        let name = VolumeName::from(format!("{:.KEPT_NAME_CHARS$}.{}", self.manifest.name(), self.name.volume));
+        let volume = match &mut self.manifest {
+            Manifest::Image(image) => Some(&mut image.volume),
+            Manifest::Disk(disk) => {
+                disk.name = name.clone();
+                disk.home.as_mut()
+            }
+        };
+        if let Some(volume) = volume {
+            volume.name = name;
+            array.add_name(volume).await?;
+        }
         self.is_changed = true;
         self.check(array).await;
         Ok(())
@@ -248,6 +232,10 @@ impl Entry {
     /// Takes the next manifest's number from any command of the old cluster that was paused before it could write that.
     /// False if such a command came first.
     async fn write_again(&self, array: &Array) -> Result<bool, Error> {
+        // No command writes a disk's manifest a second time.
+        if matches!(self.manifest, Manifest::Disk(_)) && !self.is_changed {
+            return Ok(true);
+        }
         match manifests::write(array, self.name.next(), &self.manifest).await {
             // Only a cluster that works can delete disks to make room.
             Err(Error::Refused(_) | Error::ReadOnly(_)) if !self.is_changed => Ok(true),
@@ -259,33 +247,22 @@ impl Entry {
 /// Of several with one name, the one whose volume has that name on the array keeps it.
 async fn separate_names(array: &Array, entries: Vec<Entry>, problems: &mut Vec<String>) -> Result<Vec<Entry>> {
     let mut by_name: BTreeMap<String, Vec<Entry>> = BTreeMap::new();
-    entries.into_iter().for_each(|entry| by_name.entry(entry.manifest.volume().to_string()).or_default().push(entry));
+    entries.into_iter().for_each(|entry| by_name.entry(entry.manifest.name().to_owned()).or_default().push(entry));
     let mut separate = Vec::new();
     for (name, mut rivals) in by_name {
-        // Two disks on one file would overwrite each other, and nothing says which redo log is the current one.
-        if rivals.iter().filter(|rival| rival.trouble.is_none()).count() > 1 {
+        // Two disks on one file would overwrite each other, and nothing says which folder is the current one.
+        let has_the_file = |rival: &Entry| rival.manifest.volume().is_some() && rival.trouble.is_none();
+        if rivals.iter().filter(|rival| has_the_file(rival)).count() > 1 {
             let files: Vec<String> = rivals.iter().map(|rival| rival.name.to_string()).collect();
             problems.push(format!("{name} is left out, since several manifests describe it: {}", files.join(", ")));
             continue;
         }
         let is_contested = rivals.len() > 1;
-        for rival in rivals.iter_mut().filter(|rival| is_contested && rival.trouble.is_some()) {
+        for rival in rivals.iter_mut().filter(|rival| is_contested && !has_the_file(rival)) {
             rival.rename(array).await?;
             problems.push(format!("{name}: several had this name, and one is now {}", rival.manifest.volume()));
         }
         separate.append(&mut rivals);
     }
     Ok(separate)
-}
-
-async fn check_redo_logs(array: &Array, disks: &[DiskManifest]) -> Result<Vec<String>> {
-    let mut on_array: BTreeSet<String> = array.list_redo_logs().await?.iter().map(ToString::to_string).collect();
-    let mut problems = Vec::new();
-    for DiskManifest { volume, redo_log, .. } in disks {
-        if !on_array.remove(&*redo_log.name) {
-            problems.push(format!("{volume}: its redo log {redo_log} is missing"));
-        }
-    }
-    problems.extend(on_array.iter().map(|name| format!("no usable manifest names the redo log {name}; it is kept")));
-    Ok(problems)
 }

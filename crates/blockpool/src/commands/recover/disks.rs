@@ -1,0 +1,130 @@
+//! What the disks' heads say once the old daemons have left. Nothing here changes a disk.
+
+use super::daemons::Roll;
+use super::inventory;
+use crate::commands::heads::Glance;
+use crate::commands::some_of;
+use anyhow::Result;
+use blockpool_array::Array;
+use blockpool_array::manifests::Manifest;
+use blockpool_block::{DiskId, DiskRecord};
+use blockpool_cluster::etcd::Etcd;
+use blockpool_disk::{Head, Tenure, Trouble};
+use futures::{StreamExt, stream};
+
+/// Few enough that an array of 200 ops a second answers about each in time.
+const DISKS_AT_ONCE: usize = 16;
+
+pub struct Disks(Vec<Disk>);
+
+struct Disk {
+    record: DiskRecord,
+    head: Option<Head>,
+    state: State,
+}
+
+#[derive(PartialEq)]
+enum State {
+    /// Its last writes are on the array, or with a daemon that is putting them there.
+    Whole,
+    /// None of its holders has answered or left a rescue file, so it waits (S10).
+    Orphaned,
+    /// It is never served again (D11). It keeps its name, so that the command that was removing it can be finished.
+    HalfRemoved,
+    /// It is listed all the same, since hosts may be able to read it (R26).
+    Unread(Trouble),
+    /// A LUN doesn't go back with the array's folder, and an old folder's write-back would overwrite its newer data.
+    HeldBack,
+}
+
+impl Disks {
+    pub async fn look(array: &Array, records: Vec<DiskRecord>, roll: &Roll, folder_is_current: bool) -> Disks {
+        let looks = Vec::from_iter(records.into_iter().map(|record| look(array, record, roll, folder_is_current)));
+        Disks(stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await)
+    }
+
+    pub fn records(&self) -> Vec<DiskRecord> {
+        self.for_etcd().map(|disk| disk.record.clone()).collect()
+    }
+
+    pub fn heads(&self) -> Vec<(DiskId, Head)> {
+        self.for_etcd().filter_map(|disk| Some((disk.record.id, disk.head.clone()?))).collect()
+    }
+
+    pub fn count(&self) -> usize {
+        self.for_etcd().filter(|disk| disk.state != State::HalfRemoved).count()
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        self.0.iter().any(|disk| disk.state == State::Orphaned)
+    }
+
+    pub fn problems(&self) -> impl Iterator<Item = String> {
+        self.0.iter().filter_map(|Disk { record: DiskRecord { name, .. }, state, .. }| match state {
+            State::Whole | State::Orphaned => None,
+            State::HalfRemoved => Some(format!("{name} was being deleted or released; run that command again")),
+            State::Unread(Trouble::NoFolder) => {
+                Some(format!("{name}: its folder is missing; if it was being deleted or released, run that again"))
+            }
+            State::Unread(trouble) => Some(format!("{name}: this machine can't read its head ({trouble})")),
+            State::HeldBack => Some(format!(
+                "{name} is held back, since its volume lies outside the folder and may be newer than that; unless the \
+                 folder is an old copy, run `blockpool recover --folder-is-current`"
+            )),
+        })
+    }
+
+    pub fn summary(&self) -> String {
+        let orphans = self.0.iter().filter(|disk| disk.state == State::Orphaned);
+        match &Vec::from_iter(orphans.map(|disk| &*disk.record.name))[..] {
+            [] => "No disk has lost its last writes.".into(),
+            names => format!(
+                "These disks wait, since the hosts with their last writes are silent or gone: {}. If none of those \
+                 comes back, give the writes up with `blockpool disk reopen --all --accept-data-loss`.",
+                some_of(names)
+            ),
+        }
+    }
+
+    fn for_etcd(&self) -> impl Iterator<Item = &Disk> {
+        self.0.iter().filter(|disk| disk.state != State::HeldBack)
+    }
+}
+
+async fn look(array: &Array, record: DiskRecord, roll: &Roll, folder_is_current: bool) -> Disk {
+    // Each disk has its own, so that one folder that hangs costs no other disk its answer.
+    let glance = Glance::at(array);
+    let head = glance.head(record.id).await.unwrap_or_else(|| Err(Trouble::Array("it doesn't answer".into())));
+    let may_overwrite_newer = match &head {
+        Ok(Head { tenure: Tenure::Deleted, .. }) | Err(Trouble::NoFolder) => false,
+        Ok(Head { tenure: Tenure::Closed, needs_upkeep, .. }) => *needs_upkeep,
+        // A folder is put back only while the daemons are stopped, so an old copy names none that still runs.
+        Ok(head) => !head.holders().any(|holder| roll.has_answered(holder)),
+        Err(_) => true,
+    };
+    let state = match &head {
+        _ if may_overwrite_newer && !folder_is_current && is_lun(array, &record) => State::HeldBack,
+        Err(trouble) => State::Unread(trouble.clone()),
+        Ok(Head { tenure: Tenure::Deleted, .. }) => State::HalfRemoved,
+        Ok(Head { tenure: Tenure::Closed, .. }) => State::Whole,
+        Ok(head) if head.holders().any(|holder| roll.is_leaving(holder)) => State::Whole,
+        Ok(head) if glance.is_rescued(record.id, head).await => State::Whole,
+        Ok(_) => State::Orphaned,
+    };
+    Disk { record, head: head.ok(), state }
+}
+
+/// Gives a working cluster the disks that were held back, and counts them.
+pub async fn add_luns(array: &Array, etcd: &Etcd) -> Result<usize> {
+    let mut added = 0;
+    for newest in inventory::read_manifests(array).await? {
+        if let Ok(Manifest::Disk(record)) = newest.content {
+            added += usize::from(is_lun(array, &record) && etcd.add_disk(&record).await?);
+        }
+    }
+    Ok(added)
+}
+
+fn is_lun(array: &Array, record: &DiskRecord) -> bool {
+    record.home.as_ref().is_some_and(|home| array.may_lie_outside(home.id))
+}
