@@ -341,6 +341,7 @@ impl Driver {
             memory_bytes: self.about.memory_bytes,
             rss_bytes: usage.rss_bytes,
             clients: self.clients.count_by_export(),
+            longest_waits: self.clients.longest_waits(clock::now()),
             array: self
                 .array_watch
                 .health(clock::now())

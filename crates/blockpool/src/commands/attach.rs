@@ -143,7 +143,7 @@ impl Operator {
 
     /// The name of a host where one of the disk's tokens has a client. A silent host counts as having none, which is
     /// safe, since the caller goes on to revoke the tokens (A2).
-    async fn host_with_client(&self, head: &Head) -> Result<Option<String>> {
+    pub(super) async fn host_with_client(&self, head: &Head) -> Result<Option<String>> {
         let ask = async |attachment: &Attachment| {
             let Some(host) = self.etcd.host(attachment.host).await? else { return Ok(None) };
             let ask = async { self.contacts.client(host.address).await.ok()?.has_client(attachment.token).await.ok() };

@@ -2,7 +2,7 @@
 //!
 //! A listing must work while this machine's mount hangs, so the first question that takes too long is the last.
 
-use super::folders::ArrayIo;
+use super::folders::Storage;
 use blockpool_array::Array;
 use blockpool_block::{DiskId, FolderOp, FolderReply};
 use blockpool_disk::{Head, Trouble};
@@ -37,7 +37,7 @@ impl<'a> Glance<'a> {
 
     /// Whether a whole rescue file is known to stand in for the head's holders (S9).
     pub async fn is_rescued(&self, disk: DiskId, head: &Head) -> bool {
-        let io = ArrayIo::new(self.array);
+        let io = Storage::of(self.array);
         matches!(self.ask(blockpool_store::find_rescue(&io, disk, head.epoch)).await, Some(Ok(Some(_))))
     }
 

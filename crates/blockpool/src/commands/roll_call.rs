@@ -130,6 +130,10 @@ fn is_free_here(address: SocketAddr) -> bool {
 }
 
 impl RollCall {
+    pub fn has_answered(&self, host: Incarnation) -> bool {
+        self.0.iter().any(|called| called.status.as_ref().is_ok_and(|status| status.id == host))
+    }
+
     /// A member renews its lease, so it runs whether or not this machine can reach it. Any other host keeps its log too,
     /// until something shows that it has ended.
     pub fn ensure_gone(&self, holders: &[Incarnation]) -> Result<()> {

@@ -6,6 +6,11 @@ pub enum EtcdError {
     #[error("etcd doesn't answer ({0}); check that it runs, and the [etcd] and [tls] sections of the configuration")]
     Unreachable(String),
     #[error(
+        "etcd is out of space; make room with `etcdctl compact` and `etcdctl defrag`, or raise its quota; then \
+         `etcdctl alarm disarm`"
+    )]
+    Full,
+    #[error(
         "etcd was restored from a backup, so its records can't be trusted; empty it and run `blockpool recover`, as \
          docs/recovery.md says"
     )]
@@ -34,13 +39,16 @@ pub enum EtcdError {
 impl EtcdError {
     /// Whether etcd is to be treated as down, which disks in use outlive.
     pub fn is_transient(&self) -> bool {
-        matches!(self, EtcdError::Unreachable(_) | EtcdError::Restored | EtcdError::Replaced | EtcdError::Recovering)
+        matches!(self, EtcdError::Unreachable(_) | EtcdError::Full | EtcdError::Restored | EtcdError::Replaced | EtcdError::Recovering)
     }
 }
 
 impl From<etcd_client::Error> for EtcdError {
     fn from(error: etcd_client::Error) -> EtcdError {
         let etcd_client::Error::GRpcStatus(status) = &error else { return EtcdError::Unreachable(error.to_string()) };
+        if status.message().contains("database space exceeded") {
+            return EtcdError::Full;
+        }
         // The outer errors only say "transport error".
         let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
         EtcdError::Unreachable(causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string))

@@ -36,6 +36,8 @@ pub struct HostStatus {
     pub rss_bytes: u64,
     /// NBD connections, by export.
     pub clients: BTreeMap<String, usize>,
+    /// The age of the oldest unanswered request of each export that has one. Incoming connections don't count (A5).
+    pub longest_waits: BTreeMap<String, Duration>,
     #[serde(default)]
     pub array: ArrayHealth,
     pub host: blockpool_host::Status,

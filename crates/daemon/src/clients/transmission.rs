@@ -191,6 +191,11 @@ impl Transmission {
         !self.open.is_empty()
     }
 
+    pub fn oldest_arrival(&self) -> Option<Time> {
+        let unbegun = if let Step::Begin(_, arrived) = self.step { Some(arrived) } else { None };
+        self.open.iter().map(|(_, open)| open.arrived).chain(unbegun).min()
+    }
+
     fn has_open_reads(&self) -> bool {
         self.open.iter().any(|(_, open)| open.request.command == Command::Read)
     }

@@ -145,6 +145,12 @@ is_sent_to() { /usr/bin/python3 -c 'import glob,os,sys
 own = {os.readlink(fd) for fd in glob.glob(f"/proc/{sys.argv[1]}/fd/*")}
 rows = [line.split() for line in open(f"/proc/{sys.argv[1]}/net/tcp")][1:]
 sys.exit(not any(f"socket:[{row[9]}]" in own and int(row[4][9:], 16) >= int(sys.argv[2]) for row in rows))' "$(pid "$1")" "$2"; }
+# reopen_damaged NAME|--all: gives up whatever damage the command shows
+reopen_damaged() {
+  local said; said=$(within 90 disk reopen "$@" --accept-data-loss 2>&1) && { echo "$said"; return; }
+  [[ $said =~ --accept-damage\ ([0-9a-f]+) ]] || { echo "$said" >&2; return 1; }
+  within 90 disk reopen "$@" --accept-data-loss --accept-damage "${BASH_REMATCH[1]}"
+}
 start_hosts() { local h; for h in $(hosts); do "$BIN/blockpool-lab" restart "$L" $h --kill >/dev/null || exit 2; done; }
 etcd_ctl() {
   local t=$L/tls/operator

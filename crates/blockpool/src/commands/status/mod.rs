@@ -12,6 +12,7 @@ use anyhow::Result;
 use blockpool_cluster::etcd::{HostEntry, Named};
 use blockpool_cluster::links::{ArrayHealth, HostStatus};
 use blockpool_disk::Role;
+use problems::EtcdHealth;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -142,13 +143,14 @@ impl Totals {
 impl Operator {
     pub async fn status(&self) -> Result<Status> {
         let (replicas, names) = (self.agreed_replicas().await?, self.etcd.names().await?);
-        let (disks, survey) = self.look_at(self.etcd.disks().await?).await?;
+        let (looked, silent) = tokio::join!(self.look_at(self.etcd.disks().await?), self.etcd.silent_endpoints());
+        let ((disks, survey), etcd) = (looked?, EtcdHealth { is_full: self.etcd.is_full().await?, silent });
         let mut hosts: Vec<HostRow> =
             survey.hosts.values().filter(|entry| !entry.retired).map(|entry| host_row(entry, &survey)).collect();
         hosts.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let advice = PowerOffAdvice { survey: &survey, disks: &disks };
         let mut problems =
-            problems::find(replicas, self.etcd.is_full().await?, &hosts, &disks, &names, &survey, &advice);
+            problems::find(replicas, &etcd, &hosts, &disks, &names, &survey, &advice);
         if self.folder.is_some() {
             problems.splice(..0, problems::of_missing_digests(&disks, &names));
         }

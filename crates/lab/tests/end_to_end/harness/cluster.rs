@@ -81,6 +81,14 @@ impl Cluster {
         self.ok(&format!("image import {image} {} --reuse-name", self.file(&format!("{image}.raw"), content)));
     }
 
+    /// Reopens disks whose files are damaged or old, with the code that the refusal gives. Gives what the command said.
+    #[track_caller]
+    pub fn reopen_damaged(&self, names: &str) -> String {
+        let refusal = self.fails(&format!("disk reopen {names} --accept-data-loss"));
+        let code = refusal.split_once("--accept-damage ").and_then(|(_, rest)| rest.split_whitespace().next());
+        self.ok(&format!("disk reopen {names} --accept-data-loss --accept-damage {}", code.expect(&refusal)))
+    }
+
     /// Its row of `disk list --json`.
     #[track_caller]
     pub fn disk(&self, name: &str) -> Value {
