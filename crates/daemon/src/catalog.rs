@@ -271,7 +271,7 @@ impl Exports for Catalog {
 impl From<EtcdError> for Refusal {
     fn from(error: EtcdError) -> Refusal {
         match error {
-            EtcdError::Unreachable(_) => Refusal::ForNow(error.to_string()),
+            EtcdError::Unreachable(_) | EtcdError::Full => Refusal::ForNow(error.to_string()),
             _ => Refusal::Final(error.to_string()),
         }
     }

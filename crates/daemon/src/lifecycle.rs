@@ -138,7 +138,7 @@ pub async fn start(config: &Config, host: &HostConfig, tls_thread: &Handle) -> a
 async fn until_etcd_answers<T, E: Into<anyhow::Error>>(attempt: impl AsyncFn() -> Result<T, E>) -> anyhow::Result<T> {
     loop {
         match attempt().await.map_err(Into::into) {
-            Err(error) if matches!(error.downcast_ref(), Some(EtcdError::Unreachable(_))) => {
+            Err(error) if matches!(error.downcast_ref(), Some(EtcdError::Unreachable(_) | EtcdError::Full)) => {
                 tracing::warn!("waiting to start: {error}")
             }
             outcome => return outcome,
