@@ -5,7 +5,7 @@ use crate::runtime::io::Backoff;
 use crate::state::disk::{Disk, State};
 use crate::state::marks::needs_write_back;
 use crate::state::owner::Owner;
-use blockpool_block::{ArrayOp, ArrayReply, SessionId};
+use blockpool_block::{ArrayError, ArrayOp, ArrayReply, SessionId};
 
 fn is_named(disk: &Disk, owner: &Owner) -> bool {
     owner.head.home_writer.is_some() && owner.head.home_writer == disk.session.get()
@@ -62,7 +62,14 @@ async fn open_session(disk: &Disk) -> Result<(), Trouble> {
 pub(crate) async fn fence(disk: &Disk, session: SessionId) -> Result<(), Trouble> {
     disk.session.set(disk.session.get().filter(|live| *live != session));
     disk.state().troubles.upkeep = Some(Trouble::Unfenced(session));
-    disk.io.array(ArrayOp::Fence { session }).await.map_err(|_| Trouble::Unfenced(session))?;
+    let answer = disk.io.array(ArrayOp::Fence { session }).await;
+    let home = disk.state().last_view.as_ref().and_then(|view| Some(view.description().home.as_ref()?.volume.id));
+    match answer {
+        Ok(_) => {}
+        // The session takes no more writes, and those that it has left are to other volumes.
+        Err(ArrayError::StillWriting { volumes: Some(left) }) if home.is_some_and(|home| !left.contains(&home)) => {}
+        Err(_) => return Err(Trouble::Unfenced(session)),
+    }
     disk.change(|state| (state.home.fenced, state.troubles.upkeep) = (Some(session), None));
     Ok(())
 }
