@@ -4,11 +4,10 @@ use blockpool_block::{OWN_VOLUME_PREFIX, Volume, VolumeId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// A copy of a disk's volume that one run of a command has to itself, and that may then take the volume's place. It is
-/// displayed as its name.
+/// The volume into which one run of `disk release` copies a layered disk. It is displayed as its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draft {
-    /// The identity of the disk's volume.
+    /// The disk's identity.
     pub of: VolumeId,
     /// The draft's own identity.
     pub id: VolumeId,

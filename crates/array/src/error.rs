@@ -1,6 +1,5 @@
 //! What can go wrong, and which names are allowed.
 
-use crate::RedoLogName;
 use blockpool_block::{ArrayError, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -56,9 +55,6 @@ impl From<Error> for ArrayError {
 
 /// A name that passes is safe to use as a file's name, and can't leave its folder.
 pub fn check_name(name: &str) -> Result<(), Error> {
-    if let Some(redo_log) = RedoLogName::parse(name).filter(|redo_log| redo_log.disk.len() <= MAX_NAME_BYTES) {
-        return check_name(&redo_log.disk);
-    }
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     let good = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(allowed);
     if good { Ok(()) } else { Err(Error::BadName(name.to_owned())) }

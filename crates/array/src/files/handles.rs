@@ -4,11 +4,9 @@ use super::direct::DirectFile;
 use super::directory::{Attributes, Directory};
 use super::kept_open::KeptOpen;
 use super::pins::{Pin, PinKind, why_unfenceable};
-use crate::RedoLogName;
 use blockpool_block::{Volume, VolumeId};
 use rustix::fs::FileType;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 const MAX_OPEN_VOLUMES: usize = 256;
@@ -19,7 +17,6 @@ pub(super) struct Handle {
     pinned_by: PinKind,
     why_unfenceable: Option<&'static str>,
     directory: Arc<Directory>,
-    name_may_be_unflushed: AtomicBool,
     flushing: Mutex<()>,
 }
 
@@ -33,10 +30,8 @@ impl Handle {
             PinKind::Link => None,
             PinKind::Description => why_unfenceable(directory, file.file())?,
         };
-        // Only a redo log is named in a record before it is made, so only it can be found while its maker is at work.
-        let name_may_be_unflushed = AtomicBool::new(RedoLogName::parse(&volume.name).is_some());
         let (volume, directory, flushing) = (volume.clone(), directory.clone(), Mutex::default());
-        let handle = Handle { file, volume, pinned_by, why_unfenceable, directory, name_may_be_unflushed, flushing };
+        let handle = Handle { file, volume, pinned_by, why_unfenceable, directory, flushing };
         handle.check_cheaply().map(|()| handle)
     }
 
@@ -55,15 +50,6 @@ impl Handle {
     /// Linux reports a lost write to only one flush. So flushes take turns, and each learns how the earlier ones ended.
     pub fn turn_to_flush(&self) -> MutexGuard<'_, ()> {
         self.flushing.lock().expect("no holder of the lock has panicked")
-    }
-
-    /// Flushes the name of a redo log, once. Its maker may have died between giving that name and flushing it (R18).
-    pub fn flush_name(&self) -> io::Result<()> {
-        if self.name_may_be_unflushed.load(Ordering::Relaxed) {
-            self.directory.sync(".")?;
-            self.name_may_be_unflushed.store(false, Ordering::Relaxed);
-        }
-        Ok(())
     }
 
     /// A volume that fails this may be read, but not changed (R31).

@@ -1,11 +1,13 @@
 //! What a manifest says, and how it is written and named.
 
-use blockpool_block::{DiskId, Fingerprint, Image, ImageId, Volume, VolumeId};
+use blockpool_block::{DiskRecord, Image, Volume, VolumeId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// Raise it with any change that an older program must not overlook.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// That of version 0.2.0. It describes an image in the same way.
+const FIRST_FORMAT: u32 = 1;
 const PREFIX: &str = "_manifest.";
 /// No manifest is longer, so a reader need not take in a file of any size.
 pub const MAX_MANIFEST_BYTES: usize = 4096;
@@ -15,33 +17,7 @@ pub const MAX_MANIFEST_BYTES: usize = 4096;
 #[serde(rename_all = "snake_case")]
 pub enum Manifest {
     Image(Image),
-    Disk(DiskManifest),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskManifest {
-    pub id: DiskId,
-    /// It has the disk's name and size.
-    pub volume: Volume,
-    pub redo_log: Volume,
-    pub origin: Option<Origin>,
-    /// The digest of the origin's index, so that a clone's reads are checked whatever else its image loses (R13).
-    #[serde(default)]
-    pub origin_index: Option<Fingerprint>,
-    pub write_through: bool,
-    /// Write-through is still being switched on, so the volume may lack writes that were acknowledged before (R18).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unfinished_switch: bool,
-    pub durable_flush: bool,
-}
-
-/// The image that a clone began as.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    pub image: ImageId,
-    pub volume: Volume,
-    /// The clone's volume began empty, so it holds only the blocks that the block map lists (R24).
-    pub linked: bool,
+    Disk(DiskRecord),
 }
 
 /// Why a manifest can't be used. Each message completes a sentence whose subject is the file.
@@ -51,9 +27,12 @@ pub enum Unreadable {
     Damaged(String),
     #[error("has format {0}, and this program knows only {FORMAT_VERSION}; upgrade blockpool")]
     UnknownFormat(u32),
+    /// With what it says of the disk, which only the upgrade understands.
+    #[error("describes a disk of version 0.2.0; run `blockpool upgrade`")]
+    NotUpgraded(serde_json::Value),
 }
 
-/// `_manifest.VOLUME.NUMBER`: the identity of the image's or the disk's volume, and how many manifests came before.
+/// `_manifest.VOLUME.NUMBER`: the identity of the image's volume or of the disk, and how many manifests came before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ManifestName {
     pub volume: VolumeId,
@@ -67,10 +46,25 @@ struct Versioned<T> {
 }
 
 impl Manifest {
-    pub fn volume(&self) -> &Volume {
+    pub fn identity(&self) -> VolumeId {
         match self {
-            Manifest::Image(image) => &image.volume,
-            Manifest::Disk(disk) => &disk.volume,
+            Manifest::Image(image) => image.volume.id,
+            Manifest::Disk(disk) => disk.identity(),
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        match self {
+            Manifest::Image(image) => &image.volume.name,
+            Manifest::Disk(disk) => &disk.name,
+        }
+    }
+
+    /// A layered disk has none.
+    pub fn volume(&self) -> Option<&Volume> {
+        match self {
+            Manifest::Image(image) => Some(&image.volume),
+            Manifest::Disk(disk) => disk.home.as_ref(),
         }
     }
 
@@ -91,19 +85,19 @@ impl Manifest {
         }
         let Versioned::<serde_json::Value> { version, manifest } =
             serde_json::from_slice(line).map_err(|error| damaged(&error))?;
-        if version != FORMAT_VERSION {
-            return Err(Unreadable::UnknownFormat(version));
+        match (version, manifest.get("disk")) {
+            (FIRST_FORMAT, Some(disk)) => return Err(Unreadable::NotUpgraded(disk.clone())),
+            (FIRST_FORMAT | FORMAT_VERSION, _) => {}
+            _ => return Err(Unreadable::UnknownFormat(version)),
         }
         let manifest: Manifest = serde_json::from_value(manifest).map_err(|error| damaged(&error))?;
-        if manifest.volume().id != volume {
-            return Err(damaged(&"it describes another volume than its name says"));
+        if manifest.identity() != volume || manifest.volume().is_some_and(|its| its.id != volume) {
+            return Err(damaged(&"it describes another identity than its name says"));
         }
-        let mut volumes = vec![manifest.volume()];
-        if let Manifest::Disk(disk) = &manifest {
-            volumes.push(&disk.redo_log);
-            volumes.extend(disk.origin.as_ref().map(|origin| &origin.volume));
-        }
-        volumes.iter().try_for_each(|volume| crate::check_name(&volume.name)).map_err(|error| damaged(&error))?;
+        let origin = if let Manifest::Disk(disk) = &manifest { disk.origin.as_ref() } else { None };
+        let volumes = manifest.volume().into_iter().chain(origin.map(|image| &image.volume));
+        let checked = volumes.map(|volume| &*volume.name).chain([manifest.name()]).try_for_each(crate::check_name);
+        checked.map_err(|error| damaged(&error))?;
         Ok(manifest)
     }
 }

@@ -6,7 +6,7 @@
 
 mod format;
 
-pub use format::{DiskManifest, MAX_MANIFEST_BYTES, Manifest, ManifestName, Origin, Unreadable};
+pub use format::{MAX_MANIFEST_BYTES, Manifest, ManifestName, Unreadable};
 
 use crate::{Array, Error};
 use blockpool_block::VolumeId;

@@ -1,7 +1,7 @@
 //! What the stand-in array offers beyond NBD, as an option during negotiation. Both of its ends use this file.
 
 use crate::manifests::ManifestName;
-use crate::{Draft, Error, MOST_FOLDER_BYTES};
+use crate::{Error, MOST_FOLDER_BYTES};
 use blockpool_block::{FolderOp, FolderResult, SessionId, Volume, VolumeId};
 use blockpool_nbd::Errno;
 use bytes::{Bytes, BytesMut};
@@ -73,8 +73,6 @@ pub enum Command {
         folder: String,
         after: String,
     },
-    /// Does nothing if the draft or its volume is gone.
-    ReplaceWith(Draft),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

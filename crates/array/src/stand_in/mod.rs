@@ -6,9 +6,8 @@ mod folder_link;
 
 use crate::folders::after_sending;
 use crate::manifests::ManifestName;
-use crate::map_copy::MapCopy;
-use crate::{Access, Adoption, Change, Draft, Error, Mishap, RedoLogName, marker, until_reachable, within};
-use blockpool_block::{ClusterId, FolderError, FolderOp, FolderReply, Image, SessionId, Volume, VolumeId};
+use crate::{Access, Adoption, Change, Draft, Error, Mishap, marker, until_reachable, within};
+use blockpool_block::{ClusterId, FolderError, FolderOp, FolderReply, SessionId, Volume, VolumeId};
 use blockpool_nbd::{Client, ClientError, MAX_PAYLOAD_BYTES, NegotiationError, Pending};
 use bytes::Bytes;
 use command::{Command, Reply};
@@ -150,72 +149,34 @@ impl StandIn {
         self.command(Command::Create(volume.clone())).await.map(drop)
     }
 
-    /// The first bytes are written last, once the rest are flushed.
-    pub async fn create_holding(&self, volume: &Volume, content: &[(u64, Bytes)]) -> Result<(), Error> {
-        self.create(volume).await?;
-        for (offset, bytes) in content.iter().rev().cloned() {
-            self.change(volume, None, Change::Write { offset, bytes }).await?;
-            self.change(volume, None, Change::Flush).await?;
-        }
-        self.close(&[volume.to_string()]).await
-    }
-
-    pub async fn set_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
-        let kept = self.keep_aside(redo_log).await?;
-        self.delete(&redo_log.to_string(), redo_log.id).await.map(|()| kept)
-    }
-
     /// The stand-in can't give a volume a second name, so it makes a clone.
-    pub async fn keep_aside(&self, redo_log: &RedoLogName) -> Result<Vec<String>, Error> {
-        let from = Volume::new(redo_log.to_string(), redo_log.id, 0);
-        let aside = Volume::new(redo_log.aside(), VolumeId(rand::random()), 0);
-        match self.create_unnamed(&aside, Some(from)).await {
-            Err(Error::Gone(_)) => return Ok(Vec::new()),
-            Err(Error::Exists(_)) => {}
+    pub async fn set_aside(&self, volume: &Volume, aside: &str) -> Result<(), Error> {
+        let aside = Volume::new(aside, VolumeId(rand::random()), volume.size_bytes);
+        match self.create_unnamed(&aside, Some(volume.clone())).await {
+            Err(Error::Gone(_) | Error::Exists(_)) => {}
             cloned => cloned?,
         }
-        self.release(&aside.name, aside.id).await.map(|_| vec![redo_log.aside()])
+        self.release(&aside.name, aside.id).await?;
+        self.delete(&volume.name, volume.id).await
     }
 
-    /// The stand-in gives the name at once.
     /// The stand-in has no reservations.
     pub async fn reserve(&self, _name: &str, _id: VolumeId) -> Result<(), Error> {
         Ok(())
     }
 
+    /// The stand-in gives the name at once.
     pub async fn create_unnamed(&self, volume: &Volume, from: Option<Volume>) -> Result<(), Error> {
         let Some(from) = from else { return self.create(volume).await };
         self.command(Command::Clone { volume: volume.clone(), from }).await.map(drop)
     }
 
-    pub async fn create_clone(&self, volume: &Volume, image: &Image) -> Result<bool, Error> {
-        self.create_unnamed(volume, Some(image.volume.clone())).await.map(|()| false)
-    }
-
-    /// The stand-in has no linked clones.
-    pub async fn read_map_copy(&self, _: &Volume) -> Result<MapCopy, Error> {
-        Ok(MapCopy::default())
-    }
-
-    pub async fn count_map_pairs(&self, _: &Volume) -> Result<u64, Error> {
-        Ok(0)
-    }
-
-    pub async fn make_room_for_map_pair(&self, volume: &Volume, _: u64) -> Result<(), Error> {
-        Err(Error::Failed(format!("{volume} has no label")))
-    }
-
-    pub async fn write_map_copy(&self, volume: &Volume, _: u64, _: Vec<u8>) -> Result<(), Error> {
-        Err(Error::Failed(format!("{volume} has no label")))
-    }
-
-    pub async fn replace_with(&self, _: &str, draft: Draft) -> Result<(), Error> {
-        self.command(Command::ReplaceWith(draft)).await.map(drop)
-    }
-
-    /// The stand-in replaces a volume in one step.
-    pub async fn finish_replacing(&self, _: &str, _: Draft) -> Result<(), Error> {
-        Ok(())
+    pub async fn put_in_place(&self, name: &str, draft: Draft) -> Result<(), Error> {
+        match self.create_unnamed(&Volume::new(name, draft.of, 0), Some(draft.volume(0))).await {
+            // This fails unless that volume has the disk's identity, which only an earlier run can have given it.
+            Err(Error::Exists(_)) => self.command(Command::NextData { volume: draft.of, offset: 0 }).await.map(drop),
+            cloned => cloned,
+        }
     }
 
     pub async fn give_name(&self, _: &Volume) -> Result<(), Error> {

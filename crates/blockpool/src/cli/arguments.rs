@@ -5,7 +5,6 @@
 
 use blockpool_block::Token;
 use blockpool_cluster::tls;
-use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -195,8 +194,8 @@ pub enum ImageCommand {
         // (journal/changed-image-served.md). Use it only in the lab.
         #[arg(long, hide = true)]
         no_index: bool,
-        /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
-        // Gains a volume that `recover` and `disk restore` can't bring back. Off, since the writes in its redo log are
+        /// Take it although a manifest or a disk's folder says that it was in use. The folder's writes are left out
+        // Gains a volume that `recover` and `disk restore` can't bring back. Off, since the writes in its folder are
         // left out. Use it when both have failed (journal/manifests.md).
         #[arg(long)]
         volume_only: bool,
@@ -254,6 +253,20 @@ pub struct ReuseName {
     // used the name is left (journal/running-vm-gets-next-disk.md).
     #[arg(long)]
     pub reuse_name: bool,
+}
+
+#[derive(Args)]
+pub struct LayoutChoice {
+    /// Keep a raw volume on the array too, which holds the whole disk after a drain
+    // Gains reads in order, and a file that other tools can back up. Off for clones, since each is then a copy of its image
+    // and all its data is written twice. Use it for a database (journal/making-and-removing-disks.md).
+    #[arg(long, conflicts_with = "layered")]
+    pub plain: bool,
+    /// Keep only what is written, in the disk's folder. `blockpool disk export` makes a raw file of it
+    // Gains data that is written only once. Off for disks that are no clones, since reading them in order costs up to six
+    // times the ops. Use it for a desktop's or a scratch disk (journal/making-and-removing-disks.md).
+    #[arg(long)]
+    pub layered: bool,
 }
 
 #[derive(Subcommand)]
@@ -351,20 +364,21 @@ pub enum DiskCommands {
 
 #[derive(Subcommand)]
 pub enum DiskCommand {
-    /// Make an empty disk
+    /// Make an empty disk, which is plain unless --layered is given
     Create {
         /// The new disk's name, and its volume's
         name: String,
-        /// Such as 40GiB
-        #[arg(long)]
-        size: ByteSize,
+        /// Such as 40G. As in qemu-img, K, M, G and T are powers of 1024, and it is rounded up to whole sectors
+        #[arg(long, value_parser = crate::commands::parse_size)]
+        size: u64,
+        #[command(flatten)]
+        layout: LayoutChoice,
         #[command(flatten)]
         reuse: ReuseName,
     },
-    /// Make disks that begin as an image
+    /// Make disks that begin as an image, which are layered unless --plain is given
     ///
-    /// Where the storage can't clone, a clone is linked: nothing is copied, and its volume holds only what is written.
-    /// Such a volume is never the disk by itself, until `blockpool disk release` has filled it in.
+    /// A layered clone copies nothing. A plain one's volume is a copy of the image, thin if the storage can clone.
     Clone {
         /// The new disks' names
         #[arg(value_name = "NAME", required = true)]
@@ -373,17 +387,22 @@ pub enum DiskCommand {
         #[arg(long, value_name = "IMAGE")]
         from: String,
         #[command(flatten)]
+        layout: LayoutChoice,
+        #[command(flatten)]
         reuse: ReuseName,
     },
-    /// Take a volume on the array as a disk, without copying it
+    /// Take a volume on the array as a plain disk, without copying it
     ///
-    /// Stop whatever uses the volume first. From then on, write to it only through blockpool.
+    /// Stop whatever uses the volume first. From then on, write to it only through blockpool. With --layered it is
+    /// copied into the disk's folder, and then kept under another name.
     ///
-    /// A volume that has a manifest, or writes in a redo log, is refused: see `blockpool recover` and `disk restore`.
+    /// A volume that a manifest or a disk's folder describes is refused: see `blockpool recover` and `disk restore`.
     Adopt {
         /// The volume's name
         name: String,
-        /// Take it although a manifest or a redo log says that it was in use. No redo log is applied or removed
+        #[command(flatten)]
+        layout: LayoutChoice,
+        /// Take it although a manifest or a disk's folder says that it was in use. The folder's writes are left out
         // As for `image adopt` (journal/manifests.md).
         #[arg(long)]
         volume_only: bool,
@@ -447,18 +466,24 @@ pub enum DiskCommand {
         #[arg(long)]
         json: bool,
     },
-    /// Delete disks and their volumes; refused for one that is attached
+    /// Delete disks, with their folders and volumes; refused for one that is attached
     ///
-    /// Writes that have not reached the array are discarded. After an interruption, run the same command again. For a
-    /// name that is half adopted or half released, it frees the name and keeps the volume.
+    /// It also deletes a disk that is waiting, or whose folder is lost. After an interruption, run the same command
+    /// again. For a name that is half adopted or half released, it frees the name and keeps the volume.
     Delete {
         /// The disks' names
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
+        /// Delete an attached disk too, unless a host has a client of it
+        // Gains a way out for a disk that can be neither detached nor reopened. Off, since a VM on a silent host may
+        // still use the disk. Use it when the refusal names it (journal/making-and-removing-disks.md).
+        #[arg(long)]
+        force: bool,
     },
-    /// Drain a disk, forget it, and leave its plain volume; refused while it is attached
+    /// Drain a disk, forget it, and leave a raw volume that holds all of it; refused while it is attached
     ///
-    /// A linked clone is filled in from its image first, which takes as much room on the array as the whole disk.
+    /// A plain disk's volume is read through and checked first. A layered disk is copied into a new volume, which takes
+    /// as much room on the array as the whole disk.
     Release {
         /// The disk's name
         name: String,

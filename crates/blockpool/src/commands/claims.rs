@@ -1,20 +1,16 @@
 //! A name's claim from start to end: taking it, taking it over from an interrupted run, and clearing it (R26).
 //!
-//! A claim records its command, and the identities of all that the command makes or removes. Running the same command
-//! again takes the claim with a new token, so the first run can publish nothing if it was only paused. A command that
-//! makes something then clears the claim and starts afresh with new identities, which the first run can't reach.
+//! A claim records its command, and the identity of what the command makes or removes. Running the same command again
+//! takes the claim with a new token, so the first run can publish nothing if it was only paused. A command that makes
+//! something then clears the claim and starts afresh with a new identity, which the first run can't reach.
 
 use super::notice;
-use super::redo_logs::{read_chain, redo_log_of};
 use anyhow::{Result, anyhow, bail, ensure};
 use blockpool_array::manifests::{self, Manifest, Newest};
-use blockpool_array::{Array, Draft, RedoLogName, former_names, identity_link};
-use blockpool_block::{BLOCK_BYTES, Image, Volume, VolumeId};
-use blockpool_cluster::etcd::{Claim, Claimed, Etcd, Named};
-use blockpool_log::redo::Damage;
-use blockpool_log::{CloneOrigin, Version};
+use blockpool_array::{Array, former_names, identity_link};
+use blockpool_block::{DiskId, Folder, FolderError, FolderOp, Image, Volume, VolumeId};
+use blockpool_cluster::etcd::{Claim, Claimed, Etcd, Fate, Name, Named, Stage};
 use blockpool_pool::index;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::path::Path;
 
@@ -42,49 +38,32 @@ impl fmt::Display for AlreadyExists {
 
 impl std::error::Error for AlreadyExists {}
 
+/// What has become of the claim that another run had left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Settled {
+    Freed,
+    Published,
+    /// A third command has come first.
+    Overtaken,
+}
+
 impl Claims<'_> {
     pub async fn take(&self, name: &str, claim: &Claim) -> Result<Claimed> {
         // Without the array the claim could not be cleared again.
         self.array.probe().await?;
         loop {
             match self.etcd.claim(name, claim).await? {
-                Some(claimed) => return Ok(claimed),
+                Some(claimed) => return self.reserve(claimed).await,
                 None => self.make_way(name, claim).await?,
             }
         }
-    }
-
-    /// Fails if the name is in use, unless by an earlier run of the same command, whose work it then undoes.
-    pub async fn make_way(&self, name: &str, claim: &Claim) -> Result<()> {
-        let Some(found) = self.etcd.name(name).await? else { return Ok(()) };
-        match &found.named {
-            Named::Image(_) => bail!(AlreadyExists { kind: "an image", name: name.into() }),
-            Named::Disk(_) => bail!(AlreadyExists { kind: "a disk", name: name.into() }),
-            Named::Claimed(left) if left.command != claim.command => Err(busy(name, left)),
-            Named::Claimed(left) => match self.etcd.reclaim(&found, left).await? {
-                Some(claimed) => self.clear(&claimed).await,
-                None => Ok(()),
-            },
-        }
-    }
-
-    /// Like [`Claims::make_way`], for a command that makes a new volume under the name.
-    pub async fn make_way_for_volume(&self, name: &str, claim: &Claim) -> Result<()> {
-        self.make_way(name, claim).await?;
-        if self.array.has(name).await? && self.etcd.name(name).await?.is_none() {
-            if let Some(id) = self.array.unfilled_identity(name).await? {
-                bail!("{}, and run this again", unfilled(name, id));
-            }
-            bail!("a volume named {name} already exists on the array; adopt it, or choose another name");
-        }
-        Ok(())
     }
 
     /// Like [`Claims::take`], for a disk whose origin is this image. The image can't be removed from then on.
     pub async fn take_for_clone(&self, name: &str, claim: &Claim, image: &Image) -> Result<Claimed> {
         loop {
             if let Some(claimed) = self.etcd.claim_clone(name, claim, image).await? {
-                return Ok(claimed);
+                return self.reserve(claimed).await;
             }
             self.make_way(name, claim).await?;
             let now = self.etcd.name(&image.volume.name).await?.map(|found| found.named);
@@ -96,35 +75,116 @@ impl Claims<'_> {
         }
     }
 
-    /// Comes before the claim's volume or redo log gets its identity. Whoever takes the claim later ends that for good,
-    /// so nothing depends on this command's living to clear up.
-    pub async fn reserve(&self, claimed: &Claimed, id: VolumeId) -> Result<()> {
-        self.array.reserve(&claimed.name, id).await?;
-        self.ensure_held(claimed).await
+    /// Begins the claim's identity on the array. Whoever takes the claim later ends that for good, so nothing depends on
+    /// this command's living to clear up.
+    async fn reserve(&self, claimed: Claimed) -> Result<Claimed> {
+        let reserve = async {
+            self.array.reserve(&claimed.name, claimed.claim.volume).await?;
+            self.ensure_held(&claimed).await
+        };
+        self.or_undo(&claimed, reserve).await?;
+        Ok(claimed)
+    }
+
+    /// Fails if the name is in use, unless by an earlier run of the same command, whose work it then undoes.
+    pub async fn make_way(&self, name: &str, claim: &Claim) -> Result<()> {
+        while let Some(found) = self.etcd.name(name).await? {
+            match &found.named {
+                Named::Image(_) => bail!(AlreadyExists { kind: "an image", name: name.into() }),
+                Named::Disk(_) => bail!(AlreadyExists { kind: "a disk", name: name.into() }),
+                Named::Claimed(left) if left.command != claim.command => return Err(busy(name, left)),
+                Named::Claimed(left) => self.settle(&found, left).await?,
+            };
+        }
+        Ok(())
+    }
+
+    /// Like [`Claims::make_way`], for an image or a disk with new content. A volume of its name would pass for it.
+    pub async fn make_way_for_volume(&self, name: &str, claim: &Claim) -> Result<()> {
+        self.make_way(name, claim).await?;
+        if self.array.has(name).await? && self.etcd.name(name).await?.is_none() {
+            if let Some(id) = self.array.unfilled_identity(name).await? {
+                bail!("{}, and run this again", unfilled(name, id));
+            }
+            bail!("a volume named {name} already exists on the array; adopt it, or choose another name");
+        }
+        Ok(())
+    }
+
+    /// Takes over the claim that another run has left, and publishes or clears it.
+    ///
+    /// What has a manifest is never cleared as half made. It is whole, and if etcd has gone back it may be in use.
+    pub async fn settle(&self, found: &Name, left: &Claim) -> Result<Settled> {
+        let Some(claimed) = self.etcd.reclaim(found, left).await? else { return Ok(Settled::Overtaken) };
+        let whole = match &left.stage {
+            Stage::Withdrawn(image) if !self.is_removed(image).await? => Some(Manifest::Image(image.clone())),
+            Stage::Making => match manifests::newest(self.array, left.volume).await? {
+                Some(Newest { name, content: Err(why) }) => {
+                    bail!("{name} {why}; put it back, or if {} is not wanted, remove that file", found.name)
+                }
+                newest => newest.and_then(|newest| newest.content.ok()),
+            },
+            _ => None,
+        };
+        match whole {
+            Some(manifest) => self.publish(&claimed, manifest).await.map(|()| Settled::Published),
+            None => self.clear(&claimed).await.map(|()| Settled::Freed),
+        }
+    }
+
+    /// An etcd that has gone back may not know.
+    async fn is_removed(&self, Image { volume, .. }: &Image) -> Result<bool> {
+        Ok(manifests::is_retired(self.array, volume.id).await? && self.array.mishap(volume).await?.is_some())
+    }
+
+    /// The last step of making an image or a disk. All that the manifest describes must have been flushed.
+    pub async fn finish(&self, claimed: &Claimed, manifest: Manifest) -> Result<()> {
+        assert_eq!((manifest.identity(), manifest.name()), (claimed.claim.volume, &*claimed.name));
+        // Whoever clears the claim after the check retires the identity, and then the manifest can't be written.
+        let write = async {
+            let name = manifests::prepare_first(self.array, claimed.claim.volume).await?;
+            self.ensure_held(claimed).await?;
+            ensure!(manifests::write(self.array, name, &manifest).await?, "{name} exists already");
+            Ok(())
+        };
+        self.or_undo(claimed, write).await?;
+        self.publish(claimed, manifest).await
+    }
+
+    async fn publish(&self, claimed: &Claimed, manifest: Manifest) -> Result<()> {
+        let is_published = match manifest {
+            Manifest::Image(image) => self.etcd.publish_image(claimed, image).await?,
+            Manifest::Disk(record) => self.etcd.publish_disk(claimed, record).await?,
+        };
+        if is_published { Ok(()) } else { Err(taken_over(claimed)) }
     }
 
     /// Makes the claim's volume, which reads as zeros.
     pub async fn make_volume(&self, claimed: &Claimed, size_bytes: u64) -> Result<Volume> {
         let volume = claimed.volume(size_bytes);
-        self.reserve(claimed, volume.id).await?;
         self.array.create_unnamed(&volume, None).await?;
         self.give_name(claimed, &volume).await.map(|()| volume)
     }
 
-    /// Makes the claim's volume as a clone, which is linked if the storage can't clone (R24).
-    pub async fn make_clone(&self, claimed: &Claimed, image: &Image) -> Result<(Volume, CloneOrigin)> {
-        let volume = claimed.volume(image.volume.size_bytes);
-        self.reserve(claimed, volume.id).await?;
-        let linked = self.array.create_clone(&volume, image).await?;
-        self.give_name(claimed, &volume).await.map(|()| (volume, CloneOrigin { image: image.clone(), linked }))
+    /// Makes the claim's volume as a copy of an image, which is thin if the storage can clone.
+    pub async fn make_copy(&self, claimed: &Claimed, size_bytes: u64, image: &Image) -> Result<Volume> {
+        let volume = claimed.volume(size_bytes);
+        self.array.create_unnamed(&volume, Some(&image.volume)).await?;
+        self.give_name(claimed, &volume).await.map(|()| volume)
     }
 
-    /// Makes the claim's volume as a thin copy of another new clone's, and so on storage that can clone.
-    pub async fn copy_clone(&self, claimed: &Claimed, first: &Volume) -> Result<Volume> {
-        let volume = claimed.volume(first.size_bytes);
-        self.reserve(claimed, volume.id).await?;
-        self.array.create_unnamed(&volume, Some(first)).await?;
+    /// Makes a volume that the command has yet to fill. Until [`Claims::finish_filling`] the array says so too, since the
+    /// claim may be lost with etcd.
+    pub async fn make_unfilled(&self, claimed: &Claimed, size_bytes: u64) -> Result<Volume> {
+        let volume = claimed.volume(size_bytes);
+        self.array.create_unnamed(&volume, None).await?;
+        self.array.mark_unfilled(&volume, true).await?;
         self.give_name(claimed, &volume).await.map(|()| volume)
+    }
+
+    /// The volume must have been flushed.
+    pub async fn finish_filling(&self, volume: &Volume) -> Result<()> {
+        Ok(self.array.mark_unfilled(volume, false).await?)
     }
 
     /// A volume gets its name only if the claim still stands once the volume has its identity. Whoever takes the claim
@@ -132,31 +192,6 @@ impl Claims<'_> {
     async fn give_name(&self, claimed: &Claimed, volume: &Volume) -> Result<()> {
         self.ensure_held(claimed).await?;
         Ok(self.array.give_name(volume).await?)
-    }
-
-    /// Makes a volume or a clone that the command has yet to fill. Until [`Claims::finish_filling`] the array says so too,
-    /// since the claim may be lost with etcd.
-    pub async fn make_unfilled(
-        &self,
-        claimed: &Claimed,
-        size_bytes: u64,
-        image: Option<&Image>,
-    ) -> Result<(Volume, Option<CloneOrigin>)> {
-        let volume = claimed.volume(size_bytes);
-        self.reserve(claimed, volume.id).await?;
-        let origin = match image {
-            Some(image) => {
-                Some(CloneOrigin { image: image.clone(), linked: self.array.create_clone(&volume, image).await? })
-            }
-            None => self.array.create_unnamed(&volume, None).await.map(|()| None)?,
-        };
-        self.array.mark_unfilled(&volume, true).await?;
-        self.give_name(claimed, &volume).await.map(|()| (volume, origin))
-    }
-
-    /// The volume must have been flushed.
-    pub async fn finish_filling(&self, volume: &Volume) -> Result<()> {
-        Ok(self.array.mark_unfilled(volume, false).await?)
     }
 
     pub async fn ensure_held(&self, claimed: &Claimed) -> Result<()> {
@@ -167,30 +202,32 @@ impl Claims<'_> {
     /// Gives the name back if `work` fails. If that fails too, the claim stays for the command's next run.
     pub async fn or_undo<T>(&self, claimed: &Claimed, work: impl Future<Output = Result<T>>) -> Result<T> {
         let result = work.await;
-        if result.is_err() && self.clear(claimed).await.is_err() && !self.etcd.still_holds(claimed).await? {
-            return Err(self.give_up(claimed).await);
+        if result.is_err() && self.clear(claimed).await.is_err() && !self.etcd.has_token(claimed).await? {
+            // The command that has taken the claim can't have cleared what this one has made since.
+            if self.is_abandoned(claimed).await.unwrap_or(false) {
+                _ = self.clear_on_array(claimed).await;
+            }
+            return Err(taken_over(claimed));
         }
         result
     }
 
-    /// For a claim that another command has taken. That command can't have cleared what this one has made since.
-    pub async fn give_up(&self, claimed: &Claimed) -> anyhow::Error {
-        if self.is_unpublished(claimed).await.unwrap_or(false) {
-            _ = self.clear_on_array(claimed, async {}).await;
+    /// Whether nobody has published the identity of a claim that this command has lost, and nobody will.
+    async fn is_abandoned(&self, Claimed { name, claim }: &Claimed) -> Result<bool> {
+        if manifests::newest(self.array, claim.volume).await?.is_some() {
+            return Ok(false);
         }
-        taken_over(claimed)
+        Ok(match self.etcd.name(name).await?.map(|found| found.named) {
+            Some(Named::Claimed(Claim { stage: Stage::Making | Stage::Undoing, .. })) | None => true,
+            Some(named) => named.identity() != claim.volume,
+        })
     }
 
     /// Removes what a claim stands for, and frees the name.
     pub async fn clear(&self, claimed: &Claimed) -> Result<()> {
-        self.clear_with(claimed, async {}).await
-    }
-
-    /// The same, with a step that comes once no recovery can bring the volume back, and before it is removed.
-    pub async fn clear_with(&self, claimed: &Claimed, once_retired: impl Future<Output = ()>) -> Result<()> {
-        self.ensure_held(claimed).await?;
+        let claimed = &self.etcd.make_irrevocable(claimed).await?.ok_or_else(|| taken_over(claimed))?;
         self.remember_name(claimed).await;
-        let kept_as = self.clear_on_array(claimed, once_retired).await?;
+        let kept_as = self.clear_on_array(claimed).await?;
         self.etcd.free(claimed).await?;
         if let Some(kept_as) = kept_as {
             let name = &claimed.name;
@@ -201,12 +238,37 @@ impl Claims<'_> {
 
     /// Comes before a disk's manifest is retired (R33). A full array must not stop a delete, and etcd has the name too.
     async fn remember_name(&self, Claimed { name, claim }: &Claimed) {
-        let removes_disk = claim.published_bytes.is_some() && !claim.removes_image();
-        if !removes_disk {
-            return;
-        }
-        if let Err(why) = former_names::remember(self.array, name, !claim.delete_volume).await {
+        if claim.stage == Stage::RemovingDisk
+            && let Err(why) = former_names::remember(self.array, name, claim.fate == Fate::Kept).await
+        {
             notice(&format!("only etcd will remember that a disk was named {name}: {why}"));
+        }
+    }
+
+    /// Touches only what has the claim's identity, so it does no harm however late it comes (R19).
+    /// Gives the name of a released volume that could not keep its own.
+    async fn clear_on_array(&self, claimed: &Claimed) -> Result<Option<String>> {
+        let Claimed { name, claim } = claimed;
+        self.retire(claim.volume).await?;
+        self.remove_folder(claimed.disk_id()).await?;
+        if claim.stage != Stage::RemovingDisk {
+            self.array.folder(FolderOp::RemoveFolder { folder: Folder::Draft(claimed.disk_id()) }).await?;
+            self.remove_hints(claim.volume).await?;
+        }
+        if claim.fate == Fate::Deleted {
+            return Ok(self.array.delete(name, claim.volume).await.map(|()| None)?);
+        }
+        for draft in self.array.list_drafts().await?.into_iter().filter(|draft| draft.of == claim.volume) {
+            self.array.delete(&draft.to_string(), draft.id).await?;
+        }
+        Ok(self.array.release(name, claim.volume).await?)
+    }
+
+    /// NFS keeps a folder while this machine has one of its files open. Once its head is gone it is no disk (D11).
+    async fn remove_folder(&self, disk: DiskId) -> Result<()> {
+        match self.array.folder(FolderOp::RemoveFolder { folder: Folder::Disk(disk) }).await {
+            Err(_) if self.array.folder(FolderOp::ReadHead { disk }).await == Err(FolderError::Missing) => Ok(()),
+            removed => Ok(removed.map(drop)?),
         }
     }
 
@@ -223,82 +285,6 @@ impl Claims<'_> {
         let ((index, id), trace) = (index::volume_of(image), Volume::boot_trace(image));
         self.array.delete(&index, id).await?;
         Ok(self.array.delete(&trace.name, trace.id).await?)
-    }
-
-    pub async fn delete_drafts(&self, of: VolumeId, drafts: impl IntoIterator<Item = VolumeId>) -> Result<()> {
-        for id in drafts {
-            self.array.delete(&Draft { of, id }.to_string(), id).await?;
-        }
-        Ok(())
-    }
-
-    /// Whether the redo log may hold writes that its volume lacks. None if it is damaged.
-    pub async fn holds_writes(&self, redo_log: &Volume, disk_bytes: u64) -> Result<Option<bool>> {
-        let blocks = disk_bytes.div_ceil(BLOCK_BYTES as u64);
-        let chain = read_chain(self.array, redo_log, blocks, Version::default()).await;
-        self.array.close(&[redo_log.to_string()]).await?;
-        match chain {
-            // A copy lacks the identity and so can't be read. One without a name is what an interrupted removal leaves.
-            Err(_) | Ok(Err(Damage::Unreadable)) => Ok(Some(self.array.has(&redo_log.name).await?)),
-            Ok(chain) => Ok(chain.ok().map(|chain| !chain.ring.is_empty())),
-        }
-    }
-
-    /// An answer from etcd may have been lost, so a command that seems to have lost its claim may have published.
-    async fn is_unpublished(&self, Claimed { name, claim }: &Claimed) -> Result<bool> {
-        Ok(match self.etcd.name(name).await?.map(|found| found.named) {
-            None => true,
-            Some(Named::Claimed(now)) => now.volume != claim.volume || now.published_bytes.is_none(),
-            Some(Named::Image(image)) => image.volume.id != claim.volume,
-            Some(Named::Disk(id)) => self.etcd.record(id).await?.is_some_and(|it| it.record.volume.id != claim.volume),
-        })
-    }
-
-    /// Touches only the claim's own volumes, so it does no harm however late it comes (R19).
-    /// Gives the name of a released volume that could not keep its own.
-    async fn clear_on_array(
-        &self,
-        claimed: &Claimed,
-        once_retired: impl Future<Output = ()>,
-    ) -> Result<Option<String>> {
-        let Claimed { name, claim } = claimed;
-        // After an interrupted reopen, the manifest names the old redo log and the record the new one.
-        let described = match manifests::newest(self.array, claim.volume).await {
-            Ok(Some(Newest { content: Ok(Manifest::Disk(disk)), .. })) => Some(disk.redo_log.id),
-            _ => None,
-        };
-        if let Some(id) = claim.filled_draft {
-            // `blockpool recover` deletes the drafts that it finds after it has taken the marker.
-            self.array.probe().await?;
-            self.array.replace_with(name, Draft { of: claim.volume, id }).await?;
-        }
-        self.retire(claim.volume).await?;
-        once_retired.await;
-        self.delete_drafts(claim.volume, self.etcd.drafts_of(claim.volume).await?).await?;
-        for id in BTreeSet::from_iter(described.into_iter().chain(claim.redo_log)) {
-            self.clear_redo_log(claimed, id).await?;
-        }
-        if claim.image.is_none() {
-            self.remove_hints(claim.volume).await?;
-        }
-        Ok(match claim.delete_volume {
-            true => self.array.delete(name, claim.volume).await.map(|()| None)?,
-            false => self.array.release(name, claim.volume).await?,
-        })
-    }
-
-    /// A release has drained the disk, but the array may have been set back since, so the chain is read once more.
-    async fn clear_redo_log(&self, claimed: &Claimed, id: VolumeId) -> Result<()> {
-        let Claimed { name, claim } = claimed;
-        let redo_log = RedoLogName { disk: name.clone(), volume: claim.volume, id };
-        if let Some(size_bytes) = claim.published_bytes.filter(|_| !claim.delete_volume)
-            && self.holds_writes(&redo_log_of(&claimed.volume(size_bytes), id), size_bytes).await? != Some(false)
-        {
-            let kept_as = self.array.set_aside(&redo_log).await?.join(" and ");
-            notice(&format!("{name} may lack writes that are in its redo log, which is kept as {kept_as}"));
-            return Ok(());
-        }
-        Ok(self.array.delete(&redo_log.to_string(), id).await?)
     }
 }
 
@@ -317,6 +303,6 @@ pub(super) fn unfilled(name: &str, id: VolumeId) -> String {
     )
 }
 
-pub(super) fn taken_over(claimed: &Claimed) -> anyhow::Error {
+fn taken_over(claimed: &Claimed) -> anyhow::Error {
     anyhow!("another command has taken the name {} over before this one had finished", claimed.name)
 }

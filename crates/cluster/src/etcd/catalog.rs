@@ -1,9 +1,9 @@
-//! The names of images and disks, and what depends on them: an image's clones, and a disk's drafts.
+//! The names of images and disks, and the count of each image's clones.
 //!
 //! A command first claims a name, then works on the array, then publishes the name or frees it. So a command that is
 //! interrupted leaves a claim, and never an export that is half made.
 
-use super::client::{count_all, decode, delete, delete_all, encode, get, get_all, put, unchanged};
+use super::client::{count_all, decode, delete, encode, get, put, unchanged};
 use super::{Etcd, EtcdError, keys};
 use blockpool_block::{DiskId, DiskRecord, Image, ImageId, Volume, VolumeId};
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, TxnOp};
@@ -19,69 +19,71 @@ pub enum Named {
     Claimed(Claim),
 }
 
+impl Named {
+    pub fn identity(&self) -> VolumeId {
+        match self {
+            Named::Image(image) => image.volume.id,
+            Named::Disk(disk) => disk.identity(),
+            Named::Claimed(claim) => claim.volume,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// Tells one command's claim from another's.
     token: u64,
     /// The command line that finishes the work, with `NAME` for the name.
     pub command: String,
-    /// The size of the image or disk that is being removed. None for one that is being made.
-    pub published_bytes: Option<u64>,
-    /// The only volume that may be touched under this claim. The array need not have it yet, or any more.
+    /// The only identity whose volume, folder and manifests may be touched under this claim. The array need not have
+    /// them yet, or any more.
     pub volume: VolumeId,
-    /// The volume is half made or condemned, so whoever clears the claim deletes it.
-    pub delete_volume: bool,
-    /// The redo log that is made or removed under this claim. Whoever clears the claim deletes it.
-    #[serde(default)]
-    pub redo_log: Option<VolumeId>,
+    pub fate: Fate,
+    pub stage: Stage,
     /// The image of the clone that is made or removed under this claim.
     pub image: Option<ImageId>,
-    /// The draft that holds the whole disk. Whoever clears the claim puts it in the volume's place.
-    pub filled_draft: Option<VolumeId>,
-    /// No command has begun to remove the image, so whoever holds the claim may still give it its name back.
-    #[serde(default)]
-    pub is_revocable: bool,
+}
+
+/// What becomes of a claim's volume when the claim is cleared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Deleted,
+    /// It stays under its name, and blockpool forgets it.
+    Kept,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Once it has a manifest it is whole, and whoever holds the claim publishes it.
+    Making,
+    /// It was never published, and never will be.
+    Undoing,
+    /// Nothing of the image has been removed, so whoever holds the claim may still give it its name back.
+    Withdrawn(Image),
+    RemovingImage,
+    RemovingDisk,
 }
 
 impl Claim {
-    /// For a command that makes a new volume.
+    /// For a command that makes a new volume or folder.
     pub fn to_make(command: String) -> Claim {
-        Claim { delete_volume: true, ..Claim::to_adopt(command) }
+        let (token, volume) = (rand::random(), VolumeId(rand::random()));
+        Claim { token, command, volume, fate: Fate::Deleted, stage: Stage::Making, image: None }
     }
 
     /// For a command that gives a new identity to a volume that exists.
     pub fn to_adopt(command: String) -> Claim {
-        let (token, volume, redo_log) = (rand::random(), VolumeId(rand::random()), Some(VolumeId(rand::random())));
-        let (published_bytes, image, filled_draft) = (None, None, None);
-        let (delete_volume, is_revocable) = (false, false);
-        Claim { token, command, published_bytes, volume, delete_volume, redo_log, image, filled_draft, is_revocable }
+        Claim { fate: Fate::Kept, ..Claim::to_make(command) }
     }
 
     pub fn command_line(&self, name: &str) -> String {
         format!("blockpool {}", self.command.replacen("NAME", name, 1))
     }
 
-    /// Only an image has no redo log.
-    pub fn removes_image(&self) -> bool {
-        self.redo_log.is_none()
+    fn to_remove(kind: &str, volume: VolumeId, fate: Fate, stage: Stage) -> Claim {
+        let command = format!("{kind} {} NAME", if fate == Fate::Deleted { "delete" } else { "release" });
+        Claim { volume, fate, stage, ..Claim::to_make(command) }
     }
-
-    fn to_remove(kind: &str, volume: &Volume, delete_volume: bool) -> Claim {
-        let command = format!("{kind} {} NAME", if delete_volume { "delete" } else { "release" });
-        let published_bytes = Some(volume.size_bytes);
-        Claim { published_bytes, volume: volume.id, delete_volume, redo_log: None, ..Claim::to_adopt(command) }
-    }
-}
-
-/// What becomes of the volume of a disk that is removed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Fate {
-    Deleted,
-    Kept,
-    /// It is kept with the content of this draft.
-    Replaced {
-        draft: VolumeId,
-    },
 }
 
 /// What is remembered of the disk that last had a name, for as long as nothing else has it (R33).
@@ -181,11 +183,6 @@ impl Etcd {
         Ok(self.read(vec![count_all(&keys::clones_of(image))]).await?.count(0))
     }
 
-    /// Every draft of this volume that has been begun. The array need not have them.
-    pub async fn drafts_of(&self, volume: VolumeId) -> Result<Vec<VolumeId>, EtcdError> {
-        self.read(vec![get_all(&keys::drafts_of(volume))]).await?.all(0).iter().map(decode).collect()
-    }
-
     /// Gives `None` if the name is taken.
     pub async fn claim(&self, name: &str, claim: &Claim) -> Result<Option<Claimed>, EtcdError> {
         self.claim_when(name, claim.clone(), vec![unchanged(&keys::name(name), 0)], vec![]).await
@@ -199,17 +196,31 @@ impl Etcd {
     }
 
     /// Takes an image's name. Gives `None` if that has changed since it was read, or the image has a clone.
-    pub async fn claim_image(&self, name: &Name, delete_volume: bool) -> Result<Option<Claimed>, EtcdError> {
+    pub async fn claim_image(&self, name: &Name, fate: Fate) -> Result<Option<Claimed>, EtcdError> {
         let Named::Image(image) = &name.named else { return Ok(None) };
-        let claim = Claim { is_revocable: true, ..Claim::to_remove("image", &image.volume, delete_volume) };
+        let claim = Claim::to_remove("image", image.volume.id, fate, Stage::Withdrawn(image.clone()));
         let has_no_clone = unchanged(&keys::clones_of(image.id), 0).with_prefix();
         self.claim_when(&name.name, claim, vec![name.is_unchanged(), has_no_clone], vec![]).await
     }
 
-    /// Comes before anything of an image is removed. Gives `None` if another command has taken the claim.
+    /// Takes the name of a disk that has its last head (D11). Gives `None` if the name has changed since it was read.
+    pub async fn claim_disk(&self, name: &Name, fate: Fate) -> Result<Option<Claimed>, EtcdError> {
+        let Named::Disk(disk) = &name.named else { return Ok(None) };
+        let image = disk.origin.as_ref().map(|image| image.id);
+        let claim = Claim { image, ..Claim::to_remove("disk", disk.identity(), fate, Stage::RemovingDisk) };
+        let remember = put(&keys::former_disk(&name.name), encode(&FormerDisk { was_released: fate == Fate::Kept }));
+        self.claim_when(&name.name, claim, vec![name.is_unchanged()], vec![remember]).await
+    }
+
+    /// Comes before anything is removed, since nobody publishes the name afterwards. Gives `None` if another command has
+    /// taken the claim.
     pub async fn make_irrevocable(&self, claimed: &Claimed) -> Result<Option<Claimed>, EtcdError> {
-        let claim = Claim { is_revocable: false, ..claimed.claim.clone() };
-        self.claim_when(&claimed.name, claim, vec![claimed.is_held()], vec![]).await
+        let stage = match claimed.claim.stage {
+            Stage::Making => Stage::Undoing,
+            Stage::Withdrawn(_) => Stage::RemovingImage,
+            _ => return Ok(self.still_holds(claimed).await?.then(|| claimed.clone())),
+        };
+        self.claim_when(&claimed.name, Claim { stage, ..claimed.claim.clone() }, vec![claimed.is_held()], vec![]).await
     }
 
     /// Takes another command's claim. Gives `None` if it has changed since it was read.
@@ -239,10 +250,16 @@ impl Etcd {
         Ok(self.txn(vec![claimed.is_held()], vec![], vec![]).await?.held)
     }
 
+    /// Like [`Etcd::still_holds`], at whichever stage the claim is now.
+    pub async fn has_token(&self, claimed: &Claimed) -> Result<bool, EtcdError> {
+        let named = self.name(&claimed.name).await?.map(|found| found.named);
+        Ok(matches!(named, Some(Named::Claimed(now)) if now.token == claimed.claim.token))
+    }
+
     /// Frees the name, if the claim still stands.
     pub async fn free(&self, claimed: &Claimed) -> Result<(), EtcdError> {
         let Claimed { name, claim } = claimed;
-        let mut deletes = vec![delete(&keys::name(name)), delete_all(&keys::drafts_of(claim.volume))];
+        let mut deletes = vec![delete(&keys::name(name))];
         deletes.extend(claim.image.map(|image| delete(&keys::clone(image, claim.volume))));
         self.txn(vec![claimed.is_held()], deletes, vec![]).await.map(drop)
     }

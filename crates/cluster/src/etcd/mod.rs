@@ -13,7 +13,7 @@ mod rebuild;
 mod registry;
 mod witnesses;
 
-pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named};
+pub use catalog::{Claim, Claimed, Fate, FormerDisk, Name, Named, Stage};
 pub use client::Etcd;
 pub use error::EtcdError;
 pub use membership::{LiveHost, Membership, Roster};

@@ -1,19 +1,19 @@
 //! One client's connection. A request takes effect at the end of its time, also if the client has gone by then, as a
 //! write that was held up on its way to a real array does.
 
-use super::{Array, MountFault};
-use crate::content::pieces;
-use futures::FutureExt;
 use super::budget::Work;
 use super::control::{self, Instruction};
 use super::folders;
 use super::layer::Base;
 use super::volume::Volume;
 use super::volumes::Shared;
+use super::{Array, MountFault};
+use crate::content::pieces;
 use blockpool_array::Error;
 use blockpool_array::command::{self, Answer, FENCED, Reply};
 use blockpool_block::SessionId;
 use blockpool_nbd::{Command, Errno, ExportInfo, Exports, Handshake, Negotiated, Outcome, Request, Tls};
+use futures::FutureExt;
 use std::io;
 use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -96,8 +96,7 @@ impl Visitor {
     async fn answer(&mut self, command: command::Command) -> Answer {
         use command::Command::{
             AddManifest, Adopt, Clone, Create, Delete, Fence, FenceAll, Join, ListNotices, NextData, OpenSession,
-            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, ReplaceWith,
-            WriteMarker,
+            PostNotice, PrepareManifest, ReadManifest, ReadMarker, Release, RemoveManifest, RemoveNotice, WriteMarker,
         };
         let Array { volumes, notices, sessions, budget, meter, .. } = &*self.array;
         if matches!(command, OpenSession | Fence(_)) {
@@ -128,7 +127,6 @@ impl Visitor {
             ReadManifest(name) => return Ok(Reply::Manifest(volumes.read_manifest(name))),
             RemoveManifest(name) => volumes.remove_manifest(name)?,
             Delete(id) => volumes.delete(id)?,
-            ReplaceWith(draft) => volumes.replace_with(draft)?,
             Release(id) => volumes.release(id)?,
             NextData { volume, offset } => {
                 let data = volumes.get(&command::export_name(volume))?.view(|volume| Ok(volume.next_data(offset)));

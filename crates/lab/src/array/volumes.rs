@@ -5,7 +5,7 @@ use super::Options;
 use super::layer::{Base, Header, Layer};
 use super::volume::Volume;
 use blockpool_array::manifests::ManifestName;
-use blockpool_array::{Draft, Error, check_name, command};
+use blockpool_array::{Error, check_name, command};
 use blockpool_block::VolumeId;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
@@ -195,18 +195,6 @@ impl Volumes {
     pub fn clone_volume(&self, name: &str, id: Option<VolumeId>, from: &str) -> Result<(), Error> {
         let parent = self.get(from)?.change(|volume| volume.flush().map(|()| volume.top.clone())).map_err(failed)?;
         self.add(name, id, Header { base: Base::Layer(parent.id), ..parent.header }, Some(parent))
-    }
-
-    /// The volume gets a new top layer, which rests on the draft's.
-    pub fn replace_with(&self, draft: Draft) -> Result<(), Error> {
-        let catalog = self.catalog();
-        let find = |id| catalog.identities.get(&id).and_then(|name| catalog.by_name.get_key_value(name));
-        let (Some((name, shared)), Some((_, draft))) = (find(draft.of), find(draft.id)) else { return Ok(()) };
-        let parent = draft.change(|volume| volume.flush().map(|()| volume.top.clone())).map_err(failed)?;
-        let header = Header { base: Base::Layer(parent.id), ..parent.header };
-        let top = self.shelf.add_layer(name, header, Some(parent)).map_err(failed)?;
-        let new = Volume::new(name, self.shelf.clone(), top);
-        self.remove_layers(shared.volume.write().expect("not poisoned").replace(new))
     }
 
     /// Gives the volume's size, and its other identities.

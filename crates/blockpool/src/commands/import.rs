@@ -1,0 +1,161 @@
+//! Making images: claim the name, fill or adopt the volume, index it, flush the manifest, and only then publish.
+
+use super::adopt::Companions;
+use super::disk_names::Heir;
+use super::folders::open_closed;
+use super::limits::{check_name, check_size};
+use super::upgrade::ensure_old_daemons_have_ended;
+use super::volumes::open_afresh;
+use super::{Content, Indexing, NameReuse, Operator, image_names};
+use anyhow::{Context, Result, bail, ensure};
+use blockpool_array::manifests::Manifest;
+use blockpool_array::{Access, FileLock, identity_link};
+use blockpool_block::{DiskRecord, Fingerprint, Image, Volume};
+use blockpool_cluster::etcd::{Claim, Claimed, Fate};
+use blockpool_disk::Tenure;
+use blockpool_store::Position;
+use std::fs::{File, Metadata};
+use std::io::{Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::path::Path;
+
+impl Operator {
+    pub async fn import_image(&self, name: &str, path: &Path, content: Content) -> Result<()> {
+        self.import_image_with(name, path, content, self.name_reuse).await
+    }
+
+    pub(super) async fn import_image_with(
+        &self,
+        name: &str,
+        path: &Path,
+        content: Content,
+        reuse: NameReuse,
+    ) -> Result<()> {
+        check_name(name)?;
+        let shown = path.display().to_string();
+        let (file, size_bytes) = open_raw(path).with_context(|| format!("can't read {shown}"))?;
+        let _lock = FileLock::take(&file, Access::ReadOnly).with_context(|| shown.clone())?;
+        check_size(size_bytes).with_context(|| shown.clone())?;
+        let read = async |offset, length| {
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, offset).map(|()| bytes).with_context(|| format!("can't read {shown}"))
+        };
+        let next_data = async |offset| Ok(blockpool_array::next_data(&file, offset..size_bytes));
+        content.check(&shown, size_bytes, next_data, read).await?;
+        self.ensure_is_whole(&file).await?;
+        let source = self.drained_disk_in(&file, size_bytes).await?;
+        let command = format!("image import NAME {}{}", std::path::absolute(path)?.display(), content.option());
+        let (claims, claim) = (self.claims(), Claim::to_make(command));
+        claims.make_way_for_volume(name, &claim).await?;
+        let claimed = claims.take(name, &claim).await?;
+        self.ensure_no_reader_awaits_with(&claimed, Heir::New, reuse).await?;
+        let fill = async {
+            let volume = claims.make_unfilled(&claimed, size_bytes).await?;
+            let digest = self.copy_in_and_index(&file, &volume).await?;
+            let is_unused = self.drained_disk_in(&file, size_bytes).await? == source;
+            ensure!(is_unused, "{shown} was used as a disk during the import; stop its VM, and drain it");
+            claims.finish_filling(&volume).await.map(|()| (digest, volume))
+        };
+        let (digest, volume) = claims.or_undo(&claimed, fill).await?;
+        self.publish_image(&claimed, volume, Some(digest), reuse).await
+    }
+
+    /// Fails for a file of the array that an import or a restore has yet to fill, or that is a left-out disk's volume.
+    async fn ensure_is_whole(&self, file: &File) -> Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let is_it = recognizer_of(file)?;
+        // Such a copy is never a link, and what a link leads to may hang.
+        let is_file = |path: &Path| !path.is_symlink() && is_it(path);
+        for name in self.array.list().await?.iter().filter(|name| is_file(&folder.join(name))) {
+            ensure!(
+                self.array.unfilled_identity(name).await?.is_none(),
+                "{name} on the array is an incomplete copy, of an import or a restore that has not finished"
+            );
+        }
+        let left_out = self.left_out().await?;
+        match left_out.iter().find(|it| it.is_disk() && is_it(&identity_link(folder, it.identity))) {
+            Some(disk) => bail!(
+                "this is the volume of a disk that this cluster doesn't know ({disk}), and may lack its last writes; \
+                 `blockpool disk restore` brings that disk back, or to take the file as it is, import a copy"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// The position of the disk whose home volume this file is, if any. Fails if the volume may differ from that disk (R33).
+    async fn drained_disk_in(&self, file: &File, size_bytes: u64) -> Result<Option<Position>> {
+        let Some(folder) = &self.folder else { return Ok(None) };
+        let is_file = recognizer_of(file)?;
+        let is_it = |home: &Volume| home.size_bytes <= size_bytes && is_file(&folder.join(&*home.name));
+        let disks = self.etcd.disks().await?;
+        let Some(DiskRecord { id, name, .. }) = disks.iter().find(|disk| disk.home.as_ref().is_some_and(is_it)) else {
+            return Ok(None);
+        };
+        match self.heads_of(*id).await?.current().filter(|head| head.tenure == Tenure::Closed) {
+            Some(head) if open_closed(&self.array, *id, head).await?.is_written_back() => Ok(Some(head.base)),
+            _ => bail!(
+                "this is the volume of disk {name}, and may lack its last writes; stop its VM, and run `blockpool drain \
+                 {name}`"
+            ),
+        }
+    }
+
+    /// Nothing may write to the volume ever again.
+    pub async fn adopt_image(
+        &self,
+        name: &str,
+        content: Content,
+        indexing: Indexing,
+        companions: Companions,
+    ) -> Result<()> {
+        check_name(name)?;
+        ensure_old_daemons_have_ended(self).await?;
+        let no_index = if matches!(indexing, Indexing::Skip) { " --no-index" } else { "" };
+        let command = format!("image adopt NAME{no_index}{}{}", content.option(), companions.option());
+        let claims = self.claims();
+        let claimed = claims.take(name, &Claim::to_adopt(command)).await?;
+        self.ensure_no_reader_awaits(&claimed, Heir::Adopted).await?;
+        let prepare = async {
+            let (volume, _lock) = self.adopt_volume(&claimed, Access::ReadOnly, content, companions).await?;
+            Ok((self.index_volume(&volume, indexing).await?, volume))
+        };
+        let (index, volume) = claims.or_undo(&claimed, prepare).await?;
+        self.publish_image(&claimed, volume, index, self.name_reuse).await
+    }
+
+    async fn publish_image(
+        &self,
+        claimed: &Claimed,
+        volume: Volume,
+        index: Option<Fingerprint>,
+        reuse: NameReuse,
+    ) -> Result<()> {
+        let image = Image { id: claimed.new_image_id(), volume, index };
+        let prepare = async {
+            self.create_trace_volume(image.volume.id).await?;
+            let is_adopted = claimed.claim.fate == Fate::Kept;
+            image_names::give_to_image(&self.array, &image, is_adopted, reuse).await?;
+            self.try_to_borrow_trace(&image).await
+        };
+        self.claims().or_undo(claimed, prepare).await?;
+        self.claims().finish(claimed, Manifest::Image(image)).await
+    }
+}
+
+/// Tells whether a path leads to this file's content, also through another mount or device.
+fn recognizer_of(file: &File) -> Result<impl Fn(&Path) -> bool + use<>> {
+    let (overlaps, file) = (blockpool_array::overlap_with(file), file.metadata()?);
+    let is_file = move |other: Metadata| match file.file_type().is_block_device() {
+        true => other.rdev() == file.rdev(),
+        false => (other.dev(), other.ino()) == (file.dev(), file.ino()),
+    };
+    Ok(move |path: &Path| path.metadata().is_ok_and(&is_file) || overlaps(path))
+}
+
+/// Seeking finds the size of a block device too.
+fn open_raw(path: &Path) -> Result<(File, u64)> {
+    let mut file = open_afresh(path)?;
+    ensure!(!file.metadata()?.is_dir(), "it is a folder");
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    Ok((file, size_bytes))
+}
