@@ -32,7 +32,7 @@ pub fn desktops(scale: &Scale, seed: u64, length: Duration, round: u64) -> Vec<A
     fleet(scale, seed).into_iter().map(assign).collect()
 }
 
-fn offered_per_second(scale: &Scale) -> f64 {
+pub(super) fn offered_per_second(scale: &Scale) -> f64 {
     OVERLOAD * scale.array_iops as f64
 }
 
@@ -84,6 +84,7 @@ fn run(rig: &Rig, meddle: impl FnOnce(Instant) -> Result<()> + Send) -> Result<(
     let mut findings = findings(&seen, scale)
         .with("quiet_write_p99_us", compare(&calm, &seen, Kind::Write))
         .with("quiet_uncached_read_p99_us", compare(&calm, &seen, Kind::UncachedRead))
+        .with("ops_but_reads_with_the_drain", (figures::ops_but_reads(&seen) + figures::ops_but_reads(&after)).into())
         .with("boot_set_retained_percent", (100.0 * figures::share_without_array(&after)).into());
     if let Some(dirty) = findings.figures.get_mut("dirty") {
         let since_burst = |time: Duration| (time + after.outcome.last_ready()).as_secs();

@@ -76,7 +76,7 @@ pub(super) fn storm(rig: &Rig, fault: Fault) -> Result<Findings> {
     let mut figures = figures::restarts(&seen.outcome);
     figures["copies_restored_s"] = repairs.iter().max().map(Duration::as_secs_f64).into();
     figures["count"] = outages.len().into();
-    Ok(storm::findings(&seen, rig.setup, Drained::Applied).with("faults", figures))
+    Ok(storm::findings(&seen, rig.setup, Drained::Fully).with("faults", figures))
 }
 
 /// Returns how long it took until no disk depended on the host.

@@ -106,6 +106,11 @@ fn desktops(outcome: &Outcome) -> Value {
     })
 }
 
+/// Writes, flushes and changes of names: what writing costs, but for reading it back.
+pub fn ops_but_reads(seen: &Observation) -> f64 {
+    seen.array.last(Measure::ArrayOps) - seen.array.last(Measure::ArrayReadOps)
+}
+
 fn array(seen: &Observation) -> Value {
     let last = |measure| seen.array.last(measure);
     json!({
@@ -114,8 +119,8 @@ fn array(seen: &Observation) -> Value {
         "write_ops": last(Measure::ArrayWriteOps),
         "read_mib": last(Measure::ArrayReadBytes) / MIB,
         "write_mib": last(Measure::ArrayWriteBytes) / MIB,
-        // Flushes are included: they are what writing costs.
-        "write_ops_to_issued": (last(Measure::ArrayOps) - last(Measure::ArrayReadOps)) / seen.outcome.total().write_ops as f64,
+        "ops_but_reads": ops_but_reads(seen),
+        "write_ops_to_issued": ops_but_reads(seen) / seen.outcome.total().write_ops as f64,
         "reads_per_distinct_image_block": last(Measure::ImageBlocksRead) / last(Measure::DistinctImageBlocksRead),
         "reads_spared": share_without_array(seen),
     })

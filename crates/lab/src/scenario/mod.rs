@@ -17,6 +17,7 @@ mod sharing;
 pub mod start;
 pub mod steady;
 pub mod storm;
+mod vms;
 pub mod volumes;
 pub mod watch;
 mod work;
@@ -90,10 +91,14 @@ pub enum Scenario {
     Qemu,
     /// What a bad volume, a greedy guest or a troubled host costs the other disks. Needs root
     Isolation,
-    /// Disks hop between hosts, and back, while their blocks are overwritten and read
+    /// VMs migrate between hosts, and back, while their blocks are overwritten and read
     Move,
     /// With buffers full, an owner is killed and then its successor; with N = 1, then N = 2
     BacklogCrash,
+    /// For ten minutes, one disk makes as many random 4 KiB writes as are taken
+    Scatter,
+    /// A full disk makes 2,000 random 8 KiB writes a second, until 150% of it has been overwritten
+    Database,
 }
 
 impl Scenario {
@@ -148,7 +153,10 @@ pub fn run(setup: &Setup) -> anyhow::Result<Report> {
         Scenario::Handover => faults::handover,
         Scenario::Qemu => qemu::run,
         Scenario::Isolation => return isolation::run(setup, &[]),
-        Scenario::Move | Scenario::BacklogCrash => anyhow::bail!("this scenario is being rewritten"),
+        Scenario::Move => vms::moves::run,
+        Scenario::BacklogCrash => return vms::backlog::run(setup),
+        Scenario::Scatter => vms::one_disk::scatter,
+        Scenario::Database => vms::one_disk::database,
     };
     Rig::with(setup, play)
 }

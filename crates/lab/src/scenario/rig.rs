@@ -14,7 +14,7 @@ use super::volumes::Volumes;
 use super::watch::{Measure, Readings, Watch};
 use super::{Conditions, Coverage, Report, Rival, Scale, Scenario, Start, name};
 use crate::cluster::{Backend, Lab, LabSpec};
-use crate::desktops::{Assignment, Outcome, Plan};
+use crate::desktops::{Assignment, Ledger, Outcome, Plan};
 
 /// Time for the watch to take its first readings, and for the generators to learn the start.
 pub const LEAD: Duration = Duration::from_millis(300);
@@ -98,14 +98,14 @@ pub struct Observation {
 }
 
 impl Observation {
-    /// From when the last desktop was ready until all was in the redo logs, rounded up to the next reading. For a
-    /// build that has none, it is the drain.
+    /// From when the last desktop was ready until all was logged, rounded up to the next reading. For a build that
+    /// doesn't report that, it is the drain.
     pub fn logged(&self) -> Option<Duration> {
         let (drain, last_ready) = (self.drain?, self.outcome.last_ready());
         let unlogged = Readings::sum(&self.hosts).series(Measure::UnloggedBytes);
-        let has_redo_logs = unlogged.iter().any(|bytes| *bytes > 0.0);
+        let is_reported = unlogged.iter().any(|bytes| *bytes > 0.0);
         let mut seconds = last_ready.as_secs() as usize + 1..unlogged.len();
-        let all_logged = seconds.find(|second| has_redo_logs && unlogged[*second] == 0.0);
+        let all_logged = seconds.find(|second| is_reported && unlogged[*second] == 0.0);
         Some(all_logged.map_or(drain, |second| drain.min(Duration::from_secs(second as u64) - last_ready)))
     }
 }
@@ -197,10 +197,25 @@ impl Rig<'_> {
         let drain = (then == Then::Drain).then(|| self.drain(start + outcome.last_ready())).transpose()?;
         let (hosts, array) = watch.stop();
         if then == Then::Drain {
-            let _bar = spinner("checking the array's bytes");
-            self.volumes.check(&ledgers(self.work.path()))?;
+            self.check()?;
         }
         Ok((Observation { outcome, hosts, array, drain, read_early: ArrayReads::default() }, meddled))
+    }
+
+    /// For a desktop that no generator has played.
+    pub fn keep_ledger(&self, desktop: u32, ledger: &Ledger) -> Result<()> {
+        let folder = ledgers(self.work.path());
+        std::fs::create_dir_all(&folder)?;
+        ledger.save(&Ledger::path(&folder, desktop))
+    }
+
+    pub fn drain_and_check(&self) -> Result<()> {
+        self.drain(Instant::now()).and_then(|_| self.check())
+    }
+
+    fn check(&self) -> Result<()> {
+        let _bar = spinner("checking the array's bytes");
+        self.volumes.check(&ledgers(self.work.path()))
     }
 
     fn drain(&self, last_ready: Instant) -> Result<Duration> {

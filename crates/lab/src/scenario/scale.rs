@@ -75,6 +75,8 @@ impl Scale {
             Scenario::Burst | Scenario::BurstArrayStopped | Scenario::BacklogCrash => {
                 Scale { spread_s: 120.0, ..small }
             }
+            Scenario::Scatter => Scale { hosts: 4, spread_s: 600.0, ..small },
+            Scenario::Database => Scale { array_iops: 20_000, ..Scale::of(Scenario::Scatter) },
             Scenario::BurstWide => Scale { spread_s: 120.0, ..wide },
             Scenario::Isolation => Scale { hosts: 4, desktops: 12, array_iops: 20_000, spread_s: 20.0, ..small },
             _ => small,

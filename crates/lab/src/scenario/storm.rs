@@ -22,14 +22,14 @@ pub fn fleet(scale: &Scale, seed: u64) -> Vec<Assignment> {
 
 pub(super) fn storm(rig: &Rig) -> Result<Findings> {
     let (seen, ()) = start::play_storm(rig, Vec::new(), |_| Ok(()))?;
-    Ok(findings(&seen, rig.setup, Drained::Applied).with("changes", figures::changes(rig.lab)?))
+    Ok(findings(&seen, rig.setup, Drained::Fully).with("changes", figures::changes(rig.lab)?))
 }
 
 /// What must have happened to all writes within a storm's limit.
 #[derive(Clone, Copy)]
 pub enum Drained {
     Logged,
-    Applied,
+    Fully,
 }
 
 pub fn findings(seen: &Observation, setup: &Setup, drained: Drained) -> Findings {
@@ -37,7 +37,7 @@ pub fn findings(seen: &Observation, setup: &Setup, drained: Drained) -> Findings
     let Some(limit) = drain_limit(setup) else { return findings };
     let time = match drained {
         Drained::Logged => seen.logged(),
-        Drained::Applied => seen.drain,
+        Drained::Fully => seen.drain,
     };
     findings
         .with("drain_limit_s", limit.as_secs_f64().into())
@@ -97,7 +97,7 @@ pub(super) fn morning(rig: &Rig) -> Result<Findings> {
         ..desktop
     };
     let morning = rig.play("this morning's storm", yesterday.into_iter().map(come_back).collect(), Then::Drain)?;
-    Ok(findings(&morning, rig.setup, Drained::Applied)
+    Ok(findings(&morning, rig.setup, Drained::Fully)
         .with("yesterday_wait_s", figures::waits(storm.outcome.desktops.iter())))
 }
 
